@@ -1,0 +1,1 @@
+"""Tidepool runs long jobs on desktops that vanish without warning."""

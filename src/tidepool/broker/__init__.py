@@ -1,0 +1,1 @@
+"""The broker: the API, admission, fair share, the ledger and the vault."""

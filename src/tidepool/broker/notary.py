@@ -1,0 +1,42 @@
+"""Seals that only brokers can make, so that the core can trust what a host carries back to it."""
+
+import hmac
+
+import msgspec
+from blake3 import blake3
+
+from tidepool.model.ids import JobId
+from tidepool.model.job import Head, ResultsReceipt, SegmentReceipt, Stamp, Stream
+from tidepool.model.spec import Bundle
+
+SECRET_BYTES = 32
+
+
+class Notary:
+    def __init__(self, pool_secret: bytes) -> None:
+        self._secret = pool_secret
+
+    def segment(self, job: JobId, stream: Stream, before: Head, after: Head) -> SegmentReceipt:
+        return SegmentReceipt(stream, before, after, self._seal("segment", job, stream, before, after))
+
+    def results(self, job: JobId, bundle: Bundle) -> ResultsReceipt:
+        return ResultsReceipt(bundle, self._seal("results", job, bundle))
+
+    def stamp(self, sequence: int, term: str) -> Stamp:
+        return Stamp(sequence, term, self._seal("stamp", sequence, term))
+
+    def made_segment(self, job: JobId, receipt: SegmentReceipt) -> bool:
+        return _same(receipt.seal, self.segment(job, receipt.stream, receipt.before, receipt.after).seal)
+
+    def made_results(self, job: JobId, receipt: ResultsReceipt) -> bool:
+        return _same(receipt.seal, self.results(job, receipt.bundle).seal)
+
+    def made_stamp(self, stamp: Stamp) -> bool:
+        return _same(stamp.seal, self.stamp(stamp.sequence, stamp.term).seal)
+
+    def _seal(self, *facts: object) -> str:
+        return blake3(msgspec.msgpack.encode(facts), key=self._secret).hexdigest(16)
+
+
+def _same(shown: str, expected: str) -> bool:
+    return hmac.compare_digest(shown.encode(), expected.encode())

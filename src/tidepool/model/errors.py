@@ -1,0 +1,29 @@
+"""Errors that a user or a peer can cause. Our own bugs are ordinary exceptions and stop the process."""
+
+from enum import StrEnum
+
+
+class Code(StrEnum):
+    INVALID = "invalid"
+    UNAUTHENTICATED = "unauthenticated"
+    FORBIDDEN = "forbidden"
+    NOT_FOUND = "not_found"
+    CONFLICT = "conflict"
+    TOO_LARGE = "too_large"
+    OVER_QUOTA = "over_quota"
+    OVERLOADED = "overloaded"
+    UNAVAILABLE = "unavailable"  # the outcome is unknown; the request may be repeated
+    UNKNOWN_FORMAT = "unknown_format"
+    UNFIT_MACHINE = "unfit_machine"  # something must be installed or configured first
+
+
+class TidepoolError(Exception):
+    """`message` is written for the person who can fix it, and names the remedy."""
+
+    def __init__(self, code: Code, message: str) -> None:
+        super().__init__(code, message)
+        self.code = code
+        self.message = message
+
+    def __str__(self) -> str:
+        return self.message

@@ -1,0 +1,87 @@
+"""The machines of a pool and the links between them. Rates are bytes a second."""
+
+from enum import StrEnum
+
+from msgspec import Struct
+
+from tidepool.model.ids import Address, CampusName, HostName, LabName, RunId
+from tidepool.model.spec import JobSpec, Resources
+
+GBIT = 125_000_000
+
+
+class LabPlan(Struct, frozen=True):
+    name: LabName
+    link: int = 5 * GBIT
+    closes_at: int | None = None  # seconds after midnight on the campus's clock
+
+
+class CampusPlan(Struct, frozen=True):
+    """What an administrator says of a campus. A lab that is not listed gets the defaults."""
+
+    name: CampusName
+    uplink: int = GBIT
+    host_link: int = GBIT
+    share: float = 0.5  # of a campus or lab link that the pool may use
+    timezone: str = "UTC"
+    labs: tuple[LabPlan, ...] = ()
+
+
+class Offer(Struct, frozen=True):
+    """What a host lends when nothing is on it."""
+
+    slots: int
+    total: Resources
+    architecture: str
+    labels: tuple[str, ...] = ()
+    runtimes: tuple[str, ...] = ("process",)
+
+    def suits(self, spec: JobSpec) -> bool:
+        """Whether the job could run here, sizes aside."""
+        return (
+            spec.architecture == self.architecture
+            and spec.runtime in self.runtimes
+            and all(label in self.labels for label in spec.labels)
+        )
+
+
+class Room(Struct, frozen=True):
+    """What is left of an offer. Instances and copies share the disk."""
+
+    slots: int
+    free: Resources
+
+    def fits(self, needs: Resources) -> bool:
+        return self.slots > 0 and needs.within(self.free)
+
+
+class HostState(StrEnum):
+    READY = "ready"
+    RECLAIMED = "reclaimed"  # in touch and serving its copies, but taking nothing new
+    BENCHED = "benched"  # as reclaimed, because it fails to start jobs
+    SILENT = "silent"
+    AWAY = "away"
+    REVOKED = "revoked"
+
+    @property
+    def in_touch(self) -> bool:
+        return self in (HostState.READY, HostState.RECLAIMED, HostState.BENCHED)
+
+
+class HostInfo(Struct, frozen=True):
+    """One line of the pool's directory. A host's controller writes it, and the broker passes it on."""
+
+    name: HostName
+    campus: CampusName
+    lab: LabName
+    state: HostState = HostState.AWAY
+    reason: str = ""
+    run: RunId = ""
+    address: Address | None = None  # None if peers cannot dial it
+    offer: Offer | None = None  # None until it has first connected
+    room: Room | None = None
+
+
+class Peer(Struct, frozen=True):
+    name: HostName
+    address: Address | None

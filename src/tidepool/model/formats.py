@@ -1,0 +1,26 @@
+"""The version of everything that is stored or sent."""
+
+from enum import Enum
+
+from tidepool.model.errors import Code, TidepoolError
+
+
+class Format(Enum):
+    LEDGER = ("ledger", 1)
+    VAULT = ("vault", 1)
+    BUNDLE = ("bundle", 1)
+    COPY_STORE = ("copy store", 1)
+    WIRE = ("wire", 1)
+
+    def __init__(self, label: str, version: int) -> None:
+        self.label = label
+        self.version = version
+
+    def require(self, found: object) -> None:
+        """Call this before touching anything else of the format."""
+        if str(found).strip() != str(self.version):
+            raise TidepoolError(
+                Code.UNKNOWN_FORMAT,
+                f"The {self.label} format is version {str(found).strip()[:20]}, and this Tidepool knows only "
+                f"version {self.version}. Nothing was changed. Run a Tidepool that knows that version.",
+            )

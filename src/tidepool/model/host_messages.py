@@ -1,0 +1,187 @@
+"""What a host and its site controller say to each other, over one websocket. See docs/protocol.md.
+
+Reports and orders describe states, not steps, so any of them may be repeated or arrive late.
+"""
+
+from enum import StrEnum
+from typing import TypeAlias
+
+from msgspec import Struct
+
+from tidepool.model.fleet import Offer, Peer, Room
+from tidepool.model.ids import Address, Digest, HostName, JobId, RunId, Ticket
+from tidepool.model.job import Checkpoint, Ending, JobRecord, Proposal, Stamp
+from tidepool.model.spec import JobSpec
+
+BUSY_BEAT_SECONDS = 1.0  # for a host with an instance or a copy
+IDLE_BEAT_SECONDS = 4.0
+SILENCE_SECONDS = 2.0  # how late a beat, or the answer to one, may be
+
+
+class Message(Struct, frozen=True, tag=True):
+    pass
+
+
+class Phase(StrEnum):
+    PREPARING = "preparing"
+    READY = "ready"  # a candidate: it has a slot and a private, verified directory
+    RUNNING = "running"
+    FINISHING = "finishing"  # the command has ended and the slot is free; results are on their way
+    ENDED = "ended"
+
+
+class InstanceReport(Struct, frozen=True):
+    ticket: Ticket
+    phase: Phase
+    origin: Checkpoint | None  # what it was prepared from; None for the inputs
+    epoch: int = 0  # 0 until it is granted one
+    ran_seconds: float = 0.0
+    proposal: Proposal | None = None
+    ending: Ending | None = None  # set exactly when it has ended
+
+
+class Holding(Message, frozen=True):
+    """Everything that a host has of one job. Listing a copy vouches that it is whole, verified and synced.
+
+    It is sent whenever it changes, except when the only change is that outlived copies were deleted.
+    """
+
+    job: JobId
+    run: RunId
+    sequence: int  # one counter for all of a run's reports
+    instance: InstanceReport | None = None
+    copies: tuple[Checkpoint, ...] = ()
+
+
+class Vitals(Message, frozen=True):
+    """Sent when a slot is taken or freed, lending changes, or the free disk has moved by a twentieth."""
+
+    sequence: int
+    room: Room
+    lending: bool = True
+    fit: bool = True  # False if the sandbox cannot start
+    reason: str = ""  # why it is not lending or not fit
+
+
+class Hello(Message, frozen=True):
+    """A host's first message. It lists everything that the host has."""
+
+    run: RunId
+    port: int  # where peers reach it, at the address that it connects from
+    offer: Offer
+    vitals: Vitals
+    holdings: tuple[Holding, ...]
+    generation: int  # the highest that it has been welcomed with
+    stamp: Stamp | None  # the highest that it has seen
+
+
+class Beat(Message, frozen=True):
+    """The controller answers each with one of its own."""
+
+    next_in: float = BUSY_BEAT_SECONDS
+
+
+class TransferFault(StrEnum):
+    FULL = "full"  # the target has no room
+    UNREACHABLE = "unreachable"  # the dialled end did not answer
+    BAD_SOURCE = "bad_source"  # the source lacks the checkpoint, or what it sent did not verify
+    BROKEN = "broken"
+
+
+class TransferFailed(Message, frozen=True):
+    """Success needs no message: the target's holding lists the copy."""
+
+    job: JobId
+    id: str
+    fault: TransferFault
+
+
+class Welcome(Message, frozen=True):
+    """A controller's first message to a host that it serves."""
+
+    generation: int
+    controllers: tuple[Address, ...]
+    brokers: tuple[Address, ...]  # for the vault
+
+
+class TurnAway(Message, frozen=True):
+    """Sent in place of a welcome, or as the last message on a connection."""
+
+    reason: str
+    try_instead: Address | None = None
+    needs_person: bool = False  # revoked, or a clone: `reason` names the remedy
+
+
+class News(Message, frozen=True):
+    """The ledger's word on a job. Only this starts, promotes or stops an instance, or deletes a copy."""
+
+    job: JobId
+    record: JobRecord | None  # None: removed for good
+    stamp: Stamp
+
+
+class Prepare(Message, frozen=True):
+    """Take a slot and make a candidate: from the local copy of `record.saved`, or else from the inputs."""
+
+    job: JobId
+    record: JobRecord
+    spec: JobSpec
+    nearby: tuple[Peer, ...] = ()  # hosts that were told to share the inputs
+    input_rate: int | None = None
+
+
+class ShareInputs(Message, frozen=True):
+    """Let that host read that bundle, if it is still in the cache."""
+
+    job: JobId
+    bundle: Digest
+    host: HostName
+
+
+class Discard(Message, frozen=True):
+    """Give up a candidate that has no epoch, or a trial. A runner ignores it."""
+
+    job: JobId
+    ticket: Ticket
+
+
+class Due(Message, frozen=True):
+    """A checkpoint is wanted `after` seconds from now. A later order for the same number replaces it."""
+
+    job: JobId
+    epoch: int
+    number: int  # of the wanted checkpoint; ignored once that has been captured
+    after: float
+    interval: float  # the job's current interval, which tells whether an early safe point is worth taking
+
+
+class Transfer(Message, frozen=True):
+    """Sent to both ends, as the order to one and the permission to the other. A repeat may change the rate.
+
+    The source dials, unless only the source can be dialled.
+    """
+
+    job: JobId
+    id: str
+    checkpoint: Checkpoint
+    source: Peer
+    target: Peer
+    size: int  # of a first copy
+    rate: int
+
+
+class Abort(Message, frozen=True):
+    job: JobId
+    id: str
+
+
+class Ask(Message, frozen=True):
+    """Send your holding of this job, even if it is empty."""
+
+    job: JobId
+
+
+JobReport: TypeAlias = Holding | TransferFailed
+JobOrder: TypeAlias = News | Prepare | ShareInputs | Discard | Due | Transfer | Abort | Ask
+FromHost: TypeAlias = Hello | Beat | Vitals | JobReport
+ToHost: TypeAlias = Welcome | TurnAway | Beat | JobOrder

@@ -1,0 +1,186 @@
+"""A job as the ledger records it, and the facts that change it."""
+
+from enum import StrEnum
+
+from msgspec import Struct
+
+from tidepool.model.ids import CampusName, Digest, HostName, JobId, Ticket, UserName
+from tidepool.model.spec import Bundle, Resources
+
+
+class JobState(StrEnum):
+    QUEUED = "queued"
+    RUNNING = "running"
+    RESTORING = "restoring"
+    STRANDED = "stranded"
+    HELD = "held"
+    FINISHING = "finishing"
+    SUCCEEDED = "succeeded"
+    FAILED = "failed"
+    CANCELLED = "cancelled"
+
+
+FINAL_STATES = frozenset({JobState.SUCCEEDED, JobState.FAILED, JobState.CANCELLED})
+
+
+class Stream(StrEnum):
+    STDOUT = "stdout"
+    STDERR = "stderr"
+
+
+class Head(Struct, frozen=True, array_like=True):
+    """The end of one stream's chain of segments."""
+
+    length: int = 0
+    digest: Digest = ""
+
+
+class Output(Struct, frozen=True, array_like=True):
+    stdout: Head = Head()
+    stderr: Head = Head()
+
+    def head(self, stream: Stream) -> Head:
+        return self.stdout if stream is Stream.STDOUT else self.stderr
+
+
+class SegmentReceipt(Struct, frozen=True):
+    """The vault's word that it durably has the segment that leads from `before` to `after`."""
+
+    stream: Stream
+    before: Head
+    after: Head
+    seal: str
+
+
+class ResultsReceipt(Struct, frozen=True):
+    """The vault's word that it durably has every part of the bundle."""
+
+    bundle: Bundle
+    seal: str
+
+
+class Checkpoint(Struct, frozen=True, array_like=True):
+    """A checkpoint's name within its job. `number` is one more than that of the checkpoint before it."""
+
+    epoch: int
+    number: int
+    root: Digest
+
+
+class Cause(StrEnum):
+    """Why an instance or a candidate ended."""
+
+    # The job's own end. Output and results come with it.
+    EXITED = "exited"
+    MISSING_RESULT = "missing_result"
+    TIME_LIMIT = "time_limit"
+    # The job is held, and can be released from its checkpoint.
+    MEMORY_LIMIT = "memory_limit"
+    DISK_LIMIT = "disk_limit"  # bytes or files
+    OVER_QUOTA = "over_quota"
+    # The job's failure only if it repeats on other hosts. Output and results come with it.
+    KILLED = "killed"
+    CANNOT_START = "cannot_start"
+    # Never the job's failure.
+    LOST = "lost"  # shutdown, reclaim, or the host's own memory or disk
+    HOST_FAULT = "host_fault"
+    NO_ROOM = "no_room"
+    BAD_COPY = "bad_copy"
+
+
+class Outcome(Struct, frozen=True):
+    cause: Cause
+    exit_code: int | None = None
+    detail: str = ""
+
+
+class Proposal(Struct, frozen=True):
+    """A captured checkpoint whose output is in the vault. It is repeated unchanged until it is decided."""
+
+    checkpoint: Checkpoint
+    output: Output
+    receipts: tuple[SegmentReceipt, ...]  # in order, from the committed heads to `output`
+    size: int  # on the wire, for a first copy
+    delta_size: int  # on the wire, for a holder of the checkpoint before it
+    pause_seconds: float
+    ran_seconds: float  # of this instance, at the safe point
+    end: Outcome | None = None  # set if the job has ended and only its results remain to be uploaded
+
+
+class Ending(Struct, frozen=True):
+    outcome: Outcome
+    output: Output | None = None  # None if this end commits no output
+    receipts: tuple[SegmentReceipt, ...] = ()  # in order; may begin before the committed heads
+    results: ResultsReceipt | None = None
+
+
+class Saved(Struct, frozen=True):
+    checkpoint: Checkpoint
+    size: int
+    at: float  # wall clock, for people only
+    end: Outcome | None = None
+
+
+class Placement(Struct, frozen=True, array_like=True):
+    """The grant of one epoch to one prepared directory."""
+
+    host: HostName
+    ticket: Ticket
+    epoch: int
+
+
+class JobRecord(Struct, frozen=True, omit_defaults=True):
+    id: JobId
+    user: UserName
+    version: int  # rises with every change, which makes each change a compare-and-set
+    state: JobState
+    needs: Resources  # the spec's, unless the job was released with more
+    time_limit: float | None = None  # likewise
+    reason: str = ""
+    campus: CampusName | None = None  # whose controller looks after it; None while it waits in the queue
+    epoch: int = 0  # of the latest runner
+    last_epoch: int = 0  # the highest ever granted, trials included
+    runner: Placement | None = None  # None once the epoch is closed
+    trial: Placement | None = None  # descends from `saved`; void as soon as that changes
+    saved: Saved | None = None
+    holders: tuple[HostName, ...] = ()  # vouched for `saved`; some may be away
+    output: Output = Output()
+    ran_seconds: float = 0.0  # by the instances before the runner
+    failures: int = 0  # retries used
+    faults: tuple[HostName, ...] = ()  # where it was killed or could not start since its last save
+    exit_code: int | None = None
+    results: Bundle | None = None
+
+    @property
+    def checkpoint(self) -> Checkpoint | None:
+        return self.saved.checkpoint if self.saved else None
+
+    def has_closed(self, epoch: int) -> bool:
+        """Whether that epoch can never commit again. Once true of a record, it is true of all later ones."""
+        if self.state in FINAL_STATES:
+            return True
+        if (self.runner and self.runner.epoch == epoch) or (self.trial and self.trial.epoch == epoch):
+            return False
+        return epoch <= self.last_epoch
+
+    def has_outlived(self, checkpoint: Checkpoint) -> bool:
+        """Whether the checkpoint is not the saved one and never can be: the only licence to delete a copy.
+
+        Once true of a record, it is true of all later ones, so a late or repeated record is harmless.
+        """
+        if self.state in FINAL_STATES:
+            return True
+        if self.saved:
+            if checkpoint == self.saved.checkpoint:
+                return False
+            if checkpoint.number <= self.saved.checkpoint.number:
+                return True
+        return self.has_closed(checkpoint.epoch)
+
+
+class Stamp(Struct, frozen=True, array_like=True):
+    """A place in the ledger, sealed by a broker. `sequence` rises with every write, across terms."""
+
+    sequence: int
+    term: str  # random, so that a ledger that went back in time cannot make the same one again
+    seal: str

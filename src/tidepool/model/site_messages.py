@@ -1,0 +1,174 @@
+"""What a site controller and the leading broker say to each other, over one websocket. See docs/protocol.md."""
+
+from typing import TypeAlias
+
+from tidepool.model.fleet import CampusPlan, HostInfo
+from tidepool.model.host_messages import Beat, JobOrder, JobReport, Message
+from tidepool.model.ids import Address, CampusName, HostName, JobId, Ticket
+from tidepool.model.job import Checkpoint, Ending, JobRecord, JobState, Proposal, Stamp
+from tidepool.model.spec import JobSpec
+
+SITE_BEAT_SECONDS = 0.5
+SITE_SILENCE_SECONDS = 2.0  # after this, either end gives the connection up
+
+
+class Save(Message, frozen=True):
+    """Commit a checkpoint and its output. Each of `holders` has itself vouched for it."""
+
+    proposal: Proposal
+    holders: tuple[HostName, ...]
+
+
+class Claim(Message, frozen=True):
+    """Grant a candidate the next epoch, or promote the trial that has this ticket."""
+
+    host: HostName
+    ticket: Ticket
+    origin: Checkpoint | None  # must be exactly the saved checkpoint
+    on_trial: bool
+    ran_seconds: float  # by the runner that is replaced, as far as is known
+    why: str  # what became of that runner, for the history
+
+
+class SetHolders(Message, frozen=True):
+    checkpoint: Checkpoint
+    holders: tuple[HostName, ...]
+
+
+class Note(Message, frozen=True):
+    """Say how an active job stands. The epoch stays open, so a returning runner keeps its job."""
+
+    state: JobState  # queued, running, restoring, stranded or finishing
+    reason: str
+    void_trial: bool = False
+
+
+class End(Message, frozen=True):
+    """Close the runner's epoch. By the cause, the job then ends, is held, or waits to be restored."""
+
+    epoch: int
+    ending: Ending
+    ran_seconds: float
+    last_resort: bool = False  # no other host could try it, so a kill or a failed start is final
+
+
+class Hold(Message, frozen=True):
+    reason: str
+
+
+class HandBack(Message, frozen=True):
+    """This campus has no slot for a job without a runner or a saved checkpoint. It keeps its turn."""
+
+
+Action: TypeAlias = Save | Claim | SetHolders | Note | End | Hold | HandBack
+
+
+class Change(Message, frozen=True):
+    """Applied only to that version of the record. Always answered with a `JobNews` that has `answers` set."""
+
+    job: JobId
+    version: int
+    action: Action
+
+
+class Directory(Message, frozen=True):
+    """Changed lines: a campus's own on the way up; the other campuses', and new or revoked hosts, down."""
+
+    hosts: tuple[HostInfo, ...]
+
+
+class Heard(Message, frozen=True):
+    """A host's report on a job that its own campus does not look after.
+
+    The broker passes it to the campus that does. If none does, it tells the host the news of the job itself.
+    """
+
+    host: HostName
+    report: JobReport
+
+
+class Tell(Message, frozen=True):
+    """An order for a host on another campus. The broker passes it on, or drops it."""
+
+    host: HostName
+    order: JobOrder
+
+
+class Witness(Message, frozen=True):
+    """The stamp that a host has shown. It goes up before anything else that the host said."""
+
+    stamp: Stamp
+
+
+class Load(Message, frozen=True):
+    """How much more a campus will take. Sent when `openings` or `waiting_restores` changes, and now and then."""
+
+    openings: int  # slots for jobs beyond those that it has been told of, once restores have theirs
+    jobs_seen: int  # how many `JobNews` with `dispatched` it has had since its `Assign`
+    waiting_restores: int  # that found no slot on any campus
+    link_use: dict[str, float]  # by lab or campus name, the share of its budget in use
+
+
+class Assign(Message, frozen=True):
+    """Gives a campus to this controller, with all that the broker knows. Repeated on each connection."""
+
+    plans: tuple[CampusPlan, ...]  # of every campus
+    hosts: tuple[HostInfo, ...]  # every enrolled host of the pool
+    jobs: tuple["JobNews", ...]  # every job that this campus looks after
+
+
+class Plans(Message, frozen=True):
+    plans: tuple[CampusPlan, ...]
+
+
+class JobNews(Message, frozen=True):
+    """Sent on every change. A record that is final or names another campus is the last of that job."""
+
+    record: JobRecord
+    spec: JobSpec | None = None  # given when the campus first hears of the job
+    dispatched: bool = False  # it comes from the queue, and takes one of the campus's openings
+    answers: int | None = None  # the `Change.version` that this answers
+    refusal: str = ""  # why that change was not applied
+
+
+CampusRequest: TypeAlias = Change | Directory | Heard | Tell | Witness | Load
+CampusOrder: TypeAlias = Assign | Plans | JobNews | Directory | Heard | Tell
+
+
+class SiteHello(Message, frozen=True):
+    address: Address  # where hosts reach this controller
+    stamp: Stamp | None  # the highest that it has seen
+
+
+class FromCampus(Message, frozen=True):
+    """Dropped whole unless the sender has that campus under that generation."""
+
+    campus: CampusName
+    generation: int
+    items: tuple[CampusRequest, ...]
+
+
+class ToCampus(Message, frozen=True):
+    campus: CampusName
+    generation: int
+    stamp: Stamp  # of the write that made all this durable
+    items: tuple[CampusOrder, ...]
+
+
+class Posting(Message, frozen=True):
+    campus: CampusName
+    generation: int
+    address: Address  # of its controller
+    yours: bool
+
+
+class Roster(Message, frozen=True):
+    """Who serves what. Sent first, and again on every change, before the `Assign` that follows from it."""
+
+    postings: tuple[Posting, ...]
+    controllers: tuple[Address, ...]
+    brokers: tuple[Address, ...]
+
+
+FromSite: TypeAlias = SiteHello | Beat | FromCampus
+ToSite: TypeAlias = Roster | Beat | ToCampus

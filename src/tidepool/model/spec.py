@@ -1,0 +1,47 @@
+"""What a researcher asks for. Sizes are bytes and durations seconds, here and everywhere."""
+
+from msgspec import Struct
+
+from tidepool.model.ids import Digest
+
+GIB = 1 << 30
+CHECKPOINT_EXIT_CODE = 85
+
+
+class Bundle(Struct, frozen=True):
+    """A set of files in the vault: a job's inputs or its results."""
+
+    digest: Digest
+    size: int  # of the files once unpacked
+
+
+class Resources(Struct, frozen=True):
+    memory: int = 2 * GIB
+    disk: int = 6 * GIB
+    cores: int = 1
+
+    def within(self, other: "Resources") -> bool:
+        return self.memory <= other.memory and self.disk <= other.disk and self.cores <= other.cores
+
+
+class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    command: tuple[str, ...]
+    name: str = ""
+    inputs: Bundle | None = None
+    results: tuple[str, ...] = ()  # paths or globs; empty means every file made or changed
+    env: dict[str, str] = {}
+    array: int | None = None
+    memory: int = 2 * GIB
+    disk: int = 6 * GIB
+    cores: int = 1
+    labels: tuple[str, ...] = ()
+    architecture: str = "x86_64"
+    time_limit: float | None = None
+    retries: int = 0
+    checkpoint_every: float | None = None
+    checkpoint_signal: str | None = None  # such as "SIGUSR1"
+    runtime: str = "process"
+
+    @property
+    def needs(self) -> Resources:
+        return Resources(self.memory, self.disk, self.cores)

@@ -1,0 +1,1 @@
+"""Scheduling decisions, as plain functions and small classes without I/O."""

@@ -1,0 +1,1 @@
+"""The site controller: liveness, placement, saves and restores for a campus."""
