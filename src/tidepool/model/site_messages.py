@@ -1,4 +1,4 @@
-"""What a site controller and the leading broker say to each other, over one websocket. See docs/protocol.md."""
+"""What a site controller and the leading broker say to each other. See docs/protocol.md."""
 
 from typing import TypeAlias
 
@@ -101,7 +101,7 @@ class Witness(Message, frozen=True):
 
 
 class Load(Message, frozen=True):
-    """How much more a campus will take. Sent when `openings` or `waiting_restores` changes, and now and then."""
+    """How much more a campus will take. Sent when a count changes, and now and then."""
 
     openings: int  # slots for jobs beyond those that it has been told of, once restores have theirs
     jobs_seen: int  # how many `JobNews` with `dispatched` it has had since its `Assign`
