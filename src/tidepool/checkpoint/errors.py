@@ -1,0 +1,40 @@
+"""What can go wrong with a copy. Anything else that the store raises is an `OSError` from the host's disk."""
+
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.host_messages import TransferFault
+
+
+class NoRoom(TidepoolError):
+    """The lent limit or the disk itself is full. Everything that was listed is still listed."""
+
+    def __init__(self, message: str) -> None:
+        super().__init__(Code.OVER_QUOTA, message)
+
+
+class TooLarge(TidepoolError):
+    """The job's directory passes one of the limits in `manifest`."""
+
+    def __init__(self, message: str) -> None:
+        super().__init__(Code.TOO_LARGE, message)
+
+
+class NoCopy(TidepoolError):
+    """The store does not have that version."""
+
+    def __init__(self, message: str) -> None:
+        super().__init__(Code.NOT_FOUND, message)
+
+
+class BadCopy(TidepoolError):
+    """Bytes from the disk or from a peer are malformed, or are not what their hash says."""
+
+    def __init__(self, message: str) -> None:
+        super().__init__(Code.INVALID, message)
+
+
+class TransferError(TidepoolError):
+    """Both ends of a transfer raise this, with the same fault as far as the pipe allows."""
+
+    def __init__(self, fault: TransferFault, message: str) -> None:
+        super().__init__(Code.UNAVAILABLE, message)
+        self.fault = fault
