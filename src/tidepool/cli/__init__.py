@@ -1,0 +1,59 @@
+"""The `tidepool` command. A command's module is imported only when it runs, so that each starts quickly.
+
+A command reports a user's error by raising TidepoolError, which `main` prints and turns into an exit code.
+"""
+
+import sys
+from importlib import import_module
+
+import click
+
+from tidepool.cli.text import printable
+from tidepool.model.errors import Code, TidepoolError
+
+EXIT_FAILED = 1
+EXIT_OVERLOADED = 3
+
+# Each section of the help, with the modules that define its commands under the same names.
+SECTIONS = {
+    "Running jobs": {
+        "submit": ("submit",),
+        "inspect": ("status", "history", "hosts", "pool"),
+        "follow": ("logs", "wait", "fetch"),
+        "control": ("cancel", "hold", "release", "rerun", "remove"),
+    },
+    "Trying it on one machine": {"local": ("demo", "local")},
+    "Running a pool": {"deploy": ("init", "token", "fleet", "revoke", "broker", "site", "host")},
+    "Your shell": {"completion": ("completion",)},
+}
+MODULES = {
+    name: module for section in SECTIONS.values() for module, names in section.items() for name in names
+}
+
+
+class LazyGroup(click.Group):
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return list(MODULES)
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        if cmd_name not in MODULES:
+            return None
+        command: click.Command = getattr(import_module(f"tidepool.cli.{MODULES[cmd_name]}"), cmd_name)
+        return command
+
+    def invoke(self, ctx: click.Context) -> object:
+        try:
+            return super().invoke(ctx)
+        except TidepoolError as error:
+            lines = (printable(line) for line in error.message.split("\n"))
+            click.echo("Error: " + "\n".join(lines), err=True)
+            sys.exit(EXIT_OVERLOADED if error.code is Code.OVERLOADED else EXIT_FAILED)
+
+
+@click.group(name="tidepool", cls=LazyGroup, context_settings={"help_option_names": ["-h", "--help"]})
+@click.version_option(package_name="tidepool-cloud")
+def main() -> None:
+    """Run long jobs on desktops that vanish without warning.
+
+    TIDEPOOL_CONFIG names your client file (default: ~/.config/tidepool/client.toml).
+    """

@@ -1,0 +1,3 @@
+from tidepool.cli import main
+
+main(prog_name="tidepool")

@@ -1,0 +1,227 @@
+"""HTTPS to whichever broker answers.
+
+Every request is safe to repeat, so silence is met by asking the next broker. Deadlines start short, which
+gets past a paused broker quickly, and grow with each miss, which lets a slow one finish.
+"""
+
+import http.client
+import math
+import queue
+import random
+import socket
+import ssl
+import threading
+import time
+from collections import deque
+from collections.abc import Callable, Mapping
+from typing import NamedTuple
+
+import msgspec
+
+from tidepool.client.config import ClientConfig
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import Address
+from tidepool.model.problem import Problem
+
+PATIENCE_SECONDS = 60.0
+FOREVER = math.inf
+FIRST_DEADLINE_SECONDS = 2.0
+LAST_DEADLINE_SECONDS = 30.0
+DEADLINE_GROWTH = 1.5
+HEAD_START_SECONDS = 0.1  # of one broker's handshake over the next one's
+LONGEST_PAUSE_SECONDS = 0.5
+QUIET_SECONDS = 3.0  # how long an outage lasts before it is worth a word
+MAX_ANSWER_BYTES = 256 << 20
+MAX_IDLE_CONNECTIONS = 32
+
+
+class Response(NamedTuple):
+    status: int
+    headers: http.client.HTTPMessage
+    body: bytes
+
+
+class _Connection(http.client.HTTPConnection):
+    """A verified connection to one broker. It never reopens by itself, which would skip TLS."""
+
+    auto_open = 0
+
+    def __init__(self, address: Address, context: ssl.SSLContext, timeout: float) -> None:
+        super().__init__(address)
+        self.address = address
+        plain = socket.create_connection((self.host, self.port), timeout)
+        plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.sock = context.wrap_socket(plain, server_hostname=self.host)
+
+
+class Transport:
+    """Keeps connections alive, and may be shared by threads.
+
+    `patience` is how long a request outlasts an outage. `on_outage` is told once of each long one.
+    """
+
+    def __init__(
+        self,
+        config: ClientConfig,
+        *,
+        patience: float = PATIENCE_SECONDS,
+        on_outage: Callable[[str], None] = lambda message: None,
+    ) -> None:
+        self._brokers = list(config.brokers)  # the most promising first
+        self._context = _trusting(config.ca)
+        self._authorization = {"Authorization": f"Bearer {config.token}"}
+        self._patience = patience
+        self._on_outage = on_outage
+        self._idle: deque[_Connection] = deque()
+
+    def request(
+        self,
+        method: str,
+        path: str,
+        body: bytes | None = None,
+        *,
+        headers: Mapping[str, str] | None = None,
+        wait: float = 0.0,
+        patience: float | None = None,
+    ) -> Response:
+        """Repeat the request until a broker decides it, and raise its error as a TidepoolError.
+
+        `wait` is how long a healthy broker may stay silent over it, beyond the usual. When patience runs out
+        the error is `unavailable`, and the request may or may not have taken effect.
+        """
+        patience = self._patience if patience is None else patience
+        all_headers = {**self._authorization, **(headers or {})}
+        started = time.monotonic()
+        deadline, pause, told = FIRST_DEADLINE_SECONDS, 0.01, False
+        while True:
+            try:
+                return self._attempt(method, path, body, all_headers, deadline, wait)
+            except TidepoolError as error:
+                if error.code is not Code.UNAVAILABLE:
+                    raise
+                trouble = error.message
+            except (OSError, http.client.HTTPException) as error:
+                trouble = str(error) or type(error).__name__
+                if isinstance(error, TimeoutError):
+                    deadline = min(deadline * DEADLINE_GROWTH, LAST_DEADLINE_SECONDS)
+            elapsed = time.monotonic() - started
+            outage = f"No broker at {', '.join(sorted(self._brokers))} is serving ({trouble.rstrip('.')})."
+            if elapsed >= patience:
+                raise TidepoolError(Code.UNAVAILABLE, f"{outage} Gave up after {elapsed:.0f} s.")
+            if elapsed >= QUIET_SECONDS + wait and not told:
+                told = True
+                self._on_outage(f"{outage} Still trying.")
+            time.sleep(random.uniform(pause / 2, pause))
+            pause = min(pause * 2, LONGEST_PAUSE_SECONDS)
+
+    def close(self) -> None:
+        while connection := self._take_idle():
+            connection.close()
+
+    def _attempt(
+        self,
+        method: str,
+        path: str,
+        body: bytes | None,
+        headers: dict[str, str],
+        deadline: float,
+        wait: float,
+    ) -> Response:
+        connection = self._take_idle() or self._connect(deadline)
+        try:
+            connection.sock.settimeout(deadline + wait)
+            connection.request(method, path, body, headers)
+            answer = connection.getresponse()
+            response = Response(answer.status, answer.headers, _read_body(answer))
+        except BaseException:
+            connection.close()
+            self._shun(connection.address)
+            raise
+        if answer.will_close or len(self._idle) >= MAX_IDLE_CONNECTIONS:
+            connection.close()
+        else:
+            self._idle.append(connection)
+        if response.status < 400:
+            return response
+        error = _error_in(response)
+        if error.code is Code.UNAVAILABLE:
+            self._shun(connection.address)
+        raise error
+
+    def _take_idle(self) -> _Connection | None:
+        try:
+            return self._idle.pop()
+        except IndexError:
+            return None
+
+    def _shun(self, address: Address) -> None:
+        self._brokers = sorted(self._brokers, key=lambda broker: broker == address)
+        self.close()
+
+    def _connect(self, timeout: float) -> _Connection:
+        """Race the brokers' handshakes, because a paused broker's kernel still accepts connections."""
+        outcomes: queue.SimpleQueue[_Connection | OSError] = queue.SimpleQueue()
+        first = threading.Lock()
+
+        def dial(address: Address) -> None:
+            try:
+                connection = _Connection(address, self._context, timeout)
+            except OSError as error:
+                outcomes.put(error)
+                return
+            if first.acquire(blocking=False):
+                outcomes.put(connection)
+            else:
+                connection.close()
+
+        untried = deque(self._brokers)
+        failures: list[OSError] = []
+        while len(failures) < len(self._brokers):
+            if untried:
+                threading.Thread(target=dial, args=(untried.popleft(),), daemon=True).start()
+            try:
+                outcome = outcomes.get(timeout=HEAD_START_SECONDS if untried else timeout)
+            except queue.Empty:
+                if untried:
+                    continue
+                raise TimeoutError("timed out") from None
+            if isinstance(outcome, _Connection):
+                return outcome
+            failures.append(outcome)
+        if all(isinstance(failure, ssl.SSLCertVerificationError) for failure in failures):
+            raise TidepoolError(
+                Code.UNAUTHENTICATED,
+                f"The server at {self._brokers[0]} is not a broker of the pool that your client file is "
+                f"for ({failures[0]}). Ask your administrator for a current client file.",
+            )
+        raise failures[0]
+
+
+def _trusting(ca: str) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    try:
+        context.load_verify_locations(cadata=ca)
+    except (ssl.SSLError, TypeError, ValueError):
+        raise TidepoolError(
+            Code.INVALID,
+            "`ca` in your client file is not a certificate. Ask your administrator for a new file.",
+        ) from None
+    return context
+
+
+def _read_body(answer: http.client.HTTPResponse) -> bytes:
+    body = answer.read(MAX_ANSWER_BYTES)
+    if len(body) == MAX_ANSWER_BYTES:
+        raise TidepoolError(Code.TOO_LARGE, f"A broker's answer was over {MAX_ANSWER_BYTES >> 20} MB.")
+    if answer.length:
+        raise http.client.IncompleteRead(b"", answer.length)
+    return body
+
+
+def _error_in(response: Response) -> TidepoolError:
+    try:
+        problem = msgspec.json.decode(response.body, type=Problem)
+    except msgspec.DecodeError:
+        code = Code.UNAVAILABLE if response.status >= 500 else Code.INVALID
+        return TidepoolError(code, f"The broker answered with HTTP status {response.status}.")
+    return TidepoolError(problem.code, problem.message)
