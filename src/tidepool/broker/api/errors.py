@@ -1,0 +1,25 @@
+"""Every refusal leaves as JSON with a stable code."""
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.problem import HTTP_STATUS, Problem
+
+_CODES = {404: Code.NOT_FOUND, 413: Code.TOO_LARGE}
+
+
+def json_response(value: object, status: int = 200) -> web.Response:
+    return web.Response(body=msgspec.json.encode(value), status=status, content_type="application/json")
+
+
+@web.middleware
+async def errors_as_json(request: web.Request, handler: Handler) -> web.StreamResponse:
+    try:
+        return await handler(request)
+    except TidepoolError as error:
+        return json_response(Problem(error.code, error.message), HTTP_STATUS[error.code])
+    except web.HTTPClientError as error:
+        message = f"{error.reason}. GET /v1/openapi.json describes the API."
+        return json_response(Problem(_CODES.get(error.status, Code.INVALID), message), error.status)
