@@ -1,0 +1,113 @@
+"""What the agent needs from a way of running jobs. Whatever the runtime, a job's state is one directory.
+
+    sandbox = await runtime.start(launch)
+    try:
+        while isinstance(event := await sandbox.next_event(), SafePoint):
+            while positions := await sandbox.freeze():
+                ...  # capture launch.directory
+                if await sandbox.stayed_frozen():
+                    break  # only now is the capture good
+            await sandbox.resume()
+    finally:
+        await sandbox.kill()
+
+Call everything from the main thread's event loop: a sandbox dies with the thread that started it.
+"""
+
+from collections.abc import Awaitable, Callable
+from contextlib import AbstractAsyncContextManager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Protocol
+
+from tidepool.model.ids import JobId
+from tidepool.model.job import Outcome
+from tidepool.model.spec import JobSpec, Resources
+
+
+@dataclass(frozen=True)
+class Launch:
+    """One instance. Its paths belong under a folder that only the agent's user may enter."""
+
+    job: JobId
+    task: int
+    epoch: int
+    checkpoint: int  # the one that `directory` was restored from, 0 at first
+    spec: JobSpec
+    limits: Resources  # the record's `needs`, which may be larger than the spec's
+    directory: Path  # the state; shares no inode with anything else, as its owner may be changed
+    scratch: Path  # the runtime's own: made by `start`, removed by `kill`
+    stdout: Path  # made if missing, and only ever appended to
+    stderr: Path
+
+
+@dataclass(frozen=True)
+class OutputPositions:
+    """The lengths of the launch's two output files."""
+
+    stdout: int
+    stderr: int
+
+
+@dataclass(frozen=True)
+class SafePoint:
+    """The job waits at a safe point until `resume` is called."""
+
+    exited: bool = False  # by exit 85, so the sandbox is empty
+
+
+class Sandbox(Protocol):
+    async def next_event(self) -> SafePoint | Outcome:
+        """Waits for a safe point, which is returned until `resume`, or for the end. Safe to cancel.
+
+        By the time of an `Outcome` no process is left and the output files are complete. Its cause is
+        EXITED (a crash is 128 plus the signal), KILLED (from outside), CANNOT_START (the command),
+        HOST_FAULT (the sandbox), MEMORY_LIMIT, DISK_LIMIT, or LOST (the host's memory or disk, or `kill`).
+        The time limit is the caller's to keep.
+        """
+
+    def set_due(self, due: bool) -> None:
+        """Asks the job for a safe point, or stops asking. Clear it before `resume`."""
+
+    def set_wanted(self, wanted: bool) -> None:
+        """Whether to report safe points that are not due; at first, no. The rest are answered at once.
+
+        Exit 85 is always reported.
+        """
+
+    async def freeze(self) -> OutputPositions | None:
+        """At a safe point, stills the directory. The positions cover all output before the safe point.
+
+        None means that there is nothing to capture, as the job has ended or would not stop: just `resume`.
+        """
+
+    async def stayed_frozen(self) -> bool:
+        """Whether nothing has run since `freeze`. Ask after copying: anyone may continue a process.
+
+        If not, discard the copy. The job is still at its safe point, and may be frozen again.
+        """
+
+    async def resume(self) -> None:
+        """Leaves the safe point, frozen or not: thaws and answers the job, or starts it again in place."""
+
+    async def kill(self) -> None:
+        """SIGKILLs whatever runs, completes the output files and frees the scratch space.
+
+        Call it on every sandbox, ended or not. It may be repeated, and called during any other call.
+        """
+
+
+class Runtime(Protocol):
+    async def probe(self, folder: Path) -> None:
+        """Tries a sandbox under the agent's private `folder`. Raises a TidepoolError that names the fix."""
+
+    async def lay_inputs(
+        self, spec: JobSpec, directory: Path, unpack: Callable[[Path], Awaitable[None]]
+    ) -> None:
+        """Makes the empty `directory` a new job's state. `unpack` writes the inputs into an empty folder."""
+
+    def job_files(self, spec: JobSpec, directory: Path) -> AbstractAsyncContextManager[Path]:
+        """Lends a folder with the files of a job that has ended, to take its results from."""
+
+    async def start(self, launch: Launch) -> Sandbox:
+        """Starts the instance. A failure to start is the sandbox's first event, not an exception."""
