@@ -1,0 +1,142 @@
+"""The stated limits on what a user may ask for, and the checks that hold a request to them."""
+
+import re
+import signal
+from pathlib import PurePosixPath
+
+import msgspec
+
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import DIGEST_PATTERN, NAME_PATTERN
+from tidepool.model.spec import JobSpec, Resources
+
+MAX_ARRAY = 1_000_000
+MAX_SPEC_BYTES = 128 << 10  # the command, the environment and the rest, encoded
+MAX_NAME_CHARACTERS = 200
+MAX_KEY_CHARACTERS = 200
+MAX_RESULT_PATTERNS = 1_000
+MAX_LABELS = 64
+MAX_RETRIES = 1_000
+MIN_SIZE_BYTES = 1 << 20  # of memory or disk
+MAX_SIZE_BYTES = 1 << 60
+MAX_CORES = 4_096
+MAX_SECONDS = 10 * 365 * 86_400
+MAX_SHARES = 1_000_000
+MAX_PAGE = 1_000
+MAX_HISTORY = 500  # the latest instances of a job that are remembered
+
+DEFAULT_QUOTA_BYTES = 100 << 30
+DEFAULT_MAX_QUEUED = 2_000_000
+DEFAULT_MAX_QUEUED_PER_USER = 1_500_000
+MAX_KINDS_PER_USER = 1_000  # different sizes and labels among one user's queued jobs
+
+RUNTIMES = ("process", "vm")
+_UNCATCHABLE_SIGNALS = ("SIGKILL", "SIGSTOP")
+
+
+def check_spec(spec: JobSpec) -> None:
+    """Raises a `TidepoolError` that names the first thing wrong with the spec."""
+    _check_size(spec)
+    _check_command(spec)
+    _check_results(spec.results)
+    _check_checkpoints(spec)
+    check_needs(spec.needs, spec.time_limit)
+    check_range("retries", spec.retries, 0, MAX_RETRIES)
+    check_range("the number of labels", len(spec.labels), 0, MAX_LABELS)
+    if spec.array is not None:
+        check_range("array", spec.array, 1, MAX_ARRAY)
+    if len(spec.name) > MAX_NAME_CHARACTERS or not spec.name.isprintable():
+        raise _invalid(f"name must be at most {MAX_NAME_CHARACTERS} printable characters.")
+    if spec.runtime not in RUNTIMES:
+        raise _invalid(f"runtime must be one of {', '.join(RUNTIMES)}, not {spec.runtime[:80]!r}.")
+    check_name("architecture", spec.architecture)
+    for label in spec.labels:
+        check_name("label", label)
+    if spec.inputs:
+        if not re.match(DIGEST_PATTERN, spec.inputs.digest):
+            raise _invalid("inputs must name an uploaded bundle by its digest of 64 hex digits.")
+        check_range("the size of the inputs", spec.inputs.size, 0, MAX_SIZE_BYTES)
+        if spec.inputs.size > spec.disk:
+            raise _invalid(
+                f"The inputs take {spec.inputs.size:,} bytes, and the job's disk is {spec.disk:,}. "
+                "Ask for more disk."
+            )
+
+
+def check_needs(needs: Resources, time_limit: float | None) -> None:
+    check_range("memory, in bytes,", needs.memory, MIN_SIZE_BYTES, MAX_SIZE_BYTES)
+    check_range("disk, in bytes,", needs.disk, MIN_SIZE_BYTES, MAX_SIZE_BYTES)
+    check_range("cores", needs.cores, 1, MAX_CORES)
+    _check_duration("time_limit", time_limit)
+
+
+def check_key(key: str) -> None:
+    if not 0 < len(key) <= MAX_KEY_CHARACTERS or not key.isprintable():
+        raise _invalid(f"A key must be 1 to {MAX_KEY_CHARACTERS} printable characters.")
+
+
+def check_name(what: str, name: str) -> None:
+    if not re.match(NAME_PATTERN, name):
+        raise _invalid(
+            f"{name[:80]!r} is not a valid {what}. Use 1 to 63 letters, digits, dots, dashes and "
+            "underscores, starting with a letter or a digit."
+        )
+
+
+def check_range(what: str, value: float, lowest: float, highest: float) -> None:
+    if not lowest <= value <= highest:
+        raise _invalid(f"{what} must be from {lowest:,} to {highest:,}, not {value:,}.")
+
+
+def _check_size(spec: JobSpec) -> None:
+    try:
+        size = len(msgspec.msgpack.encode(spec))
+    except (OverflowError, UnicodeEncodeError):
+        raise _invalid("The job holds a number that is too large, or text that is not Unicode.") from None
+    if size > MAX_SPEC_BYTES:
+        raise TidepoolError(
+            Code.TOO_LARGE,
+            f"The job's description takes {size:,} bytes, and the limit is {MAX_SPEC_BYTES:,}. "
+            "Put long arguments and data in an input file.",
+        )
+
+
+def _check_command(spec: JobSpec) -> None:
+    if not spec.command or not spec.command[0]:
+        raise _invalid('command must name a program, as in command = ["./run.sh"].')
+    if any("\0" in text for text in (*spec.command, *spec.env, *spec.env.values())):
+        raise _invalid("command and env cannot hold a NUL character.")
+    for variable in spec.env:
+        if not variable or "=" in variable:
+            raise _invalid(f"{variable[:80]!r} cannot name a variable in env: it is empty or holds '='.")
+        if variable.startswith("TIDEPOOL_"):
+            raise _invalid(f"env cannot set {variable[:80]!r}: the pool sets the TIDEPOOL_ variables.")
+
+
+def _check_results(patterns: tuple[str, ...]) -> None:
+    check_range("the number of results", len(patterns), 0, MAX_RESULT_PATTERNS)
+    for pattern in patterns:
+        path = PurePosixPath(pattern)
+        if not pattern or "\0" in pattern or path.is_absolute() or ".." in path.parts:
+            raise _invalid(
+                f"The result {pattern[:80]!r} must be a path inside the job's directory, "
+                "with no leading '/' and no '..'."
+            )
+
+
+def _check_checkpoints(spec: JobSpec) -> None:
+    _check_duration("checkpoint_every", spec.checkpoint_every)
+    name = spec.checkpoint_signal
+    if name is not None and (name not in signal.Signals.__members__ or name in _UNCATCHABLE_SIGNALS):
+        raise _invalid(
+            f"checkpoint_signal must be a signal that a job can catch, such as SIGUSR1, not {name[:80]!r}."
+        )
+
+
+def _check_duration(what: str, seconds: float | None) -> None:
+    if seconds is not None and not 0 < seconds <= MAX_SECONDS:
+        raise _invalid(f"{what} must be more than 0 seconds and at most ten years, not {seconds}.")
+
+
+def _invalid(message: str) -> TidepoolError:
+    return TidepoolError(Code.INVALID, message)

@@ -1,0 +1,183 @@
+"""The API's requests and answers. Sizes are bytes, durations seconds, and `*_at` Unix times."""
+
+from enum import StrEnum
+
+from msgspec import Struct
+
+from tidepool.model.fleet import CampusPlan, HostInfo
+from tidepool.model.ids import Address, CampusName, HostName, JobId, LabName, UserName
+from tidepool.model.job import FINAL_STATES, Cause, JobState, Output
+from tidepool.model.spec import Bundle, JobSpec, Resources
+
+
+class Request(Struct, frozen=True, forbid_unknown_fields=True):
+    pass
+
+
+class SubmitRequest(Request, frozen=True):
+    spec: JobSpec
+    key: str | None = None  # the same key from the same user gives the same job
+
+
+class RerunRequest(Request, frozen=True):
+    key: str | None = None
+
+
+class ReleaseRequest(Request, frozen=True):
+    """Limits to raise. One that is left out stays as it is."""
+
+    memory: int | None = None
+    disk: int | None = None
+    cores: int | None = None
+    time_limit: float | None = None
+
+
+class Submitted(Struct, frozen=True):
+    id: JobId
+    jobs: int
+    repeated: bool = False  # the key was known, so nothing new was made
+
+
+class Affected(Struct, frozen=True):
+    """The answer to a hold, release, cancel or remove. `jobs` leaves out those that it did not apply to."""
+
+    id: JobId
+    jobs: int
+
+
+class HolderView(Struct, frozen=True):
+    host: HostName
+    lab: LabName
+    campus: CampusName
+
+
+class JobView(Struct, frozen=True):
+    """One job, or the summary of an array. Only an array has `counts`."""
+
+    id: JobId
+    user: UserName
+    name: str
+    state: JobState
+    reason: str
+    submitted_at: float
+    needs: Resources
+    time_limit: float | None = None
+    counts: dict[JobState, int] | None = None
+    epoch: int = 0
+    host: HostName | None = None  # the runner; once the job is over, the last one
+    lab: LabName | None = None
+    campus: CampusName | None = None
+    saved_checkpoint: int = 0  # 0 if nothing is saved
+    saved_at: float | None = None
+    holders: tuple[HolderView, ...] = ()
+    at_risk_seconds: float = 0.0  # the work that losing the runner now would lose
+    warning: str = ""  # says so if a running job has nothing saved
+    output_bytes: int = 0  # committed, of both streams
+    output: Output = Output()
+    results: Bundle | None = None
+    exit_code: int | None = None
+    retries_used: int = 0
+    started_at: float | None = None
+    ended_at: float | None = None
+
+    @property
+    def is_over(self) -> bool:
+        return self.state in FINAL_STATES
+
+
+class JobPage(Struct, frozen=True):
+    jobs: tuple[JobView, ...]
+    next: JobId | None = None  # pass it as `after` for the next page; a page may be short and not the last
+
+
+class InstanceView(Struct, frozen=True):
+    epoch: int
+    host: HostName
+    lab: LabName
+    campus: CampusName
+    resumed_from: int  # a checkpoint's number, 0 for the inputs
+    started_at: float
+    on_trial: bool = False  # it was never promoted, so it committed nothing
+    ended_at: float | None = None
+    ended: str = ""  # how, in words
+    cause: Cause | None = None  # if its host reported the end
+    exit_code: int | None = None
+    saved_checkpoint: int = 0  # the job's latest when this instance ended
+
+
+class History(Struct, frozen=True):
+    id: JobId
+    submitted_at: float
+    instances: tuple[InstanceView, ...]  # oldest first
+
+
+class HostPage(Struct, frozen=True):
+    hosts: tuple[HostInfo, ...]
+    next: HostName | None = None
+
+
+class CampusView(Struct, frozen=True):
+    name: CampusName
+    plan: CampusPlan
+    controller: str | None  # None while no connected controller serves it
+    generation: int
+    labs: tuple[LabName, ...]
+    hosts: dict[str, int]  # by `HostState`
+    slots: int  # of ready hosts
+    busy_slots: int
+    openings: int
+    jobs: int  # that it looks after
+    waiting_restores: int
+    link_use: dict[str, float]  # by lab or campus name, the share of its budget in use
+
+
+class PoolView(Struct, frozen=True):
+    campuses: tuple[CampusView, ...]
+    jobs: dict[JobState, int]
+    max_queued: int
+    users_waiting: int
+    brokers: tuple[Address, ...]
+    controllers: tuple[Address, ...]
+
+
+class UserRequest(Request, frozen=True):
+    """Makes the user, or changes the settings that are given."""
+
+    name: UserName
+    admin: bool | None = None
+    shares: int | None = None
+    quota: int | None = None
+
+
+class UserView(Struct, frozen=True):
+    name: UserName
+    admin: bool
+    shares: int
+    quota: int
+    used: int
+    tokens: int
+    jobs: dict[JobState, int]
+
+
+class Role(StrEnum):
+    BROKER = "broker"
+    SITE = "site"
+    HOST = "host"
+
+
+class JoinGrant(Request, frozen=True):
+    """What a join token lets its bearer enrol as. Only a host has a lab."""
+
+    role: Role
+    campus: CampusName
+    lab: LabName | None = None
+
+
+class Member(Struct, frozen=True):
+    name: str
+    role: Role
+    campus: CampusName
+    lab: LabName | None = None
+    key: str = ""  # the fingerprint of its public key
+    address: Address | None = None  # where a broker or a controller listens
+    revoked: bool = False
