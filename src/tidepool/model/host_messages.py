@@ -10,12 +10,13 @@ from msgspec import Struct
 
 from tidepool.model.fleet import Offer, Peer, Room
 from tidepool.model.ids import Address, Digest, HostName, JobId, RunId, Ticket
-from tidepool.model.job import Checkpoint, Ending, JobRecord, Proposal, Stamp
+from tidepool.model.job import Checkpoint, Ending, JobRecord, Proposal, Stamp, Stream
 from tidepool.model.spec import JobSpec
 
 BUSY_BEAT_SECONDS = 1.0  # for a host with an instance or a copy
 IDLE_BEAT_SECONDS = 4.0
 SILENCE_SECONDS = 2.0  # how late a beat, or the answer to one, may be
+MAX_TAIL_BYTES = 64 * 1024
 
 
 class Message(Struct, frozen=True, tag=True):
@@ -181,7 +182,26 @@ class Ask(Message, frozen=True):
     job: JobId
 
 
-JobReport: TypeAlias = Holding | TransferFailed
-JobOrder: TypeAlias = News | Prepare | ShareInputs | Discard | Due | Transfer | Abort | Ask
+class AskTail(Message, frozen=True):
+    """Send the end of what that instance has written to the stream past `after`, for `logs --live`."""
+
+    job: JobId
+    id: str
+    epoch: int
+    stream: Stream
+    after: int  # an offset in the job's whole stream, usually its committed length
+
+
+class Tail(Message, frozen=True):
+    """Not committed, and for people's eyes only. It is empty if the host does not run that epoch."""
+
+    job: JobId
+    id: str  # of the question
+    offset: int  # of `data`; past the offset asked for if there were more than MAX_TAIL_BYTES
+    data: bytes
+
+
+JobReport: TypeAlias = Holding | TransferFailed | Tail
+JobOrder: TypeAlias = News | Prepare | ShareInputs | Discard | Due | Transfer | Abort | Ask | AskTail
 FromHost: TypeAlias = Hello | Beat | Vitals | JobReport
 ToHost: TypeAlias = Welcome | TurnAway | Beat | JobOrder
