@@ -1,0 +1,78 @@
+"""One job's copies on this host, and their transfers.
+
+A copy is dropped only once a record has outlived it (rule 5). The newest such copy is kept as a delta base
+while the saved checkpoint is missing here, and its space counts as free.
+"""
+
+from math import inf
+
+from tidepool.host.core.effects import CancelTransfer, DropCopy, Effect, VerifyCopy
+from tidepool.host.core.events import Copy
+from tidepool.model.host_messages import Transfer
+from tidepool.model.ids import HostName, JobId
+from tidepool.model.job import FINAL_STATES, Checkpoint, JobRecord
+
+
+class Copies:
+    def __init__(self, host: HostName, job: JobId, effects: list[Effect]) -> None:
+        self.kept: dict[Checkpoint, Copy] = {}
+        self.transfers: dict[str, Transfer] = {}
+        self.verified_at = inf  # of the copy that was verified longest ago, or earlier
+        self.base: Checkpoint | None = None
+        self._host = host
+        self._job = job
+        self._effects = effects
+
+    def add(self, copy: Copy, now: float) -> None:
+        self.kept[copy.checkpoint] = copy
+        self.verified_at = min(self.verified_at, now)
+
+    def forget(self, checkpoint: Checkpoint) -> None:
+        self.kept.pop(checkpoint, None)
+        if checkpoint == self.base:
+            self.base = None
+        if not self.kept:
+            self.verified_at = inf
+
+    def drop(self, checkpoint: Checkpoint) -> None:
+        self.forget(checkpoint)
+        self._effects.append(DropCopy(self._job, checkpoint))
+
+    def cancel(self, transfer_id: str) -> None:
+        if self.transfers.pop(transfer_id, None):
+            self._effects.append(CancelTransfer(self._job, transfer_id))
+
+    def verify(self, now: float) -> None:
+        self._effects.extend(VerifyCopy(self._job, checkpoint) for checkpoint in self.kept)
+        self.verified_at = now if self.kept else inf
+
+    def prune(self, record: JobRecord) -> None:
+        for order in list(self.transfers.values()):
+            if record.has_outlived(order.checkpoint):
+                self.cancel(order.id)
+        outlived = [checkpoint for checkpoint in self.kept if record.has_outlived(checkpoint)]
+        wants_base = record.state not in FINAL_STATES and record.checkpoint not in self.kept
+        self.base = max(outlived, key=_age, default=None) if wants_base else None
+        for checkpoint in outlived:
+            if checkpoint != self.base:
+                self.drop(checkpoint)
+
+    def clear(self) -> None:
+        for transfer_id in list(self.transfers):
+            self.cancel(transfer_id)
+        for checkpoint in list(self.kept):
+            self.drop(checkpoint)
+
+    def disk(self) -> tuple[int, int, int]:
+        """Bytes that must stay, bytes that could be evicted, and bytes set aside for copies on their way."""
+        stored = 0
+        for index, copy in enumerate(self.kept.values()):
+            stored += copy.added if index else copy.size
+        arriving = sum(order.size for order in self.transfers.values() if order.target.name == self._host)
+        if self.base and len(self.kept) == 1 and not self.transfers:
+            return 0, stored, 0
+        return stored, 0, arriving
+
+
+def _age(checkpoint: Checkpoint) -> tuple[int, int]:
+    return checkpoint.number, checkpoint.epoch

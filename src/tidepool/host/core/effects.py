@@ -1,0 +1,104 @@
+"""What a host's core wants done. Each says which event, if any, answers it.
+
+Any work for an instance may instead be answered with `Stopped`.
+"""
+
+from typing import TypeAlias
+
+from msgspec import Struct
+
+from tidepool.model.host_messages import Holding, Prepare, Transfer, TransferFailed, Vitals
+from tidepool.model.ids import JobId, Ticket
+from tidepool.model.job import Checkpoint, Outcome, Output
+
+
+class InstanceEffect(Struct, frozen=True):
+    job: JobId
+    ticket: Ticket
+
+
+class MakeCandidate(InstanceEffect, frozen=True):
+    """Make a private, verified directory from `order.record.saved`, or else from the inputs: `Prepared`."""
+
+    order: Prepare
+
+
+class Start(InstanceEffect, frozen=True):
+    """Run the command: a `SafePoint` for each that it offers, and at last `Stopped`."""
+
+    epoch: int
+
+
+class SetDue(InstanceEffect, frozen=True):
+    """Tell the job that a checkpoint is wanted. The next `Capture` takes that back."""
+
+
+class Continue(InstanceEffect, frozen=True):
+    """Answer the safe point, or start the command again after its exit 85."""
+
+
+class Capture(InstanceEffect, frozen=True):
+    """Capture the directory, let the job go on, and upload the output so far: `Captured`."""
+
+    epoch: int
+    number: int
+    base: Checkpoint | None  # the copy to compare with
+    committed: Output
+    ran_seconds: float
+    end: Outcome | None = None
+
+
+class UploadEnd(InstanceEffect, frozen=True):
+    """Upload the rest of the output and the results: perhaps `ResultsRefused`, and at last `EndUploaded`."""
+
+    outcome: Outcome
+    committed: Output
+
+
+class Kill(InstanceEffect, frozen=True):
+    """SIGKILL the command, and keep its directory and its uploads."""
+
+
+class Remove(InstanceEffect, frozen=True):
+    """SIGKILL the command, give up all work for the instance, and delete its directory."""
+
+
+class SendCopy(Struct, frozen=True):
+    """Answered with `TransferEnded`."""
+
+    order: Transfer
+
+
+class ReceiveCopy(Struct, frozen=True):
+    """Answered with `TransferEnded`."""
+
+    order: Transfer
+
+
+class SetRate(Struct, frozen=True):
+    job: JobId
+    id: str
+    rate: int
+
+
+class CancelTransfer(Struct, frozen=True):
+    job: JobId
+    id: str
+
+
+class DropCopy(Struct, frozen=True):
+    job: JobId
+    checkpoint: Checkpoint
+
+
+class VerifyCopy(Struct, frozen=True):
+    """Answered only if it fails, with `CopyDamaged`."""
+
+    job: JobId
+    checkpoint: Checkpoint
+
+
+Report: TypeAlias = Holding | Vitals | TransferFailed  # for the controller; dropped while there is none
+InstanceWork: TypeAlias = MakeCandidate | Start | SetDue | Continue | Capture | UploadEnd | Kill | Remove
+CopyWork: TypeAlias = SendCopy | ReceiveCopy | SetRate | CancelTransfer | DropCopy | VerifyCopy
+Effect: TypeAlias = Report | InstanceWork | CopyWork

@@ -1,0 +1,89 @@
+"""What happens on a host, as told to its core. An event about something that is gone is harmless."""
+
+from typing import TypeAlias
+
+from msgspec import Struct
+
+from tidepool.model.host_messages import Abort, Ask, Discard, Due, News, Prepare, Transfer, TransferFault
+from tidepool.model.ids import JobId, Ticket
+from tidepool.model.job import Checkpoint, Ending, Outcome, Proposal
+
+
+class Copy(Struct, frozen=True):
+    """A checkpoint that is whole, verified and synced in this host's store."""
+
+    checkpoint: Checkpoint
+    size: int  # on disk, if it were the job's only copy
+    added: int  # on disk, beside the copy before it
+
+
+class InstanceEvent(Struct, frozen=True):
+    job: JobId
+    ticket: Ticket
+
+
+class Prepared(InstanceEvent, frozen=True):
+    pass
+
+
+class SafePoint(InstanceEvent, frozen=True):
+    """The job wrote its byte or exited with 85. It waits for `Continue` or `Capture`."""
+
+
+class Captured(InstanceEvent, frozen=True):
+    """The checkpoint is in the store and its output is in the vault."""
+
+    proposal: Proposal
+    copy: Copy
+
+
+class Stopped(InstanceEvent, frozen=True):
+    """The command has ended, or some work for the instance has failed for good."""
+
+    outcome: Outcome
+
+
+class EndUploaded(InstanceEvent, frozen=True):
+    ending: Ending
+
+
+class ResultsRefused(InstanceEvent, frozen=True):
+    """The results would pass the user's quota. The upload goes on trying."""
+
+    detail: str
+
+
+class TransferEnded(Struct, frozen=True):
+    job: JobId
+    id: str
+    fault: TransferFault | None = None
+    copy: Copy | None = None  # on the target, after a success
+
+
+class CopyDamaged(Struct, frozen=True):
+    """It failed verification and has been set aside."""
+
+    job: JobId
+    checkpoint: Checkpoint
+
+
+class Lending(Struct, frozen=True):
+    lending: bool
+
+
+class Probed(Struct, frozen=True):
+    problem: str  # why the sandbox cannot start, with the fix; empty if it can
+
+
+class Shutdown(Struct, frozen=True):
+    pass
+
+
+class Wake(Struct, frozen=True):
+    """The time that `HostCore.next_wake` named has come."""
+
+
+Order: TypeAlias = News | Prepare | Discard | Due | Transfer | Abort | Ask
+Progress: TypeAlias = Prepared | SafePoint | Captured | Stopped | EndUploaded | ResultsRefused
+JobEvent: TypeAlias = Order | Progress | TransferEnded | CopyDamaged
+Event: TypeAlias = JobEvent | Lending | Probed | Shutdown | Wake

@@ -1,0 +1,361 @@
+"""The host's side of docs/protocol.md.
+
+The host is the last judge of its slots and disk. It never acts on silence or on absence (rules 5 and 11), so
+the core does not even know whether a controller is listening.
+"""
+
+from collections.abc import Iterable
+from math import inf
+from typing import assert_never
+
+from tidepool.host.core import events
+from tidepool.host.core.effects import Effect, MakeCandidate, ReceiveCopy, SendCopy, SetRate
+from tidepool.host.core.events import Copy, Event, JobEvent
+from tidepool.host.core.instance import Instance, can_start
+from tidepool.host.core.share import Share
+from tidepool.model.fleet import Offer, Room
+from tidepool.model.host_messages import (
+    Abort,
+    Ask,
+    Discard,
+    Due,
+    Hello,
+    Holding,
+    News,
+    Phase,
+    Prepare,
+    Transfer,
+    TransferFailed,
+    TransferFault,
+    Vitals,
+)
+from tidepool.model.ids import HostName, JobId, RunId, Ticket
+from tidepool.model.job import Cause, Checkpoint, Outcome, Stamp
+from tidepool.model.spec import Resources
+
+SCRUB_EVERY_SECONDS = 6 * 3600.0
+SCRUB_PAUSE_SECONDS = 60.0  # between two jobs' copies, or while the host is busy
+DISK_NEWS_FRACTION = 20
+RECLAIMED = "its owner has reclaimed the host"
+SHUTTING_DOWN = "the host's agent is shutting down"
+
+
+class HostCore:
+    """`handle` takes each event and returns what to do. Times are seconds on any monotonic clock.
+
+    Whoever drives it keeps the connection, its heartbeats and the highest generation and stamp. It passes
+    in `Wake` when `next_wake` comes, and looks at `next_wake` again after every event.
+    """
+
+    def __init__(
+        self,
+        name: HostName,
+        run: RunId,
+        offer: Offer,
+        now: float,
+        copies: Iterable[tuple[JobId, Copy]] = (),
+    ) -> None:
+        """`copies` are those that an earlier run left and that have been verified again, oldest first."""
+        self.name = name
+        self.run = run
+        self.offer = offer
+        self._effects: list[Effect] = []
+        self._shares: dict[JobId, Share] = {}
+        self._instances: dict[JobId, Instance] = {}
+        self._sequence = self._tickets = 0
+        self._not_lending = self._unfit = ""
+        self._kept_bytes = self._evictable_bytes = self._arriving_bytes = 0
+        self._scrub_at = inf
+        for job, copy in copies:
+            share = self._share(job)
+            self._keep(share, copy, now)
+            self._count(share)
+            share.must_report = False
+        self._vitals = self._new_vitals(self._room())
+
+    @property
+    def next_wake(self) -> float:
+        """When `Wake` is next wanted; infinity if never."""
+        moment = self._scrub_at
+        for instance in self._instances.values():
+            moment = min(moment, instance.wake_at)
+        return moment
+
+    @property
+    def is_busy(self) -> bool:
+        """Whether it has anything of any job, and so must beat often."""
+        return bool(self._shares)
+
+    def ticket_of(self, job: JobId, epoch: int) -> Ticket | None:
+        """The ticket that is that epoch's runner. A trial shows nothing."""
+        instance = self._instances.get(job)
+        return instance.ticket if instance and instance.is_runner and instance.epoch == epoch else None
+
+    def hello(self, port: int, generation: int, stamp: Stamp | None, now: float) -> Hello:
+        """The first message of a new connection. Reports returned from now on must follow it."""
+        self._vitals = self._new_vitals(self._room())
+        holdings = tuple(
+            self._holding(share, now)
+            for share in self._shares.values()
+            if share.instance or share.copies.kept
+        )
+        return Hello(self.run, port, self.offer, self._vitals, holdings, generation, stamp)
+
+    def handle(self, event: Event, now: float) -> list[Effect]:
+        match event:
+            case events.Wake():
+                touched = self._with_instances()
+                if now >= self._scrub_at:
+                    self._scrub(now)
+            case events.Lending() | events.Shutdown():
+                touched = self._with_instances()
+                self._change_lending(event, now)
+            case events.Probed():
+                touched = []
+                self._unfit = event.problem
+            case _:
+                touched = [self._share(event.job)]
+                self._apply(touched[0], event, now)
+        self._settle(touched, now)
+        effects = self._effects.copy()
+        self._effects.clear()
+        return effects
+
+    def _apply(self, share: Share, event: JobEvent, now: float) -> None:
+        instance = share.instance
+        match event:
+            case events.InstanceEvent():
+                self._progress(share, event, now)
+            case News(record=record):
+                if record:
+                    share.learn(record)
+                else:
+                    share.remove_instance()
+                    share.copies.clear()
+            case Due():
+                if instance:
+                    instance.want(event, now)
+            case Transfer():
+                self._transfer(share, event)
+            case events.TransferEnded():
+                self._end_transfer(share, event, now)
+            case Prepare():
+                self._prepare(share, event, now)
+            case Discard():
+                if instance and instance.ticket == event.ticket and not instance.is_runner:
+                    share.remove_instance()
+                share.must_report = True
+            case Abort():
+                share.copies.cancel(event.id)
+            case Ask():
+                share.must_report = True
+            case events.CopyDamaged():
+                self._lose_copy(share, event.checkpoint, now)
+            case _:
+                assert_never(event)
+
+    def _progress(self, share: Share, event: events.Progress, now: float) -> None:
+        if isinstance(event, events.Captured):
+            self._keep(share, event.copy, now)
+        instance, record = share.instance, share.record
+        if not (instance and record and instance.ticket == event.ticket):
+            return
+        match event:
+            case events.SafePoint():
+                instance.safe_point(record, share.copies.kept, now)
+            case events.Captured():
+                instance.captured(event.proposal)
+            case events.Prepared():
+                instance.prepared()
+            case events.Stopped():
+                instance.stopped(event.outcome, now)
+            case events.EndUploaded():
+                instance.uploaded(event.ending)
+            case events.ResultsRefused():
+                instance.refused(event.detail, now)
+            case _:
+                assert_never(event)
+
+    def _prepare(self, share: Share, order: Prepare, now: float) -> None:
+        share.learn(order.record)
+        share.must_report = True
+        record = share.record
+        assert record is not None
+        overtaken = record.checkpoint != order.record.checkpoint or record.needs != order.record.needs
+        if share.instance or overtaken or not can_start(record):
+            return
+        self._count(share)
+        self._tickets += 1
+        share.instance = instance = Instance(f"{self.run}-{self._tickets}", order, self._effects)
+        if refusal := self._refuse(share, instance):
+            instance.has_directory = False
+            instance.abandon(refusal, now)
+        else:
+            self._effects.append(MakeCandidate(order.job, instance.ticket, order))
+
+    def _refuse(self, share: Share, candidate: Instance) -> Outcome | None:
+        room = self._room()
+        if reason := self._not_lending or self._unfit:
+            return Outcome(Cause.NO_ROOM, detail=reason)
+        if candidate.needs.disk > room.free.disk - self._arriving_bytes:
+            return Outcome(Cause.NO_ROOM, detail="the host's lent disk is full")
+        if candidate.has_slot and not room.fits(candidate.needs):
+            return Outcome(Cause.NO_ROOM, detail="the host has no free slot of that size")
+        if candidate.origin and candidate.origin not in share.copies.kept:
+            return Outcome(Cause.BAD_COPY, detail="the host has no copy of the saved checkpoint")
+        return None
+
+    def _transfer(self, share: Share, order: Transfer) -> None:
+        copies = share.copies
+        sending = order.source.name == self.name
+        if running := copies.transfers.get(order.id):
+            if running.rate != order.rate:
+                copies.transfers[order.id] = order
+                self._effects.append(SetRate(order.job, order.id, order.rate))
+        elif not sending and order.checkpoint in copies.kept:
+            share.must_report = True
+        elif fault := self._transfer_fault(share, order, sending):
+            self._effects.append(TransferFailed(order.job, order.id, fault))
+        else:
+            copies.transfers[order.id] = order
+            self._effects.append(SendCopy(order) if sending else ReceiveCopy(order))
+
+    def _transfer_fault(self, share: Share, order: Transfer, sending: bool) -> TransferFault | None:
+        if share.record and share.record.has_outlived(order.checkpoint):
+            return TransferFault.BROKEN
+        if sending:
+            return None if order.checkpoint in share.copies.kept else TransferFault.BAD_SOURCE
+        fits = order.size <= self._room().free.disk - self._arriving_bytes
+        return None if fits and not self._not_lending else TransferFault.FULL
+
+    def _end_transfer(self, share: Share, ended: events.TransferEnded, now: float) -> None:
+        order = share.copies.transfers.pop(ended.id, None)
+        if ended.copy:
+            self._keep(share, ended.copy, now)
+        elif order and ended.fault:
+            self._effects.append(TransferFailed(ended.job, ended.id, ended.fault))
+            if ended.fault is TransferFault.BAD_SOURCE and order.source.name == self.name:
+                share.copies.verify(now)
+
+    def _keep(self, share: Share, copy: Copy, now: float) -> None:
+        share.copies.add(copy, now)
+        share.must_report = True
+        if share.record:
+            share.copies.prune(share.record)
+        self._scrub_at = min(self._scrub_at, now + SCRUB_EVERY_SECONDS)
+
+    def _lose_copy(self, share: Share, checkpoint: Checkpoint, now: float) -> None:
+        if checkpoint not in share.copies.kept:
+            return
+        share.copies.forget(checkpoint)
+        share.copies.verify(now)  # the others may be built on the same blocks
+        share.must_report = True
+        instance = share.instance
+        if instance and instance.proposal and instance.proposal.checkpoint == checkpoint:
+            instance.abandon(Outcome(Cause.HOST_FAULT, detail="the host's disk damaged a checkpoint"), now)
+
+    def _change_lending(self, event: events.Lending | events.Shutdown, now: float) -> None:
+        if isinstance(event, events.Shutdown):
+            self._not_lending = SHUTTING_DOWN
+        elif self._not_lending != SHUTTING_DOWN:
+            self._not_lending = "" if event.lending else RECLAIMED
+        if not self._not_lending:
+            return
+        for instance in self._instances.values():
+            # A reclaim signals nothing, so an end from before it is real, and its upload may go on.
+            if instance.phase is not Phase.FINISHING or self._not_lending == SHUTTING_DOWN:
+                instance.abandon(Outcome(Cause.LOST, detail=self._not_lending), now)
+
+    def _scrub(self, now: float) -> None:
+        shares = self._shares.values()
+        oldest = min((share.copies for share in shares), key=lambda copies: copies.verified_at, default=None)
+        self._scrub_at = oldest.verified_at + SCRUB_EVERY_SECONDS if oldest else inf
+        if oldest and now >= self._scrub_at:
+            if not (self._not_lending or any(share.copies.transfers for share in shares)):
+                oldest.verify(now)
+            self._scrub_at = now + SCRUB_PAUSE_SECONDS
+
+    def _settle(self, touched: list[Share], now: float) -> None:
+        """Do what has become possible, and report what has changed."""
+        for share in touched:
+            share.advance(now)
+            self._count(share)
+        room = self._room()
+        if self._evictable_bytes:
+            self._evict(room.free.disk - self._arriving_bytes)
+        if self._is_news(room):
+            self._vitals = self._new_vitals(room)
+            self._effects.append(self._vitals)
+        for share in touched:
+            if share.must_report:
+                share.must_report = False
+                self._effects.append(self._holding(share, now))
+            if share.is_empty:
+                self._shares.pop(share.job, None)
+
+    def _evict(self, spare_bytes: int) -> None:
+        if self._evictable_bytes <= spare_bytes:
+            return
+        for share in list(self._shares.values()):
+            if self._evictable_bytes > spare_bytes and share.copies.base and share.disk[1]:
+                share.copies.drop(share.copies.base)
+                self._count(share)
+                if share.is_empty:
+                    del self._shares[share.job]
+
+    def _count(self, share: Share) -> None:
+        """Bring the host's totals up to date with one job's part of them."""
+        before, after = share.disk, share.copies.disk()
+        share.disk = after
+        self._kept_bytes += after[0] - before[0]
+        self._evictable_bytes += after[1] - before[1]
+        self._arriving_bytes += after[2] - before[2]
+        if share.instance:
+            self._instances[share.job] = share.instance
+        else:
+            self._instances.pop(share.job, None)
+
+    def _room(self) -> Room:
+        total = self.offer.total
+        slots, memory, disk, cores = (
+            self.offer.slots,
+            total.memory,
+            total.disk - self._kept_bytes,
+            total.cores,
+        )
+        for instance in self._instances.values():
+            needs = instance.needs
+            if instance.has_directory:
+                disk -= needs.disk
+            if instance.has_slot:
+                slots, memory, cores = slots - 1, memory - needs.memory, cores - needs.cores
+        return Room(slots, Resources(memory, max(disk, 0), cores))
+
+    def _is_news(self, room: Room) -> bool:
+        told = self._vitals
+        return (
+            room.slots != told.room.slots
+            or room.free.memory != told.room.free.memory
+            or room.free.cores != told.room.free.cores
+            or abs(room.free.disk - told.room.free.disk) * DISK_NEWS_FRACTION > told.room.free.disk
+            or told.fit == bool(self._unfit)
+            or told.reason != (self._not_lending or self._unfit)
+        )
+
+    def _new_vitals(self, room: Room) -> Vitals:
+        self._sequence += 1
+        reason = self._not_lending or self._unfit
+        return Vitals(self._sequence, room, not self._not_lending, not self._unfit, reason)
+
+    def _holding(self, share: Share, now: float) -> Holding:
+        self._sequence += 1
+        report = share.instance.report(now) if share.instance else None
+        return Holding(share.job, self.run, self._sequence, report, tuple(share.copies.kept))
+
+    def _share(self, job: JobId) -> Share:
+        if job not in self._shares:
+            self._shares[job] = Share(self.name, job, self._effects)
+        return self._shares[job]
+
+    def _with_instances(self) -> list[Share]:
+        return [self._shares[job] for job in self._instances]

@@ -1,0 +1,244 @@
+"""One ticket's life: candidate, trial or runner, and its end.
+
+- It starts at most once, and only when a record names its ticket (rule 7).
+- A trial captures and uploads nothing (rule 6), and a runner has one save in flight (rule 10).
+- An end that the host's shutdown may have caused is never reported as the job's (rule 12).
+"""
+
+from collections.abc import Container
+from math import inf
+
+from tidepool.host.core.effects import Capture, Continue, Effect, Kill, Remove, SetDue, Start, UploadEnd
+from tidepool.model.host_messages import Due, InstanceReport, Phase, Prepare
+from tidepool.model.ids import Ticket
+from tidepool.model.job import (
+    FINAL_STATES,
+    Cause,
+    Checkpoint,
+    Ending,
+    JobRecord,
+    JobState,
+    Outcome,
+    Proposal,
+)
+
+SLOW_END_SECONDS = 20.0  # an end that takes longer than this to upload is also saved as a checkpoint
+# A shutdown may signal the job before the agent, so an end is believed only once the agent has outlived it.
+SUCCESS_DOUBT_SECONDS = 0.25
+FAILURE_DOUBT_SECONDS = 1.0
+RARE_GAP_INTERVALS = 0.5  # taking safe points this far apart at most doubles the rate of saves
+ASSUMED_INTERVAL_SECONDS = 120.0  # until a controller names one
+
+_FINAL_CAUSES = frozenset({Cause.EXITED, Cause.MISSING_RESULT, Cause.TIME_LIMIT})
+_UPLOADED_CAUSES = _FINAL_CAUSES | {Cause.KILLED, Cause.CANNOT_START}
+_SLOT_PHASES = frozenset({Phase.PREPARING, Phase.READY, Phase.RUNNING})
+
+
+class Instance:
+    """Methods take note of what happened; `advance` then does whatever has become possible."""
+
+    def __init__(self, ticket: Ticket, order: Prepare, effects: list[Effect]) -> None:
+        record = order.record
+        self.job = order.job
+        self.ticket = ticket
+        self.needs = record.needs
+        self.origin = record.checkpoint
+        self.phase = Phase.PREPARING
+        self.epoch = 0
+        self.is_runner = False
+        self.has_directory = True
+        self.proposal: Proposal | None = None
+        self.wake_at = inf
+        self._effects = effects
+        self._retries = order.spec.retries
+        self._started_at: float | None = None
+        self._stopped_at = inf
+
+        self._number = self.origin.number if self.origin else 0  # of the latest capture
+        self._capturing = False
+        self._due: Due | None = None
+        self._due_at = inf
+        self._due_shown = False
+        self._interval = order.spec.checkpoint_every or ASSUMED_INTERVAL_SECONDS
+        self._last_safe_point = 0.0
+        self._owes_capture = self.origin is None
+
+        self._saved_end = record.saved.end if record.saved else None
+        self._outcome: Outcome | None = None
+        self._believe_at = 0.0
+        self._save_end_at = inf
+        self._uploading = False
+        self._refusal: Outcome | None = None
+        self._ending: Ending | None = None
+
+    @property
+    def has_slot(self) -> bool:
+        return self.phase in _SLOT_PHASES and self._saved_end is None
+
+    @property
+    def _saving(self) -> bool:
+        return self._capturing or self.proposal is not None
+
+    def report(self, now: float) -> InstanceReport:
+        ending = self._ending if self.phase is Phase.ENDED else None
+        return InstanceReport(
+            self.ticket, self.phase, self.origin, self.epoch, self._ran(now), self.proposal, ending
+        )
+
+    def learn(self, record: JobRecord) -> None:
+        for placement in (record.runner, record.trial):
+            if placement and placement.ticket == self.ticket:
+                self.epoch = placement.epoch
+                self.is_runner = placement is record.runner
+        if self.proposal and self.proposal.checkpoint == record.checkpoint:
+            self._saved_end = self.proposal.end
+            self.proposal = None
+
+    def is_stale(self, record: JobRecord) -> bool:
+        if self.epoch:
+            return record.has_closed(self.epoch)
+        return not can_start(record) or record.checkpoint != self.origin or record.needs != self.needs
+
+    def prepared(self) -> None:
+        if self.phase is Phase.PREPARING:
+            self.phase = Phase.READY
+
+    def want(self, due: Due, now: float) -> None:
+        if self.epoch not in (0, due.epoch) or due.number <= self._number:
+            return
+        self._due, self._due_at, self._interval = due, now + due.after, due.interval
+
+    def safe_point(self, record: JobRecord, copies: Container[Checkpoint], now: float) -> None:
+        if self.phase is not Phase.RUNNING:
+            return
+        rare = now - self._last_safe_point >= RARE_GAP_INTERVALS * self._interval
+        self._last_safe_point = now
+        # One that must be let pass is made up for at the next, whether or not that is due.
+        self._owes_capture |= rare
+        if self.is_runner and not self._saving and (self._owes_capture or now >= self._wanted_at()):
+            self._capture(record, copies, now)
+        else:
+            self._effects.append(Continue(self.job, self.ticket))
+
+    def captured(self, proposal: Proposal) -> None:
+        self._capturing = False
+        if self.phase is not Phase.ENDED:
+            self.proposal = proposal
+
+    def stopped(self, outcome: Outcome, now: float) -> None:
+        if outcome.cause not in _UPLOADED_CAUSES:
+            self.abandon(outcome, now)
+        elif self.phase is Phase.RUNNING:
+            self._finish(outcome, now)
+            doubt = SUCCESS_DOUBT_SECONDS if outcome.exit_code == 0 else FAILURE_DOUBT_SECONDS
+            self._believe_at = now + doubt
+        elif self.phase in (Phase.PREPARING, Phase.READY):
+            self.abandon(outcome, now)
+
+    def uploaded(self, ending: Ending) -> None:
+        if self.phase is Phase.FINISHING:
+            self._ending = ending
+
+    def refused(self, detail: str, now: float) -> None:
+        self._refusal = Outcome(Cause.OVER_QUOTA, detail=detail)
+        self._save_end_at = now
+
+    def abandon(self, outcome: Outcome, now: float) -> None:
+        """End with nothing to commit. A proposal stays listed, because it can still be saved."""
+        if self.phase is not Phase.ENDED:
+            self.phase = Phase.ENDED
+            self._stopped_at = min(self._stopped_at, now)
+            self._ending = Ending(outcome)
+            self.remove()
+
+    def remove(self) -> None:
+        if self.has_directory:
+            self.has_directory = False
+            self._effects.append(Remove(self.job, self.ticket))
+
+    def advance(self, record: JobRecord, copies: Container[Checkpoint], now: float) -> None:
+        self.wake_at = inf
+        if self.phase is Phase.READY and self.epoch:
+            self._start(now)
+        if self.phase is Phase.RUNNING:
+            self._run(record, now)
+        if self.phase is Phase.FINISHING and self.is_runner:
+            self._drain(record, copies, now)
+
+    def _start(self, now: float) -> None:
+        self._started_at = self._last_safe_point = now
+        if self._saved_end:
+            self._finish(self._saved_end, now)
+        else:
+            self.phase = Phase.RUNNING
+            self._effects.append(Start(self.job, self.ticket, self.epoch))
+
+    def _run(self, record: JobRecord, now: float) -> None:
+        assert self._started_at is not None
+        limit = record.time_limit
+        if limit is not None and self._has_come(self._started_at + limit - record.ran_seconds, now):
+            self._effects.append(Kill(self.job, self.ticket))
+            self._finish(Outcome(Cause.TIME_LIMIT, detail=f"it reached its time limit of {limit:g} s"), now)
+        elif self.is_runner and not (self._saving or self._due_shown):
+            self._due_shown = self._has_come(self._wanted_at(), now)
+            if self._due_shown:
+                self._effects.append(SetDue(self.job, self.ticket))
+
+    def _finish(self, outcome: Outcome, now: float) -> None:
+        self.phase = Phase.FINISHING
+        self._outcome = outcome
+        self._stopped_at = now
+
+    def _drain(self, record: JobRecord, copies: Container[Checkpoint], now: float) -> None:
+        outcome = self._outcome
+        assert outcome is not None
+        if outcome.cause is Cause.EXITED and outcome.exit_code != 0 and record.failures < self._retries:
+            self._ending = Ending(outcome)  # the retry commits nothing of this attempt
+        elif not self._uploading:
+            self._uploading = True
+            self._save_end_at = now + SLOW_END_SECONDS
+            self._effects.append(UploadEnd(self.job, self.ticket, outcome, record.output))
+        if not self._has_come(self._believe_at, now):
+            return
+        if self._ending:
+            self.phase = Phase.ENDED
+        elif self._saved_end or outcome.cause not in _FINAL_CAUSES:
+            if self._refusal:
+                self.abandon(self._refusal, now)
+        elif not self._saving and self._has_come(self._save_end_at, now):
+            self._capture(record, copies, now)
+
+    def _capture(self, record: JobRecord, copies: Container[Checkpoint], now: float) -> None:
+        self._number += 1
+        self._capturing = True
+        self._owes_capture = self._due_shown = False
+        base = record.checkpoint if record.checkpoint in copies else None
+        self._effects.append(
+            Capture(
+                self.job,
+                self.ticket,
+                self.epoch,
+                self._number,
+                base,
+                record.output,
+                self._ran(now),
+                self._outcome,
+            )
+        )
+
+    def _wanted_at(self) -> float:
+        due = self._due
+        return self._due_at if due and due.epoch == self.epoch and due.number > self._number else inf
+
+    def _has_come(self, moment: float, now: float) -> bool:
+        """If it has not, ask to be woken then."""
+        if now < moment:
+            self.wake_at = min(self.wake_at, moment)
+        return now >= moment
+
+    def _ran(self, now: float) -> float:
+        return 0.0 if self._started_at is None else min(now, self._stopped_at) - self._started_at
+
+
+def can_start(record: JobRecord) -> bool:
+    return record.state not in FINAL_STATES and record.state is not JobState.HELD

@@ -1,0 +1,47 @@
+"""All that a host has of one job: the latest record that it has seen, at most one instance, and copies."""
+
+from tidepool.host.core.copies import Copies
+from tidepool.host.core.effects import Effect
+from tidepool.host.core.instance import Instance
+from tidepool.model.ids import HostName, JobId
+from tidepool.model.job import JobRecord
+
+
+class Share:
+    def __init__(self, host: HostName, job: JobId, effects: list[Effect]) -> None:
+        self.job = job
+        self.record: JobRecord | None = None  # None until there is news; a holder needs none to keep a copy
+        self.instance: Instance | None = None
+        self.copies = Copies(host, job, effects)
+        self.must_report = False
+        self.disk = (0, 0, 0)  # what `Copies.disk` said when the host last added it up
+        self._reported_instance: object = None
+
+    @property
+    def is_empty(self) -> bool:
+        return not (self.instance or self.copies.kept or self.copies.transfers)
+
+    def learn(self, record: JobRecord) -> None:
+        if self.record and record.version <= self.record.version:
+            return
+        self.record = record
+        if self.instance:
+            self.instance.learn(record)
+            if self.instance.is_stale(record):
+                self.remove_instance()
+        self.copies.prune(record)
+
+    def remove_instance(self) -> None:
+        if self.instance:
+            self.instance.remove()
+            self.instance = None
+
+    def advance(self, now: float) -> None:
+        state = None
+        if instance := self.instance:
+            assert self.record is not None
+            instance.advance(self.record, self.copies.kept, now)
+            state = (instance.ticket, instance.phase, instance.epoch, instance.proposal)
+        if state != self._reported_instance:
+            self._reported_instance = state
+            self.must_report = True
