@@ -1,0 +1,86 @@
+"""A fleet file: the campuses, their labs and the links between them."""
+
+import re
+import zoneinfo
+from pathlib import Path
+from typing import Annotated
+
+from msgspec import Meta, Struct, field
+
+from tidepool.config.fields import Count, Name, Rate, Size, parsed_by
+from tidepool.config.reader import BadValue, Place, read_toml
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.fleet import CampusPlan, LabPlan
+
+_CAMPUS = CampusPlan("")
+_LAB = LabPlan("")
+
+
+def _time_of_day(text: str) -> int:
+    match = re.fullmatch(r"([01]?[0-9]|2[0-3]):([0-5][0-9])(?::([0-5][0-9]))?|24:00", text.strip())
+    if not match:
+        raise TidepoolError(Code.INVALID, f'{text[:40]!r} is not a 24-hour time such as "18:00".')
+    hours, minutes, seconds = (int(part or 0) for part in match.groups())
+    return hours * 3600 + minutes * 60 + seconds
+
+
+def _timezone(text: str) -> str:
+    try:
+        return text if text == "UTC" else zoneinfo.ZoneInfo(text).key
+    except (zoneinfo.ZoneInfoNotFoundError, ValueError, OSError):
+        raise TidepoolError(
+            Code.INVALID, f'{text[:60]!r} is not a time zone known here. Write one such as "Europe/London".'
+        ) from None
+
+
+class LabEntry(Struct, frozen=True):
+    name: Name
+    link: Rate = _LAB.link
+    closes: Annotated[int, parsed_by(_time_of_day)] | None = None
+    # The rest describe the hosts of a local pool. Real hosts say these things for themselves.
+    hosts: Annotated[int, Meta(ge=0, le=10_000)] = 2
+    labels: tuple[Name, ...] = ()
+    architecture: Name | None = None
+    slots: Count = 1
+    cores: Count | None = None
+    memory: Size | None = None
+    disk: Size | None = None
+
+
+class CampusEntry(Struct, frozen=True):
+    name: Name
+    uplink: Rate = _CAMPUS.uplink
+    host_link: Rate = _CAMPUS.host_link
+    share: Annotated[float, Meta(gt=0, le=1)] = _CAMPUS.share
+    timezone: Annotated[str, parsed_by(_timezone)] = _CAMPUS.timezone
+    labs: tuple[LabEntry, ...] = field(default=(), name="lab")
+
+    @property
+    def plan(self) -> CampusPlan:
+        labs = tuple(LabPlan(lab.name, lab.link, lab.closes) for lab in self.labs)
+        return CampusPlan(self.name, self.uplink, self.host_link, self.share, self.timezone, labs)
+
+
+class Fleet(Struct, frozen=True):
+    campuses: Annotated[tuple[CampusEntry, ...], Meta(min_length=1)] = field(name="campus")
+
+    def __post_init__(self) -> None:
+        seen: set[str] = set()
+        for index, campus in enumerate(self.campuses):
+            places: list[tuple[str, Place]] = [(campus.name, ())]
+            places += [(lab.name, ("lab", number)) for number, lab in enumerate(campus.labs)]
+            for name, place in places:
+                if name in seen:
+                    raise BadValue(
+                        ("campus", index, *place, "name"),
+                        f"the name {name!r} is used twice. Every campus and lab needs its own.",
+                    )
+                seen.add(name)
+
+    @property
+    def plans(self) -> tuple[CampusPlan, ...]:
+        return tuple(campus.plan for campus in self.campuses)
+
+
+def read_fleet(path: Path) -> Fleet:
+    return read_toml(path, Fleet)

@@ -1,0 +1,63 @@
+"""A node's node.toml: what its administrator may change. Who the node is comes from its credentials."""
+
+import platform
+from typing import Annotated
+
+from msgspec import Meta, Struct, field, structs
+
+from tidepool.config.fields import Count, HostAndPort, Name, Size
+from tidepool.config.reader import BadValue
+from tidepool.config.writer import toml_value
+from tidepool.model.fleet import Offer
+from tidepool.model.spec import GIB, Resources
+from tidepool.model.units import exact_size
+from tidepool.net.addresses import as_ip, split_address
+
+_SIZES = ("memory", "disk", "default_quota")
+
+
+class BrokerSettings(Struct, frozen=True):
+    max_queued: Annotated[int, Meta(ge=0, le=1 << 62)] = 2_000_000
+    default_quota: Size = 1024 * GIB  # of the vault, for a user who was given no other
+
+
+class HostSettings(Struct, frozen=True):
+    """What the host lends, over all its slots. Instances and other hosts' copies share the disk."""
+
+    slots: Count
+    cores: Count
+    memory: Size
+    disk: Size
+    labels: tuple[Name, ...] = ()
+    architecture: Name = field(default_factory=platform.machine)
+
+    @property
+    def offer(self) -> Offer:
+        return Offer(
+            self.slots, Resources(self.memory, self.disk, self.cores), self.architecture, self.labels
+        )
+
+
+class NodeFile(Struct, frozen=True):
+    listen: HostAndPort
+    advertise: HostAndPort | None = None  # where others reach a server, if not at `listen`
+    brokers: tuple[HostAndPort, ...] = ()  # the first to try; empty for the broker that founded the pool
+    broker: BrokerSettings | None = None
+    host: HostSettings | None = None
+
+    def __post_init__(self) -> None:
+        if as_ip(split_address(self.listen)[0]) is None:
+            raise BadValue(("listen",), "`listen` takes an IP address. Put a DNS name in `advertise`.")
+
+    def as_toml(self) -> str:
+        lines = ["# This node's settings. Restart it after a change."]
+        for key, value in structs.asdict(self).items():
+            if isinstance(value, Struct):
+                lines += ["", f"[{key}]", *(_line(*item) for item in structs.asdict(value).items())]
+            elif value:
+                lines.append(_line(key, value))
+        return "\n".join(lines) + "\n"
+
+
+def _line(key: str, value: object) -> str:
+    return f"{key} = {toml_value(exact_size(value) if key in _SIZES and isinstance(value, int) else value)}"

@@ -1,0 +1,45 @@
+"""Addresses are `host:port`, with an IPv6 host in brackets."""
+
+import ipaddress
+import re
+
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import Address
+
+_ADDRESS = re.compile(r"(?:\[([0-9A-Fa-f:.]+)\]|([A-Za-z0-9][A-Za-z0-9.-]{0,252})):([0-9]{1,5})")
+
+
+def split_address(address: Address) -> tuple[str, int]:
+    match = _ADDRESS.fullmatch(address)
+    if not match or int(match[3]) > 65535:
+        raise TidepoolError(
+            Code.INVALID, f"{address[:80]!r} is not an address. Write HOST:PORT, such as 10.0.0.5:7700."
+        )
+    return match[1] or match[2], int(match[3])
+
+
+def join_address(host: str, port: int) -> Address:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def checked_address(text: str) -> Address:
+    return join_address(*split_address(text.strip()))
+
+
+def as_ip(host: str) -> ipaddress.IPv4Address | ipaddress.IPv6Address | None:
+    """None for a DNS name."""
+    try:
+        return ipaddress.ip_address(host)
+    except ValueError:
+        return None
+
+
+def is_wildcard(host: str) -> bool:
+    ip = as_ip(host)
+    return ip is not None and ip.is_unspecified
+
+
+def source_ip(listen: Address) -> str | None:
+    """Where a node dials from: the IP that it listens on, unless that is every one."""
+    host, _ = split_address(listen)
+    return None if is_wildcard(host) else host

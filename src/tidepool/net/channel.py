@@ -1,0 +1,237 @@
+"""A typed, two-way stream of messages: one websocket whose frames are msgpack lists.
+
+    async with accept(request, FromHost, SMALL_FRAME_BYTES) as channel:
+        async for message in channel:
+            channel.send(answer)
+    return channel.response
+
+Whatever ends a channel, its iteration simply stops and `reason` says why. Nothing outlives the connection.
+"""
+
+import asyncio
+import functools
+from collections import deque
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
+from typing import Any, Generic, TypeVar
+
+import aiohttp
+import msgspec
+from aiohttp import web
+
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.formats import Format
+from tidepool.model.ids import Address
+from tidepool.net.http import CONNECT_SECONDS
+from tidepool.net.identity import Identity, identity_in
+
+SMALL_FRAME_BYTES = 8 << 20  # the most that is taken from a host
+LARGE_FRAME_BYTES = 256 << 20  # from a broker or controller: an `Assign` holds the whole directory
+WIRE_HEADER = "Tidepool-Wire"
+
+_BATCH_BYTES = 256 << 10  # small enough to decode without holding up the reader's loop
+_WRITE_SECONDS = 60.0
+_CLOSE_SECONDS = 1.0
+_CLOSE_REASON_BYTES = 120  # a websocket's close frame holds no more
+_OUR_VERSION = {WIRE_HEADER: str(Format.WIRE.version)}
+
+In = TypeVar("In")
+Out = TypeVar("Out")
+
+
+class Channel(Generic[In, Out]):
+    """Made by `accept` or `connect`. Only one task may iterate; any code on the loop may send or abort."""
+
+    def __init__(
+        self,
+        socket: web.WebSocketResponse | aiohttp.ClientWebSocketResponse,
+        transport: asyncio.Transport,
+        receives: object,
+        max_queued_bytes: int,
+    ) -> None:
+        peer = identity_in(transport.get_extra_info("peercert"))
+        if peer is None:
+            transport.abort()
+            raise ConnectionError("the peer is not a member of this pool")
+        self.peer: Identity = peer
+        self.peer_ip: str = transport.get_extra_info("peername", ("",))[0]
+        self.reason = ""  # why it closed; empty while it is open
+        self._socket = socket
+        self._transport = transport
+        self._decoder = _decoder(receives)
+        self._max_queued_bytes = max_queued_bytes
+        self._queue: deque[bytes] = deque()
+        self._queued_bytes = 0
+        self._wake_writer = asyncio.Event()
+
+    @property
+    def closed(self) -> bool:
+        return bool(self.reason)
+
+    @property
+    def response(self) -> web.WebSocketResponse:
+        """What the handler that accepted this channel returns."""
+        assert isinstance(self._socket, web.WebSocketResponse)
+        return self._socket
+
+    def send(self, message: Out) -> None:
+        """Never blocks or raises. What is sent in one turn of the loop leaves together, in order."""
+        if self.closed:
+            return
+        encoded = msgspec.msgpack.encode(message)
+        self._queue.append(encoded)
+        self._queued_bytes += len(encoded)
+        self._wake_writer.set()
+        if self._queued_bytes > self._max_queued_bytes:
+            self.abort("the peer is not reading")
+
+    def close(self, reason: str = "closed") -> None:
+        """Sends what is queued, then ends. Nothing more is received. The peer is told the reason."""
+        self.reason = self.reason or reason
+        self._wake_writer.set()
+
+    def abort(self, reason: str = "aborted") -> None:
+        """Ends at once, and drops what is queued."""
+        self._queue.clear()
+        self.close(reason)
+        self._transport.abort()
+
+    async def __aiter__(self) -> AsyncIterator[In]:
+        while batch := await self.receive_batch():
+            for message in batch:
+                if self.closed:
+                    return
+                yield message
+
+    async def receive_batch(self) -> list[In]:
+        """The messages of the next frame; empty once the channel has ended."""
+        while not self.closed:
+            frame = await self._socket.receive()
+            if frame.type is aiohttp.WSMsgType.BINARY:
+                try:
+                    batch: list[In] = self._decoder.decode(frame.data)
+                except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+                    self.close(f"malformed message: {error}")
+                else:
+                    if batch and not self.closed:
+                        return batch
+            elif frame.type is aiohttp.WSMsgType.TEXT:
+                self.close("malformed message: text in place of msgpack")
+            elif frame.type is aiohttp.WSMsgType.CLOSE:
+                self.close(f"the peer closed the connection: {frame.extra or frame.data}")
+            elif frame.type is aiohttp.WSMsgType.ERROR:
+                self.abort(f"the connection failed: {frame.data}")
+            else:
+                self.abort("the connection was lost")
+        return []
+
+    async def _write(self) -> None:
+        try:
+            while self._queue or not self.closed:
+                if self._queue:
+                    async with asyncio.timeout(_WRITE_SECONDS):
+                        await self._socket.send_bytes(self._next_frame())
+                else:
+                    self._wake_writer.clear()
+                    await self._wake_writer.wait()
+            farewell = self.reason.encode("ascii", "replace")[:_CLOSE_REASON_BYTES]
+            async with asyncio.timeout(_CLOSE_SECONDS):
+                await self._socket.close(message=farewell)
+        except TimeoutError:
+            self.abort("the peer is not reading")
+        except (OSError, aiohttp.ClientError):
+            self.abort("the connection was lost")
+
+    def _next_frame(self) -> bytes:
+        batch = [self._queue.popleft()]
+        size = len(batch[0])
+        while self._queue and size + len(self._queue[0]) <= _BATCH_BYTES:
+            batch.append(self._queue.popleft())
+            size += len(batch[-1])
+        self._queued_bytes -= size
+        return msgspec.msgpack.encode([msgspec.Raw(message) for message in batch])
+
+    @asynccontextmanager
+    async def _open(self) -> AsyncIterator[None]:
+        writer = asyncio.create_task(self._write())
+        try:
+            yield
+            self.close()
+            await asyncio.wait([writer], timeout=_CLOSE_SECONDS)
+        finally:
+            self.abort()
+            writer.cancel()
+            await asyncio.wait([writer])
+            with suppress(asyncio.CancelledError):
+                writer.result()
+
+
+@asynccontextmanager
+async def accept(
+    request: web.Request, receives: object, max_frame_bytes: int, max_queued_bytes: int = LARGE_FRAME_BYTES
+) -> AsyncIterator[Channel[Any, Any]]:
+    """Answers a `connect`. Call `require_member` first. `receives` is the union of the messages expected."""
+    try:
+        Format.WIRE.require(request.headers.get(WIRE_HEADER, "missing"))
+    except TidepoolError as error:
+        raise web.HTTPBadRequest(text=error.message, headers=_OUR_VERSION) from None
+    socket = web.WebSocketResponse(max_msg_size=max_frame_bytes, compress=False, timeout=_CLOSE_SECONDS)
+    socket.headers.update(_OUR_VERSION)
+    transport = request.transport
+    try:
+        if transport is None:
+            raise ConnectionError("the peer has gone")
+        channel: Channel[Any, Any] = Channel(socket, transport, receives, max_queued_bytes)
+        await socket.prepare(request)
+    except ConnectionError as error:
+        raise web.HTTPForbidden(text=str(error)) from None
+    async with channel._open():
+        yield channel
+
+
+@asynccontextmanager
+async def connect(
+    session: aiohttp.ClientSession,
+    address: Address,
+    path: str,
+    expect: str,
+    receives: object,
+    *,
+    max_frame_bytes: int = LARGE_FRAME_BYTES,
+    max_queued_bytes: int = LARGE_FRAME_BYTES,
+    timeout: float = CONNECT_SECONDS,
+) -> AsyncIterator[Channel[Any, Any]]:
+    """Dials the member that `expect`, a `tls_name`, stands for.
+
+    Raises `TidepoolError`: `UNKNOWN_FORMAT` if the peer speaks another version, and otherwise `UNAVAILABLE`.
+    """
+    try:
+        async with asyncio.timeout(timeout):
+            socket = await session.ws_connect(
+                f"https://{address}{path}",
+                server_hostname=expect,
+                headers=_OUR_VERSION,
+                max_msg_size=max_frame_bytes,
+            )
+        connection = socket._conn  # aiohttp has no public way to drop a websocket at once
+        if connection is None or connection.transport is None:
+            raise ConnectionError("the connection was lost")
+        channel: Channel[Any, Any] = Channel(socket, connection.transport, receives, max_queued_bytes)
+    except aiohttp.WSServerHandshakeError as error:
+        if error.headers and WIRE_HEADER in error.headers:
+            Format.WIRE.require(error.headers[WIRE_HEADER])
+        raise TidepoolError(Code.UNAVAILABLE, f"{address} declined with status {error.status}.") from error
+    except (OSError, aiohttp.ClientError) as error:
+        raise TidepoolError(
+            Code.UNAVAILABLE, f"Cannot reach {address}: {str(error) or 'no answer'}"
+        ) from error
+    try:
+        async with channel._open():
+            yield channel
+    finally:
+        connection.close()
+
+
+@functools.cache
+def _decoder(receives: Any) -> msgspec.msgpack.Decoder[Any]:
+    return msgspec.msgpack.Decoder(list[receives])

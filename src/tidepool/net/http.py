@@ -1,0 +1,66 @@
+"""Serving an aiohttp application, and dialling one, as a member of the pool."""
+
+import os
+import ssl
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+
+import aiohttp
+from aiohttp import web
+
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import Address
+from tidepool.net.addresses import split_address
+from tidepool.net.identity import Identity, Role, identity_in
+
+CONNECT_SECONDS = 10.0
+READ_SECONDS = 60.0
+_BACKLOG = 4096  # a whole campus may dial at once
+_SHUTDOWN_SECONDS = 0.2  # every request can be repeated, so little is gained by waiting for one
+
+
+@asynccontextmanager
+async def serve(app: web.Application, listen: Address, tls: ssl.SSLContext) -> AsyncIterator[int]:
+    """Serves `app` until the block ends. Yields the port, which the system picks if `listen` has port 0."""
+    host, port = split_address(listen)
+    runner = web.AppRunner(app, access_log=None, shutdown_timeout=_SHUTDOWN_SECONDS, auto_decompress=False)
+    await runner.setup()
+    try:
+        try:
+            await web.TCPSite(runner, host, port, ssl_context=tls, backlog=_BACKLOG).start()
+        except OSError as error:
+            raise TidepoolError(
+                Code.UNFIT_MACHINE,
+                f"Cannot listen on {listen}: {os.strerror(error.errno or 0)}. Free that address, or change "
+                "`listen` in node.toml.",
+            ) from error
+        yield int(runner.addresses[0][1])
+    finally:
+        await runner.cleanup()
+
+
+def client_session(tls: ssl.SSLContext, source_ip: str | None = None) -> aiohttp.ClientSession:
+    """Every request must say who should answer, with `server_hostname=tls_name(role, name)`.
+
+    Connecting and each read have a default deadline. A whole request has none, since bodies may be large.
+    """
+    return aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(ssl=tls, local_addr=(source_ip, 0) if source_ip else None, limit=0),
+        timeout=aiohttp.ClientTimeout(total=None, connect=CONNECT_SECONDS, sock_read=READ_SECONDS),
+        cookie_jar=aiohttp.DummyCookieJar(),
+        auto_decompress=False,
+        skip_auto_headers=("Accept-Encoding",),
+    )
+
+
+def peer_identity(request: web.BaseRequest) -> Identity | None:
+    """None if the peer showed no certificate, or has already gone. Revocation is for the caller to check."""
+    return identity_in(request.get_extra_info("peercert"))
+
+
+def require_member(request: web.BaseRequest, *roles: Role) -> Identity:
+    """The peer's identity. Answers 403 unless it has one of those roles."""
+    identity = peer_identity(request)
+    if identity is None or identity.role not in roles:
+        raise web.HTTPForbidden(text=f"Only a {' or '.join(roles)} of this pool may ask for this.")
+    return identity

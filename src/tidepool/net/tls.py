@@ -1,0 +1,47 @@
+"""TLS 1.3 contexts that trust the pool's authority and nothing else."""
+
+import ssl
+from pathlib import Path
+
+from msgspec import Struct
+
+
+class Credentials(Struct, frozen=True):
+    """PEM files."""
+
+    authority: Path
+    certificate: Path
+    key: Path
+
+
+def server_context(credentials: Credentials, *, members_only: bool = True) -> ssl.SSLContext:
+    """A broker passes `members_only=False`, because users and joining nodes have no certificate."""
+    context = _member_context(ssl.PROTOCOL_TLS_SERVER, credentials)
+    context.verify_mode = ssl.CERT_REQUIRED if members_only else ssl.CERT_OPTIONAL
+    context.num_tickets = 0  # nobody resumes a session, and tickets are a fifth of a handshake's cost
+    return context
+
+
+def client_context(credentials: Credentials) -> ssl.SSLContext:
+    return _member_context(ssl.PROTOCOL_TLS_CLIENT, credentials)
+
+
+def visitor_context(authority_pem: str) -> ssl.SSLContext:
+    """For a dialler without a certificate: a user, or a node that is joining."""
+    context = _context(ssl.PROTOCOL_TLS_CLIENT)
+    context.load_verify_locations(cadata=authority_pem)
+    return context
+
+
+def _member_context(protocol: int, credentials: Credentials) -> ssl.SSLContext:
+    context = _context(protocol)
+    context.load_verify_locations(credentials.authority)
+    context.load_cert_chain(credentials.certificate, credentials.key)
+    return context
+
+
+def _context(protocol: int) -> ssl.SSLContext:
+    context = ssl.SSLContext(protocol)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.hostname_checks_common_name = False
+    return context

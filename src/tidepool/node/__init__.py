@@ -1,0 +1,1 @@
+"""A node's folder: making one, joining a pool with it, and running from it."""

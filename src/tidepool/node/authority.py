@@ -1,0 +1,122 @@
+"""Keys and certificates, all P-256. Only `init`, `join` and brokers import this."""
+
+import datetime
+from collections.abc import Sequence
+
+from cryptography import x509
+from cryptography.exceptions import UnsupportedAlgorithm
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.net.addresses import as_ip
+from tidepool.net.identity import Identity, tls_name
+
+# No clock, however wrong, can put a node out of the pool. Membership ends by revocation.
+_VALID_FROM = datetime.datetime(1970, 1, 1, tzinfo=datetime.UTC)
+_VALID_UNTIL = datetime.datetime(9999, 12, 31, 23, 59, 59, tzinfo=datetime.UTC)
+
+
+def new_key() -> str:
+    key = ec.generate_private_key(ec.SECP256R1())
+    return key.private_bytes(
+        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    ).decode()
+
+
+def public_key_of(key_pem: str) -> bytes:
+    """In DER. It is all that a joining node sends of its key."""
+    public = _private_key(key_pem).public_key()
+    return public.public_bytes(serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo)
+
+
+def new_authority(title: str) -> tuple[str, str]:
+    """A self-signed certificate and its key."""
+    key_pem = new_key()
+    key = _private_key(key_pem)
+    name = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, title)])
+    certificate = _builder(name, key.public_key(), name, key, is_authority=True).sign(key, hashes.SHA256())
+    return certificate.public_bytes(serialization.Encoding.PEM).decode(), key_pem
+
+
+class Authority:
+    def __init__(self, certificate_pem: str, key_pem: str) -> None:
+        self._name = x509.load_pem_x509_certificate(certificate_pem.encode()).subject
+        self._key = _private_key(key_pem)
+
+    def issue(self, identity: Identity, public_key: bytes, hosts: Sequence[str] = ()) -> str:
+        """`hosts` are IPs or DNS names, for programs such as curl and etcd that check where they dialled."""
+        names: list[x509.GeneralName] = [
+            x509.DNSName(tls_name(identity.role)),
+            x509.DNSName(tls_name(identity.role, identity.name)),
+            *(x509.IPAddress(ip) if (ip := as_ip(host)) else x509.DNSName(host) for host in hosts),
+        ]
+        usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
+        certificate = (
+            _builder(_subject(identity), _public_key(public_key), self._name, self._key, is_authority=False)
+            .add_extension(x509.SubjectAlternativeName(names), critical=False)
+            .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
+            .sign(self._key, hashes.SHA256())
+        )
+        return certificate.public_bytes(serialization.Encoding.PEM).decode()
+
+
+def _subject(identity: Identity) -> x509.Name:
+    parts = (
+        (NameOID.ORGANIZATION_NAME, identity.campus),
+        (NameOID.LOCALITY_NAME, identity.lab),
+        (NameOID.ORGANIZATIONAL_UNIT_NAME, str(identity.role)),
+        (NameOID.COMMON_NAME, identity.name),
+    )
+    return x509.Name([x509.NameAttribute(oid, value) for oid, value in parts if value])
+
+
+def _builder(
+    subject: x509.Name,
+    public_key: ec.EllipticCurvePublicKey,
+    issuer: x509.Name,
+    issuer_key: ec.EllipticCurvePrivateKey,
+    *,
+    is_authority: bool,
+) -> x509.CertificateBuilder:
+    usage = x509.KeyUsage(
+        digital_signature=True,
+        key_cert_sign=is_authority,
+        crl_sign=False,
+        content_commitment=False,
+        key_encipherment=False,
+        data_encipherment=False,
+        key_agreement=False,
+        encipher_only=False,
+        decipher_only=False,
+    )
+    return (
+        x509.CertificateBuilder()
+        .subject_name(subject)
+        .issuer_name(issuer)
+        .public_key(public_key)
+        .serial_number(x509.random_serial_number())
+        .not_valid_before(_VALID_FROM)
+        .not_valid_after(_VALID_UNTIL)
+        .add_extension(x509.BasicConstraints(is_authority, 0 if is_authority else None), critical=True)
+        .add_extension(usage, critical=True)
+        .add_extension(x509.SubjectKeyIdentifier.from_public_key(public_key), critical=False)
+        .add_extension(x509.AuthorityKeyIdentifier.from_issuer_public_key(issuer_key.public_key()), False)
+    )
+
+
+def _private_key(pem: str) -> ec.EllipticCurvePrivateKey:
+    key = serialization.load_pem_private_key(pem.encode(), password=None)
+    assert isinstance(key, ec.EllipticCurvePrivateKey)
+    return key
+
+
+def _public_key(der: bytes) -> ec.EllipticCurvePublicKey:
+    try:
+        key = serialization.load_der_public_key(der)
+    except (ValueError, UnsupportedAlgorithm):
+        key = None
+    if not isinstance(key, ec.EllipticCurvePublicKey) or not isinstance(key.curve, ec.SECP256R1):
+        raise TidepoolError(Code.INVALID, "The public key must be a P-256 key in DER.")
+    return key

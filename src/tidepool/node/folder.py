@@ -1,0 +1,146 @@
+"""A node's folder.
+
+node.toml      its settings
+credentials/   who it is; identity.json is written last, so a folder that has it is complete
+data/          everything else, which may be wiped
+"""
+
+import hmac
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Self
+
+import msgspec
+
+from tidepool.config.node_file import BrokerSettings, HostSettings, NodeFile
+from tidepool.config.reader import read_toml
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import Address
+from tidepool.net.addresses import join_address, source_ip, split_address
+from tidepool.net.identity import Identity, Role
+from tidepool.net.tls import Credentials
+
+LEDGER_CLIENT_PORT_OFFSET = 1  # a broker's etcd member takes the two ports after the broker's own
+LEDGER_PEER_PORT_OFFSET = 2
+
+
+class Layout:
+    """Where things are, whether or not they exist yet."""
+
+    def __init__(self, path: Path) -> None:
+        keys = path / "credentials"
+        self.settings = path / "node.toml"
+        self.lock = path / "node.lock"
+        self.data = path / "data"
+        self.keys = keys
+        self.identity = keys / "identity.json"
+        self.credentials = Credentials(keys / "ca.pem", keys / "node.pem", keys / "node.key")
+        # Only brokers have the rest. etcd admits whoever its authority has signed, so it has one of its own.
+        self.ledger_credentials = Credentials(keys / "ledger-ca.pem", keys / "ledger.pem", keys / "node.key")
+        self.pool_keys = keys / "pool.json"
+
+
+class PoolKeys(msgspec.Struct, frozen=True):
+    """What every broker has, and nobody else. Keys and certificates are in PEM."""
+
+    secret: bytes
+    authority: str
+    authority_key: str
+    ledger_authority: str
+    ledger_authority_key: str
+
+    @property
+    def admin_token(self) -> str:
+        """Derived, so that every broker knows it even when the ledger is empty or lost."""
+        return hmac.digest(self.secret, b"admin token", "sha256").hex()
+
+
+@dataclass(frozen=True)
+class Folder:
+    path: Path
+    identity: Identity
+    settings: NodeFile
+
+    @classmethod
+    def load(cls, path: Path, role: Role | None = None) -> Self:
+        """Refuses a folder that is incomplete, or that belongs to a node of another role."""
+        path = path.absolute()
+        layout = Layout(path)
+        try:
+            identity = msgspec.json.decode(layout.identity.read_bytes(), type=Identity)
+        except PermissionError:
+            raise TidepoolError(
+                Code.FORBIDDEN, f"{path} belongs to another user. Run this as them."
+            ) from None
+        except (OSError, msgspec.DecodeError):
+            raise TidepoolError(
+                Code.NOT_FOUND,
+                f"{path} is not a node's folder. Make one with `tidepool {role or 'host'} join`, "
+                "or with `tidepool init` for a new pool.",
+            ) from None
+        if role and identity.role is not role:
+            raise TidepoolError(
+                Code.INVALID, f"{path} belongs to a {identity.role}. Use `tidepool {identity.role}` with it."
+            )
+        settings = read_toml(layout.settings, NodeFile)
+        if identity.role is Role.HOST and settings.host is None:
+            raise TidepoolError(
+                Code.INVALID, f"{layout.settings} needs a [host] table with slots, cores, memory and disk."
+            )
+        return cls(path, identity, settings)
+
+    @property
+    def name(self) -> str:
+        return self.identity.name
+
+    @property
+    def data(self) -> Path:
+        return Layout(self.path).data
+
+    @property
+    def credentials(self) -> Credentials:
+        return Layout(self.path).credentials
+
+    @property
+    def listen(self) -> Address:
+        return self.settings.listen
+
+    @property
+    def address(self) -> Address:
+        """Where others reach this broker or controller."""
+        return self.settings.advertise or self.settings.listen
+
+    @property
+    def source_ip(self) -> str | None:
+        return source_ip(self.settings.listen)
+
+    @property
+    def brokers(self) -> tuple[Address, ...]:
+        """The pool's brokers when this node joined, this one excepted."""
+        return self.settings.brokers
+
+    @property
+    def host(self) -> HostSettings:
+        assert self.settings.host is not None
+        return self.settings.host
+
+    @property
+    def broker(self) -> BrokerSettings:
+        return self.settings.broker or BrokerSettings()
+
+    @property
+    def ledger_credentials(self) -> Credentials:
+        """For etcd's peer and client ports, and for dialling them. They name this broker's IP or DNS name."""
+        return Layout(self.path).ledger_credentials
+
+    def pool_keys(self) -> PoolKeys:
+        return msgspec.json.decode(Layout(self.path).pool_keys.read_bytes(), type=PoolKeys)
+
+
+def ledger_addresses(broker: Address) -> tuple[Address, Address]:
+    """The client and peer addresses of the etcd member beside that broker."""
+    host, port = split_address(broker)
+    return (
+        join_address(host, port + LEDGER_CLIENT_PORT_OFFSET),
+        join_address(host, port + LEDGER_PEER_PORT_OFFSET),
+    )

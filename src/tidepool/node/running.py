@@ -1,0 +1,60 @@
+"""What every node's process needs around its role: a lock on its folder, a log, a loop and a way to stop."""
+
+import asyncio
+import fcntl
+import logging
+import resource
+import signal
+from collections.abc import Callable, Coroutine, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any, TypeAlias
+
+import uvloop
+
+from tidepool.durable import make_directory
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.node.folder import Folder, Layout
+
+Entry: TypeAlias = Callable[[Folder], Coroutine[Any, Any, None]]
+
+log = logging.getLogger(__name__)
+
+
+def run_node(folder: Folder, entry: Entry) -> None:
+    """Runs `entry(folder)` on the main thread, with `folder.data` in place. SIGTERM or SIGINT cancels it."""
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(name)s: %(message)s")
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # a controller has a socket a host
+    with locked(folder.path):
+        make_directory(folder.data)
+        log.info("Starting %s %s on %s", folder.identity.role, folder.name, folder.listen)
+        uvloop.run(_until_signalled(folder, entry))
+        log.info("Stopped")
+
+
+@contextmanager
+def locked(path: Path) -> Iterator[None]:
+    """Keeps every other process out of that node's folder. The lock goes when its holder does."""
+    with Layout(path).lock.open("a") as file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise TidepoolError(
+                Code.CONFLICT, f"A node is already running in {path}. Stop it first."
+            ) from None
+        yield
+
+
+async def _until_signalled(folder: Folder, entry: Entry) -> None:
+    node = asyncio.create_task(entry(folder))
+
+    def stop() -> None:
+        if not node.cancelling():  # a second signal must not interrupt the clean-up
+            node.cancel()
+
+    for number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(number, stop)
+    await asyncio.wait([node])
+    if not node.cancelled():
+        node.result()
