@@ -1,0 +1,117 @@
+"""Sending inputs to the vault, and reading output and results from it. All of it resumes if it is broken."""
+
+import os
+import shutil
+from collections.abc import Callable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import TypeAlias
+
+from tidepool.client.transport import Transport
+from tidepool.files import wire
+from tidepool.files.blobs import BlobFolder
+from tidepool.files.bundle import read_index, read_manifest
+from tidepool.files.pack import pack_inputs
+from tidepool.files.unpack import survey, unpack
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import Digest, JobId
+from tidepool.model.job import Head, Stream
+from tidepool.model.spec import Bundle
+
+WAIT_SECONDS = 3.0  # a broker may have to sync a blob, or get it from another
+MAX_OFFERS = 10
+
+Progress: TypeAlias = Callable[[int, int], None]  # bytes done, and bytes in all
+
+
+def _silently(done: int, total: int) -> None:
+    pass
+
+
+def upload_inputs(
+    transport: Transport, sources: Mapping[str, Path], progress: Progress = _silently
+) -> Bundle:
+    """Send whatever the vault lacks of these files, each under its name ("." for a directory's contents)."""
+    packed = pack_inputs(sources)
+    path = f"/vault/inputs/{packed.bundle.digest}"
+    manifest, sizes = packed.blob(packed.bundle.digest), packed.manifest.parts
+
+    def send(part: Digest) -> None:
+        transport.request("PUT", f"{path}/{part}", packed.blob(part), wait=WAIT_SECONDS)
+
+    for _ in range(MAX_OFFERS):
+        wanted = wire.parse(transport.request("PUT", path, manifest, wait=WAIT_SECONDS).body, wire.Wanted)
+        if not wanted.parts:
+            return packed.bundle
+        _move(send, {part: sizes[part] for part in wanted.parts}, progress)
+    raise TidepoolError(Code.UNAVAILABLE, "The brokers keep losing parts of the inputs. Try again later.")
+
+
+def read_output(
+    transport: Transport, job: JobId, stream: Stream, start: int, head: Head, *, patience: float | None = None
+) -> Iterator[bytes]:
+    """The committed bytes from `start` up to `head`."""
+    while start < head.length:
+        path = f"/vault/jobs/{job}/output/{stream}?start={start}"
+        page = transport.request("GET", path, wait=WAIT_SECONDS, patience=patience).body
+        if not page:
+            raise TidepoolError(Code.INVALID, f"Job {job} has not committed {head.length} bytes of {stream}.")
+        yield page[: head.length - start]
+        start += len(page)
+
+
+def fetch_results(
+    transport: Transport,
+    job: JobId,
+    bundle: Bundle,
+    directory: Path,
+    progress: Progress = _silently,
+    *,
+    overwrite: bool = False,
+) -> list[str]:
+    """Put the job's results in `directory`, and return their paths within it.
+
+    A different file that is in the way is a conflict, found before the data is fetched, unless `overwrite`
+    is set. Parts wait in a hidden folder there, which a broken fetch leaves for the next.
+    """
+    spool = BlobFolder(directory / f".tidepool-parts-{bundle.digest[:16]}")
+
+    def download(digest: Digest) -> bytes:
+        return transport.request("GET", f"/vault/jobs/{job}/results/{digest}", wait=WAIT_SECONDS).body
+
+    def keep(digest: Digest) -> None:
+        if not spool.holds_intact(digest):
+            spool.put(digest, download(digest))
+
+    described: dict[Digest, bytes] = {}
+
+    def source(digest: Digest) -> bytes:
+        return described.get(digest) or spool.get(digest)
+
+    described[bundle.digest] = download(bundle.digest)
+    manifest = read_manifest(bundle, source)
+    described.update((part.digest, download(part.digest)) for part in manifest.index)
+    try:
+        directory.mkdir(parents=True, exist_ok=True)
+        survey(read_index(bundle, source), directory, overwrite=overwrite)
+        if spool.path.is_symlink():
+            raise TidepoolError(Code.CONFLICT, f"Remove the link {spool.path}, which is in the way.")
+        _move(keep, {part.digest: part.size for part in manifest.data}, progress)
+        entries = unpack(bundle, source, directory, overwrite=overwrite)
+        if manifest.data:
+            shutil.rmtree(spool.path)
+    except OSError as error:
+        message = f"Cannot write the results in {directory}: {error.strerror}. Fix that and fetch again."
+        raise TidepoolError(Code.INVALID, message) from error
+    return [os.fsdecode(entry.path) for entry in entries]
+
+
+def _move(move: Callable[[Digest], None], sizes: Mapping[Digest, int], progress: Progress) -> None:
+    done, total = 0, sum(sizes.values())
+    pool = ThreadPoolExecutor(wire.PARTS_IN_FLIGHT)
+    try:
+        for size, _ in zip(sizes.values(), pool.map(move, sizes), strict=True):
+            done += size
+            progress(done, total)
+    finally:
+        pool.shutdown(cancel_futures=True)

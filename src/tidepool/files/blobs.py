@@ -1,0 +1,131 @@
+"""The unit of everything in the vault: a short header and one zstd frame, named by the header's hash.
+
+The header holds the content's hash, so a name does not depend on how the content was compressed. An output
+segment's header also holds the head before it, so a chain can be walked and verified by its headers alone.
+"""
+
+import re
+import struct
+from collections.abc import Callable
+from pathlib import Path
+from typing import NamedTuple, TypeAlias
+
+import zstandard
+from blake3 import blake3
+
+from tidepool import durable
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import DIGEST_PATTERN, Digest
+from tidepool.model.job import Head
+
+_HEADER = struct.Struct("<I32sQ32s")
+_NO_HEAD = Head()
+
+HEADER_BYTES = _HEADER.size
+PART_BYTES = 4 << 20
+MAX_CONTENT_BYTES = 8 << 20
+COMPRESSION_LEVEL = 3
+
+BlobSource: TypeAlias = Callable[[Digest], bytes]
+
+is_digest = re.compile(DIGEST_PATTERN).match
+
+
+class DamagedBlob(TidepoolError):
+    def __init__(self, digest: Digest) -> None:
+        super().__init__(Code.INVALID, f"The blob {digest[:12]} does not match its hash.")
+
+
+class Header(NamedTuple):
+    size: int
+    content_hash: bytes
+    before: Head
+
+
+def largest_blob(content_bytes: int) -> int:
+    """More than zstd ever needs, and little enough that charging for the content pays for the blob."""
+    return HEADER_BYTES + content_bytes + content_bytes // 128 + 128
+
+
+MAX_BLOB_BYTES = largest_blob(MAX_CONTENT_BYTES)
+
+
+def digest_of(content: bytes, before: Head = _NO_HEAD) -> Digest:
+    return blake3(_header_of(content, before)).hexdigest()
+
+
+def encode(content: bytes, before: Head = _NO_HEAD) -> tuple[Digest, bytes]:
+    header = _header_of(content, before)
+    return blake3(header).hexdigest(), header + zstandard.compress(content, COMPRESSION_LEVEL)
+
+
+def read_header(digest: Digest, blob: bytes) -> Header:
+    """Verify and parse the header. The first HEADER_BYTES of the blob are enough."""
+    header = blob[:HEADER_BYTES]
+    if len(header) < HEADER_BYTES or blake3(header).hexdigest() != digest:
+        raise DamagedBlob(digest)
+    size, content_hash, length, previous = _HEADER.unpack(header)
+    if size > MAX_CONTENT_BYTES:
+        raise DamagedBlob(digest)
+    return Header(size, content_hash, Head(length, previous.hex() if any(previous) else ""))
+
+
+def decode(digest: Digest, blob: bytes) -> bytes:
+    """The verified content. It never takes more memory than the verified header allows."""
+    header = read_header(digest, blob)
+    frame = memoryview(blob)[HEADER_BYTES:]
+    try:
+        if len(blob) > largest_blob(header.size) or zstandard.frame_content_size(frame) != header.size:
+            raise DamagedBlob(digest)
+        content = zstandard.ZstdDecompressor().decompress(frame, allow_extra_data=False)
+    except zstandard.ZstdError:
+        raise DamagedBlob(digest) from None
+    if blake3(content).digest() != header.content_hash:
+        raise DamagedBlob(digest)
+    return content
+
+
+def _header_of(content: bytes, before: Head) -> bytes:
+    return _HEADER.pack(len(content), blake3(content).digest(), before.length, bytes.fromhex(before.digest))
+
+
+class BlobFolder:
+    """Blobs in one directory, verified on the way in and on the way out. Threads may share it."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+
+    def has(self, digest: Digest) -> bool:
+        return self._file(digest).is_file()
+
+    def holds_intact(self, digest: Digest) -> bool:
+        try:
+            self.get(digest)
+        except TidepoolError:
+            return False
+        return True
+
+    def get(self, digest: Digest) -> bytes:
+        """A damaged blob is deleted and reported as not found, so that it is fetched again."""
+        file = self._file(digest)
+        try:
+            with file.open("rb") as reader:
+                blob = reader.read(MAX_BLOB_BYTES + 1)
+            decode(digest, blob)
+        except FileNotFoundError:
+            raise TidepoolError(Code.NOT_FOUND, f"The blob {digest[:12]} is not here.") from None
+        except DamagedBlob:
+            file.unlink(missing_ok=True)
+            raise TidepoolError(Code.NOT_FOUND, f"The blob {digest[:12]} was damaged here.") from None
+        return blob
+
+    def put(self, digest: Digest, blob: bytes) -> None:
+        """Returns once the blob is synced."""
+        decode(digest, blob)
+        durable.make_directory(self.path)
+        durable.write_file(self._file(digest), blob)
+
+    def _file(self, digest: Digest) -> Path:
+        if not is_digest(digest):
+            raise TidepoolError(Code.INVALID, "A blob's name is 64 hexadecimal digits.")
+        return self.path / digest

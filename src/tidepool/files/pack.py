@@ -1,0 +1,214 @@
+"""Packing files into a bundle. The same files always give the same bundle.
+
+Nothing is spooled. One pass hashes the parts and notes where their bytes lie, and a part is read again and
+compressed only if the vault lacks it.
+"""
+
+import os
+import stat
+import threading
+from collections.abc import Iterator, Mapping
+from functools import partial
+from itertools import groupby
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from tidepool.files import blobs, tree
+from tidepool.files.blobs import PART_BYTES
+from tidepool.files.bundle import (
+    MAX_ENTRIES,
+    MAX_FILE_BYTES,
+    MAX_INDEX_BYTES,
+    MAX_MTIME_NS,
+    MAX_PARTS,
+    PERMISSIONS,
+    Entry,
+    Kind,
+    Manifest,
+    Part,
+    is_safe_path,
+    parent_of,
+    shown,
+)
+from tidepool.files.tree import Cursor, Found, Place, reading, too_large
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.formats import Format
+from tidepool.model.ids import Digest
+from tidepool.model.spec import Bundle
+
+IMPLIED_DIRECTORY_MODE = 0o755
+
+
+class _Piece(NamedTuple):
+    place: Place
+    offset: int
+    length: int
+
+
+class _Cutter:
+    """Cuts the files' data into parts."""
+
+    def __init__(self) -> None:
+        self.parts: list[Part] = []
+        self.recipes: dict[Digest, list[_Piece]] = {}
+        self._runs: list[bytes] = []
+        self._pieces: list[_Piece] = []
+        self._size = 0
+
+    def add(self, place: Place, offset: int, run: bytes) -> None:
+        while run:
+            taken, run = run[: PART_BYTES - self._size], run[PART_BYTES - self._size :]
+            self._runs.append(taken)
+            self._pieces.append(_Piece(place, offset, len(taken)))
+            self._size += len(taken)
+            offset += len(taken)
+            if self._size == PART_BYTES:
+                self.cut()
+
+    def cut(self) -> None:
+        if self._size:
+            digest = blobs.digest_of(b"".join(self._runs))
+            self.parts.append(Part(digest, self._size))
+            self.recipes[digest] = self._pieces
+            self._runs, self._pieces, self._size = [], [], 0
+
+
+class Packed:
+    """A bundle whose parts are made on demand from the files, which must stay as they are."""
+
+    def __init__(self, entries: list[Entry], cutter: _Cutter, force: bool) -> None:
+        index = msgspec.msgpack.encode(entries)
+        pages = [index[start : start + PART_BYTES] for start in range(0, len(index), PART_BYTES)]
+        if len(index) > MAX_INDEX_BYTES or len(pages) + len(cutter.parts) > MAX_PARTS:
+            raise too_large(f"a bundle has at most {MAX_PARTS:,} parts of {PART_BYTES >> 20} MB")
+        index_parts = tuple(Part(blobs.digest_of(page), len(page)) for page in pages)
+        self.manifest = Manifest(Format.BUNDLE.version, index_parts, tuple(cutter.parts))
+        root = msgspec.msgpack.encode(self.manifest)
+        self.bundle = Bundle(blobs.digest_of(root), self.manifest.size)
+        self._in_memory = {part.digest: page for part, page in zip(index_parts, pages, strict=True)}
+        self._in_memory[self.bundle.digest] = root
+        self._recipes = cutter.recipes
+        self._force = force
+        self._one_reader = threading.Lock()  # two forcing cursors would undo each other's modes
+
+    def blob(self, digest: Digest) -> bytes:
+        """The manifest or a part. Threads may call this at once."""
+        content = self._in_memory.get(digest) or self._reread(self._recipes[digest])
+        made, blob = blobs.encode(content)
+        if made != digest:
+            raise TidepoolError(
+                Code.INVALID, "A file changed while it was being sent. Try again once nothing writes to it."
+            )
+        return blob
+
+    def _reread(self, recipe: list[_Piece]) -> bytes:
+        runs: list[bytes] = []
+        with self._one_reader, Cursor(force=self._force) as cursor:
+            for place, pieces in groupby(recipe, key=lambda piece: piece.place):
+                with reading(place), cursor.file(place) as descriptor:
+                    runs.extend(os.pread(descriptor, piece.length, piece.offset) for piece in pieces)
+        return b"".join(runs)
+
+
+def pack_inputs(sources: Mapping[str, Path]) -> Packed:
+    """Each source goes in under its name, and the name "." means a directory's contents.
+
+    A source that is itself a link is followed, since its owner named it. Links inside one stay links.
+    """
+    chosen: dict[bytes, Found] = {}
+    with Cursor() as cursor:
+        for name, source in sources.items():
+            for path, found in _expand(cursor, name, source):
+                earlier = chosen.setdefault(path, found)
+                if not (os.path.samestat(earlier.status, found.status) or _both_directories(earlier, found)):
+                    raise _clash(path)
+    return pack(chosen)
+
+
+def pack(chosen: Mapping[bytes, Found], *, force: bool = False) -> Packed:
+    """Pack what was found, each under its key. Directories that only the keys imply are made up."""
+    entries: dict[bytes, Entry] = {}
+    first_names: dict[tuple[int, int], bytes] = {}
+    cutter = _Cutter()
+    with Cursor(force=force) as cursor:
+        for path in sorted(chosen, key=lambda path: (parent_of(path).split(b"/"), path)):
+            place, status = chosen[path]
+            mtime_ns = max(-MAX_MTIME_NS, min(status.st_mtime_ns, MAX_MTIME_NS))
+            entry = partial(Entry, path, mode=status.st_mode & PERMISSIONS, mtime_ns=mtime_ns)
+            _imply_directories(entries, path, mtime_ns)
+            with reading(place):
+                if stat.S_ISDIR(status.st_mode):
+                    entries[path] = entry(Kind.DIRECTORY)
+                elif stat.S_ISLNK(status.st_mode):
+                    entries[path] = entry(Kind.SYMLINK, target=cursor.link_target(place))
+                elif (first := _first_name(first_names, path, status)) != path:
+                    entries[path] = entry(Kind.HARD_LINK, target=first)
+                else:
+                    size, extents, digest = _cut_file(cursor, cutter, chosen[path])
+                    entries[path] = entry(Kind.FILE, size=size, extents=extents, content_hash=digest)
+    if len(entries) > MAX_ENTRIES:
+        raise too_large(f"there are more than {MAX_ENTRIES:,} files")
+    cutter.cut()
+    return Packed(list(entries.values()), cutter, force)
+
+
+def _cut_file(cursor: Cursor, cutter: _Cutter, found: Found) -> tree.Content:
+    if found.status.st_size > MAX_FILE_BYTES:
+        raise too_large(f"{shown(found.place.path)} is longer than {MAX_FILE_BYTES >> 40} TB")
+    # A large file has its parts to itself, so that they stay the same when its neighbours change.
+    alone = found.status.st_size >= PART_BYTES
+    if alone:
+        cutter.cut()
+    with cursor.file(found.place) as descriptor:
+        content = tree.scan(descriptor, partial(cutter.add, found.place))
+    if alone:
+        cutter.cut()
+    return content
+
+
+def _first_name(first_names: dict[tuple[int, int], bytes], path: bytes, status: os.stat_result) -> bytes:
+    return first_names.setdefault((status.st_dev, status.st_ino), path) if status.st_nlink > 1 else path
+
+
+def _imply_directories(entries: dict[bytes, Entry], path: bytes, mtime_ns: int) -> None:
+    lacking = []
+    parent = parent_of(path)
+    while parent and parent not in entries:
+        lacking.append(parent)
+        parent = parent_of(parent)
+    if parent and entries[parent].kind is not Kind.DIRECTORY:
+        raise _clash(parent)
+    for directory in reversed(lacking):
+        entries[directory] = Entry(directory, Kind.DIRECTORY, IMPLIED_DIRECTORY_MODE, mtime_ns)
+
+
+def _expand(cursor: Cursor, name: str, source: Path) -> Iterator[tuple[bytes, Found]]:
+    real = Path(os.path.realpath(source))
+    place = Place(real.parent, os.fsencode(real.name))
+    with reading(place):
+        status = real.stat()
+    if not (stat.S_ISDIR(status.st_mode) or stat.S_ISREG(status.st_mode)):
+        raise TidepoolError(Code.INVALID, f"The input {str(source)!r} must be a file or a directory.")
+    prefix = b""
+    if name not in ("", ".") or not stat.S_ISDIR(status.st_mode):
+        yield _checked(os.fsencode(name)), Found(place, status)
+        prefix = os.fsencode(name) + b"/"
+    if stat.S_ISDIR(status.st_mode):
+        for found in tree.walk(cursor, real):
+            yield _checked(prefix + found.place.path), found
+
+
+def _checked(path: bytes) -> bytes:
+    if not is_safe_path(path):
+        raise TidepoolError(Code.INVALID, f"{shown(path)} is not a plain path inside the job's directory.")
+    return path
+
+
+def _both_directories(one: Found, other: Found) -> bool:
+    return stat.S_ISDIR(one.status.st_mode) and stat.S_ISDIR(other.status.st_mode)
+
+
+def _clash(path: bytes) -> TidepoolError:
+    return TidepoolError(Code.INVALID, f"Two different inputs would both be {shown(path)}. Rename one.")

@@ -1,0 +1,97 @@
+"""Choosing a job's results from its directory, once nothing runs there."""
+
+import os
+import stat
+from collections.abc import Iterable, Sequence
+from fnmatch import fnmatchcase
+from pathlib import Path
+from typing import NamedTuple
+
+from tidepool.files import tree
+from tidepool.files.bundle import PERMISSIONS, Entry, Kind, parent_of
+from tidepool.files.pack import Packed, pack
+from tidepool.files.tree import Cursor, Found
+
+_ANY_DEPTH = b"**"
+
+
+class Results(NamedTuple):
+    packed: Packed
+    missing: tuple[str, ...]  # the patterns that matched nothing
+
+
+def pack_results(directory: Path, patterns: Sequence[str] = (), inputs: Iterable[Entry] = ()) -> Results:
+    """Pack what the patterns match, a directory with its contents.
+
+    With no patterns, or if one matches nothing, that includes every file that was made or changed.
+    """
+    with Cursor(force=True) as cursor:
+        everything = {found.place.path: found for found in tree.walk(cursor, directory)}
+        matches = {pattern: _matching(pattern, everything) for pattern in patterns}
+        missing = tuple(pattern for pattern, paths in matches.items() if not paths)
+        chosen = {path for paths in matches.values() for path in paths if path}
+        if missing or not patterns:
+            before = _by_path(inputs)
+            chosen.update(
+                path
+                for path, found in everything.items()
+                if not _is_as_given(cursor, found, before.get(path))
+            )
+    for path in list(chosen):
+        while (path := parent_of(path)) and path not in chosen:
+            chosen.add(path)
+    return Results(pack({path: everything[path] for path in chosen}, force=True), missing)
+
+
+def _by_path(inputs: Iterable[Entry]) -> dict[bytes, Entry]:
+    entries: dict[bytes, Entry] = {}
+    for entry in inputs:
+        entries[entry.path] = entries[entry.target] if entry.kind is Kind.HARD_LINK else entry
+    return entries
+
+
+def _is_as_given(cursor: Cursor, found: Found, given: Entry | None) -> bool:
+    place, status = found
+    if given is None:
+        return False
+    if stat.S_ISDIR(status.st_mode):
+        return given.kind is Kind.DIRECTORY
+    with tree.reading(place):
+        if stat.S_ISLNK(status.st_mode):
+            return given.kind is Kind.SYMLINK and cursor.link_target(place) == given.target
+        seen = (Kind.FILE, status.st_size, status.st_mtime_ns, status.st_mode & PERMISSIONS)
+        if seen != (given.kind, given.size, given.mtime_ns, given.mode):
+            return False
+        # Equal times prove nothing: a job can put them back, and a write through mmap need not move them.
+        with cursor.file(place) as descriptor:
+            return tree.scan(descriptor).is_that_of(given)
+
+
+def _matching(pattern: str, paths: Iterable[bytes]) -> list[bytes]:
+    """Each path inherits the positions in the pattern that its directory reached, so none is tried twice."""
+    if pattern.startswith("/"):
+        return []
+    steps = [step for step in os.fsencode(pattern).split(b"/") if step not in (b"", b".")]
+    reached = {b"": _skipping_any_depth(steps, {0})}
+    for path in paths:
+        parent, _, name = path.rpartition(b"/")
+        if positions := _advance(steps, reached.get(parent, set()), name):
+            reached[path] = positions
+    return [path for path, positions in reached.items() if len(steps) in positions]
+
+
+def _advance(steps: list[bytes], positions: set[int], name: bytes) -> set[int]:
+    after = set()
+    for position in positions:
+        if position == len(steps) or steps[position] == _ANY_DEPTH:
+            after.add(position)
+        elif steps[position] == name or fnmatchcase(os.fsdecode(name), os.fsdecode(steps[position])):
+            after.add(position + 1)
+    return _skipping_any_depth(steps, after)
+
+
+def _skipping_any_depth(steps: list[bytes], positions: set[int]) -> set[int]:
+    for position, step in enumerate(steps):
+        if step == _ANY_DEPTH and position in positions:
+            positions.add(position + 1)
+    return positions

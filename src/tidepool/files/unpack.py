@@ -1,0 +1,169 @@
+"""Turning a bundle into files. Nothing is written through a link, and no file is lost unasked."""
+
+import errno
+import os
+import shutil
+import stat
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+
+from tidepool.files import tree
+from tidepool.files.blobs import BlobSource
+from tidepool.files.bundle import Entry, Kind, Part, parent_of, read_index, read_manifest, read_part, shown
+from tidepool.files.tree import Cursor, Place
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.spec import Bundle
+
+NAMES_IN_A_REFUSAL = 5
+
+
+def unpack(bundle: Bundle, source: BlobSource, directory: Path, *, overwrite: bool = False) -> list[Entry]:
+    """Make the bundle's files under `directory`, and return its index. Trouble with the disk is an OSError.
+
+    What is already there and the same is kept, so a broken unpacking can be repeated. If something else is
+    in the way, nothing is changed, unless `overwrite` is set. A directory is never replaced.
+    """
+    entries = read_index(bundle, source)
+    directory.mkdir(parents=True, exist_ok=True)
+    in_place = survey(entries, directory, overwrite=overwrite)
+    wanted = [entry for entry in entries if entry.path not in in_place]
+    if sum(length for entry in wanted for _, length in entry.extents) > shutil.disk_usage(directory).free:
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), str(directory))
+    data = _Data(read_manifest(bundle, source).data, source)
+    temporary = f".tidepool-{bundle.digest[:16]}".encode()
+    with Cursor() as cursor:
+        for entry in entries:
+            if entry.path in in_place:
+                data.skip(sum(length for _, length in entry.extents))
+            else:
+                _make(cursor, directory, entry, data, temporary)
+        # Last and from the inside out, since a directory's mode may shut us out of it.
+        for entry in reversed(wanted):
+            if entry.kind is Kind.DIRECTORY:
+                _set_attributes(cursor.directory(Place(directory, entry.path)), entry)
+    return entries
+
+
+def survey(entries: list[Entry], directory: Path, *, overwrite: bool) -> set[bytes]:
+    """The paths that are already as the index says. Raises if others are in the way."""
+    by_path = {entry.path: entry for entry in entries}
+    in_place, in_the_way = {b""}, []
+    with Cursor() as cursor:
+        for entry in entries:
+            if parent_of(entry.path) not in in_place:
+                continue
+            place = Place(directory, entry.path)
+            parent, name = cursor.beside(place)
+            try:
+                mode = os.stat(name, dir_fd=parent, follow_symlinks=False).st_mode
+            except FileNotFoundError:
+                continue
+            if _is_same(
+                cursor, place, mode, by_path[entry.target] if entry.kind is Kind.HARD_LINK else entry
+            ):
+                in_place.add(entry.path)
+            elif stat.S_ISDIR(mode) or not overwrite:
+                in_the_way.append(entry.path)
+    if in_the_way:
+        raise _refusal(in_the_way, directory, overwrite)
+    return in_place
+
+
+def _is_same(cursor: Cursor, place: Place, mode: int, entry: Entry) -> bool:
+    if entry.kind is Kind.DIRECTORY:
+        return stat.S_ISDIR(mode)
+    if entry.kind is Kind.SYMLINK:
+        return stat.S_ISLNK(mode) and cursor.link_target(place) == entry.target
+    if not stat.S_ISREG(mode):
+        return False
+    try:
+        with cursor.file(place) as descriptor:
+            return os.fstat(descriptor).st_size == entry.size and tree.scan(descriptor).is_that_of(entry)
+    except PermissionError:
+        return False
+
+
+def _refusal(paths: list[bytes], directory: Path, overwrite: bool) -> TidepoolError:
+    names = ", ".join(map(shown, paths[:NAMES_IN_A_REFUSAL]))
+    if len(paths) > NAMES_IN_A_REFUSAL:
+        names += f" and {len(paths) - NAMES_IN_A_REFUSAL:,} more"
+    remedy = "A directory is never replaced, so move it" if overwrite else "Add --overwrite"
+    return TidepoolError(
+        Code.CONFLICT,
+        f"{directory} already has a different {names}. Nothing was changed. {remedy}, or use another directory.",
+    )
+
+
+class _Data:
+    """The data parts as one stream. A part is read only if some of it is wanted."""
+
+    def __init__(self, parts: tuple[Part, ...], source: BlobSource) -> None:
+        self._parts = iter(parts)
+        self._source = source
+        self._rest = memoryview(b"")
+        self._to_skip = 0
+
+    def skip(self, length: int) -> None:
+        self._to_skip += max(0, length - len(self._rest))
+        self._rest = self._rest[length:]
+
+    def take(self, length: int) -> Iterator[memoryview]:
+        while length:
+            while not self._rest:
+                part = next(self._parts)
+                if self._to_skip < part.size:
+                    self._rest = memoryview(read_part(part, self._source))[self._to_skip :]
+                self._to_skip = max(0, self._to_skip - part.size)
+            run, self._rest = self._rest[:length], self._rest[length:]
+            length -= len(run)
+            yield run
+
+
+def _make(cursor: Cursor, root: Path, entry: Entry, data: _Data, temporary: bytes) -> None:
+    parent, name = cursor.beside(Place(root, entry.path))
+    if entry.kind is Kind.DIRECTORY:
+        _remove(parent, name)
+        os.mkdir(name, entry.mode | stat.S_IRWXU, dir_fd=parent)
+        return
+    # A rename replaces a link that is in the way instead of following it, and never shows half a file.
+    _remove(parent, temporary)
+    try:
+        if entry.kind is Kind.FILE:
+            _write_file(parent, temporary, entry, data)
+        elif entry.kind is Kind.SYMLINK:
+            os.symlink(entry.target, temporary, dir_fd=parent)
+            os.utime(temporary, ns=(entry.mtime_ns, entry.mtime_ns), dir_fd=parent, follow_symlinks=False)
+        else:
+            with Cursor() as other:
+                origin, first = other.beside(Place(root, entry.target))
+                os.link(first, temporary, src_dir_fd=origin, dst_dir_fd=parent, follow_symlinks=False)
+        os.rename(temporary, name, src_dir_fd=parent, dst_dir_fd=parent)
+    except BaseException:
+        _remove(parent, temporary)
+        raise
+
+
+def _write_file(parent: int, name: bytes, entry: Entry, data: _Data) -> None:
+    descriptor = os.open(name, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600, dir_fd=parent)
+    try:
+        for offset, length in entry.extents:
+            for run in data.take(length):
+                while run:
+                    written = os.pwrite(descriptor, run, offset)
+                    run, offset = run[written:], offset + written
+        if not entry.extents or sum(entry.extents[-1]) < entry.size:
+            os.ftruncate(descriptor, entry.size)
+        _set_attributes(descriptor, entry)
+    finally:
+        os.close(descriptor)
+
+
+def _set_attributes(descriptor: int, entry: Entry) -> None:
+    os.utime(descriptor, ns=(entry.mtime_ns, entry.mtime_ns))
+    os.fchmod(descriptor, entry.mode)
+
+
+def _remove(parent: int, name: bytes) -> None:
+    with suppress(FileNotFoundError):
+        os.unlink(name, dir_fd=parent)

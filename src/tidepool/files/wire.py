@@ -1,0 +1,29 @@
+"""What hosts and clients say to the vault, as JSON. Blobs travel as they are."""
+
+from typing import TypeVar
+
+import msgspec
+from msgspec import Struct
+
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import Digest
+from tidepool.model.job import ResultsReceipt
+
+PARTS_IN_FLIGHT = 4
+OUTPUT_PAGE_BYTES = 8 << 20
+
+T = TypeVar("T")
+
+
+class Wanted(Struct, frozen=True):
+    """The answer to the offer of a manifest. The bundle is whole once no parts are wanted."""
+
+    parts: tuple[Digest, ...]
+    receipt: ResultsReceipt | None = None  # for whole results
+
+
+def parse(body: bytes, expected: type[T]) -> T:
+    try:
+        return msgspec.json.decode(body, type=expected)
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise TidepoolError(Code.INVALID, f"A vault message cannot be read: {error}.") from None
