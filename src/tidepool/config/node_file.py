@@ -3,11 +3,10 @@
 import platform
 from typing import Annotated
 
-from msgspec import Meta, Struct, field, structs
+from msgspec import Meta, Struct, field, json, structs
 
 from tidepool.config.fields import Count, HostAndPort, Name, Size
 from tidepool.config.reader import BadValue
-from tidepool.config.writer import toml_value
 from tidepool.model.fleet import Offer
 from tidepool.model.spec import GIB, Resources
 from tidepool.model.units import exact_size
@@ -60,4 +59,6 @@ class NodeFile(Struct, frozen=True):
 
 
 def _line(key: str, value: object) -> str:
-    return f"{key} = {toml_value(exact_size(value) if key in _SIZES and isinstance(value, int) else value)}"
+    """TOML spells text, numbers and lists as JSON does."""
+    shown = exact_size(value) if key in _SIZES and isinstance(value, int) else value
+    return f"{key} = {json.format(json.encode(shown), indent=0).decode()}"

@@ -70,7 +70,7 @@ def parse_toml(text: str, kind: type[T], source: str) -> T:
 
 
 def _read(value: Any, kind: inspect.Type, place: Place) -> Any:
-    """Parses units and builds structs, innermost first. Plain values are checked by the struct around them."""
+    """Parses units and builds structs, innermost first. A struct checks its own plain values."""
     match kind, value:
         case inspect.Metadata(extra={"parse": parse}), _:
             if isinstance(value, list | dict | bool):

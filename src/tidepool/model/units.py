@@ -82,7 +82,8 @@ def format_duration(seconds: float) -> str:
     """Rounded for people to the two largest units, such as `1h30m`."""
     if seconds < 10:
         return f"{round(seconds, 1 if seconds >= 1 else 3):g}s"
-    left, parts = round(seconds), []
+    left = round(seconds)
+    parts: list[str] = []
     for unit, length in (("d", 86400), ("h", 3600), ("m", 60), ("s", 1)):
         count, left = divmod(left, length)
         if count or parts:

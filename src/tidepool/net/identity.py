@@ -1,24 +1,18 @@
 """A member's identity, as the pool's authority wrote it into the member's certificate.
 
-A dialler checks who answers, not where: it gives TLS one of the names below as the server's name. So a host may
-change its address, and cannot pose as another host, a controller or a broker.
+A dialler checks who answers, not where: it gives TLS one of the names below as the server's name. So a host
+may change its address, and cannot pose as another host, a controller or a broker.
 """
 
 import hashlib
-from enum import StrEnum
 from typing import Any
 
 from msgspec import Struct
 
 from tidepool.model.ids import CampusName, LabName
+from tidepool.model.views import Role as Role
 
 TLS_DOMAIN = "tidepool.invalid"  # reserved, so it is nobody's real name
-
-
-class Role(StrEnum):
-    BROKER = "broker"
-    SITE = "site"
-    HOST = "host"
 
 
 class Identity(Struct, frozen=True):

@@ -54,7 +54,9 @@ class Authority:
         ]
         usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
         certificate = (
-            _builder(_subject(identity), _public_key(public_key), self._name, self._key, is_authority=False)
+            _builder(
+                _subject(identity), checked_public_key(public_key), self._name, self._key, is_authority=False
+            )
             .add_extension(x509.SubjectAlternativeName(names), critical=False)
             .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
             .sign(self._key, hashes.SHA256())
@@ -112,7 +114,7 @@ def _private_key(pem: str) -> ec.EllipticCurvePrivateKey:
     return key
 
 
-def _public_key(der: bytes) -> ec.EllipticCurvePublicKey:
+def checked_public_key(der: bytes) -> ec.EllipticCurvePublicKey:
     try:
         key = serialization.load_der_public_key(der)
     except (ValueError, UnsupportedAlgorithm):

@@ -16,12 +16,9 @@ from tidepool.config.node_file import BrokerSettings, HostSettings, NodeFile
 from tidepool.config.reader import read_toml
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address
-from tidepool.net.addresses import join_address, source_ip, split_address
+from tidepool.net.addresses import source_ip
 from tidepool.net.identity import Identity, Role
 from tidepool.net.tls import Credentials
-
-LEDGER_CLIENT_PORT_OFFSET = 1  # a broker's etcd member takes the two ports after the broker's own
-LEDGER_PEER_PORT_OFFSET = 2
 
 
 class Layout:
@@ -35,9 +32,7 @@ class Layout:
         self.keys = keys
         self.identity = keys / "identity.json"
         self.credentials = Credentials(keys / "ca.pem", keys / "node.pem", keys / "node.key")
-        # Only brokers have the rest. etcd admits whoever its authority has signed, so it has one of its own.
-        self.ledger_credentials = Credentials(keys / "ledger-ca.pem", keys / "ledger.pem", keys / "node.key")
-        self.pool_keys = keys / "pool.json"
+        self.pool_keys = keys / "pool.json"  # brokers only
 
 
 class PoolKeys(msgspec.Struct, frozen=True):
@@ -46,8 +41,6 @@ class PoolKeys(msgspec.Struct, frozen=True):
     secret: bytes
     authority: str
     authority_key: str
-    ledger_authority: str
-    ledger_authority_key: str
 
     @property
     def admin_token(self) -> str:
@@ -128,19 +121,5 @@ class Folder:
     def broker(self) -> BrokerSettings:
         return self.settings.broker or BrokerSettings()
 
-    @property
-    def ledger_credentials(self) -> Credentials:
-        """For etcd's peer and client ports, and for dialling them. They name this broker's IP or DNS name."""
-        return Layout(self.path).ledger_credentials
-
     def pool_keys(self) -> PoolKeys:
         return msgspec.json.decode(Layout(self.path).pool_keys.read_bytes(), type=PoolKeys)
-
-
-def ledger_addresses(broker: Address) -> tuple[Address, Address]:
-    """The client and peer addresses of the etcd member beside that broker."""
-    host, port = split_address(broker)
-    return (
-        join_address(host, port + LEDGER_CLIENT_PORT_OFFSET),
-        join_address(host, port + LEDGER_PEER_PORT_OFFSET),
-    )

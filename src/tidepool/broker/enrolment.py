@@ -1,0 +1,74 @@
+"""How nodes become members: the first broker by founding the pool, and every other with a join token."""
+
+import msgspec
+from aiohttp import web
+
+from tidepool.broker.api.errors import json_response
+from tidepool.broker.core import BrokerCore
+from tidepool.broker.leadership import Leadership
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import Address
+from tidepool.model.views import Member, UserRequest
+from tidepool.net.addresses import checked_address
+from tidepool.net.http import require_member
+from tidepool.net.identity import Identity, Role
+from tidepool.node.authority import checked_public_key, public_key_of
+from tidepool.node.create import certify, fingerprint
+from tidepool.node.enrolment import ENROL_PATH, SERVERS_PATH, Enrolled, EnrolRequest, Servers
+from tidepool.node.folder import Folder
+
+ADMIN = "admin"
+_MAX_REQUEST_BYTES = 4096
+
+
+def seed_new_pool(core: BrokerCore, folder: Folder) -> None:
+    """Puts the administrator and the founding broker into an empty ledger, and leaves any other alone."""
+    if core.members.of_role(Role.BROKER):
+        return
+    key = fingerprint(public_key_of(folder.credentials.key.read_text()))
+    core.members.add(Member(folder.name, Role.BROKER, folder.identity.campus, None, key, folder.address))
+    core.accounts.set_user(UserRequest(ADMIN, admin=True))
+    core.accounts.add_token(ADMIN, folder.pool_keys().admin_token)
+
+
+def enrolment_routes(leadership: Leadership, folder: Folder) -> list[web.RouteDef]:
+    keys = folder.pool_keys()
+
+    async def enrol(request: web.Request) -> web.Response:
+        secret = request.headers.get("Authorization", "").removeprefix("Bearer ")
+        asked = await _read_request(request)
+
+        def admit(core: BrokerCore) -> tuple[Member, tuple[Address, ...]]:
+            member = core.members.enrol(secret, asked.name, fingerprint(asked.public_key), asked.address)
+            return member, core.members.brokers()
+
+        member, brokers = await leadership.call(admit)
+        identity = Identity(member.role, member.name, member.campus, member.lab or "")
+        certificate = certify(keys, identity, asked.public_key, member.address)
+        shared_keys = keys if member.role is Role.BROKER else None
+        return json_response(Enrolled(identity, certificate, brokers, shared_keys))
+
+    async def servers(request: web.Request) -> web.Response:
+        campus = require_member(request, *Role).campus
+        return json_response(await leadership.call(lambda core: _servers(core, campus)))
+
+    return [web.post(ENROL_PATH, enrol), web.get(SERVERS_PATH, servers)]
+
+
+def _servers(core: BrokerCore, campus: str) -> Servers:
+    sites = sorted(core.members.of_role(Role.SITE), key=lambda site: site.campus != campus)
+    controllers = tuple(site.address for site in sites if site.address and not site.revoked)
+    return Servers(core.members.brokers(), controllers)
+
+
+async def _read_request(request: web.Request) -> EnrolRequest:
+    """Checks all that signing needs, so that a name is never taken by a request that then fails."""
+    body = await request.clone(client_max_size=_MAX_REQUEST_BYTES).read()
+    try:
+        asked = msgspec.json.decode(body, type=EnrolRequest)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise TidepoolError(Code.INVALID, f"That is not a request to enrol: {error}.") from None
+    checked_public_key(asked.public_key)
+    if asked.address is not None:
+        checked_address(asked.address)
+    return asked

@@ -1,0 +1,64 @@
+"""Founding a pool and joining one. A real deployment and a local pool are both made with these."""
+
+import shutil
+from contextlib import closing
+from pathlib import Path
+
+import msgspec
+
+from tidepool.client.config import ClientConfig
+from tidepool.client.transport import Transport
+from tidepool.config.node_file import NodeFile
+from tidepool.durable import write_file
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.node.authority import public_key_of
+from tidepool.node.create import complete, found_pool, node_key, server_address
+from tidepool.node.enrolment import ENROL_PATH, Enrolled, EnrolRequest
+from tidepool.node.folder import Folder, Layout
+from tidepool.node.tokens import JoinToken
+
+ADMIN_FILE = "admin.toml"
+JOIN_PATIENCE_SECONDS = 30.0
+
+
+def init_pool(path: Path, name: str, campus: str, settings: NodeFile) -> Folder:
+    """Makes the first broker's folder, with the administrator's client file in it."""
+    folder = found_pool(path, name, campus, settings)
+    keys = folder.pool_keys()
+    admin = ClientConfig(brokers=(folder.address,), token=keys.admin_token, ca=keys.authority)
+    write_file(path / ADMIN_FILE, admin.to_toml().encode())
+    return folder
+
+
+def join_pool(path: Path, token: JoinToken, name: str, settings: NodeFile) -> Folder:
+    """May be repeated, whether or not it got through: the pool knows the folder by its key."""
+    layout = Layout(path)
+    if layout.identity.exists():
+        _require_same_node(Folder.load(path), token, name)
+    address = server_address(token.role, settings)
+    is_new = not layout.keys.exists()
+    request = EnrolRequest(name, public_key_of(node_key(path)), address)
+    try:
+        enrolled = _enrol(token, request)
+    except TidepoolError as error:
+        if is_new and error.code is not Code.UNAVAILABLE:  # after silence, the pool may know this key
+            shutil.rmtree(layout.keys)
+        raise
+    return complete(path, settings, token.authority_pem, enrolled)
+
+
+def _enrol(token: JoinToken, request: EnrolRequest) -> Enrolled:
+    config = ClientConfig(brokers=token.brokers, token=token.secret, ca=token.authority_pem)
+    with closing(Transport(config, patience=JOIN_PATIENCE_SECONDS)) as transport:
+        response = transport.request("POST", ENROL_PATH, msgspec.json.encode(request))
+    return msgspec.json.decode(response.body, type=Enrolled)
+
+
+def _require_same_node(folder: Folder, token: JoinToken, name: str) -> None:
+    same_pool = folder.credentials.authority.read_text() == token.authority_pem
+    if not same_pool or (folder.identity.role, folder.name) != (token.role, name):
+        raise TidepoolError(
+            Code.CONFLICT,
+            f"{folder.path} already belongs to {folder.identity.role} {folder.name}"
+            f"{'' if same_pool else ' of another pool'}. Choose a new folder.",
+        )
