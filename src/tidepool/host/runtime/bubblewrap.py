@@ -1,0 +1,113 @@
+"""What a job can see: the layout of a sandbox, its environment, and the command that builds it."""
+
+import marshal
+import os
+from importlib.resources import files
+from pathlib import Path
+
+from tidepool.host.runtime.folders import hand_over, remove_tree
+from tidepool.host.runtime.interface import Launch
+
+PYTHON = "/usr/bin/python3"
+SYSTEM_PATH = "/usr/bin:/bin:/usr/local/bin"
+MAX_PROCESSES = 1024  # threads count too
+JOB_USER = 65533  # when the agent is root: Debian leaves it unassigned, while daemons share `nobody`
+
+WORK = "/work"
+CONTROL = "/run/tidepool"
+SOFTWARE = ("/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/etc/alternatives", "/etc/ld.so.cache")
+_ETC = {
+    "passwd": "job:x:1000:1000:Tidepool job:/tmp:/bin/sh\n",
+    "group": "job:x:1000:\n",
+    "hosts": "127.0.0.1 localhost tidepool\n::1 localhost\n",
+}
+_ISOLATION = (
+    *("--unshare-all", "--unshare-user", "--disable-userns", "--cap-drop", "ALL"),
+    *("--uid", "1000", "--gid", "1000", "--hostname", "tidepool", "--die-with-parent", "--as-pid-1"),
+)
+# Once it has dropped root, bubblewrap cannot reach under the agent's 0700 folder.
+_STAGE = Path("/mnt")
+_MOUNT_ON_STAGE = f'mount --bind "$1" "$2/work" && mount --rbind "$2" {_STAGE} && shift 2 && exec "$@"'
+
+
+def due_path(launch: Launch) -> Path:
+    return launch.scratch / "control" / "due"
+
+
+def environment(launch: Launch) -> dict[str, str]:
+    """Reaches the job alone: bubblewrap and the sandbox's init never have it in their own."""
+    defaults = {
+        "PATH": SYSTEM_PATH,
+        "HOME": "/tmp",
+        "USER": "job",
+        "LANG": "C.UTF-8",
+        "OMP_NUM_THREADS": str(launch.limits.cores),
+        "PYTHONDONTWRITEBYTECODE": "1",  # or the caches would be among the results
+        "PYTHONUSERBASE": CONTROL,  # finds tidepool.guest even after a script replaces PYTHONPATH
+    }
+    python_path = [launch.spec.env.get("PYTHONPATH"), f"{CONTROL}/{_site_packages()}"]
+    fixed = {
+        "PWD": WORK,
+        "PYTHONPATH": ":".join(filter(None, python_path)),
+        "TIDEPOOL_JOB": launch.job,
+        "TIDEPOOL_TASK": str(launch.task),
+        "TIDEPOOL_EPOCH": str(launch.epoch),
+        "TIDEPOOL_CHECKPOINT": str(launch.checkpoint),
+        "TIDEPOOL_DUE": f"{CONTROL}/due",
+        "TIDEPOOL_FD": "3",
+    }
+    return defaults | launch.spec.env | fixed
+
+
+def prepare(launch: Launch) -> None:
+    """Fills the scratch folder with all that the sandbox mounts from it."""
+    remove_tree(launch.scratch)
+    for name in ("tmp", "shm", "work"):
+        (launch.scratch / name).mkdir(parents=True)
+    package = f"{_site_packages()}/tidepool"
+    order = (list(launch.spec.command), environment(launch), MAX_PROCESSES)
+    contents = {
+        "order": marshal.dumps(order, 4),  # a format that every Python 3 reads without an import
+        "init.py": (files("tidepool.host.runtime") / "sandbox_init.py").read_bytes(),
+        f"{package}/__init__.py": b"",
+        f"{package}/guest.py": (files("tidepool") / "guest.py").read_bytes(),
+    } | {name: text.encode() for name, text in _ETC.items()}
+    for name, content in contents.items():
+        path = launch.scratch / "control" / name
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(content)
+    if os.geteuid() == 0:
+        hand_over(launch.scratch, JOB_USER)
+        hand_over(launch.directory, JOB_USER)
+
+
+def command(bwrap: str, launch: Launch, descriptors: list[int]) -> list[str]:
+    """Each program in the chain executes the next, so that bubblewrap is the agent's own child."""
+    init = [PYTHON, "-I", "-S", f"{CONTROL}/init.py", f"{CONTROL}/order", *map(str, descriptors)]
+    directory, scratch = launch.directory.absolute(), launch.scratch.absolute()
+    if os.geteuid() != 0:
+        return [bwrap, *_ISOLATION, *_mounts(directory, scratch), *init]
+    return [
+        *("unshare", "--mount", "sh", "-c", _MOUNT_ON_STAGE, "sh", str(directory), str(scratch)),
+        *("setpriv", f"--reuid={JOB_USER}", f"--regid={JOB_USER}", "--clear-groups"),
+        *(bwrap, *_ISOLATION, *_mounts(_STAGE / "work", _STAGE), *init),
+    ]
+
+
+def _mounts(directory: Path, scratch: Path) -> list[str]:
+    arguments = []
+    for path in SOFTWARE:
+        arguments += ["--ro-bind-try", path, path]
+    for name in _ETC:
+        arguments += ["--ro-bind", f"{scratch}/control/{name}", f"/etc/{name}"]
+    return [
+        *arguments,
+        *("--proc", "/proc", "--dev", "/dev", "--ro-bind", f"{scratch}/control", CONTROL),
+        *("--bind", f"{scratch}/tmp", "/tmp", "--bind", f"{scratch}/shm", "/dev/shm"),
+        *("--bind", str(directory), WORK, "--chdir", "/"),
+        *("--remount-ro", "/dev", "--remount-ro", "/"),  # or they would be memory that no limit counts
+    ]
+
+
+def _site_packages() -> str:
+    return f"lib/{Path(PYTHON).resolve().name}/site-packages"

@@ -1,0 +1,89 @@
+"""The runtime that runs a job as ordinary processes under bubblewrap. It never runs one any other way."""
+
+import asyncio
+import os
+import shutil
+import tempfile
+from collections.abc import Awaitable, Callable
+from contextlib import AbstractAsyncContextManager, nullcontext
+from pathlib import Path
+
+from tidepool.host.runtime import bubblewrap
+from tidepool.host.runtime.folders import remove_tree
+from tidepool.host.runtime.interface import Launch, Sandbox
+from tidepool.host.runtime.sandbox import ProcessSandbox
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import JobId
+from tidepool.model.job import Cause, Outcome
+from tidepool.model.spec import JobSpec
+
+APPARMOR_SWITCH = Path("/proc/sys/kernel/apparmor_restrict_unprivileged_userns")
+APPARMOR_FIX = (
+    "AppArmor restricts user namespaces here, as on Ubuntu 24.04. Allow them for bubblewrap, once:\n"
+    "  sudo apt install apparmor-profiles\n"
+    "  sudo cp /usr/share/apparmor/extra-profiles/bwrap-userns-restrict /etc/apparmor.d/\n"
+    "  sudo apparmor_parser -r /etc/apparmor.d/bwrap-userns-restrict"
+)
+NAMESPACE_FIX = (
+    "Jobs need bubblewrap 0.8 or newer and unprivileged user namespaces: see `bwrap --version` and "
+    "`sysctl user.max_user_namespaces`. A container must be allowed to create namespaces and mounts."
+)
+
+
+class ProcessRuntime:
+    """Implements `Runtime`."""
+
+    async def probe(self, folder: Path) -> None:
+        _check_machine(folder)
+        trial = Path(tempfile.mkdtemp(prefix="probe-", dir=folder))
+        try:
+            outcome = await self._try_job(trial)
+        finally:
+            await asyncio.to_thread(remove_tree, trial)
+        if outcome.cause is Cause.LOST:
+            raise _unfit(f"{outcome.detail}. Free some, and try again.")
+        if outcome != Outcome(Cause.EXITED, 0):
+            restricted = APPARMOR_SWITCH.exists() and APPARMOR_SWITCH.read_text().strip() == "1"
+            problem = outcome.detail or f"a trial job exited with code {outcome.exit_code}"
+            raise _unfit(f"{problem}\n{APPARMOR_FIX if restricted else NAMESPACE_FIX}")
+
+    async def lay_inputs(
+        self, spec: JobSpec, directory: Path, unpack: Callable[[Path], Awaitable[None]]
+    ) -> None:
+        await unpack(directory)
+
+    def job_files(self, spec: JobSpec, directory: Path) -> AbstractAsyncContextManager[Path]:
+        return nullcontext(directory)
+
+    async def start(self, launch: Launch) -> Sandbox:
+        return ProcessSandbox(shutil.which("bwrap") or "/usr/bin/bwrap", launch)
+
+    async def _try_job(self, trial: Path) -> Outcome:
+        spec = JobSpec(("true",))
+        work, scratch, stdout, stderr = (trial / name for name in ("work", "scratch", "stdout", "stderr"))
+        work.mkdir()
+        sandbox = await self.start(
+            Launch(JobId("probe"), 0, 1, 0, spec, spec.needs, work, scratch, stdout, stderr)
+        )
+        try:
+            outcome = await sandbox.next_event()
+        finally:
+            await sandbox.kill()
+        assert isinstance(outcome, Outcome)
+        return outcome
+
+
+def _check_machine(folder: Path) -> None:
+    if not shutil.which("bwrap"):
+        raise _unfit("bubblewrap is not installed. Install it with `sudo apt install bubblewrap`.")
+    if not os.path.exists(bubblewrap.PYTHON):
+        raise _unfit(f"{bubblewrap.PYTHON} is missing. Install it with `sudo apt install python3`.")
+    if not os.path.exists("/proc/thread-self/children"):
+        raise _unfit("the kernel does not list a process's children. Use one with CONFIG_PROC_CHILDREN.")
+    for software in bubblewrap.SOFTWARE:
+        if folder.resolve().is_relative_to(software):
+            raise _unfit(f"{folder} is under {software}, which jobs can read. Move it, say to /var/lib.")
+
+
+def _unfit(problem: str) -> TidepoolError:
+    return TidepoolError(Code.UNFIT_MACHINE, f"This machine cannot run jobs: {problem}")

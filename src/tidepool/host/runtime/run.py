@@ -1,0 +1,149 @@
+"""One run of a job's command, from starting bubblewrap until no process is left."""
+
+import asyncio
+import os
+import signal
+import socket
+import subprocess
+from contextlib import suppress
+from pathlib import Path
+
+from tidepool import process_tree
+from tidepool.host.runtime import bubblewrap
+from tidepool.host.runtime.interface import Launch
+from tidepool.model.job import Cause, Outcome
+
+START_SECONDS = 120.0
+_SENT_FROM_OUTSIDE = frozenset({"SIGKILL", "SIGTERM", "SIGHUP", "SIGINT", "SIGQUIT"})
+_MAIN_PID_INSIDE = "2"
+
+
+class Run:
+    def __init__(self, bwrap: str, launch: Launch, descriptors: list[int]) -> None:
+        self.init: int | None = None  # the pid of the sandbox's process 1, while it lives
+        self._launch = launch
+        self._init_handle: int | None = None
+        self._killed = False
+        self._reports, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        self._reports.setblocking(False)
+        with theirs:
+            self._process = subprocess.Popen(  # asyncio's would fork the whole agent
+                bubblewrap.command(bwrap, launch, descriptors),
+                stdin=theirs.fileno(),
+                stdout=subprocess.DEVNULL,
+                stderr=subprocess.PIPE,
+                pass_fds=descriptors,
+                env={"PATH": bubblewrap.SYSTEM_PATH},
+                cwd="/",
+                start_new_session=True,
+            )
+
+    async def wait(self) -> Outcome:
+        """Lets the job start, and returns once the sandbox is empty."""
+        report = ""
+        try:
+            with suppress(TimeoutError, ConnectionError):
+                if await asyncio.wait_for(self._next_report(), START_SECONDS) == "ready" and self._release():
+                    report = await self._next_report()
+            if not report:  # bubblewrap is failing, and its own exit status will say how
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(_exit_of(self._process.pid), 1.0)
+        finally:
+            self.kill()
+            complaint = await self._reap()
+        return self._outcome(report, complaint)
+
+    def kill(self) -> None:
+        self._killed = True
+        if self._init_handle is not None:
+            with suppress(ProcessLookupError):
+                signal.pidfd_send_signal(self._init_handle, signal.SIGKILL)
+        elif self._process.returncode is None:
+            with suppress(ProcessLookupError):
+                os.killpg(self._process.pid, signal.SIGKILL)
+
+    def pids(self) -> list[int]:
+        return process_tree.tree(init) if (init := self.init) else []
+
+    def signal_if_handled(self, number: int) -> bool:
+        """Signals the main process, unless it has no handler yet and so would be killed."""
+        for pid in process_tree.children(self.init) if self.init else []:
+            status = process_tree.read_fields(f"/proc/{pid}/status")
+            is_main = status.get("NSpid", "").split()[-1:] == [_MAIN_PID_INSIDE]
+            if is_main and int(status["SigCgt"], 16) >> (number - 1) & 1:
+                process_tree.send_signal(pid, number)
+                return True
+        return False
+
+    def lower_session_priority(self) -> bool:
+        """Some kernels share the CPU between sessions first. False if this one says to try again later."""
+        try:
+            Path(f"/proc/{self._process.pid}/autogroup").write_text("19")
+        except OSError as error:
+            return not isinstance(error, BlockingIOError)
+        return True
+
+    async def _next_report(self) -> str:
+        packet = await asyncio.get_running_loop().sock_recv(self._reports, 1024)
+        return packet.decode(errors="replace")
+
+    def _release(self) -> bool:
+        """Takes hold of the waiting init, so that a kill can never reach a reused pid, and lets it go on."""
+        with suppress(IndexError, ProcessLookupError):
+            init = process_tree.children(self._process.pid)[0]
+            self.init, self._init_handle = init, os.pidfd_open(init)
+            if not self._killed:
+                self._reports.send(b"g")
+                return True
+        return False
+
+    async def _reap(self) -> str:
+        self._reports.close()
+        if (handle := self._init_handle) is not None:
+            await _readable(handle)  # process 1 is the last of its namespace to go
+            self.init = self._init_handle = None
+            os.close(handle)
+        await _exit_of(self._process.pid)
+        self._process.wait()
+        assert self._process.stderr is not None
+        with self._process.stderr as errors:
+            os.set_blocking(errors.fileno(), False)
+            return (errors.read() or b"").decode(errors="replace").strip()[-500:]
+
+    def _outcome(self, report: str, complaint: str) -> Outcome:
+        kind, _, detail = report.partition(" ")
+        if kind == "cannot_start":
+            return Outcome(Cause.CANNOT_START, 127, detail)
+        if kind == "ended":
+            return _ending(int(detail), self._launch.spec.checkpoint_signal)
+        code = self._process.returncode
+        if not complaint and (code < 0 or code > 128):
+            return Outcome(Cause.KILLED, code if code > 0 else 128 - code, "its sandbox was killed")
+        return Outcome(Cause.HOST_FAULT, detail=f"the sandbox failed: {complaint or f'exit code {code}'}")
+
+
+def _ending(code: int, checkpoint_signal: str | None) -> Outcome:
+    if code >= 0:
+        return Outcome(Cause.EXITED, code)
+    name = signal.Signals(-code).name if -code in set(signal.Signals) else f"signal {-code}"
+    if name in _SENT_FROM_OUTSIDE or name == checkpoint_signal:
+        return Outcome(Cause.KILLED, 128 - code, f"killed by {name}")
+    return Outcome(Cause.EXITED, 128 - code, f"crashed with {name}")
+
+
+async def _exit_of(child: int) -> None:
+    handle = os.pidfd_open(child)
+    try:
+        await _readable(handle)
+    finally:
+        os.close(handle)
+
+
+async def _readable(descriptor: int) -> None:
+    loop = asyncio.get_running_loop()
+    ready = asyncio.Event()
+    loop.add_reader(descriptor, ready.set)
+    try:
+        await ready.wait()
+    finally:
+        loop.remove_reader(descriptor)

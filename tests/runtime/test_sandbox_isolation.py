@@ -1,0 +1,77 @@
+import socket
+
+import pytest
+
+from tidepool.model.job import Cause, Outcome
+
+SUCCESS = Outcome(Cause.EXITED, 0)
+
+
+async def test_a_job_cannot_reach_a_listener_on_its_host(start):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        attempt = f"socket.socket().connect_ex({listener.getsockname()})"
+        source = f"import errno, socket; print(errno.errorcode[{attempt}], socket.if_nameindex())"
+        job = await start(["python3", "-c", source])
+        assert await job.finish() == SUCCESS
+    assert job.stdout.startswith("ECONNREFUSED [(1, 'lo')")
+    routes = await start("tail -n +2 /proc/net/route")
+    assert (await routes.finish(), routes.stdout) == (SUCCESS, "")
+
+
+async def test_a_job_sees_only_software_and_its_own_files(start, tmp_path):
+    key = tmp_path / "host.key"
+    key.write_text("secret")
+    job = await start(f"[ ! -e {key} ] && ls -A / /etc /run /tmp /work")
+    assert await job.finish() == SUCCESS
+    seen = {name for name in job.stdout.split() if not name.startswith(("/", "lib"))}
+    assert seen <= {
+        *("bin", "dev", "etc", "proc", "run", "sbin", "tmp", "usr", "work", "tidepool"),
+        *("alternatives", "group", "hosts", "ld.so.cache", "passwd"),
+    }
+
+
+@pytest.mark.parametrize("path", ["/usr/x", "/etc/x", "/x", "/dev/x", "$TIDEPOOL_DUE"])
+async def test_everything_but_its_own_folders_is_read_only(start, path):
+    job = await start(f"touch {path}")
+    assert (await job.finish()).exit_code == 1
+    assert "Read-only file system" in job.launch.stderr.read_text()
+
+
+async def test_a_job_sees_nothing_of_another(start):
+    other = await start("touch a /tmp/a /dev/shm/a; printf x >&3; sleep 600")
+    await other.reach_safe_point()
+    job = await start("echo /proc/[0-9]*; find /work /tmp /dev/shm -mindepth 1")
+    assert await job.finish() == SUCCESS
+    assert job.stdout == "/proc/1 /proc/2\n"
+
+
+async def test_a_job_has_no_privileges_and_no_stray_descriptors(start):
+    job = await start("grep CapEff /proc/$$/status; ls /proc/$$/fd; ! ls /proc/1/fd && ! unshare -U true")
+    assert await job.finish() == SUCCESS
+    assert job.stdout.split() == ["CapEff:", "0" * 16, "0", "1", "2", "3"]
+
+
+async def test_a_jobs_files_never_belong_to_root(start):
+    job = await start("touch made")
+    assert await job.finish() == SUCCESS
+    assert (job.work / "made").stat().st_uid != 0
+
+
+async def test_output_cannot_be_truncated_or_rewritten(start):
+    rewind = "python3 -c 'import os; os.lseek(1, 0, 0)'"
+    job = await start(f"echo one; truncate -s 0 /dev/stdout || {rewind} || echo two > /dev/stdout")
+    assert await job.finish() == SUCCESS
+    assert job.stdout == "one\ntwo\n"
+
+
+async def test_a_link_among_the_inputs_leads_nowhere(start, tmp_path):
+    key, work = tmp_path / "host.key", tmp_path / "inputs"
+    key.write_text("secret")
+    owner = key.stat().st_uid
+    work.mkdir()
+    (work / "link").symlink_to(key)
+    (work / "tool").touch()
+    (work / "tool").chmod(0o4755)
+    job = await start("stat -c %a tool; ! cat link", work=work)
+    assert await job.finish() == SUCCESS
+    assert (job.stdout, key.stat().st_uid) == ("4755\n", owner)

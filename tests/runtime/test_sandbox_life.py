@@ -1,0 +1,314 @@
+import asyncio
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tidepool import guest, process_tree
+from tidepool.host.runtime import bubblewrap, process, usage
+from tidepool.host.runtime.interface import OutputPositions, SafePoint
+from tidepool.model.errors import TidepoolError
+from tidepool.model.job import Cause, Outcome
+
+OFFER = "printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD"
+SUCCESS = Outcome(Cause.EXITED, 0)
+MIB = 1 << 20
+
+
+def python(source):
+    return ["python3", "-c", source]
+
+
+def processes(job):
+    """The sandbox's init, then the job's main process, then the rest."""
+    return job.sandbox._run.pids()
+
+
+def is_alive(pid):
+    return process_tree.read_fields(f"/proc/{pid}/status").get("State", "Z")[0] not in "ZX"
+
+
+async def until(condition):
+    async with asyncio.timeout(120):
+        while not condition():
+            await asyncio.sleep(0.01)
+
+
+async def test_a_job_gets_its_identity_and_none_of_the_agents_environment(start, monkeypatch):
+    monkeypatch.setenv("SECRET", "the agent's")
+    script = "echo $TIDEPOOL_JOB $TIDEPOOL_TASK $TIDEPOOL_EPOCH $TIDEPOOL_CHECKPOINT $(pwd) $A $SECRET"
+    job = await start(script, checkpoint=3, env={"A": "b", "TIDEPOOL_EPOCH": "0"})
+    assert await job.finish() == SUCCESS
+    assert job.stdout == "j1.4 4 7 3 /work b\n"
+
+
+async def test_the_jobs_environment_reaches_nothing_outside_it(start):
+    job = await start(OFFER, env={"PYTHONHOME": "/nowhere", "MARK": "mine"})
+    await job.reach_safe_point()
+    outside = process_tree.read_fields(f"/proc/{processes(job)[0]}/status")["PPid"]
+    for file in ("environ", "cmdline"):
+        assert b"MARK" not in Path(f"/proc/{outside}/{file}").read_bytes()
+    assert await job.finish() == SUCCESS
+
+
+@pytest.mark.parametrize("prefix", ["", "PYTHONPATH=elsewhere"])
+async def test_the_guest_library_is_importable_whatever_the_python_path(start, prefix):
+    source = "import sys, tidepool.guest as g; print(sys.executable, g.resumed_from(), g.due())"
+    job = await start(f"{prefix} python3 -c '{source}'", checkpoint=5, env={"PYTHONPATH": "lib"})
+    assert await job.finish() == SUCCESS
+    assert job.stdout == "/usr/bin/python3 5 False\n"
+
+
+def test_the_guest_library_does_nothing_outside_a_sandbox():
+    guest.safe_point()
+    assert (guest.due(), guest.resumed_from()) == (False, 0)
+
+
+@pytest.mark.parametrize(
+    ("command", "cause", "code"),
+    [
+        ("exit 137", Cause.EXITED, 137),
+        ("exit 127", Cause.EXITED, 127),
+        ("kill -SEGV $$", Cause.EXITED, 139),
+        ("trap '' TERM; kill 0; kill -INT 1; exit 4", Cause.EXITED, 4),
+        (["no-such-program"], Cause.CANNOT_START, 127),
+        (["echo", "a\0b"], Cause.CANNOT_START, 127),
+    ],
+)
+async def test_a_jobs_own_ends_are_told_apart(start, command, cause, code):
+    outcome = await (await start(command)).finish()
+    assert (outcome.cause, outcome.exit_code) == (cause, code)
+
+
+@pytest.mark.parametrize(
+    ("victim", "number"),
+    [(1, signal.SIGKILL), (1, signal.SIGTERM), (1, signal.SIGHUP), (1, signal.SIGINT), (0, signal.SIGKILL)],
+)
+async def test_a_signal_from_outside_is_not_the_jobs_own_end(start, victim, number):
+    job = await start(f"{OFFER}; exec sleep 600")
+    await job.reach_safe_point()
+    os.kill(processes(job)[victim], number)
+    outcome = await job.finish()
+    assert (outcome.cause, outcome.exit_code) == (Cause.KILLED, 128 + number)
+
+
+async def test_a_broken_sandbox_is_the_hosts_fault(start, monkeypatch):
+    monkeypatch.setattr(bubblewrap, "PYTHON", "/usr/bin/no-such-python")
+    outcome = await (await start("true")).finish()
+    assert outcome.cause is Cause.HOST_FAULT
+    assert "no-such-python" in outcome.detail
+
+
+async def test_unwanted_safe_points_are_answered_without_the_caller(start):
+    job = await start(python("import tidepool.guest as g\nfor _ in range(1000): g.safe_point()"))
+    assert await job.sandbox.next_event() == SUCCESS
+
+
+async def test_a_freeze_accounts_for_all_output_and_stills_daemons(start):
+    daemon = "setsid sh -c 'while :; do echo >> ticks; done' & until [ -s ticks ]; do :; done"
+    job = await start(f"{daemon}; head -c 300000 /dev/zero; echo e > /dev/stderr; {OFFER}; echo after")
+    await job.reach_safe_point()
+    assert await job.sandbox.freeze() == OutputPositions(300000, 2)
+    ticks = (job.work / "ticks").read_bytes()
+    await asyncio.sleep(0.1)
+    assert (job.work / "ticks").read_bytes() == ticks
+    assert await job.sandbox.stayed_frozen()
+    assert await job.finish() == SUCCESS
+    assert job.stdout.endswith("\0after\n")
+
+
+async def test_a_freeze_that_was_lifted_from_outside_is_noticed_and_can_be_repeated(start):
+    job = await start(f"{OFFER}; echo after")
+    await job.reach_safe_point()
+    await job.sandbox.freeze()
+    process_tree.continue_tree(processes(job)[0])
+    process_tree.stop_tree(processes(job)[0])
+    assert not await job.sandbox.stayed_frozen()
+    assert await job.sandbox.freeze() == OutputPositions(0, 0)
+    assert await job.sandbox.stayed_frozen()
+    assert await job.finish() == SUCCESS
+    assert job.stdout == "after\n"
+
+
+async def test_a_job_that_keeps_spawning_can_be_frozen(start):
+    spawner = "import subprocess\nwhile True: subprocess.run('true')"
+    job = await start(f'python3 -c "{spawner}" & while :; do sleep 0.01; {OFFER}; done')
+    for _ in range(20):
+        await job.reach_safe_point()
+        assert await job.sandbox.freeze()
+        assert await job.sandbox.stayed_frozen()
+        await job.sandbox.resume()
+
+
+async def test_exit_85_empties_the_sandbox_and_starts_again_in_place(start):
+    job = await start(
+        "echo run; [ -e again ] && exit; touch again; setsid sleep 600 & " + OFFER + "; exit 85"
+    )
+    await job.reach_safe_point()
+    before = processes(job)
+    await job.sandbox.resume()
+    assert await job.sandbox.next_event() == SafePoint(exited=True)
+    assert not any(map(is_alive, before))
+    assert await job.sandbox.freeze() == OutputPositions(4, 0)
+    assert await job.sandbox.stayed_frozen()
+    assert await job.finish() == SUCCESS
+    assert job.stdout == "run\nrun\n"
+
+
+async def test_a_job_sees_a_checkpoint_fall_due_and_pass(start):
+    job = await start(f"until [ -e $TIDEPOOL_DUE ]; do sleep 0.01; done; {OFFER}; [ ! -e $TIDEPOOL_DUE ]")
+    job.sandbox.set_due(True)
+    assert await job.sandbox.next_event() == SafePoint()
+    job.sandbox.set_due(False)
+    assert await job.finish() == SUCCESS
+
+
+async def test_the_checkpoint_signal_waits_for_a_handler(start):
+    script = "sleep 0.6; trap 'echo caught; exit' USR1; while :; do sleep 0.01; done"
+    job = await start(script, checkpoint_signal="SIGUSR1")
+    job.sandbox.set_due(True)
+    await job.finish()
+    assert job.stdout == "caught\n"
+
+
+async def test_a_job_that_floods_its_descriptors_can_still_be_frozen_and_killed(start):
+    job = await start("yes >&$TIDEPOOL_FD & yes")
+    await job.reach_safe_point()
+    assert (await job.sandbox.freeze()).stdout == job.launch.stdout.stat().st_size
+    before = processes(job)
+    await job.sandbox.kill()
+    assert (await job.sandbox.next_event()).cause is Cause.LOST
+    assert await job.sandbox.freeze() is None
+    assert not any(map(is_alive, before))
+    assert not job.launch.scratch.exists()
+
+
+async def test_a_job_killed_before_it_starts_never_runs(start):
+    job = await start("touch ran")
+    await job.sandbox.kill()
+    assert (await job.finish()).cause is Cause.LOST
+    assert not (job.work / "ran").exists()
+
+
+async def test_the_memory_limit_counts_resident_memory_over_all_processes(start):
+    source = "import os, time; os.fork(); data = b'x' * (40 << 20); time.sleep(600)"
+    outcome = await (await start(python(source), memory=64 * MIB)).finish()
+    assert outcome.cause is Cause.MEMORY_LIMIT
+    assert "64 MB" in outcome.detail
+
+
+async def test_address_space_shared_pages_and_holes_are_free(start):
+    source = (
+        "import mmap, os, time; space = mmap.mmap(-1, 1 << 30); data = b'x' * (40 << 20)\n"
+        "open('sparse', 'w').truncate(1 << 30); os.fork(); time.sleep(0.7)"
+    )
+    assert await (await start(python(source), memory=64 * MIB, disk=MIB)).finish() == SUCCESS
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "head -c 3M /dev/zero > big",
+        "head -c 3M /dev/zero > /tmp/big; sleep 600",
+        "head -c 3M /dev/zero > /dev/shm/big; sleep 600",
+        "head -c 3M /dev/zero",
+        "exec > big; rm big; head -c 3M /dev/zero; sleep 600",
+        "mkdir /tmp/d; exec > /tmp/d/big; chmod 0 /tmp/d; head -c 3M /dev/zero",
+    ],
+)
+async def test_the_disk_limit_counts_everything_that_a_job_writes(start, script):
+    assert (await (await start(script, disk=2 * MIB)).finish()).cause is Cause.DISK_LIMIT
+
+
+async def test_the_number_of_files_is_limited(start, monkeypatch):
+    monkeypatch.setattr(usage, "MAX_FILES", 50)
+    outcome = await (await start("touch $(seq 60)")).finish()
+    assert outcome.cause is Cause.DISK_LIMIT
+    assert "50 files" in outcome.detail
+
+
+async def test_the_number_of_processes_is_limited(start, monkeypatch):
+    monkeypatch.setattr(bubblewrap, "MAX_PROCESSES", 10)
+    job = await start("for i in $(seq 30); do sleep 600 & echo $i; done")
+    assert (await job.finish()).exit_code != 0
+    assert len(job.stdout.split()) == 8
+
+
+async def test_an_exit_on_a_full_host_disk_is_a_loss_whatever_its_code(start, monkeypatch):
+    monkeypatch.setattr(usage, "HOST_RESERVE_BYTES", 1 << 62)
+    assert await (await start("true")).finish() == Outcome(Cause.LOST, detail="the host's disk is full")
+
+
+async def test_a_kill_for_the_hosts_memory_is_a_loss(start, monkeypatch):
+    job = await start(OFFER)
+    await job.reach_safe_point()
+    monkeypatch.setattr(usage, "out_of_memory_kills", lambda: 1 << 60)
+    os.kill(processes(job)[1], signal.SIGKILL)
+    assert await job.finish() == Outcome(Cause.LOST, detail="the host ran out of memory")
+
+
+async def test_a_job_runs_at_idle_priority(start):
+    job = await start("nice; ionice; chrt -p $$")
+    assert await job.finish() == SUCCESS
+    assert job.stdout.startswith("19\nidle\n")
+    assert "SCHED_IDLE" in job.stdout
+
+
+AGENT = """
+import asyncio, pathlib, sys
+from tidepool.host.runtime.interface import Launch
+from tidepool.host.runtime.process import ProcessRuntime
+from tidepool.model.spec import JobSpec
+
+async def main():
+    spec = JobSpec(("sh", "-c", "setsid sleep 600 & printf x >&3; sleep 600"))
+    paths = [pathlib.Path(sys.argv[1], name) for name in ("work", "scratch", "out", "err")]
+    paths[0].mkdir()
+    sandbox = await ProcessRuntime().start(Launch("j", 0, 1, 0, spec, spec.needs, *paths))
+    sandbox.set_wanted(True)
+    print(await sandbox.next_event(), flush=True)
+    await asyncio.sleep(600)
+
+asyncio.run(main())
+"""
+
+
+@pytest.mark.parametrize("paused", [False, True])
+async def test_sandboxes_die_with_the_agent(tmp_path, paused):
+    with subprocess.Popen([sys.executable, "-c", AGENT, tmp_path], stdout=subprocess.PIPE) as agent:
+        try:
+            assert b"SafePoint" in agent.stdout.readline()
+            family = process_tree.tree(agent.pid)
+            if paused:
+                assert set(process_tree.stop_tree(agent.pid)) >= set(family)
+        finally:
+            agent.kill()
+    assert len(family) >= 5
+    await until(lambda: not any(map(is_alive, family)))
+
+
+async def test_a_probe_passes_and_leaves_nothing(tmp_path):
+    await process.ProcessRuntime().probe(tmp_path)
+    assert not list(tmp_path.iterdir())
+
+
+async def test_a_probe_names_the_missing_package(tmp_path, monkeypatch):
+    monkeypatch.setenv("PATH", str(tmp_path))
+    with pytest.raises(TidepoolError, match="apt install bubblewrap"):
+        await process.ProcessRuntime().probe(tmp_path)
+
+
+async def test_a_failed_probe_names_the_apparmor_step_where_it_applies(tmp_path, monkeypatch):
+    monkeypatch.setattr(process.shutil, "which", lambda _: "/bin/false")
+    monkeypatch.setattr(process, "APPARMOR_SWITCH", tmp_path / "switch")
+    process.APPARMOR_SWITCH.write_text("1\n")
+    with pytest.raises(TidepoolError, match="bwrap-userns-restrict"):
+        await process.ProcessRuntime().probe(tmp_path)
+
+
+async def test_a_probe_refuses_a_folder_that_jobs_could_read():
+    with pytest.raises(TidepoolError, match="jobs can read"):
+        await process.ProcessRuntime().probe(Path("/usr/local/tidepool"))
