@@ -1,0 +1,56 @@
+# Shared by scripts/demo and scripts/test: installs what is missing, and says so.
+set -eu
+cd "$(dirname "$0")/.."
+PATH="$PWD/.venv/bin:$PATH:/usr/sbin:/sbin"
+UV_VERSION=0.14.0
+
+as_root() {
+    if [ "$(id -u)" = 0 ]; then "$@"; else sudo "$@"; fi
+}
+
+update_package_lists() {
+    [ -n "${lists_updated:-}" ] || as_root apt-get update -qq
+    lists_updated=yes
+}
+
+# need PACKAGE COMMAND...: installs the package unless the command succeeds.
+need() {
+    package=$1
+    shift
+    "$@" >/dev/null 2>&1 && return
+    echo "Installing $package with apt"
+    update_package_lists
+    as_root env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends "$package"
+}
+
+# install_tidepool PINS: fills .venv from a file of hashed pins, with this checkout as the package.
+install_tidepool() {
+    need bubblewrap bwrap --version
+    need python3 /usr/bin/python3 --version
+    if [ ! -x .uv/bin/uv ]; then
+        need python3-venv /usr/bin/python3 -c 'import ensurepip'
+        echo "Installing uv $UV_VERSION in .uv/"
+        /usr/bin/python3 -m venv .uv
+        .uv/bin/pip install --quiet --disable-pip-version-check "uv==$UV_VERSION"
+    fi
+    echo "Installing Tidepool and the packages of $1 in .venv/"
+    [ -x .venv/bin/python ] || .uv/bin/uv venv --quiet .venv
+    .uv/bin/uv pip install --quiet --python .venv --require-hashes --requirement "$1"
+    .uv/bin/uv pip install --quiet --python .venv --no-deps --editable .
+}
+
+# Unpacks the distribution's etcd, as installing its package would also start a system service.
+install_etcd() {
+    command -v etcd >/dev/null && return
+    echo "Unpacking etcd from apt's etcd-server into .venv/bin/"
+    update_package_lists
+    unpacked=$(mktemp -d)
+    (cd "$unpacked" && apt-get download -qq etcd-server && dpkg-deb --extract ./*.deb .)
+    cp "$unpacked/usr/bin/etcd" .venv/bin/
+    rm -rf "$unpacked"
+}
+
+# Stops with the fix, such as Ubuntu 24.04's AppArmor step, if a job cannot be sandboxed here.
+check_sandbox() {
+    python -m tidepool.host.runtime
+}
