@@ -87,6 +87,7 @@ class TransferFault(StrEnum):
     UNREACHABLE = "unreachable"  # the dialled end did not answer
     BAD_SOURCE = "bad_source"  # the source lacks the checkpoint, or what it sent did not verify
     BROKEN = "broken"
+    BUSY = "busy"  # said for the host by its controller, whose links have no room for it
 
 
 class TransferFailed(Message, frozen=True):

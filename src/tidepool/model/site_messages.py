@@ -6,7 +6,7 @@ from tidepool.model.fleet import CampusPlan, HostInfo
 from tidepool.model.host_messages import Beat, JobOrder, JobReport, Message
 from tidepool.model.ids import Address, CampusName, HostName, JobId, Ticket
 from tidepool.model.job import Checkpoint, Ending, JobRecord, JobState, Proposal, Stamp
-from tidepool.model.spec import JobSpec
+from tidepool.model.spec import JobSpec, Resources
 
 SITE_BEAT_SECONDS = 0.5
 SITE_SILENCE_SECONDS = 2.0  # after this, either end gives the connection up
@@ -87,11 +87,18 @@ class Heard(Message, frozen=True):
     report: JobReport
 
 
+class Book(Message, frozen=True):
+    """Keep a slot on that host for a restore whose copy is on its way. It lapses unless it is repeated."""
+
+    job: JobId
+    needs: Resources
+
+
 class Tell(Message, frozen=True):
     """An order for a host on another campus. The broker passes it on, or drops it."""
 
     host: HostName
-    order: JobOrder
+    order: JobOrder | Book
 
 
 class Witness(Message, frozen=True):
