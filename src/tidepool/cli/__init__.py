@@ -18,7 +18,8 @@ EXIT_OVERLOADED = 3
 SECTIONS = {
     "Running jobs": {
         "submit": ("submit",),
-        "inspect": ("status", "history", "hosts", "pool"),
+        "inspect": ("status", "history"),
+        "overview": ("hosts", "pool", "users"),
         "follow": ("logs", "wait", "fetch"),
         "control": ("cancel", "hold", "release", "rerun", "remove"),
     },

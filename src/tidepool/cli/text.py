@@ -1,8 +1,10 @@
 """Plain text for a terminal. Whatever a user or a host wrote is shown, never interpreted."""
 
+import json
 from collections.abc import Iterable, Sequence
 
 import click
+import msgspec
 
 
 def printable(text: str) -> str:
@@ -12,18 +14,31 @@ def printable(text: str) -> str:
     return "".join(char if char.isprintable() else ascii(char)[1:-1] for char in text)
 
 
+def note(message: str) -> None:
+    """Tell the user something on stderr, which keeps stdout for the command's answer."""
+    click.echo(printable(message), err=True)
+
+
+def counted(count: int, noun: str) -> str:
+    return f"{count:,} {noun}{'' if count == 1 else 's'}"
+
+
+def fields(rows: Iterable[tuple[str, object]]) -> str:
+    """One labelled line for each value that is not empty."""
+    return "\n".join(f"{label:<10} {_cell(value)}" for label, value in rows if value not in (None, ""))
+
+
 def table(headings: Sequence[str], rows: Iterable[Sequence[object]]) -> str:
-    """Aligned columns. None is shown as a dash."""
+    """Aligned columns. An empty value is shown as a dash."""
     cells = [list(headings), *([_cell(value) for value in row] for row in rows)]
     widths = [max(len(row[column]) for row in cells) for column in range(len(headings))]
     return "\n".join("  ".join(map(str.ljust, row, widths)).rstrip() for row in cells)
 
 
 def print_json(value: object) -> None:
-    import msgspec
-
-    click.echo(msgspec.json.format(msgspec.json.encode(value)))
+    """In ASCII, since JSON may otherwise hold raw characters that a terminal obeys."""
+    click.echo(json.dumps(msgspec.to_builtins(value), indent=2))
 
 
 def _cell(value: object) -> str:
-    return "-" if value is None else printable(str(value))
+    return "-" if value in (None, "") else printable(str(value))

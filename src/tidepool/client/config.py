@@ -1,22 +1,31 @@
 """The client's file: where the brokers are, how to know them, and who is asking."""
 
 import os
+import re
 from pathlib import Path
 from typing import Annotated
 
 import msgspec
 
+from tidepool.config.fields import HostAndPort
+from tidepool.config.reader import BadValue, read_toml
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.ids import Address
 
 VARIABLE = "TIDEPOOL_CONFIG"
 DEFAULT_PATH = "~/.config/tidepool/client.toml"
 
 
 class ClientConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    brokers: Annotated[tuple[Address, ...], msgspec.Meta(min_length=1)]
+    brokers: Annotated[tuple[HostAndPort, ...], msgspec.Meta(min_length=1)]
     token: str
     ca: str  # the pool's certificate authority, in PEM
+
+    def __post_init__(self) -> None:
+        if not re.fullmatch(r"[!-~]+", self.token):
+            raise BadValue(("token",), "`token` is damaged. Copy it again, with no spaces.")
+
+    def __repr__(self) -> str:
+        return f"ClientConfig(brokers={self.brokers}, token=...)"
 
     @classmethod
     def load(cls, path: Path | str | None = None) -> "ClientConfig":
@@ -28,7 +37,8 @@ class ClientConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
                 f"There is no client file at {file}. Set {VARIABLE} to the file that your administrator "
                 "gave you, or to DIR/client.toml after `tidepool local up DIR`.",
             )
-        return msgspec.toml.decode(file.read_bytes(), type=cls)
+        return read_toml(file, cls)
 
     def to_toml(self) -> str:
-        return msgspec.toml.encode(self).decode()
+        heading = f"# Keep this file private: its token acts as you. Name it in {VARIABLE}.\n"
+        return heading + msgspec.toml.encode(self).decode()

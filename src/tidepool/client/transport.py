@@ -22,6 +22,8 @@ from tidepool.client.config import ClientConfig
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address
 from tidepool.model.problem import Problem
+from tidepool.net.identity import Role, tls_name
+from tidepool.net.tls import visitor_context
 
 PATIENCE_SECONDS = 60.0
 FOREVER = math.inf
@@ -51,7 +53,7 @@ class _Connection(http.client.HTTPConnection):
         self.address = address
         plain = socket.create_connection((self.host, self.port), timeout)
         plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        self.sock = context.wrap_socket(plain, server_hostname=self.host)
+        self.sock = context.wrap_socket(plain, server_hostname=tls_name(Role.BROKER))
 
 
 class Transport:
@@ -105,6 +107,7 @@ class Transport:
                 if isinstance(error, TimeoutError):
                     deadline = min(deadline * DEADLINE_GROWTH, LAST_DEADLINE_SECONDS)
             elapsed = time.monotonic() - started
+            deadline = max(min(deadline, patience - elapsed), FIRST_DEADLINE_SECONDS)
             outage = f"No broker at {', '.join(sorted(self._brokers))} is serving ({trouble.rstrip('.')})."
             if elapsed >= patience:
                 raise TidepoolError(Code.UNAVAILABLE, f"{outage} Gave up after {elapsed:.0f} s.")
@@ -198,15 +201,13 @@ class Transport:
 
 
 def _trusting(ca: str) -> ssl.SSLContext:
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     try:
-        context.load_verify_locations(cadata=ca)
+        return visitor_context(ca)
     except (ssl.SSLError, TypeError, ValueError):
         raise TidepoolError(
             Code.INVALID,
             "`ca` in your client file is not a certificate. Ask your administrator for a new file.",
         ) from None
-    return context
 
 
 def _read_body(answer: http.client.HTTPResponse) -> bytes:

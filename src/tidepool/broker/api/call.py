@@ -1,0 +1,42 @@
+"""One request, as its handler sees it."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import TypeAlias, TypeVar
+
+from tidepool.broker.core import BrokerCore
+from tidepool.broker.leadership import Leadership
+from tidepool.broker.vault.service import Vault
+from tidepool.model.ids import UserName
+
+T = TypeVar("T")
+Use: TypeAlias = Callable[[BrokerCore, UserName], T]
+
+
+@dataclass(frozen=True, slots=True)
+class Call:
+    """The token is checked in the same step that uses the core, so a revoked one changes nothing."""
+
+    leadership: Leadership
+    vault: Vault
+    token: str
+    needs_admin: bool
+    as_user: UserName | None
+    subject: str  # the job or the name in the path
+
+    async def run(self, use: Use[T]) -> T:
+        return await self.leadership.call(lambda core: use(core, self._user(core)))
+
+    async def watch(self, read: Use[T], done: Callable[[T], bool], seconds: float) -> T:
+        """Read again whenever the job in the path changes, until `done` or for `seconds` at most."""
+        if not seconds:
+            return await self.run(read)
+        return await self.leadership.watch(
+            self.subject, lambda core: read(core, self._user(core)), done, seconds
+        )
+
+    def _user(self, core: BrokerCore) -> UserName:
+        account = core.accounts.authenticate(self.token)
+        if self.needs_admin or self.as_user is not None:
+            account.require_admin()
+        return account.name if self.as_user is None else core.reports.user(self.as_user).name

@@ -1,0 +1,138 @@
+"""What each route does. The rules are the core's."""
+
+from collections.abc import Awaitable, Callable
+from contextlib import aclosing
+from typing import Any, TypeAlias
+
+from tidepool.broker.api.call import Call
+from tidepool.broker.core import BrokerCore
+from tidepool.model import routes
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import UserName
+from tidepool.model.routes import (
+    A,
+    LiveTail,
+    Members,
+    Nothing,
+    OutputPart,
+    OutputQuery,
+    Q,
+    Route,
+    StatusQuery,
+    TailQuery,
+    TokenRequest,
+    Users,
+)
+from tidepool.model.views import JobView, Role, UserRequest, UserView
+
+OUTPUT_PART_BYTES = 1 << 20  # reading stops at the first segment that reaches this
+
+Handler: TypeAlias = Callable[[Call, Q], Awaitable[A]]
+HANDLERS: dict[Route[Any, Any], Handler[Any, Any]] = {}
+
+
+def _serve(route: Route[Q, A], handler: Handler[Q, A]) -> None:
+    HANDLERS[route] = handler
+
+
+def _step(route: Route[Q, A], step: Callable[[BrokerCore, UserName, str, Q], A]) -> None:
+    """Serve the route with one step of the core, which is given the user, the subject and the request."""
+    _serve(route, lambda call, request: call.run(lambda core, user: step(core, user, call.subject, request)))
+
+
+async def _status(call: Call, query: StatusQuery) -> JobView:
+    return await call.watch(
+        lambda core, user: core.reports.status(user, call.subject),
+        lambda view: view.is_over or query.state not in (None, view.state),
+        query.wait,
+    )
+
+
+async def _output(call: Call, query: OutputQuery) -> OutputPart:
+    view = await call.watch(
+        lambda core, user: _one_job(core, user, call.subject),
+        lambda view: view.is_over or view.output.head(query.stream).length > query.offset,
+        query.wait,
+    )
+    head, data = view.output.head(query.stream), bytearray()
+    if query.offset < head.length:
+        async with aclosing(call.vault.read_output(view.user, view.id, head, query.offset)) as pieces:
+            async for piece in pieces:
+                data += piece
+                if len(data) >= OUTPUT_PART_BYTES:
+                    break
+    return OutputPart(bytes(data), head.length, view.is_over)
+
+
+async def _tail(call: Call, query: TailQuery) -> LiveTail:
+    view = await call.run(lambda core, user: _one_job(core, user, call.subject))
+    tail = await call.leadership.tail(view.user, view.id, query.stream, query.offset)
+    return LiveTail(view.epoch, tail.offset, tail.data) if tail else LiveTail(view.epoch, query.offset, b"")
+
+
+def _one_job(core: BrokerCore, user: UserName, job: str) -> JobView:
+    view = core.reports.status(user, job)
+    if view.counts is not None:
+        raise TidepoolError(Code.INVALID, f"{job} is an array. Ask for one of its jobs, such as {job}.0.")
+    return view
+
+
+def _set_user(core: BrokerCore, _user: UserName, _subject: str, request: UserRequest) -> UserView:
+    core.accounts.set_user(request)
+    return core.reports.user(request.name)
+
+
+def _add_token(core: BrokerCore, _user: UserName, name: str, request: TokenRequest) -> UserView:
+    core.accounts.add_token(name, request.secret)
+    return core.reports.user(name)
+
+
+def _revoke_user(core: BrokerCore, _user: UserName, name: str, _request: Nothing) -> UserView:
+    core.accounts.revoke(name)
+    return core.reports.user(name)
+
+
+def _act(route: Route[Q, Nothing], act: Callable[[BrokerCore, Q], object]) -> None:
+    """Serve a route that has no answer."""
+
+    def step(core: BrokerCore, _user: UserName, _subject: str, request: Q) -> Nothing:
+        act(core, request)
+        return Nothing()
+
+    _step(route, step)
+
+
+def _members(core: BrokerCore, _user: UserName, _subject: str, _request: Nothing) -> Members:
+    return Members(tuple(member for role in Role for member in core.members.of_role(role)))
+
+
+_serve(routes.STATUS, _status)
+_serve(routes.OUTPUT, _output)
+_serve(routes.TAIL, _tail)
+_step(routes.SUBMIT, lambda core, user, _, request: core.admission.submit(user, request))
+_step(routes.RERUN, lambda core, user, job, request: core.admission.rerun(user, job, request))
+_step(routes.CANCEL, lambda core, user, job, _: core.control.cancel(user, job))
+_step(routes.HOLD, lambda core, user, job, _: core.control.hold(user, job))
+_step(routes.RELEASE, lambda core, user, job, request: core.control.release(user, job, request))
+_step(routes.REMOVE, lambda core, user, job, _: core.control.remove(user, job))
+_step(routes.SPEC, lambda core, user, job, _: core.reports.spec(user, job))
+_step(routes.HISTORY, lambda core, user, job, _: core.reports.history(user, job))
+_step(
+    routes.JOBS, lambda core, user, _, q: core.reports.jobs(user, state=q.state, after=q.after, limit=q.limit)
+)
+_step(
+    routes.TASKS,
+    lambda core, user, job, q: core.reports.tasks(user, job, state=q.state, after=q.after, limit=q.limit),
+)
+_step(routes.HOSTS, lambda core, _, __, q: core.reports.hosts(campus=q.campus, after=q.after, limit=q.limit))
+_step(routes.POOL, lambda core, *_: core.reports.pool())
+_step(routes.ME, lambda core, user, *_: core.reports.user(user))
+_step(routes.USERS, lambda core, *_: Users(core.reports.users()))
+_step(routes.SET_USER, _set_user)
+_step(routes.ADD_TOKEN, _add_token)
+_step(routes.REVOKE_USER, _revoke_user)
+_step(routes.MEMBERS, _members)
+_step(routes.REVOKE_MEMBER, lambda core, _, name, __: core.members.revoke(name))
+_act(routes.ADD_JOIN_TOKEN, lambda core, request: core.members.add_join_token(request.grant, request.secret))
+_act(routes.REVOKE_JOIN_TOKEN, lambda core, request: core.members.revoke_join_token(request.secret))
+_act(routes.APPLY_FLEET, lambda core, request: core.members.apply_plans(request.campuses))

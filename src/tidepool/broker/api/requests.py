@@ -1,0 +1,68 @@
+"""Reads an HTTP request into its route's types, or refuses it."""
+
+import asyncio
+import re
+
+import msgspec
+from aiohttp import web
+
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import JOB_ID_PATTERN
+from tidepool.model.limits import check_name
+from tidepool.model.routes import ACT_AS_HEADER, MAX_BODY_BYTES, A, Q, Route
+
+BODY_SECONDS = 30.0
+
+_BEARER = re.compile(r"(?i:bearer) +([!-~]{1,200})")
+_JOB_ID = re.compile(JOB_ID_PATTERN)
+
+
+def bearer_token(request: web.Request) -> str:
+    match = _BEARER.fullmatch(request.headers.get("Authorization", ""))
+    if not match:
+        raise TidepoolError(
+            Code.UNAUTHENTICATED, "Send the token from your client file as `Authorization: Bearer TOKEN`."
+        )
+    return match[1]
+
+
+def acting_as(request: web.Request) -> str | None:
+    name = request.headers.get(ACT_AS_HEADER)
+    if name is not None:
+        check_name("user name", name)
+    return name
+
+
+def subject_of(request: web.Request) -> str:
+    if (name := request.match_info.get("name")) is not None:
+        check_name("name", name)
+        return name
+    job = request.match_info.get("job", "")
+    if job and not _JOB_ID.match(job):
+        raise TidepoolError(Code.INVALID, f"{job[:80]!r} is not a job id, such as 17 or 17.3.")
+    return job
+
+
+async def arguments_of(request: web.Request, route: Route[Q, A]) -> Q:
+    try:
+        if not route.has_body:
+            return msgspec.convert(dict(request.query), route.request, strict=False)
+        if request.query_string:
+            raise TidepoolError(Code.INVALID, "A POST takes a JSON body, and no query parameters.")
+        return msgspec.json.decode(await _body(request) or b"{}", type=route.request)
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        problem = ascii(str(error)[:300])[1:-1]
+        raise TidepoolError(Code.INVALID, f"{problem}. GET /v1/openapi.json describes the API.") from None
+
+
+async def _body(request: web.Request) -> bytes:
+    body = bytearray()
+    try:
+        async with asyncio.timeout(BODY_SECONDS):
+            while max(len(body), request.content_length or 0) <= MAX_BODY_BYTES:
+                if request.content.at_eof():
+                    return bytes(body)
+                body += await request.content.readany()
+    except (TimeoutError, ConnectionError, web.RequestPayloadError):
+        raise TidepoolError(Code.INVALID, "The request's body did not arrive whole.") from None
+    raise TidepoolError(Code.TOO_LARGE, f"A request may be at most {MAX_BODY_BYTES:,} bytes.")

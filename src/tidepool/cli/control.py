@@ -1,0 +1,81 @@
+"""The commands that change a job or an array."""
+
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+
+import click
+
+from tidepool.cli.options import DURATION, SIZE, complete_job, connect, json_option, user_option
+from tidepool.cli.text import counted, note, print_json
+from tidepool.model.errors import Code, TidepoolError
+
+jobs_argument = click.argument("jobs", nargs=-1, required=True, metavar="JOB...", shell_complete=complete_job)
+
+
+@click.command()
+@jobs_argument
+@user_option
+def cancel(jobs: tuple[str, ...], user: str | None) -> None:
+    """End jobs or arrays for good. Their committed output stays."""
+    _apply(connect(user).cancel, jobs, "cancelled")
+
+
+@click.command()
+@jobs_argument
+@user_option
+def hold(jobs: tuple[str, ...], user: str | None) -> None:
+    """Stop jobs or arrays until released. Work since the saved checkpoint is lost."""
+    _apply(connect(user).hold, jobs, "held")
+
+
+@click.command()
+@jobs_argument
+@click.option("--memory", type=SIZE, help="A larger memory limit.")
+@click.option("--disk", type=SIZE, help="A larger disk limit.")
+@click.option("--cores", type=int, metavar="N", help="More cores.")
+@click.option("--time-limit", type=DURATION, help="A longer time limit.")
+@user_option
+def release(jobs: tuple[str, ...], user: str | None, **limits: Any) -> None:
+    """Resume held jobs from their saved checkpoints."""
+    _apply(partial(connect(user).release, **limits), jobs, "released")
+
+
+@click.command()
+@jobs_argument
+@user_option
+def remove(jobs: tuple[str, ...], user: str | None) -> None:
+    """Delete jobs or arrays that are over, with their output and results."""
+    _apply(connect(user).remove, jobs, "removed")
+
+
+@click.command()
+@click.argument("job", shell_complete=complete_job)
+@click.option("--key", help="The same key gives the same job, however often it is used.")
+@json_option
+def rerun(job: str, key: str | None, as_json: bool) -> None:
+    """Run an array's failed jobs again, and print the new id.
+
+    They start from their inputs and keep their TIDEPOOL_TASK. JOB may also be a single job.
+    """
+    new = connect().rerun(job, key=key)
+    if as_json:
+        print_json({"id": new})
+    else:
+        click.echo(new)
+
+
+def _apply(change: Callable[[str], int], jobs: tuple[str, ...], done: str) -> None:
+    """One job's refusal does not spare the others."""
+    refusals = []
+    for job in jobs:
+        try:
+            count = change(job)
+        except TidepoolError as error:
+            if error.code not in (Code.NOT_FOUND, Code.CONFLICT, Code.INVALID):
+                raise
+            refusals.append(error)
+        else:
+            note(f"{job}: {counted(count, 'job')} {done}." if count else f"{job}: nothing left to be {done}.")
+    if refusals:
+        raise TidepoolError(refusals[0].code, "\n".join(error.message for error in refusals))

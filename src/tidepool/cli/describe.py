@@ -1,0 +1,110 @@
+"""Jobs in words."""
+
+import time
+from collections.abc import Iterable, Mapping
+from typing import TypeVar
+
+from tidepool.cli.text import fields, table
+from tidepool.model.units import format_duration, format_size
+from tidepool.model.views import History, InstanceView, JobView
+
+State = TypeVar("State", bound=str)
+
+
+def tally(counts: Mapping[State, int]) -> str:
+    return ", ".join(f"{count:,} {state}" for state, count in counts.items() if count)
+
+
+def headline(view: JobView) -> str:
+    """One line that says how it stands, and why."""
+    state = view.state if view.counts is None else tally(view.counts)
+    return f"{view.id}: {state}" + (f": {view.reason}" if view.reason and view.reason != state else "")
+
+
+def details(view: JobView) -> str:
+    is_array = view.counts is not None
+    return fields(
+        [
+            ("Array" if is_array else "Job", f"{view.id}  {view.name}".rstrip()),
+            ("State", view.state),
+            ("Why", view.reason),
+            ("Jobs", tally(view.counts or {})),
+            *([] if is_array else _progress(view)),
+            ("Needs", _needs(view)),
+            ("Submitted", _moment(view.submitted_at)),
+            ("Started", _moment(view.started_at)),
+            ("Ended", _moment(view.ended_at)),
+        ]
+    )
+
+
+def job_table(views: Iterable[JobView]) -> str:
+    return table(("ID", "NAME", "STATE", "HOST", "SAVED", "AGE", "NOTE"), map(_row, views))
+
+
+def history_table(histories: Iterable[History]) -> str:
+    return table(
+        ("JOB", "EPOCH", "HOST", "LAB", "STARTED", "RAN", "FROM", "SAVED", "HOW IT ENDED"),
+        ((history.id, *_instance(each)) for history in histories for each in history.instances),
+    )
+
+
+def _progress(view: JobView) -> list[tuple[str, object]]:
+    place = f"{view.host} (lab {view.lab}, campus {view.campus}), epoch {view.epoch}" if view.host else None
+    return [
+        ("Exit code", view.exit_code),
+        ("Host", place),
+        ("Saved", _saved(view)),
+        ("Copies", ", ".join(f"{each.host} (lab {each.lab})" for each in view.holders)),
+        ("At risk", f"{format_duration(view.at_risk_seconds)} of work" if view.at_risk_seconds else None),
+        ("Warning", view.warning),
+        ("Output", f"{format_size(view.output_bytes)} committed"),
+        ("Results", format_size(view.results.size) if view.results else None),
+        ("Retries", f"{view.retries_used} used" if view.retries_used else None),
+    ]
+
+
+def _saved(view: JobView) -> str | None:
+    if not view.saved_checkpoint:
+        return None if view.is_over else "nothing yet"
+    age = f", {_age(view.saved_at)} ago" if view.saved_at else ""
+    return f"checkpoint {view.saved_checkpoint}{age}"
+
+
+def _needs(view: JobView) -> str:
+    needs = view.needs
+    limit = f", at most {format_duration(view.time_limit)}" if view.time_limit else ""
+    cores = "1 core" if needs.cores == 1 else f"{needs.cores} cores"
+    return f"{format_size(needs.memory)} of memory, {format_size(needs.disk)} of disk, {cores}{limit}"
+
+
+def _row(view: JobView) -> tuple[object, ...]:
+    remark = view.reason or view.warning if view.counts is None else tally(view.counts)
+    saved = view.saved_checkpoint or None
+    return view.id, view.name, view.state, view.host, saved, _age(view.submitted_at), remark
+
+
+def _instance(each: InstanceView) -> tuple[object, ...]:
+    is_running = each.ended_at is None
+    return (
+        each.epoch,
+        each.host,
+        each.lab,
+        _clock(each.started_at),
+        format_duration(max((each.ended_at or time.time()) - each.started_at, 0)),
+        f"checkpoint {each.resumed_from}" if each.resumed_from else "inputs",
+        None if is_running else each.saved_checkpoint or None,
+        ("still running" if is_running else each.ended) + (" (on trial)" if each.on_trial else ""),
+    )
+
+
+def _moment(at: float | None) -> str | None:
+    return None if at is None else f"{_clock(at)} ({_age(at)} ago)"
+
+
+def _clock(at: float) -> str:
+    return time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(at))
+
+
+def _age(at: float) -> str:
+    return format_duration(max(round(time.time() - at), 0))

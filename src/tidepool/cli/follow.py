@@ -1,0 +1,153 @@
+"""`tidepool logs`, `wait` and `fetch`."""
+
+import sys
+from collections.abc import Iterable
+from pathlib import Path
+
+import click
+
+from tidepool.cli import EXIT_FAILED
+from tidepool.cli.describe import headline
+from tidepool.cli.options import DURATION, complete_job, connect, json_option
+from tidepool.cli.progress import progress_bar
+from tidepool.cli.text import counted, note, print_json
+from tidepool.client import Client, Code, JobState, JobView, Stream, TidepoolError
+
+EXIT_TIMED_OUT = 124
+LIVE_SECONDS = 0.5
+NOT_COMMITTED = b"[not committed] "
+STUCK = (JobState.HELD, JobState.STRANDED)
+
+
+@click.command()
+@click.argument("job", shell_complete=complete_job)
+@click.option("-f", "--follow", is_flag=True, help="Go on until the job is over.")
+@click.option("--stderr", is_flag=True, help="Show the job's stderr instead of its stdout.")
+@click.option(
+    "--live", is_flag=True, help="Add the running instance's latest lines, marked as not committed."
+)
+def logs(job: str, follow: bool, stderr: bool, live: bool) -> None:
+    """Print a job's committed output, byte for byte.
+
+    Output is committed with each saved checkpoint, and at the end. For an array, prints each job's in turn.
+    """
+    client = connect()
+    stream = Stream.STDERR if stderr else Stream.STDOUT
+    for view in _jobs_of(client, client.status(job)):
+        if view.id != job:
+            if not (view.epoch or follow):
+                continue
+            note(f"==> {view.id} <==")
+        if follow and live:
+            _follow_live(client, view.id, stream)
+            continue
+        length, last = 0, b"\n"
+        for last in client.logs(view.id, stream, follow=follow):
+            click.echo(last, nl=False)
+            length += len(last)
+        if live and (tail := client.tail(view.id, stream, offset=length).data):
+            click.echo((b"" if last.endswith(b"\n") else b"\n") + _marked(tail), nl=False)
+        elif not (length or follow or live) and view.state is JobState.RUNNING and sys.stderr.isatty():
+            note("Nothing is committed yet. --live shows what the running instance has written.")
+
+
+@click.command()
+@click.argument("job", shell_complete=complete_job)
+@click.option("--timeout", type=DURATION, help=f"Give up after this long, and exit {EXIT_TIMED_OUT}.")
+@json_option
+def wait(job: str, timeout: float | None, as_json: bool) -> None:
+    """Wait for a job or an array, and exit 0 only if all of it succeeded.
+
+    It outlasts any outage. It says so when a job is held or stranded, and goes on waiting.
+    """
+    said = ""
+    try:
+        for view in connect().watch(job, timeout=timeout):
+            trouble = _trouble(view)
+            if trouble and trouble != said:
+                note(trouble)
+            said = trouble
+    except TimeoutError as error:
+        note(f"Timed out. {error}")
+        sys.exit(EXIT_TIMED_OUT)
+    if as_json:
+        print_json(view)
+    else:
+        note(headline(view))
+    if view.state is not JobState.SUCCEEDED:
+        sys.exit(EXIT_FAILED)
+
+
+@click.command()
+@click.argument("job", shell_complete=complete_job)
+@click.argument("directory", metavar="[DIR]", default=".", type=click.Path(file_okay=False, path_type=Path))
+@click.option("--overwrite", is_flag=True, help="Replace different files that are in the way.")
+def fetch(job: str, directory: Path, overwrite: bool) -> None:
+    """Download a job's results into DIR (default: here).
+
+    Each job of an array gets a folder, DIR/ID.N. A broken download resumes.
+    """
+    client = connect()
+    paths = unfinished = 0
+    whole = client.status(job)
+    with progress_bar("Downloading") as progress:
+        for view in _jobs_of(client, whole):
+            if view is whole:
+                paths += len(client.fetch(job, directory, overwrite=overwrite, progress=progress))
+            elif not view.is_over:
+                unfinished += 1
+            elif view.results:
+                paths += len(
+                    client.fetch(view.id, directory / view.id, overwrite=overwrite, progress=progress)
+                )
+    note(f"Fetched {counted(paths, 'result')} into {directory}." if paths else f"{job} has no results.")
+    if unfinished:
+        raise TidepoolError(
+            Code.CONFLICT, f"{counted(unfinished, 'job')} of {job} had not ended. Fetch again."
+        )
+    if whole.state is not JobState.SUCCEEDED:
+        note(headline(whole))
+
+
+def _jobs_of(client: Client, view: JobView) -> Iterable[JobView]:
+    return [view] if view.counts is None else client.tasks(view.id)
+
+
+def _trouble(view: JobView) -> str:
+    """Why waiting may not be enough. It is empty if nothing is held or stranded."""
+    counts = view.counts or {view.state: 1}
+    stuck = [state for state in STUCK if counts.get(state)]
+    if not stuck:
+        return ""
+    if view.counts is None:
+        return f"{view.id} is {view.state}: {view.reason.rstrip('.')}. Still waiting."
+    states = " and ".join(f"{counts[state]:,} {state}" for state in stuck)
+    return f"{view.id} has {states}; `tidepool status {view.id}` says why. Still waiting."
+
+
+def _follow_live(client: Client, job: str, stream: Stream) -> None:
+    """Uncommitted lines go to stderr, so that stdout still gets each committed byte once."""
+    committed = shown = epoch = 0
+    while True:
+        part = client.output(job, stream, committed, wait=LIVE_SECONDS)
+        click.echo(part.data, nl=False)
+        committed += len(part.data)
+        if committed < part.length:
+            continue
+        if part.final:
+            return
+        try:
+            tail = client.tail(job, stream, offset=max(shown, committed))
+        except TidepoolError as error:
+            if error.code is not Code.UNAVAILABLE:
+                raise
+            continue
+        if tail.epoch != epoch:
+            epoch, shown = tail.epoch, 0
+        elif tail.data:
+            click.echo(_marked(tail.data), nl=False, err=True)
+            shown = tail.offset + len(tail.data)
+
+
+def _marked(tail: bytes) -> bytes:
+    return b"".join(NOT_COMMITTED + line + b"\n" for line in tail.splitlines())

@@ -1,0 +1,46 @@
+"""What the client commands share: their connection, and the types of their arguments."""
+
+from collections.abc import Callable
+from itertools import islice
+
+import click
+
+from tidepool.cli.text import note
+from tidepool.client import Client
+from tidepool.model.errors import TidepoolError
+from tidepool.model.units import parse_duration, parse_size
+
+COMPLETIONS = 200
+
+
+class Parsed(click.ParamType):
+    def __init__(self, name: str, parse: Callable[[str], object]) -> None:
+        self.name = name
+        self._parse = parse
+
+    def convert(self, value: object, param: click.Parameter | None, ctx: click.Context | None) -> object:
+        try:
+            return self._parse(value) if isinstance(value, str) else value
+        except TidepoolError as error:
+            self.fail(error.message, param, ctx)
+
+
+SIZE = Parsed("size", parse_size)
+DURATION = Parsed("duration", parse_duration)
+
+json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
+user_option = click.option("--user", metavar="NAME", help="Act on that user's jobs (administrators only).")
+
+
+def connect(as_user: str | None = None) -> Client:
+    """A client that is closed when the command ends."""
+    return click.get_current_context().with_resource(Client(on_outage=note, as_user=as_user))
+
+
+def complete_job(ctx: click.Context, param: click.Parameter, typed: str) -> list[str]:
+    try:
+        with Client(patience=0) as client:
+            recent = islice(client.jobs(page=COMPLETIONS), COMPLETIONS)
+            return [view.id for view in recent if view.id.startswith(typed)]
+    except TidepoolError:
+        return []

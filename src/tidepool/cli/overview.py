@@ -1,0 +1,101 @@
+"""`tidepool hosts`, `pool` and `users`."""
+
+from collections import Counter
+
+import click
+import msgspec
+
+from tidepool.cli.describe import tally
+from tidepool.cli.options import connect, json_option
+from tidepool.cli.text import counted, fields, print_json, table
+from tidepool.model.fleet import HostInfo
+from tidepool.model.units import format_rate, format_size
+from tidepool.model.views import CampusView, UserView
+
+UNDIALLABLE = "peers cannot dial it, so it holds no copies"
+
+
+@click.command()
+@click.option("--campus", metavar="NAME", help="Only that campus's.")
+@click.option("--lab", metavar="NAME", help="Only that lab's.")
+@json_option
+def hosts(campus: str | None, lab: str | None, as_json: bool) -> None:
+    """List the pool's hosts."""
+    found = [host for host in connect().hosts(campus=campus) if lab in (None, host.lab)]
+    if as_json:
+        print_json(found)
+        return
+    headings = ("HOST", "CAMPUS", "LAB", "STATE", "BUSY", "CORES", "MEMORY", "DISK", "KIND", "NOTE")
+    click.echo(table(headings, map(_host_row, found)))
+    states = tally(Counter(host.state for host in found))
+    click.echo(counted(len(found), "host") + (f": {states}" if states else ""))
+
+
+@click.command()
+@json_option
+def pool(as_json: bool) -> None:
+    """Show the campuses, their links, the queue and your quota."""
+    client = connect()
+    view, me = client.pool(), client.me()
+    if as_json:
+        print_json({**msgspec.structs.asdict(view), "you": me})
+        return
+    headings = ("CAMPUS", "LABS", "HOSTS", "BUSY", "RESTORES", "UPLINK", "BUSIEST LINK", "CONTROLLER")
+    click.echo(table(headings, map(_campus_row, view.campuses)) + "\n")
+    summary = [
+        ("Jobs", tally(view.jobs) or "none"),
+        ("Queue", f"{counted(view.users_waiting, 'user')} waiting; the limit is {view.max_queued:,} jobs"),
+        ("Brokers", ", ".join(view.brokers)),
+        ("You", f"{me.name}, using {_usage(me)} of storage"),
+    ]
+    click.echo(fields(summary))
+
+
+@click.command()
+@json_option
+def users(as_json: bool) -> None:
+    """List the users, with their shares, storage and jobs (administrators only)."""
+    found = connect().admin.users()
+    if as_json:
+        print_json(found)
+        return
+    rows = (
+        (
+            user.name,
+            "admin" if user.admin else "user",
+            user.tokens,
+            user.shares,
+            _usage(user),
+            tally(user.jobs),
+        )
+        for user in found
+    )
+    click.echo(table(("USER", "ROLE", "TOKENS", "SHARES", "STORAGE", "JOBS"), rows))
+
+
+def _host_row(host: HostInfo) -> tuple[object, ...]:
+    place, offer = (host.name, host.campus, host.lab, host.state), host.offer
+    remark = host.reason or (UNDIALLABLE if host.state.in_touch and host.address is None else None)
+    if offer is None:
+        return *place, None, None, None, None, None, remark
+    busy = f"{offer.slots - host.room.slots}/{offer.slots}" if host.room and host.state.in_touch else None
+    sizes = offer.total.cores, format_size(offer.total.memory), format_size(offer.total.disk)
+    return *place, busy, *sizes, ",".join((offer.architecture, *offer.labels)), remark
+
+
+def _campus_row(campus: CampusView) -> tuple[object, ...]:
+    link = max(campus.link_use, key=campus.link_use.__getitem__, default=None)
+    return (
+        campus.name,
+        len(campus.labs),
+        tally(campus.hosts),
+        f"{campus.busy_slots}/{campus.slots}",
+        campus.waiting_restores,
+        format_rate(campus.plan.uplink),
+        f"{link}, {campus.link_use[link]:.0%} of budget" if link and campus.link_use[link] else None,
+        campus.controller or "none in touch",
+    )
+
+
+def _usage(user: UserView) -> str:
+    return f"{format_size(user.used)} of {format_size(user.quota)}"

@@ -1,0 +1,113 @@
+"""`tidepool submit`."""
+
+import shlex
+from pathlib import Path
+from typing import Any
+
+import click
+
+from tidepool.cli.options import DURATION, SIZE, Parsed, connect, json_option
+from tidepool.cli.progress import progress_bar
+from tidepool.cli.text import print_json
+from tidepool.client.job_file import JobFile, architecture_name, read_job_file, signal_name
+from tidepool.model.errors import Code, TidepoolError
+
+_COMMAND = "tidepool.command"
+
+
+class _EndsWithCommand(click.Command):
+    """Keeps what follows `--` apart, where click would mix it with the job file's name."""
+
+    def parse_args(self, ctx: click.Context, args: list[str]) -> list[str]:
+        split = args.index("--") if "--" in args else len(args)
+        ctx.meta[_COMMAND] = tuple(args[split + 1 :])
+        return super().parse_args(ctx, args[:split])
+
+    def collect_usage_pieces(self, ctx: click.Context) -> list[str]:
+        return ["[JOB.toml]", "[OPTIONS]", "[-- COMMAND...]"]
+
+
+def _words(text: str) -> tuple[str, ...]:
+    try:
+        return tuple(shlex.split(text))
+    except ValueError as error:
+        raise TidepoolError(Code.INVALID, f"{error}.") from None
+
+
+def _variable(text: str) -> tuple[str, str]:
+    name, equals, value = text.partition("=")
+    if not equals:
+        raise TidepoolError(Code.INVALID, f"Write {text[:60]}=VALUE.")
+    return name, value
+
+
+@click.command(cls=_EndsWithCommand)
+@click.argument("files", nargs=-1, type=click.Path(path_type=Path))
+@click.option("--command", type=Parsed("text", _words), help="The command, split as a shell would.")
+@click.option("--name", help="A name to know it by.")
+@click.option(
+    "-i",
+    "--input",
+    "--inputs",
+    "inputs",
+    multiple=True,
+    type=click.Path(),
+    help="A file or folder, which lands under its base name. '.' or a trailing slash means its contents.",
+)
+@click.option("--result", "--results", "results", multiple=True, metavar="GLOB", help="Keep only these.")
+@click.option("-e", "--env", multiple=True, type=Parsed("name=value", _variable), help="Set a variable.")
+@click.option("--array", type=int, metavar="N", help="Run N jobs, each with its own TIDEPOOL_TASK.")
+@click.option("--memory", type=SIZE, help="Default: 2GB.")
+@click.option("--disk", type=SIZE, help="Default: 6GB.")
+@click.option("--cores", type=int, metavar="N", help="Default: 1.")
+@click.option("--label", "--labels", "labels", multiple=True, help="Run only on hosts with this label.")
+@click.option("--architecture", type=architecture_name, metavar="NAME", help="Default: this machine's.")
+@click.option("--time-limit", type=DURATION, help="Of running, over all its instances.")
+@click.option("--retries", type=int, metavar="N", help="After its own failures. A lost host uses none.")
+@click.option("--checkpoint-every", type=DURATION, help="By default the pool chooses.")
+@click.option("--checkpoint-signal", type=signal_name, metavar="SIGNAL", help="Sent when one is due.")
+@click.option("--runtime", metavar="NAME", help="Default: process.")
+@click.option("--key", help="The same key gives the same job, however often it is submitted.")
+@json_option
+@click.pass_context
+def submit(
+    ctx: click.Context, /, files: tuple[Path, ...], key: str | None, as_json: bool, **flags: Any
+) -> None:
+    """Submit a job or an array, and print its id.
+
+    Flags win over the job file. Exits 3 if the pool is overloaded.
+    """
+    job = _job_file(files).overridden_by(_given(flags, ctx.meta[_COMMAND]))
+    spec = job.spec()
+    client = connect()
+    with progress_bar("Uploading", shown=bool(job.inputs)) as progress:
+        job_id = client.submit(spec, inputs=job.inputs, key=key, progress=progress)
+    if as_json:
+        print_json({"id": job_id, "jobs": spec.array or 1})
+    else:
+        click.echo(job_id)
+
+
+def _job_file(files: tuple[Path, ...]) -> JobFile:
+    hint = f"To run a command, put -- before it: tidepool submit -- {shlex.join(map(str, files))}"
+    if len(files) > 1:
+        raise click.UsageError(f"Give one job file, and -i before each input. {hint}")
+    try:
+        return read_job_file(files[0]) if files else JobFile()
+    except TidepoolError as error:
+        if files[0].suffix.lower() == ".toml":
+            raise
+        raise TidepoolError(error.code, f"{error}\n{hint}") from None
+
+
+def _given(flags: dict[str, Any], command: tuple[str, ...]) -> JobFile:
+    if command and flags["command"] is not None:
+        raise click.UsageError("Give the command once: with --command, or after --.")
+    labels = tuple(label.strip() for listed in flags["labels"] for label in listed.split(","))
+    gathered: dict[str, Any] = {
+        "command": command or flags["command"],
+        "env": dict(flags["env"]),
+        "results": flags["results"] or None,
+        "labels": labels or None,
+    }
+    return JobFile(**flags | gathered)

@@ -1,0 +1,68 @@
+"""What only an administrator may do."""
+
+import secrets
+from collections.abc import Iterable
+
+from tidepool.client.calls import Caller
+from tidepool.client.config import ClientConfig
+from tidepool.model import routes
+from tidepool.model.fleet import CampusPlan
+from tidepool.model.ids import Address, UserName
+from tidepool.model.routes import FleetRequest, JoinTokenRequest, Nothing, TokenRequest
+from tidepool.model.views import JoinGrant, Member, UserRequest, UserView
+from tidepool.node.tokens import JoinToken
+
+SECRET_BYTES = 32
+
+
+class Admin:
+    def __init__(self, call: Caller, config: ClientConfig) -> None:
+        self._call = call
+        self._config = config
+
+    def users(self) -> tuple[UserView, ...]:
+        return self._call(routes.USERS, Nothing()).users
+
+    def set_user(
+        self,
+        name: UserName,
+        *,
+        quota: int | None = None,
+        shares: int | None = None,
+        admin: bool | None = None,
+    ) -> UserView:
+        """Make the user, or change the settings that are given."""
+        return self._call(routes.SET_USER, UserRequest(name, admin=admin, shares=shares, quota=quota))
+
+    def add_token(self, user: UserName) -> ClientConfig:
+        """A client file with a new token for that user, and the pool's current brokers."""
+        secret = secrets.token_urlsafe(SECRET_BYTES)
+        self._call(routes.ADD_TOKEN, TokenRequest(secret), user)
+        return ClientConfig(self._brokers(), secret, self._config.ca)
+
+    def revoke_user(self, user: UserName) -> UserView:
+        """Revoke all of the user's tokens. Their jobs stay."""
+        return self._call(routes.REVOKE_USER, Nothing(), user)
+
+    def add_join_token(self, grant: JoinGrant) -> str:
+        """A self-contained token with which nodes join as the grant says."""
+        secret = secrets.token_urlsafe(SECRET_BYTES)
+        self._call(routes.ADD_JOIN_TOKEN, JoinTokenRequest(secret, grant))
+        return JoinToken.make(grant.role, self._brokers(), self._config.ca, secret).encode()
+
+    def revoke_join_token(self, token: str) -> None:
+        """Nodes that have joined with it stay."""
+        self._call(routes.REVOKE_JOIN_TOKEN, TokenRequest(JoinToken.decode(token).secret))
+
+    def members(self) -> tuple[Member, ...]:
+        return self._call(routes.MEMBERS, Nothing()).members
+
+    def revoke_member(self, name: str) -> Member:
+        """Revoke a host, a controller or a broker."""
+        return self._call(routes.REVOKE_MEMBER, Nothing(), name)
+
+    def apply_fleet(self, campuses: Iterable[CampusPlan]) -> None:
+        self._call(routes.APPLY_FLEET, FleetRequest(tuple(campuses)))
+
+    def _brokers(self) -> tuple[Address, ...]:
+        return self._call(routes.POOL, Nothing()).brokers or self._config.brokers

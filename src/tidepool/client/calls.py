@@ -1,0 +1,55 @@
+"""Typed calls to the routes of `model.routes`."""
+
+import re
+from urllib.parse import urlencode
+
+import msgspec
+
+from tidepool.client.transport import Transport
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import JOB_ID_PATTERN, UserName
+from tidepool.model.limits import check_name
+from tidepool.model.routes import ACT_AS_HEADER, MAX_BODY_BYTES, A, Q, Route
+
+
+class Caller:
+    def __init__(self, transport: Transport, as_user: UserName | None = None) -> None:
+        self._transport = transport
+        self._headers = {"Content-Type": "application/json"}
+        if as_user is not None:
+            check_name("user name", as_user)
+            self._headers[ACT_AS_HEADER] = as_user
+
+    def __call__(
+        self, route: Route[Q, A], request: Q, subject: str = "", *, patience: float | None = None
+    ) -> A:
+        """`subject` is the job or the name in the route's path."""
+        path, body = _path(route.path, subject), None
+        try:
+            if route.has_body:
+                body = msgspec.json.encode(request)
+            elif query := {k: v for k, v in msgspec.to_builtins(request).items() if v is not None}:
+                path += "?" + urlencode(query)
+        except UnicodeEncodeError as error:
+            raise TidepoolError(Code.INVALID, f"{error.object[:80]!r} is not valid UTF-8.") from None
+        if body and len(body) > MAX_BODY_BYTES:
+            raise TidepoolError(Code.TOO_LARGE, f"A request may be at most {MAX_BODY_BYTES:,} bytes.")
+        wait = getattr(request, "wait", 0.0)
+        response = self._transport.request(
+            route.method, path, body, headers=self._headers, wait=wait, patience=patience
+        )
+        try:
+            return msgspec.json.decode(response.body, type=route.answer)
+        except msgspec.DecodeError as error:
+            raise TidepoolError(
+                Code.UNKNOWN_FORMAT,
+                f"The broker's answer makes no sense to this Tidepool ({error}). Install the pool's version.",
+            ) from None
+
+
+def _path(template: str, subject: str) -> str:
+    if "{job}" in template and not re.match(JOB_ID_PATTERN, subject):
+        raise TidepoolError(Code.INVALID, f"{subject[:80]!r} is not a job id, such as 17 or 17.3.")
+    if "{name}" in template:
+        check_name("name", subject)
+    return template.format(job=subject, name=subject)

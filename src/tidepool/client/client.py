@@ -1,0 +1,256 @@
+"""Everything that a researcher can ask of a pool."""
+
+import os
+import time
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
+from typing import Self, TypeAlias
+
+from msgspec import structs
+
+from tidepool.client.admin import Admin
+from tidepool.client.calls import Caller
+from tidepool.client.config import ClientConfig
+from tidepool.client.inputs import input_sources
+from tidepool.client.transport import FOREVER, PATIENCE_SECONDS, Transport
+from tidepool.model import routes
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.fleet import HostInfo
+from tidepool.model.ids import CampusName, JobId, UserName
+from tidepool.model.job import JobState, Stream
+from tidepool.model.limits import MAX_PAGE, check_spec
+from tidepool.model.routes import (
+    HostsQuery,
+    JobsQuery,
+    LiveTail,
+    Nothing,
+    OutputPart,
+    OutputQuery,
+    Route,
+    StatusQuery,
+    TailQuery,
+)
+from tidepool.model.spec import Bundle, JobSpec
+from tidepool.model.views import (
+    History,
+    JobPage,
+    JobView,
+    PoolView,
+    ReleaseRequest,
+    RerunRequest,
+    SubmitRequest,
+    UserView,
+)
+
+POLL_SECONDS = 2.0  # short, because a paused broker looks just like one with no news
+
+Progress: TypeAlias = Callable[[int, int], None]  # bytes done, bytes in all
+
+
+def _ignore(*_: object) -> None:
+    pass
+
+
+class Client:
+    """A connection to a pool, which threads may share. Every method raises `TidepoolError` if refused.
+
+    `config` defaults to the file that TIDEPOOL_CONFIG names. A call outlasts an outage of `patience` seconds
+    and then raises `unavailable`; `on_outage` is told when one drags on. An administrator may give `as_user`.
+    """
+
+    def __init__(
+        self,
+        config: ClientConfig | Path | str | None = None,
+        *,
+        patience: float = PATIENCE_SECONDS,
+        on_outage: Callable[[str], None] = _ignore,
+        as_user: UserName | None = None,
+    ) -> None:
+        self.config = config if isinstance(config, ClientConfig) else ClientConfig.load(config)
+        self._transport = Transport(self.config, patience=patience, on_outage=on_outage)
+        self._call = Caller(self._transport, as_user)
+        self.admin = Admin(self._call, self.config)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._transport.close()
+
+    def submit(
+        self,
+        spec: JobSpec,
+        *,
+        inputs: Sequence[Path | str] = (),
+        key: str | None = None,
+        progress: Progress = _ignore,
+    ) -> JobId:
+        """Upload the inputs and submit. The same key from the same user gives the same job."""
+        if inputs:
+            check_spec(spec)
+            spec = structs.replace(spec, inputs=self.upload(inputs, progress=progress))
+        key = _new_key() if key is None else key
+        try:
+            return self._call(routes.SUBMIT, SubmitRequest(spec, key)).id
+        except TidepoolError as error:
+            raise _with_key(error, key) from None
+
+    def upload(self, inputs: Sequence[Path | str], *, progress: Progress = _ignore) -> Bundle:
+        """Each path lands under its base name. `.` or a trailing slash means a folder's contents."""
+        from tidepool.client.vault import upload_inputs
+
+        return upload_inputs(self._transport, input_sources(inputs), progress)
+
+    def status(self, job: JobId) -> JobView:
+        return self._call(routes.STATUS, StatusQuery(), job)
+
+    def spec(self, job: JobId) -> JobSpec:
+        return self._call(routes.SPEC, Nothing(), job)
+
+    def history(self, job: JobId) -> History:
+        return self._call(routes.HISTORY, Nothing(), job)
+
+    def jobs(self, *, state: JobState | None = None, page: int = MAX_PAGE) -> Iterator[JobView]:
+        """Your jobs and arrays, newest first, fetched `page` at a time."""
+        return self._pages(routes.JOBS, "", JobsQuery(state, limit=page))
+
+    def tasks(
+        self, array: JobId, *, state: JobState | None = None, page: int = MAX_PAGE
+    ) -> Iterator[JobView]:
+        """An array's jobs, in order."""
+        return self._pages(routes.TASKS, array, JobsQuery(state, limit=page))
+
+    def watch(self, job: JobId, *, timeout: float | None = None) -> Iterator[JobView]:
+        """The status now, at each change of state and every few seconds, until the job is over.
+
+        Outlasts any outage, but raises `TimeoutError` after `timeout` seconds.
+        """
+        deadline = time.monotonic() + (FOREVER if timeout is None else timeout)
+        query = StatusQuery()
+        while True:
+            try:
+                view = self._call(routes.STATUS, query, job, patience=deadline - time.monotonic())
+            except TidepoolError as error:
+                if error.code is Code.UNAVAILABLE:
+                    raise TimeoutError(error.message) from None
+                raise
+            yield view
+            if view.is_over:
+                return
+            left = deadline - time.monotonic()
+            if left <= 0:
+                raise TimeoutError(f"{job} is still {view.state}.")
+            query = StatusQuery(round(min(POLL_SECONDS, left), 3), view.state)
+
+    def wait(self, job: JobId, *, timeout: float | None = None) -> JobView:
+        """The status once the job, or every job of the array, is over. A held job is not over."""
+        return next(view for view in self.watch(job, timeout=timeout) if view.is_over)
+
+    def logs(
+        self, job: JobId, stream: Stream = Stream.STDOUT, *, offset: int = 0, follow: bool = False
+    ) -> Iterator[bytes]:
+        """Committed output, each byte once. `follow` goes on to the job's end, through any outage."""
+        while True:
+            part = self.output(job, stream, offset, wait=POLL_SECONDS if follow else 0)
+            if part.data:
+                yield part.data
+            offset += len(part.data)
+            if offset >= part.length and (part.final or not follow):
+                return
+
+    def output(self, job: JobId, stream: Stream, offset: int, *, wait: float = 0) -> OutputPart:
+        """One step of `logs`. With `wait` it waits that long for more output, and outlasts any outage."""
+        query = OutputQuery(stream, offset, wait)
+        return self._call(routes.OUTPUT, query, job, patience=FOREVER if wait else None)
+
+    def tail(self, job: JobId, stream: Stream = Stream.STDOUT, *, offset: int = 0) -> LiveTail:
+        """The end of what the running instance has written past `offset`. It is not committed."""
+        return self._call(routes.TAIL, TailQuery(stream, offset), job)
+
+    def fetch(
+        self, job: JobId, directory: Path | str, *, overwrite: bool = False, progress: Progress = _ignore
+    ) -> list[str]:
+        """Download the results of one job that is over, and return their paths within `directory`."""
+        from tidepool.client.vault import fetch_results
+
+        view = self.status(job)
+        if view.counts is not None:
+            raise TidepoolError(Code.INVALID, f"{job} is an array. Fetch each of its jobs, such as {job}.0.")
+        if not view.is_over:
+            raise TidepoolError(
+                Code.CONFLICT, f"{job} is {view.state}, and has results only once it is over. Wait for it."
+            )
+        if view.results is None:
+            return []
+        return fetch_results(
+            self._transport, job, view.results, Path(directory), progress, overwrite=overwrite
+        )
+
+    def cancel(self, job: JobId) -> int:
+        """Like `hold`, `release` and `remove`, takes a job or an array and returns how many jobs changed."""
+        return self._call(routes.CANCEL, Nothing(), job).jobs
+
+    def hold(self, job: JobId) -> int:
+        return self._call(routes.HOLD, Nothing(), job).jobs
+
+    def release(
+        self,
+        job: JobId,
+        *,
+        memory: int | None = None,
+        disk: int | None = None,
+        cores: int | None = None,
+        time_limit: float | None = None,
+    ) -> int:
+        """Resume from the saved checkpoint, with any limit that is given raised."""
+        return self._call(routes.RELEASE, ReleaseRequest(memory, disk, cores, time_limit), job).jobs
+
+    def remove(self, job: JobId) -> int:
+        return self._call(routes.REMOVE, Nothing(), job).jobs
+
+    def rerun(self, job: JobId, *, key: str | None = None) -> JobId:
+        """Run what failed again from its inputs, under a new id and with the same task numbers."""
+        key = _new_key() if key is None else key
+        try:
+            return self._call(routes.RERUN, RerunRequest(key), job).id
+        except TidepoolError as error:
+            raise _with_key(error, key) from None
+
+    def hosts(self, *, campus: CampusName | None = None) -> Iterator[HostInfo]:
+        query = HostsQuery(campus)
+        while True:
+            page = self._call(routes.HOSTS, query)
+            yield from page.hosts
+            if page.next is None:
+                return
+            query = structs.replace(query, after=page.next)
+
+    def pool(self) -> PoolView:
+        return self._call(routes.POOL, Nothing())
+
+    def me(self) -> UserView:
+        return self._call(routes.ME, Nothing())
+
+    def _pages(self, route: Route[JobsQuery, JobPage], subject: str, query: JobsQuery) -> Iterator[JobView]:
+        while True:
+            page = self._call(route, query, subject)
+            yield from page.jobs
+            if page.next is None:
+                return
+            query = structs.replace(query, after=page.next)
+
+
+def _new_key() -> str:
+    return os.urandom(12).hex()
+
+
+def _with_key(error: TidepoolError, key: str) -> TidepoolError:
+    if error.code is not Code.UNAVAILABLE:
+        return error
+    return TidepoolError(
+        error.code,
+        f"{error} The job may or may not exist: repeat this with the key {key} to get exactly one.",
+    )

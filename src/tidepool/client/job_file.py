@@ -1,0 +1,95 @@
+"""A job as a researcher writes it, in a TOML file or as flags."""
+
+import os
+import platform
+from pathlib import Path
+from typing import Annotated, Any
+
+from msgspec import Struct, structs
+
+from tidepool.client.inputs import CONTENTS, lands_as
+from tidepool.config.fields import Duration, Size, parsed_by
+from tidepool.config.reader import BadValue, read_toml
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.limits import check_spec
+from tidepool.model.spec import JobSpec
+
+_LINUX_NAMES = {"amd64": "x86_64", "x86-64": "x86_64", "arm64": "aarch64"}
+
+
+def signal_name(text: str) -> str:
+    """`SIGUSR1`, from that or `usr1`."""
+    return "SIG" + text.strip().upper().removeprefix("SIG")
+
+
+def architecture_name(text: str) -> str:
+    """As Linux spells it."""
+    name = text.strip().lower()
+    return _LINUX_NAMES.get(name, name)
+
+
+class JobFile(Struct, frozen=True):
+    """None is a setting that was not given."""
+
+    command: tuple[str | int, ...] | None = None
+    name: str | None = None
+    inputs: tuple[str, ...] = ()
+    results: tuple[str, ...] | None = None
+    env: dict[str, str | int] = {}
+    array: int | None = None
+    memory: Size | None = None
+    disk: Size | None = None
+    cores: int | None = None
+    labels: tuple[str, ...] | None = None
+    architecture: Annotated[str, parsed_by(architecture_name)] | None = None
+    time_limit: Duration | None = None
+    retries: int | None = None
+    checkpoint_every: Duration | None = None
+    checkpoint_signal: Annotated[str, parsed_by(signal_name)] | None = None
+    runtime: str | None = None
+
+    def overridden_by(self, flags: "JobFile") -> "JobFile":
+        """Flags win. Their variables and inputs join the file's, and replace those of the same name."""
+        replaced = {lands_as(path) for path in flags.inputs} - {CONTENTS}
+        inputs = (*(path for path in self.inputs if lands_as(path) not in replaced), *flags.inputs)
+        given = {key: value for key, value in structs.asdict(flags).items() if value is not None}
+        return structs.replace(self, **{**given, "inputs": inputs, "env": self.env | flags.env})
+
+    def spec(self) -> JobSpec:
+        """Without its inputs, which have yet to be uploaded."""
+        if self.command is None:
+            raise TidepoolError(
+                Code.INVALID,
+                'The job has no command. Put command = ["./run.sh"] in its file, or end with -- ./run.sh.',
+            )
+        spec = JobSpec(**{"architecture": architecture_name(platform.machine()), **self._settings()})
+        check_spec(spec)
+        return spec
+
+    def _settings(self) -> dict[str, Any]:
+        settings = {key: value for key, value in structs.asdict(self).items() if value is not None}
+        del settings["inputs"]
+        settings["env"] = {variable: str(value) for variable, value in self.env.items()}
+        if self.command is not None:
+            settings["command"] = tuple(map(str, self.command))
+        return settings
+
+
+class _CheckedJobFile(JobFile, frozen=True):
+    def __post_init__(self) -> None:
+        """One setting at a time, so that a refusal can name its line."""
+        for key, value in self._settings().items():
+            try:
+                check_spec(JobSpec(**{"command": ("true",), key: value}))
+            except TidepoolError as error:
+                raise BadValue((key,), error.message) from None
+        if "" in self.inputs:
+            raise BadValue(("inputs",), 'an input is empty. Write "." for all of the job file\'s folder.')
+
+
+def read_job_file(path: Path) -> JobFile:
+    """Its inputs are taken from the file's own folder."""
+    job: JobFile = read_toml(path, _CheckedJobFile)
+    # Not pathlib, which drops the trailing slash or dot that means a folder's contents.
+    inputs = tuple(os.path.join(path.parent, os.path.expanduser(each)) for each in job.inputs)
+    return JobFile(**{**structs.asdict(job), "inputs": inputs})

@@ -1,0 +1,168 @@
+"""The JSON API in one table, from which the broker serves it, the client calls it and OpenAPI describes it.
+
+A POST carries its request as a JSON body, and any other method as query parameters. Every one can be repeated.
+"""
+
+from dataclasses import dataclass
+from typing import Annotated, Any, Generic, TypeAlias, TypeVar
+
+from msgspec import Meta, Struct
+
+from tidepool.model.fleet import CampusPlan
+from tidepool.model.ids import CampusName, HostName, JobId
+from tidepool.model.job import JobState, Stream
+from tidepool.model.limits import MAX_PAGE
+from tidepool.model.spec import JobSpec
+from tidepool.model.views import (
+    Affected,
+    History,
+    HostPage,
+    JobPage,
+    JobView,
+    JoinGrant,
+    Member,
+    PoolView,
+    ReleaseRequest,
+    Request,
+    RerunRequest,
+    SubmitRequest,
+    Submitted,
+    UserRequest,
+    UserView,
+)
+
+MAX_BODY_BYTES = 1 << 20
+MAX_WAIT_SECONDS = 30
+ACT_AS_HEADER = "Tidepool-User"  # lets an administrator see and control that user's jobs
+
+Wait: TypeAlias = Annotated[float, Meta(ge=0, le=MAX_WAIT_SECONDS)]
+Offset: TypeAlias = Annotated[int, Meta(ge=0, le=1 << 62)]
+Limit: TypeAlias = Annotated[int, Meta(ge=1, le=MAX_PAGE)]
+Secret: TypeAlias = Annotated[str, Meta(min_length=22, max_length=200)]
+
+
+class Nothing(Request, frozen=True):
+    pass
+
+
+class JobsQuery(Request, frozen=True):
+    state: JobState | None = None
+    after: JobId | None = None
+    limit: Limit = 100
+
+
+class StatusQuery(Request, frozen=True):
+    """Waits up to `wait` seconds for the job to be over, or to be in another state than `state`."""
+
+    wait: Wait = 0
+    state: JobState | None = None
+
+
+class OutputQuery(Request, frozen=True):
+    """Waits up to `wait` seconds for the job to be over, or to commit something past `offset`."""
+
+    stream: Stream = Stream.STDOUT
+    offset: Offset = 0
+    wait: Wait = 0
+
+
+class OutputPart(Struct, frozen=True):
+    data: bytes  # from the offset asked for; ask again for more
+    length: int  # of all that is committed
+    final: bool  # the job is over, so `length` will not grow
+
+
+class TailQuery(Request, frozen=True):
+    stream: Stream = Stream.STDOUT
+    offset: Offset = 0
+
+
+class LiveTail(Struct, frozen=True):
+    """Not committed: if the instance is lost, the job may write something else here."""
+
+    epoch: int
+    offset: int  # past the one asked for, if only the end is given
+    data: bytes
+
+
+class HostsQuery(Request, frozen=True):
+    campus: CampusName | None = None
+    after: HostName | None = None
+    limit: Limit = MAX_PAGE
+
+
+class TokenRequest(Request, frozen=True):
+    """The caller makes up the random secret, so that a repeat adds no second one."""
+
+    secret: Secret
+
+
+class JoinTokenRequest(Request, frozen=True):
+    secret: Secret
+    grant: JoinGrant
+
+
+class FleetRequest(Request, frozen=True):
+    campuses: tuple[CampusPlan, ...]
+
+
+class Users(Struct, frozen=True):
+    users: tuple[UserView, ...]
+
+
+class Members(Struct, frozen=True):
+    members: tuple[Member, ...]
+
+
+Q = TypeVar("Q", bound=Request)
+A = TypeVar("A", bound=Struct)
+
+
+@dataclass(frozen=True)
+class Route(Generic[Q, A]):
+    method: str
+    path: str  # with at most one parameter, {job} or {name}
+    request: type[Q]
+    answer: type[A]
+    summary: str
+    admin: bool = False
+
+    @property
+    def has_body(self) -> bool:
+        return self.method == "POST"
+
+
+_JOB = "/v1/jobs/{job}"
+_TOKENS = "/v1/users/{name}/tokens"
+
+SUBMIT = Route("POST", "/v1/jobs", SubmitRequest, Submitted, "Submit a job or an array")
+JOBS = Route("GET", "/v1/jobs", JobsQuery, JobPage, "List your jobs and arrays, newest first")
+STATUS = Route("GET", _JOB, StatusQuery, JobView, "Show a job, or sum up an array")
+SPEC = Route("GET", f"{_JOB}/spec", Nothing, JobSpec, "Show what was submitted")
+TASKS = Route("GET", f"{_JOB}/tasks", JobsQuery, JobPage, "List an array's jobs")
+HISTORY = Route("GET", f"{_JOB}/history", Nothing, History, "List a job's instances")
+OUTPUT = Route("GET", f"{_JOB}/output", OutputQuery, OutputPart, "Read committed output")
+TAIL = Route("GET", f"{_JOB}/tail", TailQuery, LiveTail, "Read the running instance's latest output")
+CANCEL = Route("POST", f"{_JOB}/cancel", Nothing, Affected, "End a job or an array")
+HOLD = Route("POST", f"{_JOB}/hold", Nothing, Affected, "Stop a job or an array until it is released")
+RELEASE = Route("POST", f"{_JOB}/release", ReleaseRequest, Affected, "Resume what is held")
+RERUN = Route("POST", f"{_JOB}/rerun", RerunRequest, Submitted, "Run what failed again, under a new id")
+REMOVE = Route("DELETE", _JOB, Nothing, Affected, "Forget what is over, with its output and results")
+HOSTS = Route("GET", "/v1/hosts", HostsQuery, HostPage, "List the hosts")
+POOL = Route("GET", "/v1/pool", Nothing, PoolView, "Show the campuses, links and queue")
+ME = Route("GET", "/v1/me", Nothing, UserView, "Show your quota and usage")
+USERS = Route("GET", "/v1/users", Nothing, Users, "List the users", admin=True)
+SET_USER = Route("POST", "/v1/users", UserRequest, UserView, "Make or change a user", admin=True)
+ADD_TOKEN = Route("POST", _TOKENS, TokenRequest, UserView, "Give a user a token", admin=True)
+REVOKE_USER = Route("DELETE", _TOKENS, Nothing, UserView, "Revoke all of a user's tokens", admin=True)
+ADD_JOIN_TOKEN = Route("POST", "/v1/join-tokens", JoinTokenRequest, Nothing, "Let nodes join", admin=True)
+REVOKE_JOIN_TOKEN = Route(
+    "POST", "/v1/join-tokens/revoke", TokenRequest, Nothing, "Let no more nodes join with it", admin=True
+)
+MEMBERS = Route("GET", "/v1/members", Nothing, Members, "List the enrolled nodes", admin=True)
+REVOKE_MEMBER = Route("DELETE", "/v1/members/{name}", Nothing, Member, "Revoke a node", admin=True)
+APPLY_FLEET = Route("POST", "/v1/fleet", FleetRequest, Nothing, "Set campuses' links and hours", admin=True)
+
+ROUTES: dict[str, Route[Any, Any]] = {
+    name.lower(): route for name, route in list(globals().items()) if isinstance(route, Route)
+}
