@@ -1,0 +1,58 @@
+# The sandbox
+
+A job is hostile code on someone else's desktop, and the agent may have no privileges. Figures are from single
+short runs on a shared 32-core AMD EPYC VM with Debian 12 and bubblewrap 0.12.
+
+## Telling a kill from an exit
+Rule 12 treats a kill from outside and a job's own failure differently, but bubblewrap reports SIGKILL and
+`exit 137` alike. So process 1 of the sandbox is a small Python script that forks the job and reports its real
+wait status. It also keeps the job's environment away from bubblewrap, where `LD_PRELOAD` would have run a
+job's code outside the sandbox.
+
+| Option | Start to exit | Verdict |
+|---|---|---|
+| bubblewrap's own init | 7 ms | Cannot tell the two apart. |
+| A Python init | 57 ms, as root with all set-up | Chosen: jobs are promised the host's Python anyway. |
+| An init in C | Not tried | Needs a compiler on hosts, or a wheel for each architecture. |
+
+A job that kills itself still looks like a kill from outside. That costs one more run, on another host.
+
+## Freezing
+A cgroup freezer needs delegation, and a process group misses `setsid` children, so the agent walks the tree with
+SIGSTOP. Parents go first, because a parent inside `vfork` can never stop if its child stops before it.
+
+Anyone can undo SIGSTOP, and `local resume` does. A capture that spanned that would be torn and yet have a valid
+hash. Checking that everything is stopped afterwards would miss a continue and a second stop, so `stayed_frozen`
+compares every thread's count of context switches. Freeze, check and thaw take 2.4 ms together.
+
+## Output and offers
+A job that held its output file could truncate it, so it gets pipes. A thread copies them to the files and answers
+unwanted safe points, without the event loop: a median of 18 µs back to back, and 130 µs when a millisecond apart.
+
+| Under `yes` on both stdout and the safe-point descriptor | The agent's CPU |
+|---|---|
+| The thread runs freely | 100% of a core, at normal priority |
+| It rests 15 ms after each 5 ms of work (chosen) | 28%, with about 75 MB/s of output and at most 0.6 ms of loop lag |
+
+## Priority
+SCHED_IDLE sounds sufficient and is not. A kernel with autogroups shares the CPU between sessions first, and each
+sandbox has its own session.
+
+| Against one busy process on the same core | The job's share |
+|---|---|
+| SCHED_IDLE, in its own session | 25% |
+| The same, with the session's autogroup at nice 19 (chosen) | 1.5% |
+| SCHED_IDLE, in the busy process's session | Under 0.5% |
+| Nice 19, in the busy process's session | 1.5% |
+
+A starved process is slow even to stop: on that core a freeze took 0.8 s and a kill 0.24 s. So a freeze may take
+up to 30 s before its safe point is given up. Where CPU cgroups are in use, the agent's own cgroup weight decides.
+
+## Limits
+An address-space limit breaks programs that reserve more than they touch, so memory is sampled. Summed resident
+sizes count a forked process's pages twice, and proportional sizes cost 11 to 17 ms per GiB, so the second only
+confirms the first. Disk is measured by a walk, held to 2% of a core. A job can hide a folder from an ordinary
+user's walk with `chmod 0`; those are listed from a user namespace, without changing the mode.
+
+Sampling can be overshot. The job is the kernel's first choice when memory runs out, and an end that coincides
+with such a kill, or with a full disk, is a loss whatever its code.
