@@ -24,10 +24,13 @@ JOIN_PATIENCE_SECONDS = 30.0
 def init_pool(path: Path, name: str, campus: str, settings: NodeFile) -> Folder:
     """Makes the first broker's folder, with the administrator's client file in it."""
     folder = found_pool(path, name, campus, settings)
-    keys = folder.pool_keys()
-    admin = ClientConfig(brokers=(folder.address,), token=keys.admin_token, ca=keys.authority)
-    write_file(path / ADMIN_FILE, admin.to_toml().encode())
+    write_file(path / ADMIN_FILE, admin_config(folder).to_toml().encode())
     return folder
+
+
+def admin_config(broker: Folder) -> ClientConfig:
+    keys = broker.pool_keys()
+    return ClientConfig(brokers=(broker.address, *broker.brokers), token=keys.admin_token, ca=keys.authority)
 
 
 def join_pool(path: Path, token: JoinToken, name: str, settings: NodeFile) -> Folder:

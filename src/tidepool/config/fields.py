@@ -1,13 +1,11 @@
 """Types for the fields of a file's struct. Each is typed as text, and arrives parsed."""
 
-import re
 from collections.abc import Callable
 from typing import Annotated, TypeAlias
 
 from msgspec import Meta
 
-from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.ids import NAME_PATTERN
+from tidepool.model.limits import check_name
 from tidepool.model.units import parse_duration, parse_rate, parse_size
 from tidepool.net.addresses import checked_address
 
@@ -18,12 +16,7 @@ def parsed_by(parse: Callable[[str], object]) -> Meta:
 
 
 def checked_name(text: str) -> str:
-    if not re.match(NAME_PATTERN, text):
-        raise TidepoolError(
-            Code.INVALID,
-            f"{text[:80]!r} is not a valid name. Use up to 63 letters, digits, dots, hyphens and "
-            "underscores, starting with a letter or digit.",
-        )
+    check_name("name", text)
     return text
 
 

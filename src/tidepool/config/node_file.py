@@ -5,19 +5,19 @@ from typing import Annotated
 
 from msgspec import Meta, Struct, field, json, structs
 
-from tidepool.config.fields import Count, HostAndPort, Name, Size
-from tidepool.config.reader import BadValue
+from tidepool.config.fields import Count, HostAndPort, Name, Size, parsed_by
 from tidepool.model.fleet import Offer
-from tidepool.model.spec import GIB, Resources
+from tidepool.model.limits import DEFAULT_MAX_QUEUED, DEFAULT_QUOTA_BYTES
+from tidepool.model.spec import Resources
 from tidepool.model.units import exact_size
-from tidepool.net.addresses import as_ip, split_address
+from tidepool.net.addresses import checked_listen_address
 
 _SIZES = ("memory", "disk", "default_quota")
 
 
 class BrokerSettings(Struct, frozen=True):
-    max_queued: Annotated[int, Meta(ge=0, le=1 << 62)] = 2_000_000
-    default_quota: Size = 1024 * GIB  # of the vault, for a user who was given no other
+    max_queued: Annotated[int, Meta(ge=0, le=1 << 62)] = DEFAULT_MAX_QUEUED
+    default_quota: Size = DEFAULT_QUOTA_BYTES  # of the vault, for a user who was given no other
 
 
 class HostSettings(Struct, frozen=True):
@@ -38,15 +38,11 @@ class HostSettings(Struct, frozen=True):
 
 
 class NodeFile(Struct, frozen=True):
-    listen: HostAndPort
+    listen: Annotated[str, parsed_by(checked_listen_address)]
     advertise: HostAndPort | None = None  # where others reach a server, if not at `listen`
     brokers: tuple[HostAndPort, ...] = ()  # the first to try; empty for the broker that founded the pool
     broker: BrokerSettings | None = None
     host: HostSettings | None = None
-
-    def __post_init__(self) -> None:
-        if as_ip(split_address(self.listen)[0]) is None:
-            raise BadValue(("listen",), "`listen` takes an IP address. Put a DNS name in `advertise`.")
 
     def as_toml(self) -> str:
         lines = ["# This node's settings. Restart it after a change."]

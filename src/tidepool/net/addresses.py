@@ -26,6 +26,14 @@ def checked_address(text: str) -> Address:
     return join_address(*split_address(text.strip()))
 
 
+def checked_listen_address(text: str) -> Address:
+    if as_ip(split_address(text.strip())[0]) is None:
+        raise TidepoolError(
+            Code.INVALID, f"{text!r} has no IP to listen on. Write IP:PORT, and advertise any DNS name."
+        )
+    return checked_address(text)
+
+
 def as_ip(host: str) -> ipaddress.IPv4Address | ipaddress.IPv6Address | None:
     """None for a DNS name."""
     try:

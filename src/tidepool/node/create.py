@@ -10,6 +10,7 @@ from tidepool.config.node_file import NodeFile
 from tidepool.durable import TEMPORARY_PREFIX, make_directory, write_file
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address
+from tidepool.model.limits import check_name
 from tidepool.net.addresses import is_wildcard, split_address
 from tidepool.net.identity import Identity, Role
 from tidepool.node.authority import Authority, new_authority, new_key, public_key_of
@@ -24,6 +25,10 @@ def found_pool(path: Path, name: str, campus: str, settings: NodeFile) -> Folder
     """Makes a new pool's authority, and the folder of its first broker."""
     if Layout(path).identity.exists():
         raise TidepoolError(Code.CONFLICT, f"{path} already belongs to a node. Choose a new folder.")
+    check_name("name", name)
+    check_name("campus", campus)
+    if name == campus:
+        raise TidepoolError(Code.INVALID, "The broker and its campus need different names.")
     address = server_address(Role.BROKER, settings)
     public_key = public_key_of(node_key(path))
     keys = PoolKeys(secrets.token_bytes(_SECRET_BYTES), *new_authority(f"Tidepool {secrets.token_hex(4)}"))
@@ -75,9 +80,13 @@ def complete(path: Path, settings: NodeFile, authority: str, enrolled: Enrolled)
     if enrolled.pool_keys:
         write_file(layout.pool_keys, msgspec.json.encode(enrolled.pool_keys))
     others = tuple(broker for broker in enrolled.brokers if broker != (settings.advertise or settings.listen))
-    write_file(layout.settings, msgspec.structs.replace(settings, brokers=others).as_toml().encode(), 0o644)
+    write_settings(path, msgspec.structs.replace(settings, brokers=others))
     write_file(layout.identity, msgspec.json.encode(enrolled.identity), 0o644)
     return Folder.load(path)
+
+
+def write_settings(path: Path, settings: NodeFile) -> None:
+    write_file(Layout(path).settings, settings.as_toml().encode(), 0o644)
 
 
 def _has_files(path: Path) -> bool:

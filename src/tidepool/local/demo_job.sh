@@ -1,0 +1,39 @@
+#!/bin/sh
+# Lists the primes in BLOCKS blocks of WIDTH numbers from FIRST on, by trial division.
+# Usage: demo_job.sh FIRST WIDTH BLOCKS. Each task of an array takes the next stretch of numbers.
+set -eu
+width=$2 blocks=$3
+first=$(($1 + TIDEPOOL_TASK * width * blocks))
+
+is_prime() {
+    [ $(($1 % 2)) -ne 0 ] || return 1
+    divisor=3
+    while [ $((divisor * divisor)) -le "$1" ]; do
+        [ $(($1 % divisor)) -ne 0 ] || return 1
+        divisor=$((divisor + 2))
+    done
+}
+
+# The working directory is the whole state, so a restored job carries on from here.
+block=0 found=0
+if [ -f progress ]; then read -r block found <progress; fi
+
+while [ "$block" -lt "$blocks" ]; do
+    number=$((first + block * width))
+    end=$((number + width))
+    while [ "$number" -lt "$end" ]; do
+        if is_prime "$number"; then
+            echo "$number" >>primes.txt
+            found=$((found + 1))
+        fi
+        number=$((number + 1))
+    done
+    block=$((block + 1))
+    echo "$found primes from $first below $end"
+    echo "$block $found" >progress
+
+    # A safe point: the files and the output agree, so the pool may take a checkpoint.
+    printf x >&"$TIDEPOOL_FD"
+    read -r _ <&"$TIDEPOOL_FD"
+    sleep 0.2 # slow enough to watch
+done
