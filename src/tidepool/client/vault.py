@@ -19,7 +19,6 @@ from tidepool.model.job import Head, Stream
 from tidepool.model.spec import Bundle
 
 WAIT_SECONDS = 3.0  # a broker may have to sync a blob, or get it from another
-MAX_OFFERS = 10
 
 Progress: TypeAlias = Callable[[int, int], None]  # bytes done, and bytes in all
 
@@ -39,7 +38,7 @@ def upload_inputs(
     def send(part: Digest) -> None:
         transport.request("PUT", f"{path}/{part}", packed.blob(part), wait=WAIT_SECONDS)
 
-    for _ in range(MAX_OFFERS):
+    for _ in range(wire.MAX_OFFERS):
         wanted = wire.parse(transport.request("PUT", path, manifest, wait=WAIT_SECONDS).body, wire.Wanted)
         if not wanted.parts:
             return packed.bundle

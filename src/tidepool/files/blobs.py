@@ -7,6 +7,7 @@ segment's header also holds the head before it, so a chain can be walked and ver
 import re
 import struct
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple, TypeAlias
 
@@ -25,6 +26,7 @@ HEADER_BYTES = _HEADER.size
 PART_BYTES = 4 << 20
 MAX_CONTENT_BYTES = 8 << 20
 COMPRESSION_LEVEL = 3
+DAMAGED_SUFFIX = ".damaged"
 
 BlobSource: TypeAlias = Callable[[Digest], bytes]
 
@@ -106,7 +108,7 @@ class BlobFolder:
         return True
 
     def get(self, digest: Digest) -> bytes:
-        """A damaged blob is deleted and reported as not found, so that it is fetched again."""
+        """A damaged blob is set aside and reported as not found, so that it is fetched again."""
         file = self._file(digest)
         try:
             with file.open("rb") as reader:
@@ -115,9 +117,18 @@ class BlobFolder:
         except FileNotFoundError:
             raise TidepoolError(Code.NOT_FOUND, f"The blob {digest[:12]} is not here.") from None
         except DamagedBlob:
-            file.unlink(missing_ok=True)
+            with suppress(FileNotFoundError):
+                file.replace(file.with_suffix(DAMAGED_SUFFIX))
             raise TidepoolError(Code.NOT_FOUND, f"The blob {digest[:12]} was damaged here.") from None
         return blob
+
+    def header(self, digest: Digest) -> bytes:
+        """Just the verified header. Otherwise as `get`."""
+        with suppress(FileNotFoundError, DamagedBlob), self._file(digest).open("rb", buffering=0) as reader:
+            header = reader.read(HEADER_BYTES)
+            read_header(digest, header)
+            return header
+        return self.get(digest)[:HEADER_BYTES]
 
     def put(self, digest: Digest, blob: bytes) -> None:
         """Returns once the blob is synced."""

@@ -89,10 +89,8 @@ def _refusal(paths: list[bytes], directory: Path, overwrite: bool) -> TidepoolEr
     if len(paths) > NAMES_IN_A_REFUSAL:
         names += f" and {len(paths) - NAMES_IN_A_REFUSAL:,} more"
     remedy = "A directory is never replaced, so move it" if overwrite else "Add --overwrite"
-    return TidepoolError(
-        Code.CONFLICT,
-        f"{directory} already has a different {names}. Nothing was changed. {remedy}, or use another directory.",
-    )
+    trouble = f"{directory} already has a different {names}. Nothing was changed."
+    return TidepoolError(Code.CONFLICT, f"{trouble} {remedy}, or use another directory.")
 
 
 class _Data:

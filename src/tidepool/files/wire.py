@@ -10,7 +10,7 @@ from tidepool.model.ids import Digest
 from tidepool.model.job import ResultsReceipt
 
 PARTS_IN_FLIGHT = 4
-OUTPUT_PAGE_BYTES = 8 << 20
+MAX_OFFERS = 10  # of one manifest, before its sender gives up
 
 T = TypeVar("T")
 

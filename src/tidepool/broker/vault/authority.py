@@ -1,0 +1,69 @@
+"""Putting a question to whichever broker leads. Only the question travels; the bytes stay where they are."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from functools import partial
+from typing import TYPE_CHECKING, TypeAlias
+
+from msgspec.structs import replace
+
+from tidepool.broker.vault.peers import Peers, first_success
+from tidepool.broker.vault.questions import Answer, Grant, Question
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.problem import Problem
+
+if TYPE_CHECKING:
+    from tidepool.broker.core import BrokerCore
+
+ASK_SECONDS = 2.0  # then the asker does better to try another broker
+HEAD_START_SECONDS = 0.1
+ASK_AGAIN_SECONDS = 0.2
+
+Call: TypeAlias = Callable[[Callable[["BrokerCore"], Answer]], Awaitable[Answer]]
+
+
+class Authority:
+    def __init__(self, call: Call, peers: Peers) -> None:
+        self._call = call
+        self._peers = peers
+        self._leader = peers.me
+
+    async def answer(self, question: Question) -> Answer:
+        """From this broker's own core. UNAVAILABLE if it does not lead."""
+        try:
+            answer = await self._call(question.put_to)
+        except TidepoolError as error:
+            if error.code is Code.UNAVAILABLE:
+                raise
+            return Answer(refusal=Problem(error.code, error.message))
+        return replace(answer, brokers=dict(self._peers.brokers()))
+
+    async def ask(self, question: Question) -> Answer:
+        """Every broker is asked until one answers, so a new leader is found as soon as it leads."""
+        ways = {peer.name: partial(peer.post, "ask", question, Answer) for peer in self._peers.current()}
+        ways[self._peers.me] = partial(self.answer, question)
+        names = sorted(ways, key=lambda name: name != self._leader)
+        try:
+            async with asyncio.timeout(ASK_SECONDS):
+                attempts = (partial(self._keep_asking, name, ways[name]) for name in names)
+                answer = await first_success(attempts, HEAD_START_SECONDS)
+        except TimeoutError:
+            raise TidepoolError(Code.UNAVAILABLE, "No leading broker is in reach. Try again.") from None
+        if answer.refusal:
+            raise TidepoolError(answer.refusal.code, answer.refusal.message)
+        return answer
+
+    async def grant(self, question: Question) -> tuple[Grant, dict[str, str]]:
+        answer = await self.ask(question)
+        assert answer.grant is not None
+        return answer.grant, answer.brokers
+
+    async def _keep_asking(self, name: str, way: Callable[[], Awaitable[Answer]]) -> Answer:
+        while True:
+            try:
+                answer = await way()
+            except TidepoolError:
+                await asyncio.sleep(ASK_AGAIN_SECONDS)
+            else:
+                self._leader = name
+                return answer

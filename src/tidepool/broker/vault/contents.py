@@ -1,0 +1,95 @@
+"""Making sense of a shelf's blobs: chains of output, and the parts of bundles."""
+
+from bisect import bisect_left, bisect_right
+from collections import OrderedDict
+from collections.abc import AsyncIterator, Iterable
+from operator import attrgetter
+
+from tidepool.broker.vault.replicas import Replicas
+from tidepool.broker.vault.shelf import Shelf
+from tidepool.files import blobs, segments
+from tidepool.files.blobs import BlobFolder
+from tidepool.files.bundle import parse_manifest
+from tidepool.model.errors import TidepoolError
+from tidepool.model.ids import Digest
+from tidepool.model.job import Head, Output
+from tidepool.model.spec import Bundle
+
+CACHED_MANIFESTS = 32
+CACHED_CHAINS = 16
+LONG_CHAIN = 64  # shorter walks are not worth remembering
+READ_AHEAD_BYTES = 1 << 20
+
+_length = attrgetter("length")
+
+
+class Contents:
+    def __init__(self, replicas: Replicas) -> None:
+        self._replicas = replicas
+        self._parts: OrderedDict[tuple[Shelf, Digest], tuple[int, dict[Digest, int]]] = OrderedDict()
+        self._chains: OrderedDict[tuple[Shelf, Head], list[Head]] = OrderedDict()
+
+    async def manifest(self, shelf: Shelf, bundle: Digest) -> tuple[int, dict[Digest, int]]:
+        """The bundle's size, and that of each part."""
+        described = self._parts.pop((shelf, bundle), None)
+        if described is None:
+            blob = await self._replicas.read(shelf, bundle)
+            manifest = await self._replicas.off_loop(parse_manifest, bundle, blob)
+            described = manifest.size, manifest.parts
+        self._parts[shelf, bundle] = described
+        if len(self._parts) > CACHED_MANIFESTS:
+            self._parts.popitem(last=False)
+        return described
+
+    async def output(self, shelf: Shelf, head: Head, offset: int) -> AsyncIterator[bytes]:
+        heads = await self._chain(shelf, head, offset)
+        folder, at = self._replicas.disk.folder(shelf), 0
+        while at < len(heads) - 1:
+            end = max(at + 2, bisect_right(heads, heads[at].length + READ_AHEAD_BYTES, key=_length))
+            contents = await self._replicas.off_loop(_read_while_here, folder, heads[at + 1 : end])
+            if not contents:
+                digest = heads[at + 1].digest
+                blob = await self._replicas.read(shelf, digest)
+                contents = [await self._replicas.off_loop(blobs.decode, digest, blob)]
+            yield b"".join(contents)[max(0, offset - heads[at].length) :]
+            at += len(contents)
+
+    async def referred_to(self, shelf: Shelf, output: Output, results: Bundle | None) -> set[Digest]:
+        digests: set[Digest] = set()
+        for head in (output.stdout, output.stderr):
+            digests.update(link.digest for link in (await self._walk(shelf, head, 0))[1:])
+        if results:
+            _, parts = await self.manifest(shelf, results.digest)
+            digests.update(parts, [results.digest])
+        return digests
+
+    async def _chain(self, shelf: Shelf, head: Head, offset: int) -> list[Head]:
+        """As `_walk`. Long walks are remembered, so that reading a long stream in pages stays linear."""
+        heads = self._chains.get((shelf, head))
+        if heads is None or heads[0].length > offset:
+            heads = await self._walk(shelf, head, offset)
+            if len(heads) >= LONG_CHAIN:
+                self._chains[shelf, head] = heads
+                if len(self._chains) > CACHED_CHAINS:
+                    self._chains.popitem(last=False)
+        return heads[bisect_left(heads, offset + 1, key=_length) - 1 :]
+
+    async def _walk(self, shelf: Shelf, head: Head, offset: int) -> list[Head]:
+        """The heads from the last one at or before `offset`, up to `head`."""
+        heads = [head]
+        while heads[-1].length > offset:
+            heads += await self._replicas.off_loop(self._replicas.disk.walk_back, shelf, heads[-1], offset)
+            if heads[-1].length > offset:
+                blob = await self._replicas.read(shelf, heads[-1].digest)
+                heads.append(segments.head_before(heads[-1], blob))
+        return heads[::-1]
+
+
+def _read_while_here(folder: BlobFolder, heads: Iterable[Head]) -> list[bytes]:
+    contents = []
+    for head in heads:
+        try:
+            contents.append(blobs.decode(head.digest, folder.get(head.digest)))
+        except (TidepoolError, OSError):
+            break
+    return contents

@@ -1,0 +1,121 @@
+"""This broker's own shelves. Every method blocks, and threads may call them at once."""
+
+import functools
+import os
+import shutil
+from collections.abc import Collection, Iterable, Iterator
+from contextlib import suppress
+from pathlib import Path
+
+from tidepool import durable
+from tidepool.broker.vault.shelf import Section, Shelf
+from tidepool.files import segments
+from tidepool.files.blobs import BlobFolder, is_digest
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.formats import Format
+from tidepool.model.ids import Digest
+from tidepool.model.job import Head
+
+RESERVE_BYTES = 4 << 30  # left free for the ledger
+RESERVE_SHARE = 0.05  # or this much of a small disk
+UPLOADS_TO_BORROW_FROM = 8
+SETTLED_SHELVES = 4096
+
+
+class Disk:
+    def __init__(self, directory: Path, reserve: int | None = None) -> None:
+        marker = directory / "format"
+        if marker.exists():
+            Format.VAULT.require(marker.read_text(errors="replace"))
+        else:
+            durable.make_directory(directory)
+            durable.write_file(marker, f"{Format.VAULT.version}\n".encode())
+        self._users = directory / "users"
+        durable.make_directory(self._users)
+        if reserve is None:
+            reserve = min(RESERVE_BYTES, int(shutil.disk_usage(directory).total * RESERVE_SHARE))
+        self.reserve = reserve
+        self._settle = functools.lru_cache(SETTLED_SHELVES)(self._sync_parents)
+
+    def folder(self, shelf: Shelf) -> BlobFolder:
+        return BlobFolder(self._users / str(shelf))
+
+    def put(self, shelf: Shelf, digest: Digest, blob: bytes) -> None:
+        """Verifies the blob, and returns once it would survive a power cut."""
+        if shutil.disk_usage(self._users).free - len(blob) < self.reserve:
+            raise TidepoolError(
+                Code.UNAVAILABLE, "A broker's disk is full. Remove finished jobs, or give it more space."
+            )
+        self.folder(shelf).put(digest, blob)
+        self._settle(shelf)
+
+    def lacking(self, shelf: Shelf, digests: Iterable[Digest]) -> list[Digest]:
+        present = set(self.digests(shelf))
+        return [digest for digest in digests if digest not in present]
+
+    def vouch(self, shelf: Shelf, digests: Collection[Digest]) -> list[Digest]:
+        """As `lacking`, but the others would survive a power cut, even if a write of them is under way."""
+        lacking = self.lacking(shelf, digests)
+        if lacking and shelf.section is Section.INPUTS:
+            self._borrow(shelf, set(lacking))
+            lacking = self.lacking(shelf, lacking)
+        if len(lacking) < len(digests):
+            durable.sync_directory(self.folder(shelf).path)
+            self._settle(shelf)
+        return lacking
+
+    def walk_back(self, shelf: Shelf, head: Head, length: int) -> list[Head]:
+        """The heads before `head`, down to one no longer than `length`, or until a segment is not here."""
+        folder, heads = self.folder(shelf), []
+        with suppress(TidepoolError):
+            while head.length > length:
+                head = segments.head_before(head, folder.header(head.digest))
+                heads.append(head)
+        return heads
+
+    def shelves(self) -> Iterator[Shelf]:
+        for user in _names(self._users):
+            for section in Section:
+                yield from self._shelves_in(user, section)
+
+    def digests(self, shelf: Shelf) -> list[Digest]:
+        return [name for name in _names(self.folder(shelf).path) if is_digest(name)]
+
+    def remove(self, shelf: Shelf) -> None:
+        shutil.rmtree(self.folder(shelf).path, ignore_errors=True)  # what is left goes in the next round
+
+    def trim(self, shelf: Shelf, keep: Collection[Digest]) -> None:
+        """Delete all but those blobs, and any damaged copy of one that is still to be replaced."""
+        path = self.folder(shelf).path
+        names = set(_names(path))
+        for name in names:
+            digest = name.partition(".")[0]
+            if digest not in keep or (name != digest and digest in names):
+                (path / name).unlink(missing_ok=True)
+
+    def _shelves_in(self, user: str, section: Section) -> Iterator[Shelf]:
+        for name in _names(self._users / user / section):
+            with suppress(ValueError):  # not ours, so left alone
+                yield Shelf(user, section, name)
+
+    def _borrow(self, shelf: Shelf, wanted: set[Digest]) -> None:
+        """Link parts from the user's latest uploads, so that changing one input does not send them all."""
+        others = sorted(self._shelves_in(shelf.user, Section.INPUTS), key=lambda other: other.upload[1])
+        path = self.folder(shelf).path
+        for other in others[-UPLOADS_TO_BORROW_FROM:]:
+            for digest in wanted.intersection(self.digests(other)):
+                durable.make_directory(path)
+                with suppress(FileNotFoundError, FileExistsError):
+                    os.link(self.folder(other).path / digest, path / digest)
+
+    def _sync_parents(self, shelf: Shelf) -> None:
+        """Another thread, or a run that crashed, may have made these directories and not yet synced them."""
+        for directory in self.folder(shelf).path.parents[:3]:
+            durable.sync_directory(directory)
+
+
+def _names(directory: Path) -> list[str]:
+    try:
+        return os.listdir(directory)
+    except (FileNotFoundError, NotADirectoryError):
+        return []

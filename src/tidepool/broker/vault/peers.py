@@ -1,0 +1,97 @@
+"""Asking the other brokers, any of which may be dead, paused or cut off."""
+
+import asyncio
+from collections.abc import Callable, Coroutine, Iterable, Mapping
+from typing import Annotated, Any, TypeAlias, TypeVar
+
+import aiohttp
+import msgspec
+from msgspec import Meta
+
+from tidepool.broker.vault.shelf import Shelf
+from tidepool.files import wire
+from tidepool.files.blobs import MAX_BLOB_BYTES
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import DIGEST_PATTERN, Address, Digest
+from tidepool.net.brokers import exchange
+from tidepool.net.identity import Role, tls_name
+
+BLOB_SECONDS = 60.0
+MESSAGE_SECONDS = 10.0
+
+T = TypeVar("T")
+Listing: TypeAlias = list[tuple[Shelf, list[Annotated[Digest, Meta(pattern=DIGEST_PATTERN)]]]]
+
+
+class Peer:
+    def __init__(self, session: aiohttp.ClientSession, name: str, address: Address) -> None:
+        self._session = session
+        self._address = address
+        self.name = name
+
+    async def get(self, shelf: Shelf, digest: Digest) -> bytes:
+        """Not yet verified."""
+        return await self._request("GET", f"blobs/{shelf}/{digest}", None, BLOB_SECONDS)
+
+    async def put(self, shelf: Shelf, digest: Digest, blob: bytes) -> None:
+        await self._request("PUT", f"blobs/{shelf}/{digest}", blob, BLOB_SECONDS)
+
+    async def post(self, what: str, message: object, expected: type[T]) -> T:
+        answer = await self._request("POST", what, msgspec.json.encode(message), MESSAGE_SECONDS)
+        return wire.parse(answer, expected)
+
+    async def _request(self, method: str, path: str, body: bytes | None, seconds: float) -> bytes:
+        server_name = tls_name(Role.BROKER, self.name)
+        path = f"/vault/peer/{path}"
+        return await exchange(
+            self._session, self._address, server_name, method, path, body, seconds, MAX_BLOB_BYTES
+        )
+
+
+class Peers:
+    def __init__(
+        self, me: str, brokers: Callable[[], Mapping[str, Address]], session: aiohttp.ClientSession
+    ) -> None:
+        self.me = me
+        self.brokers = brokers
+        self._session = session
+
+    def among(self, brokers: Mapping[str, Address]) -> list[Peer]:
+        return [Peer(self._session, name, address) for name, address in brokers.items() if name != self.me]
+
+    def current(self) -> list[Peer]:
+        return self.among(self.brokers())
+
+
+async def first_success(attempts: Iterable[Callable[[], Coroutine[Any, Any, T]]], head_start: float) -> T:
+    """Each attempt begins when the one before has failed or had its head start.
+
+    If all fail, the error is NOT_FOUND only if each of them said so.
+    """
+    waiting = list(attempts)
+    running: set[asyncio.Task[T]] = set()
+    failure = TidepoolError(Code.NOT_FOUND, "No broker has it.")
+    try:
+        while waiting or running:
+            if waiting:
+                running.add(asyncio.create_task(waiting.pop(0)()))
+            done, _ = await asyncio.wait(
+                running, timeout=head_start if waiting else None, return_when=asyncio.FIRST_COMPLETED
+            )
+            for task in done:
+                running.remove(task)
+                try:
+                    return task.result()
+                except TidepoolError as error:
+                    if error.code is not Code.NOT_FOUND:
+                        failure = TidepoolError(Code.UNAVAILABLE, error.message)
+        raise failure
+    finally:
+        await cancel_all(running)
+
+
+async def cancel_all(tasks: Iterable[asyncio.Task[Any]]) -> None:
+    cancelled = list(tasks)
+    for task in cancelled:
+        task.cancel()
+    await asyncio.gather(*cancelled, return_exceptions=True)

@@ -1,0 +1,146 @@
+"""What a vault asks of the ledger. The leader answers each from its core, with no I/O."""
+
+from typing import TYPE_CHECKING, TypeAlias
+
+from msgspec import Struct
+
+from tidepool.broker.vault.shelf import Section, Shelf
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import Address, Digest, HostName, JobId
+from tidepool.model.job import Output
+from tidepool.model.problem import Problem
+from tidepool.model.spec import Bundle
+
+if TYPE_CHECKING:
+    from tidepool.broker.core import BrokerCore
+
+Brokers: TypeAlias = dict[str, Address]
+
+
+class Fate(Struct, frozen=True, omit_defaults=True):
+    """By default a shelf is kept whole. Either other verdict, once given, is true for ever."""
+
+    gone: bool = False
+    final_output: Output | None = None  # the job is over, so only this and its results are referred to
+    results: Bundle | None = None
+
+
+class Grant(Struct, frozen=True):
+    """Leave to use a shelf."""
+
+    shelf: Shelf
+    bundle: Bundle | None = None  # the one that may be read
+    room: int = 0  # left of the user's quota; negative once it is passed
+    committed: int = 0  # bytes of stdout and stderr
+    disk: int = 0  # the job's limit
+
+
+class Answer(Struct, frozen=True):
+    grant: Grant | None = None
+    fates: tuple[Fate, ...] = ()
+    refusal: Problem | None = None
+    brokers: Brokers = {}  # as the leader knows them; a write needs a majority of these
+
+
+class _Question(Struct, frozen=True, tag=True):
+    pass
+
+
+class WriteForJob(_Question, frozen=True):
+    host: HostName
+    job: JobId
+    epoch: int
+
+    def put_to(self, core: "BrokerCore") -> Answer:
+        record = core.storage.for_upload(self.host, self.job)
+        if record.runner is None or record.runner.epoch != self.epoch:
+            raise TidepoolError(
+                Code.CONFLICT, f"Epoch {self.epoch} of job {self.job} is not the running one."
+            )
+        committed = record.output.stdout.length + record.output.stderr.length
+        shelf = Shelf.of_job(record.user, record.id)
+        return Answer(Grant(shelf, None, core.storage.room(record.user), committed, record.needs.disk))
+
+
+class ReadInputs(_Question, frozen=True):
+    host: HostName
+    job: JobId
+
+    def put_to(self, core: "BrokerCore") -> Answer:
+        user, bundle = core.storage.inputs_for(self.host, self.job)
+        return Answer(Grant(_inputs_shelf(core, user, bundle.digest), bundle))
+
+
+class ReadResults(_Question, frozen=True):
+    token: str
+    job: JobId
+
+    def put_to(self, core: "BrokerCore") -> Answer:
+        record = core.storage.for_owner(core.accounts.authenticate(self.token).name, self.job)
+        return Answer(Grant(Shelf.of_job(record.user, record.id), record.results))
+
+
+class Authenticate(_Question, frozen=True):
+    token: str
+
+    def put_to(self, core: "BrokerCore") -> Answer:
+        core.accounts.authenticate(self.token)
+        return Answer()
+
+
+class OpenInputs(_Question, frozen=True):
+    """Charges the bundle to the user's quota, and pins it."""
+
+    token: str
+    bundle: Bundle
+
+    def put_to(self, core: "BrokerCore") -> Answer:
+        user = core.accounts.authenticate(self.token).name
+        number = core.storage.open_inputs(user, self.bundle)
+        return Answer(Grant(Shelf.of_inputs(user, self.bundle.digest, number)))
+
+
+class WriteInputs(_Question, frozen=True):
+    token: str
+    bundle: Digest
+
+    def put_to(self, core: "BrokerCore") -> Answer:
+        return Answer(Grant(_inputs_shelf(core, core.accounts.authenticate(self.token).name, self.bundle)))
+
+
+class FinishInputs(_Question, frozen=True):
+    """A majority has every part, so jobs may now refer to the bundle."""
+
+    shelf: Shelf
+
+    def put_to(self, core: "BrokerCore") -> Answer:
+        core.storage.finish_inputs(self.shelf.user, *self.shelf.upload)
+        return Answer()
+
+
+class Fates(_Question, frozen=True):
+    shelves: tuple[Shelf, ...]
+
+    def put_to(self, core: "BrokerCore") -> Answer:
+        return Answer(fates=tuple(_fate(core, shelf) for shelf in self.shelves))
+
+
+Question: TypeAlias = (
+    WriteForJob | ReadInputs | ReadResults | Authenticate | OpenInputs | WriteInputs | FinishInputs | Fates
+)
+
+
+def _inputs_shelf(core: "BrokerCore", user: str, bundle: Digest) -> Shelf:
+    number = core.storage.inputs_number(user, bundle)
+    if number is None:
+        raise TidepoolError(Code.NOT_FOUND, "No upload of those inputs is open. Submit the job again.")
+    return Shelf.of_inputs(user, bundle, number)
+
+
+def _fate(core: "BrokerCore", shelf: Shelf) -> Fate:
+    if shelf.section is Section.INPUTS:
+        return Fate(gone=core.storage.inputs_dropped(shelf.user, *shelf.upload))
+    fate = core.storage.fate(shelf.name)
+    if fate.final is not None and fate.final.user == shelf.user:
+        return Fate(final_output=fate.final.output, results=fate.final.results)
+    return Fate(gone=fate.removed)

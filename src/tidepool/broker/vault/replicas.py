@@ -1,0 +1,171 @@
+"""Blobs across the brokers: a write needs a majority, and a read needs any one good copy.
+
+A blob is only ever read by a name that comes from the ledger, and is verified against it. So a broker with
+an old or empty disk can lack a blob, but can never give a wrong one (rule 15).
+"""
+
+import asyncio
+import logging
+from collections import Counter, defaultdict
+from collections.abc import Callable, Collection, Coroutine
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from typing import Any, ParamSpec, TypeVar
+
+from tidepool.broker.vault.disk import Disk
+from tidepool.broker.vault.peers import BLOB_SECONDS, Peer, Peers, cancel_all, first_success
+from tidepool.broker.vault.questions import Brokers
+from tidepool.broker.vault.shelf import Shelf
+from tidepool.files import blobs
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import Digest
+
+DISK_THREADS = 16
+SENDS_PER_PEER = 16
+BACKLOG_BYTES = 256 << 20  # waiting for one peer; past this it is left to catch up later
+LEAST_CHARGE_BYTES = 64 << 10
+READ_HEAD_START_SECONDS = 0.5
+LAST_VOTE_SECONDS = 0.3
+
+log = logging.getLogger(__name__)
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+
+def majority(brokers: Collection[str]) -> int:
+    return len(brokers) // 2 + 1
+
+
+class Replicas:
+    def __init__(self, disk: Disk, peers: Peers, missed: Callable[[str, Shelf], None]) -> None:
+        """`missed` is told of each broker that a write to a shelf did not reach."""
+        self.disk = disk
+        self.peers = peers
+        self._missed = missed
+        self._threads = ThreadPoolExecutor(DISK_THREADS, "vault")  # its own, so the ledger never waits on it
+        self._writes: set[asyncio.Task[Any]] = set()
+        self._backlog: Counter[str] = Counter()
+        self._lanes: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(SENDS_PER_PEER))
+        self._last_source = ""
+
+    async def close(self) -> None:
+        await cancel_all(self._writes)
+        self._threads.shutdown(wait=False, cancel_futures=True)
+
+    async def off_loop(self, work: Callable[P, T], *args: P.args, **kwargs: P.kwargs) -> T:
+        try:
+            return await asyncio.get_running_loop().run_in_executor(
+                self._threads, partial(work, *args, **kwargs)
+            )
+        except OSError as error:
+            log.error("The vault's disk failed: %s", error)
+            raise TidepoolError(Code.UNAVAILABLE, f"A broker's disk failed: {error.strerror}.") from error
+
+    async def write(self, shelf: Shelf, digest: Digest, blob: bytes, brokers: Brokers) -> None:
+        """Returns once a majority has synced the blob. The others go on without being waited for."""
+        sends = {peer.name: self._send(peer, shelf, digest, blob) for peer in self.peers.among(brokers)}
+        if self.peers.me in brokers:
+            sends[self.peers.me] = self.off_loop(self.disk.put, shelf, digest, blob)
+        tasks = [asyncio.create_task(self._noting_a_miss(name, shelf, send)) for name, send in sends.items()]
+        self._writes.update(tasks)
+        for task in tasks:
+            task.add_done_callback(self._writes.discard)
+        synced, troubles = 0, []
+        for outcome in asyncio.as_completed(tasks):
+            if trouble := await outcome:
+                troubles.append(trouble)
+            else:
+                synced += 1
+            if synced >= majority(brokers):
+                return
+            if len(brokers) - len(troubles) < majority(brokers):
+                break
+        raise _no_majority(troubles)
+
+    async def not_on_majority(self, shelf: Shelf, digests: list[Digest], brokers: Brokers) -> list[Digest]:
+        """Those that fewer than a majority of the brokers vouch for. A silent minority is not waited for."""
+        votes = {
+            asyncio.create_task(peer.post("vouch", [(shelf, digests)], list[list[Digest]]))
+            for peer in self.peers.among(brokers)
+        }
+        if self.peers.me in brokers:
+            votes.add(asyncio.create_task(self.off_loop(lambda: [self.disk.vouch(shelf, digests)])))
+        pending, voters, troubles, short = votes, 0, [], digests
+        lacks: Counter[Digest] = Counter()
+        try:
+            while pending and short:
+                patience = LAST_VOTE_SECONDS if voters >= majority(brokers) else None
+                done, pending = await asyncio.wait(pending, timeout=patience, return_when="FIRST_COMPLETED")
+                if not done:
+                    break
+                for vote in done:
+                    try:
+                        lacks.update(set(vote.result()[0]))
+                        voters += 1
+                    except TidepoolError as error:
+                        troubles.append(error.message)
+                short = [digest for digest in digests if voters - lacks[digest] < majority(brokers)]
+        finally:
+            await cancel_all(votes)
+        if short and voters < majority(brokers):
+            raise _no_majority(troubles)
+        return short
+
+    async def read(self, shelf: Shelf, digest: Digest) -> bytes:
+        """The verified blob. If this broker's copy is missing or damaged, it is replaced on the way."""
+        try:
+            return await self.off_loop(self.disk.folder(shelf).get, digest)
+        except TidepoolError as error:
+            return await self._recover(shelf, digest, error)
+
+    async def _recover(self, shelf: Shelf, digest: Digest, own_failure: TidepoolError) -> bytes:
+        peers = sorted(self.peers.current(), key=lambda peer: peer.name != self._last_source)
+        try:
+            attempts = (partial(self._fetch, peer, shelf, digest) for peer in peers)
+            blob = await first_success(attempts, READ_HEAD_START_SECONDS)
+        except TidepoolError as error:
+            if error.code is not Code.NOT_FOUND:
+                raise
+            if own_failure.code is not Code.NOT_FOUND:
+                raise own_failure from None
+            raise TidepoolError(
+                Code.NOT_FOUND,
+                f"No broker has an intact copy of {digest[:12]} in {shelf}. Unless it was just removed, an "
+                "administrator must restore the vault from a backup.",
+            ) from None
+        await self._noting_a_miss(self.peers.me, shelf, self.off_loop(self.disk.put, shelf, digest, blob))
+        return blob
+
+    async def _fetch(self, peer: Peer, shelf: Shelf, digest: Digest) -> bytes:
+        blob = await peer.get(shelf, digest)
+        await self.off_loop(blobs.decode, digest, blob)
+        self._last_source = peer.name
+        return blob
+
+    async def _send(self, peer: Peer, shelf: Shelf, digest: Digest, blob: bytes) -> None:
+        too_slow = TidepoolError(Code.UNAVAILABLE, f"The broker {peer.name} is not keeping up.")
+        if self._backlog[peer.name] >= BACKLOG_BYTES:
+            raise too_slow
+        charge = max(len(blob), LEAST_CHARGE_BYTES)
+        self._backlog[peer.name] += charge
+        try:
+            async with asyncio.timeout(BLOB_SECONDS), self._lanes[peer.name]:
+                await peer.put(shelf, digest, blob)
+        except TimeoutError:
+            raise too_slow from None
+        finally:
+            self._backlog[peer.name] -= charge
+
+    async def _noting_a_miss(self, name: str, shelf: Shelf, write: Coroutine[Any, Any, None]) -> str:
+        """What went wrong, if anything."""
+        try:
+            await write
+        except TidepoolError as error:
+            self._missed(name, shelf)
+            return error.message
+        return ""
+
+
+def _no_majority(troubles: list[str]) -> TidepoolError:
+    return TidepoolError(Code.UNAVAILABLE, " ".join(["Too few brokers could store it.", *troubles[:1]]))

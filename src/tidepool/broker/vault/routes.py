@@ -1,0 +1,240 @@
+"""The vault over HTTPS, on every broker. Hosts and brokers are known by certificate, and users by token."""
+
+import asyncio
+import re
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, nullcontext
+
+import msgspec
+from aiohttp import web
+
+from tidepool.broker.vault.peers import Listing
+from tidepool.broker.vault.questions import (
+    Authenticate,
+    Brokers,
+    Grant,
+    Question,
+    ReadInputs,
+    ReadResults,
+    WriteForJob,
+    WriteInputs,
+)
+from tidepool.broker.vault.service import Vault
+from tidepool.broker.vault.shelf import Section, Shelf
+from tidepool.files import wire
+from tidepool.files.blobs import MAX_BLOB_BYTES
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import JOB_ID_PATTERN, JobId
+from tidepool.model.job import Stream
+from tidepool.net.http import require_member
+from tidepool.net.identity import Role
+
+LARGE_BODY_BYTES = 256 << 10  # smaller ones, such as most saves' output, never wait behind larger
+LARGE_UPLOADS = 64
+DOWNLOADS = 128
+STALL_SECONDS = 15.0
+BODY_SECONDS = 300.0
+SEND_BYTES = 256 << 10
+MAX_TOKEN_CHARACTERS = 200
+
+_DIGEST = "{digest:[0-9a-f]{64}}"
+_BUNDLE = "{bundle:[0-9a-f]{64}}"
+
+
+def routes(vault: Vault) -> list[web.RouteDef]:
+    public, peer = _Public(vault), _Peer(vault)
+    job, blob = "/vault/jobs/{job}", f"/vault/peer/blobs/{{user}}/{{section}}/{{name}}/{_DIGEST}"
+    return [
+        web.get("/vault/ping", _ping),
+        web.put(f"/vault/inputs/{_BUNDLE}", public.offer_inputs),
+        web.put(f"/vault/inputs/{_BUNDLE}/{_DIGEST}", public.put_inputs_part),
+        web.get(f"{job}/results/{_DIGEST}", public.get_results, allow_head=False),
+        web.get(f"{job}/inputs/{_DIGEST}", public.get_inputs, allow_head=False),
+        web.put(f"{job}/output/{{stream:stdout|stderr}}/{_DIGEST}", public.put_segment),
+        web.put(f"{job}/results/{_DIGEST}", public.offer_results),
+        web.put(f"{job}/results/{_BUNDLE}/{_DIGEST}", public.put_results_part),
+        web.get(blob, peer.get),
+        web.put(blob, peer.put),
+        web.post("/vault/peer/ask", peer.ask),
+        web.post("/vault/peer/vouch", peer.vouch),
+        web.post("/vault/peer/compare", peer.compare),
+        web.post("/vault/peer/run", peer.run),
+    ]
+
+
+async def _ping(request: web.Request) -> web.Response:
+    return web.Response(body=b"")
+
+
+class _Public:
+    """Who asks is settled before a body is read."""
+
+    def __init__(self, vault: Vault) -> None:
+        self._vault = vault
+        self._uploads = asyncio.Semaphore(LARGE_UPLOADS)
+        self._downloads = asyncio.Semaphore(DOWNLOADS)
+
+    async def offer_inputs(self, request: web.Request) -> web.Response:
+        token = _token(request)
+        await self._vault.authority.ask(Authenticate(token))
+        async with self._upload(request) as blob:
+            return _json(await self._vault.offer_inputs(token, request.match_info["bundle"], blob))
+
+    async def put_inputs_part(self, request: web.Request) -> web.Response:
+        bundle, digest = request.match_info["bundle"], request.match_info["digest"]
+        grant, brokers = await self._vault.authority.grant(WriteInputs(_token(request), bundle))
+        async with self._upload(request) as blob:
+            await self._vault.put_part(grant.shelf, brokers, bundle, digest, blob)
+        return _json({})
+
+    async def get_results(self, request: web.Request) -> web.StreamResponse:
+        return await self._download(request, ReadResults(_token(request), _job(request)))
+
+    async def get_inputs(self, request: web.Request) -> web.StreamResponse:
+        return await self._download(
+            request, ReadInputs(require_member(request, Role.HOST).name, _job(request))
+        )
+
+    async def put_segment(self, request: web.Request) -> web.Response:
+        grant, brokers = await self._for_runner(request)
+        stream, digest = Stream(request.match_info["stream"]), request.match_info["digest"]
+        other = _number(request, "other")
+        async with self._upload(request) as blob:
+            return _json(await self._vault.put_segment(grant, brokers, stream, digest, blob, other))
+
+    async def offer_results(self, request: web.Request) -> web.Response:
+        grant, brokers = await self._for_runner(request)
+        digest, output = request.match_info["digest"], _number(request, "output")
+        async with self._upload(request) as blob:
+            return _json(await self._vault.offer_results(grant, brokers, digest, blob, output))
+
+    async def put_results_part(self, request: web.Request) -> web.Response:
+        grant, brokers = await self._for_runner(request)
+        bundle, digest = request.match_info["bundle"], request.match_info["digest"]
+        output = _number(request, "output")
+        async with self._upload(request) as blob:
+            await self._vault.put_results_part(grant, brokers, bundle, digest, blob, output)
+        return _json({})
+
+    async def _for_runner(self, request: web.Request) -> tuple[Grant, Brokers]:
+        host = require_member(request, Role.HOST).name
+        return await self._vault.authority.grant(WriteForJob(host, _job(request), _number(request, "epoch")))
+
+    @asynccontextmanager
+    async def _upload(self, request: web.Request) -> AsyncIterator[bytes]:
+        async with self._uploads if _length(request) > LARGE_BODY_BYTES else nullcontext():
+            yield await _body(request)
+
+    async def _download(self, request: web.Request, question: Question) -> web.StreamResponse:
+        grant, _ = await self._vault.authority.grant(question)
+        async with self._downloads:
+            blob = await self._vault.read_bundle_blob(grant, request.match_info["digest"])
+            response = web.StreamResponse(headers={"Content-Type": "application/octet-stream"})
+            response.content_length = len(blob)
+            try:
+                await response.prepare(request)
+                for start in range(0, len(blob), SEND_BYTES):
+                    async with asyncio.timeout(STALL_SECONDS):
+                        await response.write(blob[start : start + SEND_BYTES])
+            except (ConnectionError, TimeoutError):
+                if request.transport:
+                    request.transport.abort()
+            return response
+
+
+class _Peer:
+    """These touch only this broker's own disk and core, so no request goes round in a circle."""
+
+    def __init__(self, vault: Vault) -> None:
+        self._vault = vault
+        self._disk = vault.replicas.disk
+        self._off_loop = vault.replicas.off_loop
+
+    async def get(self, request: web.Request) -> web.Response:
+        self._admit(request)
+        folder = self._disk.folder(_shelf(request))
+        return web.Response(body=await self._off_loop(folder.get, request.match_info["digest"]))
+
+    async def put(self, request: web.Request) -> web.Response:
+        self._admit(request)
+        await self._off_loop(
+            self._disk.put, _shelf(request), request.match_info["digest"], await _body(request)
+        )
+        return _json({})
+
+    async def ask(self, request: web.Request) -> web.Response:
+        self._admit(request)
+        question: Question = wire.parse(await _body(request), Question)  # type: ignore[arg-type]
+        return _json(await self._vault.authority.answer(question))
+
+    async def vouch(self, request: web.Request) -> web.Response:
+        listing = await self._listing(request)
+        return _json(await self._off_loop(lambda: [self._disk.vouch(*line) for line in listing]))
+
+    async def compare(self, request: web.Request) -> web.Response:
+        listing = await self._listing(request)
+        return _json(await self._off_loop(lambda: [self._disk.lacking(*line) for line in listing]))
+
+    async def run(self, request: web.Request) -> web.Response:
+        self._admit(request)
+        return _json(self._vault.catch_up.run_id)
+
+    async def _listing(self, request: web.Request) -> Listing:
+        self._admit(request)
+        return await self._off_loop(wire.parse, await _body(request), Listing)
+
+    def _admit(self, request: web.Request) -> None:
+        if require_member(request, Role.BROKER).name not in self._vault.peers.brokers():
+            raise TidepoolError(Code.FORBIDDEN, "That broker is not a current one of this pool.")
+
+
+def _json(value: object) -> web.Response:
+    return web.Response(body=msgspec.json.encode(value), content_type="application/json")
+
+
+def _token(request: web.Request) -> str:
+    scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+    if scheme.lower() != "bearer" or not token.isascii() or len(token) > MAX_TOKEN_CHARACTERS:
+        raise TidepoolError(Code.UNAUTHENTICATED, "Send your token as `Authorization: Bearer TOKEN`.")
+    return token
+
+
+def _job(request: web.Request) -> JobId:
+    if not re.match(JOB_ID_PATTERN, request.match_info["job"]):
+        raise TidepoolError(Code.INVALID, "A job's id looks like 17, or 17.3 in an array.")
+    return request.match_info["job"]
+
+
+def _number(request: web.Request, name: str) -> int:
+    if not re.fullmatch("[0-9]{1,18}", request.query.get(name, "")):
+        raise TidepoolError(Code.INVALID, f"The query must give `{name}` as a whole number.")
+    return int(request.query[name])
+
+
+def _shelf(request: web.Request) -> Shelf:
+    try:
+        match = request.match_info
+        return Shelf(match["user"], Section(match["section"]), match["name"])
+    except ValueError:
+        raise TidepoolError(Code.INVALID, "That is not the name of a shelf.") from None
+
+
+def _length(request: web.Request) -> int:
+    if request.content_length is None:
+        raise TidepoolError(Code.INVALID, "The request must have a body, and state its Content-Length.")
+    if request.content_length > MAX_BLOB_BYTES:
+        raise TidepoolError(Code.TOO_LARGE, f"A body may be at most {MAX_BLOB_BYTES:,} bytes.")
+    return request.content_length
+
+
+async def _body(request: web.Request) -> bytes:
+    chunks, left = [], _length(request)
+    try:
+        async with asyncio.timeout(BODY_SECONDS):
+            while left:
+                async with asyncio.timeout(STALL_SECONDS):
+                    chunks.append(await request.content.readexactly(min(left, SEND_BYTES // 4)))
+                left -= len(chunks[-1])
+    except (ConnectionError, TimeoutError, asyncio.IncompleteReadError, web.RequestPayloadError):
+        raise TidepoolError(Code.UNAVAILABLE, "The body stopped arriving. Send it again.") from None
+    return b"".join(chunks)

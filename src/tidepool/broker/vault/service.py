@@ -1,0 +1,164 @@
+"""One broker's vault: what it will take and give, and its work in the background."""
+
+import asyncio
+import logging
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from functools import partial
+from pathlib import Path
+
+import aiohttp
+
+from tidepool.broker.notary import Notary
+from tidepool.broker.vault.authority import Authority, Call
+from tidepool.broker.vault.catch_up import CatchUp
+from tidepool.broker.vault.contents import Contents
+from tidepool.broker.vault.disk import Disk
+from tidepool.broker.vault.peers import Peers
+from tidepool.broker.vault.questions import Brokers, FinishInputs, Grant, OpenInputs
+from tidepool.broker.vault.replicas import Replicas
+from tidepool.broker.vault.shelf import Shelf
+from tidepool.broker.vault.upkeep import Collector, scrub
+from tidepool.files import blobs, segments
+from tidepool.files.bundle import Manifest, parse_manifest
+from tidepool.files.wire import Wanted
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import Address, Digest, JobId, UserName
+from tidepool.model.job import Head, SegmentReceipt, Stream
+from tidepool.model.spec import Bundle
+
+CATCH_UP_SECONDS = 1.0
+COLLECT_SECONDS = 15.0
+COLLECT_REST_FACTOR = 20
+SCRUB_SECONDS = 60.0
+
+log = logging.getLogger(__name__)
+
+
+class Vault:
+    def __init__(
+        self,
+        *,
+        directory: Path,
+        name: str,
+        notary: Notary,
+        call: Call,
+        brokers: Callable[[], Mapping[str, Address]],
+        session: aiohttp.ClientSession,
+    ) -> None:
+        """`call` is `Leadership.call`. `brokers` gives every current broker by name, this one included."""
+        self._notary = notary
+        self.peers = Peers(name, brokers, session)
+        self.authority = Authority(call, self.peers)
+        self.catch_up = CatchUp()
+        self.replicas = Replicas(Disk(directory), self.peers, self.catch_up.missed)
+        self._contents = Contents(self.replicas)
+        self.collector = Collector(self.replicas, self._contents, self.authority)
+
+    async def run(self) -> None:
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(_repeat(partial(self.catch_up.round, self.replicas), CATCH_UP_SECONDS))
+                tasks.create_task(_repeat(self.collector.round, COLLECT_SECONDS, COLLECT_REST_FACTOR))
+                tasks.create_task(_repeat(partial(scrub, self.replicas), SCRUB_SECONDS))
+        finally:
+            await self.replicas.close()
+
+    def lagging(self) -> list[str]:
+        """The brokers that are not known to have all that this one has."""
+        return sorted(peer.name for peer in self.peers.current() if not self.catch_up.is_level(peer.name))
+
+    def read_output(self, user: UserName, job: JobId, head: Head, offset: int) -> AsyncIterator[bytes]:
+        """The verified bytes from `offset` to `head`, which must be a committed head of that user's job."""
+        return self._contents.output(Shelf.of_job(user, job), head, offset)
+
+    async def read_bundle_blob(self, grant: Grant, digest: Digest) -> bytes:
+        """Only the granted bundle is served, and never what a stale instance left on the same shelf."""
+        if grant.bundle is None:
+            raise TidepoolError(Code.NOT_FOUND, "The job has no results. `tidepool status` says why.")
+        if digest != grant.bundle.digest:
+            await self._size_of_part(grant.shelf, grant.bundle.digest, digest)
+        return await self.replicas.read(grant.shelf, digest)
+
+    async def put_segment(
+        self, grant: Grant, brokers: Brokers, stream: Stream, digest: Digest, blob: bytes, other_length: int
+    ) -> SegmentReceipt:
+        """Output may pass the quota by the job's disk limit: the save then commits it and holds the job."""
+        await self.replicas.off_loop(blobs.decode, digest, blob)
+        before, after = segments.ends_of(digest, blob)
+        uncommitted = after.length + other_length - grant.committed
+        _require_room("The job's output", uncommitted, grant.room + grant.disk)
+        await self.replicas.write(grant.shelf, digest, blob, brokers)
+        return self._notary.segment(grant.shelf.name, stream, before, after)
+
+    async def offer_results(
+        self, grant: Grant, brokers: Brokers, digest: Digest, blob: bytes, output_length: int
+    ) -> Wanted:
+        manifest = await self.replicas.off_loop(parse_manifest, digest, blob)
+        _require_room_for_results(grant, manifest.size, output_length)
+        if parts := await self._offer(grant.shelf, brokers, digest, blob, manifest):
+            return Wanted(parts)
+        return Wanted((), self._notary.results(grant.shelf.name, Bundle(digest, manifest.size)))
+
+    async def put_results_part(
+        self, grant: Grant, brokers: Brokers, bundle: Digest, digest: Digest, blob: bytes, output_length: int
+    ) -> None:
+        size, _ = await self._contents.manifest(grant.shelf, bundle)
+        _require_room_for_results(grant, size, output_length)
+        await self.put_part(grant.shelf, brokers, bundle, digest, blob)
+
+    async def offer_inputs(self, token: str, digest: Digest, blob: bytes) -> Wanted:
+        manifest = await self.replicas.off_loop(parse_manifest, digest, blob)
+        grant, brokers = await self.authority.grant(OpenInputs(token, Bundle(digest, manifest.size)))
+        parts = await self._offer(grant.shelf, brokers, digest, blob, manifest)
+        if not parts:
+            await self.authority.ask(FinishInputs(grant.shelf))
+        return Wanted(parts)
+
+    async def put_part(
+        self, shelf: Shelf, brokers: Brokers, bundle: Digest, digest: Digest, blob: bytes
+    ) -> None:
+        """Only what the manifest names is taken, at the size that the quota was charged for."""
+        size = await self._size_of_part(shelf, bundle, digest)
+        if len(await self.replicas.off_loop(blobs.decode, digest, blob)) != size:
+            raise TidepoolError(Code.INVALID, "The part is not of the size that its manifest states.")
+        await self.replicas.write(shelf, digest, blob, brokers)
+
+    async def _offer(
+        self, shelf: Shelf, brokers: Brokers, digest: Digest, blob: bytes, manifest: Manifest
+    ) -> tuple[Digest, ...]:
+        lacking = await self.replicas.not_on_majority(shelf, [digest, *manifest.parts], brokers)
+        if digest in lacking:
+            await self.replicas.write(shelf, digest, blob, brokers)
+        return tuple(part for part in lacking if part != digest)
+
+    async def _size_of_part(self, shelf: Shelf, bundle: Digest, digest: Digest) -> int:
+        _, parts = await self._contents.manifest(shelf, bundle)
+        if digest not in parts:
+            raise TidepoolError(Code.NOT_FOUND, "The bundle has no such part.")
+        return parts[digest]
+
+
+def _require_room_for_results(grant: Grant, size: int, output_length: int) -> None:
+    _require_room("The job's results and output", size + max(0, output_length - grant.committed), grant.room)
+
+
+def _require_room(what: str, needed: int, room: int) -> None:
+    if needed > room:
+        raise TidepoolError(
+            Code.OVER_QUOTA,
+            f"{what} would pass its owner's quota by {needed - room:,} bytes. Remove finished jobs, or ask "
+            "an administrator for a larger quota.",
+        )
+
+
+async def _repeat(work: Callable[[], Awaitable[None]], seconds: float, rest_factor: float = 0) -> None:
+    took = 0.0
+    while True:
+        await asyncio.sleep(max(seconds, took * rest_factor))
+        began = time.monotonic()
+        try:
+            await work()
+            took = time.monotonic() - began
+        except TidepoolError as error:
+            log.info("The vault's upkeep will be tried again: %s", error)

@@ -1,0 +1,52 @@
+"""A shelf is the unit of ownership and collection: one job's output and results, or one upload of inputs.
+
+Neither a job's id nor an upload's number is ever reused. So once the ledger has let a shelf go, that stays
+true, and a broker may delete it however late it hears (rule 14).
+"""
+
+import re
+from enum import StrEnum
+from typing import Self
+
+from msgspec import Struct
+
+from tidepool.model.ids import JOB_ID_PATTERN, NAME_PATTERN, Digest, JobId, UserName
+
+
+class Section(StrEnum):
+    JOBS = "jobs"
+    INPUTS = "inputs"
+
+
+_is_user = re.compile(NAME_PATTERN).match
+_IS_NAME = {
+    Section.JOBS: re.compile(JOB_ID_PATTERN).match,
+    Section.INPUTS: re.compile(r"\A[0-9]{1,18}-[0-9a-f]{64}\Z").match,
+}
+
+
+class Shelf(Struct, frozen=True, array_like=True, gc=False):
+    user: UserName
+    section: Section
+    name: str
+
+    def __post_init__(self) -> None:
+        if not (_is_user(self.user) and _IS_NAME[self.section](self.name)):
+            raise ValueError("that is not the name of a shelf")
+
+    def __str__(self) -> str:
+        return f"{self.user}/{self.section}/{self.name}"
+
+    @classmethod
+    def of_job(cls, user: UserName, job: JobId) -> Self:
+        return cls(user, Section.JOBS, job)
+
+    @classmethod
+    def of_inputs(cls, user: UserName, bundle: Digest, number: int) -> Self:
+        return cls(user, Section.INPUTS, f"{number}-{bundle}")
+
+    @property
+    def upload(self) -> tuple[Digest, int]:
+        """The bundle and the number of a shelf of inputs."""
+        number, _, bundle = self.name.partition("-")
+        return bundle, int(number)

@@ -1,0 +1,212 @@
+"""A host's side of the vault: any broker will do, and every request may be repeated."""
+
+import asyncio
+import os
+import random
+import time
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import TypeAlias
+
+import aiohttp
+
+from tidepool.files import segments, wire
+from tidepool.files.blobs import MAX_BLOB_BYTES, BlobFolder, DamagedBlob
+from tidepool.files.bundle import read_manifest
+from tidepool.files.pack import Packed
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import Address, Digest, JobId
+from tidepool.model.job import Head, Output, ResultsReceipt, SegmentReceipt, Stream
+from tidepool.model.spec import Bundle
+from tidepool.net.brokers import exchange
+from tidepool.net.identity import Role, tls_name
+
+PATIENCE_SECONDS = 30.0
+REQUEST_SECONDS = 300.0
+PING_AFTER_SECONDS = 0.5
+PING_SECONDS = 1.0
+FIRST_PAUSE_SECONDS = 0.02
+LONGEST_PAUSE_SECONDS = 0.5
+
+NearbySource: TypeAlias = Callable[[Digest], Awaitable[bytes | None]]
+
+_NO_OUTPUT = Output()
+
+
+class VaultClient:
+    """Raises UNAVAILABLE when no broker has served a request for `patience` seconds. Calling again resumes."""
+
+    def __init__(
+        self,
+        session: aiohttp.ClientSession,
+        brokers: Callable[[], Sequence[Address]],
+        patience: float = PATIENCE_SECONDS,
+    ) -> None:
+        self._session = session
+        self._brokers = brokers
+        self._patience = patience
+        self._favourite: Address | None = None
+
+    async def upload_output(
+        self,
+        job: JobId,
+        epoch: int,
+        stream: Stream,
+        before: Head,
+        file: Path,
+        start: int,
+        end: int,
+        *,
+        uploaded: Output = _NO_OUTPUT,
+    ) -> list[SegmentReceipt]:
+        """Extend the stream from `before` by the file's bytes from `start` to `end`."""
+        other = uploaded.stderr if stream is Stream.STDOUT else uploaded.stdout
+        receipts: list[SegmentReceipt] = []
+        for offset in range(start, end, segments.SEGMENT_BYTES):
+            length = min(segments.SEGMENT_BYTES, end - offset)
+            before, blob = await asyncio.to_thread(_segment, before, file, offset, length)
+            path = f"/vault/jobs/{job}/output/{stream}/{before.digest}?epoch={epoch}&other={other.length}"
+            receipts.append(wire.parse(await self._request("PUT", path, blob), SegmentReceipt))
+        return receipts
+
+    async def upload_results(
+        self, job: JobId, epoch: int, packed: Packed, *, uploaded: Output = _NO_OUTPUT
+    ) -> ResultsReceipt:
+        """Send the parts that the vault lacks. `uploaded` is the job's whole output, which counts too."""
+        path = f"/vault/jobs/{job}/results/{packed.bundle.digest}"
+        query = f"?epoch={epoch}&output={uploaded.stdout.length + uploaded.stderr.length}"
+        manifest = await asyncio.to_thread(packed.blob, packed.bundle.digest)
+
+        async def send(part: Digest) -> None:
+            await self._request("PUT", f"{path}/{part}{query}", await asyncio.to_thread(packed.blob, part))
+
+        for _ in range(wire.MAX_OFFERS):
+            wanted = wire.parse(await self._request("PUT", path + query, manifest), wire.Wanted)
+            if wanted.receipt:
+                return wanted.receipt
+            await _for_each(wanted.parts, send)
+        raise TidepoolError(Code.UNAVAILABLE, "The brokers keep losing parts of the results.")
+
+    async def download_inputs(
+        self,
+        job: JobId,
+        bundle: Bundle,
+        folder: BlobFolder,
+        *,
+        nearby: NearbySource | None = None,
+        rate: int | None = None,
+    ) -> None:
+        """Bring whatever the folder lacks. `nearby` is asked first, until it gives nothing or a bad blob."""
+        began, received = time.monotonic(), 0
+
+        async def keep(digest: Digest) -> None:
+            nonlocal nearby, received
+            if await asyncio.to_thread(folder.holds_intact, digest):
+                return
+            if rate:
+                await asyncio.sleep(began + received / rate - time.monotonic())
+            blob = await nearby(digest) if nearby else None
+            if blob is None or not await asyncio.to_thread(_kept, folder, digest, blob):
+                nearby = None
+                blob = await self._request("GET", f"/vault/jobs/{job}/inputs/{digest}")
+                await asyncio.to_thread(folder.put, digest, blob)
+            received += len(blob)
+
+        await keep(bundle.digest)
+        manifest = await asyncio.to_thread(read_manifest, bundle, folder.get)
+        await _for_each(manifest.parts, keep, 1 if rate else wire.PARTS_IN_FLIGHT)
+
+    async def _request(self, method: str, path: str, body: bytes | None = None) -> bytes:
+        give_up, pause = time.monotonic() + self._patience, FIRST_PAUSE_SECONDS
+        while True:
+            address = self._choose()
+            try:
+                return await self._attempt(address, method, path, body)
+            except TidepoolError as error:
+                if error.code is not Code.UNAVAILABLE or time.monotonic() >= give_up:
+                    raise
+            self._move_on_from(address)
+            await asyncio.sleep(random.uniform(pause / 2, pause))
+            pause = min(2 * pause, LONGEST_PAUSE_SECONDS)
+
+    def _choose(self) -> Address:
+        brokers = self._brokers()
+        if not brokers:
+            raise TidepoolError(Code.UNAVAILABLE, "This host has not yet been told of any broker.")
+        if self._favourite is None or self._favourite not in brokers:
+            self._favourite = random.choice(brokers)
+        return self._favourite
+
+    def _move_on_from(self, address: Address) -> None:
+        brokers = self._brokers()
+        if self._favourite == address and address in brokers:
+            self._favourite = brokers[(brokers.index(address) + 1) % len(brokers)]
+
+    async def _attempt(self, address: Address, method: str, path: str, body: bytes | None) -> bytes:
+        request = asyncio.create_task(self._exchange(address, method, path, body, REQUEST_SECONDS))
+        watch = asyncio.create_task(self._until_another_is_livelier(address))
+        try:
+            await asyncio.wait((request, watch), return_when=asyncio.FIRST_COMPLETED)
+            if request.done():
+                return request.result()
+            self._favourite = watch.result()
+            raise TidepoolError(Code.UNAVAILABLE, f"The broker at {address} has stopped answering.")
+        finally:
+            request.cancel()
+            watch.cancel()
+            await asyncio.gather(request, watch, return_exceptions=True)
+
+    async def _until_another_is_livelier(self, address: Address) -> Address:
+        """A deadline cannot tell a paused broker from a slow link, but a ping to each broker can."""
+        while True:
+            await asyncio.sleep(PING_AFTER_SECONDS)
+            if not await self._answers(address):
+                for other in self._brokers():
+                    if other != address and await self._answers(other):
+                        return other
+
+    async def _answers(self, address: Address) -> bool:
+        with suppress(TidepoolError):
+            await self._exchange(address, "GET", "/vault/ping", None, PING_SECONDS)
+            return True
+        return False
+
+    async def _exchange(
+        self, address: Address, method: str, path: str, body: bytes | None, seconds: float
+    ) -> bytes:
+        return await exchange(
+            self._session, address, tls_name(Role.BROKER), method, path, body, seconds, MAX_BLOB_BYTES
+        )
+
+
+def _segment(before: Head, file: Path, offset: int, length: int) -> tuple[Head, bytes]:
+    with file.open("rb") as reader:
+        content = os.pread(reader.fileno(), length, offset)
+    if len(content) != length:
+        raise OSError(f"{file} is shorter than the output that was noted in it")
+    return segments.extend(before, content)
+
+
+def _kept(folder: BlobFolder, digest: Digest, blob: bytes) -> bool:
+    with suppress(DamagedBlob):
+        folder.put(digest, blob)
+        return True
+    return False
+
+
+async def _for_each(
+    digests: Iterable[Digest], move: Callable[[Digest], Awaitable[None]], at_once: int = wire.PARTS_IN_FLIGHT
+) -> None:
+    waiting = iter(digests)
+
+    async def work() -> None:
+        for digest in waiting:
+            await move(digest)
+
+    try:
+        async with asyncio.TaskGroup() as workers:
+            for _ in range(at_once):
+                workers.create_task(work())
+    except ExceptionGroup as failures:
+        raise failures.exceptions[0] from None
