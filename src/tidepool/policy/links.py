@@ -1,0 +1,83 @@
+"""The links of a pool, one direction each, and how much of each is spoken for."""
+
+from collections.abc import Iterable
+from typing import Protocol
+
+from tidepool.model.fleet import CampusPlan, LabPlan
+from tidepool.model.ids import CampusName, LabName
+
+
+class Link:
+    __slots__ = ("budget", "granted", "name", "owed_bytes", "weight")
+
+    def __init__(self, name: str, budget: float) -> None:
+        self.name = name
+        self.budget = budget  # bytes a second
+        self.granted = 0  # bytes a second, to transfers under way
+        self.owed_bytes = 0  # of transfers waiting or under way
+        self.weight = 0.0  # of the jobs whose saves cross it; see cadence.py
+
+    @property
+    def spare(self) -> float:
+        return self.budget - self.granted
+
+    @property
+    def pressure(self) -> float:
+        return self.weight / self.budget
+
+    @property
+    def backlog_seconds(self) -> float:
+        return self.owed_bytes / self.budget
+
+
+class Duplex:
+    """The way out of a host, lab or campus, and the way in."""
+
+    __slots__ = ("inward", "outward")
+
+    def __init__(self, name: str, budget: float) -> None:
+        self.outward = Link(name, budget)
+        self.inward = Link(name, budget)
+
+    def set_budget(self, budget: float) -> None:
+        self.outward.budget = self.inward.budget = budget
+
+    @property
+    def pressure(self) -> float:
+        return max(self.outward.pressure, self.inward.pressure)
+
+
+class Endpoint(Protocol):
+    @property
+    def links(self) -> tuple[Duplex, Duplex, Duplex]:
+        """Its own, its lab's and its campus's."""
+
+
+def path(source: Endpoint, target: Endpoint) -> list[Link]:
+    crossed: list[Link] = []
+    for leaving, entering in zip(source.links, target.links, strict=True):
+        if leaving is entering:
+            break
+        crossed += (leaving.outward, entering.inward)
+    return crossed
+
+
+class Plans:
+    """The administrator's description of the campuses, with defaults for whatever it leaves out."""
+
+    def __init__(self, plans: Iterable[CampusPlan]) -> None:
+        self._campuses = {plan.name: plan for plan in plans}
+        self._labs = {lab.name: lab for plan in self._campuses.values() for lab in plan.labs}
+
+    def campus(self, name: CampusName) -> CampusPlan:
+        return self._campuses.get(name) or CampusPlan(name)
+
+    def lab(self, name: LabName) -> LabPlan:
+        return self._labs.get(name) or LabPlan(name)
+
+    def uplink_budget(self, campus: CampusName) -> float:
+        plan = self.campus(campus)
+        return plan.uplink * plan.share
+
+    def lab_budget(self, campus: CampusName, lab: LabName) -> float:
+        return self.lab(lab).link * self.campus(campus).share

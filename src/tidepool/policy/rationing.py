@@ -1,0 +1,157 @@
+"""Grants rates to transfers so that no link passes its budget.
+
+A few transfers at full speed beat many that crawl, so a transfer waits until it can have a fair part of its
+path. It waits at the link that stopped it, and is looked at again only when that link has room.
+"""
+
+import heapq
+from enum import IntEnum
+from itertools import count
+from typing import Generic, TypeVar
+
+from tidepool.policy.links import Link
+
+LEAST_SHARE = 0.2  # of the rate that it could use, for a transfer to start or be sped up
+TRICKLE_SHARE = 0.02  # what a transfer keeps when it makes way, so that neither end thinks it stalled
+BRIEF_SECONDS = 0.1  # a small transfer takes about this long at any rate, so it is granted no more
+LEAST_RATE = 1 << 20
+
+Cargo = TypeVar("Cargo")
+
+
+class Worth(IntEnum):
+    RESTORE = 0
+    REPAIR = 1
+    SAVE = 2
+    SPARE = 3
+
+
+class Flow(Generic[Cargo]):
+    __slots__ = ("cargo", "closed", "fixed", "links", "rank", "rate", "size", "top_rate")
+
+    def __init__(self, cargo: Cargo, links: list[Link], size: int, worth: Worth, since: float) -> None:
+        self.cargo = cargo
+        self.links = links
+        self.size = size
+        line_rate = min(link.budget for link in links)
+        self.top_rate = min(line_rate, max(size / BRIEF_SECONDS, LEAST_RATE))
+        # Small ones go first, which saves the most work for each byte, but age wins in the end.
+        self.rank = (worth, since + 2 * size / line_rate)
+        self.fixed = False  # its rate was agreed with another controller, and cannot change
+        self.rate = 0
+        self.closed = False
+
+
+class Rationing(Generic[Cargo]):
+    def __init__(self) -> None:
+        self._moving: dict[Link, dict[Flow[Cargo], None]] = {}
+        self._waiting: dict[Link, list[tuple[tuple[Worth, float], int, Flow[Cargo]]]] = {}
+        self._arrived: list[Flow[Cargo]] = []
+        self._eased: dict[Link, None] = {}
+        self._changed: dict[Flow[Cargo], None] = {}
+        self._order = count()
+
+    def request(self, flow: Flow[Cargo]) -> None:
+        self._arrived.append(flow)
+        for link in flow.links:
+            link.owed_bytes += flow.size
+
+    def admit(self, flow: Flow[Cargo], rate: int) -> bool:
+        """Make room now for a transfer that another controller has granted, if that can be done."""
+        flow.fixed = True
+        if any(link.spare + self._yieldable(link, Worth.RESTORE) < rate for link in flow.links):
+            return False
+        for link in flow.links:
+            link.owed_bytes += flow.size
+            self._make_way(link, rate, Worth.RESTORE)
+        self._set_rate(flow, rate)
+        return True
+
+    def close(self, flow: Flow[Cargo]) -> None:
+        flow.closed = True
+        for link in flow.links:
+            link.owed_bytes -= flow.size
+            if flow.rate:
+                link.granted -= flow.rate
+                del self._moving[link][flow]
+                self._eased[link] = None
+
+    def unthrottle(self, flow: Flow[Cargo]) -> None:
+        """The transfer has turned out larger than was thought."""
+        flow.top_rate = min(link.budget for link in flow.links)
+        self._speed_up(flow)
+
+    def grant(self) -> list[Flow[Cargo]]:
+        """The flows whose rate has been set or changed since the last call."""
+        eased, self._eased = self._eased, {}
+        for link in eased:
+            for flow in self._moving[link]:
+                if flow.rate < flow.top_rate:
+                    self._speed_up(flow)
+            self._serve_queue(link)
+        arrived, self._arrived = self._arrived, []
+        for flow in sorted(arrived, key=lambda flow: flow.rank):
+            if not flow.closed and (blocker := self._start(flow)):
+                self._wait(flow, blocker)
+        changed, self._changed = self._changed, {}
+        return [flow for flow in changed if not flow.closed]
+
+    def _serve_queue(self, link: Link) -> None:
+        queue = self._waiting.get(link)
+        while queue:
+            flow = queue[0][2]
+            blocker = None if flow.closed else self._start(flow)
+            if blocker is link:
+                return
+            heapq.heappop(queue)
+            if blocker:
+                self._wait(flow, blocker)
+
+    def _wait(self, flow: Flow[Cargo], link: Link) -> None:
+        heapq.heappush(self._waiting.setdefault(link, []), (flow.rank, next(self._order), flow))
+
+    def _start(self, flow: Flow[Cargo]) -> Link | None:
+        """Start the flow, or return the link that stops it."""
+        urgent = flow.rank[0] is Worth.RESTORE
+        rate, tightest = flow.top_rate, flow.links[0]
+        for link in flow.links:
+            room = link.spare + (self._yieldable(link, Worth.RESTORE) if urgent else 0)
+            if room < rate:
+                rate, tightest = room, link
+        if rate < flow.top_rate * LEAST_SHARE and tightest.granted:
+            return tightest
+        if urgent:
+            for link in flow.links:
+                self._make_way(link, rate, Worth.RESTORE)
+        self._set_rate(flow, max(1, int(rate)))
+        return None
+
+    def _speed_up(self, flow: Flow[Cargo]) -> None:
+        gain = min(flow.top_rate - flow.rate, *(link.spare for link in flow.links))
+        if not flow.fixed and flow.rate and gain >= max(1, flow.rate * LEAST_SHARE):
+            self._set_rate(flow, flow.rate + int(gain))
+
+    def _givers(self, link: Link, to: Worth) -> list[tuple[Flow[Cargo], int]]:
+        """The flows on a link that must make way for that worth, each with the rate that it can give."""
+        return [
+            (flow, max(0, flow.rate - 1 - int(flow.top_rate * TRICKLE_SHARE)))
+            for flow in self._moving.get(link, ())
+            if flow.rank[0] > to and not flow.fixed
+        ]
+
+    def _yieldable(self, link: Link, to: Worth) -> int:
+        return sum(rate for _, rate in self._givers(link, to))
+
+    def _make_way(self, link: Link, rate: float, to: Worth) -> None:
+        for flow, can_give in reversed(self._givers(link, to)):
+            short = rate - link.spare
+            if short <= 0:
+                return
+            self._set_rate(flow, flow.rate - min(can_give, int(short) + 1))
+
+    def _set_rate(self, flow: Flow[Cargo], rate: int) -> None:
+        for link in flow.links:
+            link.granted += rate - flow.rate
+            self._moving.setdefault(link, {})[flow] = None
+        flow.rate = rate
+        self._changed[flow] = None

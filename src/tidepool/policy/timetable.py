@@ -1,0 +1,61 @@
+"""What labs do by the clock and together: when they close, and which of them go down at once.
+
+This is the only policy that reads the wall clock. A wrong clock makes it move jobs needlessly, and no more.
+"""
+
+from collections import Counter, deque
+from datetime import datetime
+from math import inf
+from zoneinfo import ZoneInfo
+
+from tidepool.model.ids import CampusName, LabName
+from tidepool.policy.links import Plans
+
+DAY = 86400
+OUTAGE_SECONDS = 120.0  # losses this close together are one event
+OUTAGE_SHARE = 0.8  # of a lab's hosts
+OUTAGE_LEAST_HOSTS = 5
+SAME_TIME_SECONDS = 600.0
+FORGET_SECONDS = 4 * DAY  # a learnt closing time outlasts a weekend
+
+
+class Timetable:
+    def __init__(self, plans: Plans) -> None:
+        self.plans = plans
+        self._recent_losses: dict[LabName, deque[float]] = {}
+        self._last_outage: dict[LabName, float] = {}
+        self._learnt: dict[LabName, float] = {}  # its latest closing, if the one before was at that time too
+        self._shared_outages: Counter[tuple[LabName, LabName]] = Counter()
+
+    def lost_host(self, lab: LabName, still_there: int, wall: float) -> None:
+        losses = self._recent_losses.setdefault(lab, deque())
+        losses.append(wall)
+        while abs(wall - losses[0]) > OUTAGE_SECONDS:
+            losses.popleft()
+        if len(losses) >= max(OUTAGE_LEAST_HOSTS, OUTAGE_SHARE * (len(losses) + still_there)):
+            self._note_outage(lab, losses[0])
+            losses.clear()
+
+    def closes_in(self, campus: CampusName, lab: LabName, wall: float) -> float:
+        if (closes_at := self.plans.lab(lab).closes_at) is not None:
+            clock = datetime.fromtimestamp(wall, ZoneInfo(self.plans.campus(campus).timezone))
+            return (closes_at - clock.hour * 3600 - clock.minute * 60 - clock.second) % DAY
+        if (closed := self._learnt.get(lab)) is not None and wall - closed < FORGET_SECONDS:
+            return (closed - wall) % DAY
+        return inf
+
+    def shared_outages(self, one: LabName, other: LabName) -> int:
+        return self._shared_outages[one, other]
+
+    def _note_outage(self, lab: LabName, wall: float) -> None:
+        before = self._last_outage.get(lab)
+        if before is not None and abs(wall - before) <= 2 * OUTAGE_SECONDS:
+            return
+        if before is not None and wall - before > DAY / 2:
+            drift = (wall - before) % DAY
+            if min(drift, DAY - drift) <= SAME_TIME_SECONDS:
+                self._learnt[lab] = wall
+        for other, when in self._last_outage.items():
+            if abs(wall - when) <= OUTAGE_SECONDS:
+                self._shared_outages.update([(lab, other), (other, lab)])
+        self._last_outage[lab] = wall

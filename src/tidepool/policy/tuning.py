@@ -1,0 +1,28 @@
+"""The figures that a site controller decides by. None of them bears on safety."""
+
+from msgspec import Struct
+
+
+class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
+    # Saving
+    holders: int = 2
+    relay: bool = True  # the bytes leave the runner once, and holders pass them on
+    link_fill: float = 0.7  # of a link's budget that saves are planned to use; the rest is for repair
+    save_cost_seconds: float = 0.02  # what a save is taken to cost beyond its pause
+    first_save_seconds: float = 20.0
+    longest_interval_seconds: float = 1800.0  # unless the links demand more
+    holder_patience_seconds: float = 45.0  # the longest wait for a silent holder before it is replaced
+
+    # Restoring
+    trials: bool = True
+    longest_trial_seconds: float = 600.0
+    spare_slot_share: float = 0.02  # kept free for restores, of a campus's slots beyond the first hundred
+    move_backlog_seconds: float = 120.0  # a restore stays on its campus if the uplink's queue is longer
+
+    # Doubting oneself
+    settle_seconds: float = 6.0  # silence counts for nothing this long after a start, a lag or a late host
+    cut_off_seconds: float = 300.0  # how long a campus that is wholly out of touch keeps its jobs
+
+    # Moving
+    evacuate_seconds: float = 1800.0  # jobs and copies leave a lab over this long before it closes
+    thin_interval_seconds: float = 600.0  # a job that its uplink saves less often than this moves away

@@ -1,0 +1,174 @@
+"""Follows hosts as they come, report and go, and stirs the jobs that this bears on."""
+
+from tidepool.model.fleet import HostInfo, HostState
+from tidepool.model.host_messages import Hello, Holding, Vitals
+from tidepool.model.ids import Address, JobId
+from tidepool.model.job import Cause
+from tidepool.site.bench import Bench
+from tidepool.site.desk import Desk
+from tidepool.site.fleet import NO_ROOM, Host
+
+CANNOT_BE_DIALLED = (
+    "Peers cannot dial it, so it runs jobs but holds no copies. Open its port in the firewall."
+)
+CUT_OFF_SHARE = 0.1  # of a campus's hosts: with no more than this in touch, the fault may lie on our side
+CUT_OFF_WINDOW_SECONDS = 15.0
+LONGEST_SETTLING = 20  # times the usual
+
+
+class Attendance:
+    def __init__(self, desk: Desk, bench: Bench) -> None:
+        self._desk = desk
+        self._bench = bench
+        self._vitals: dict[Host, Vitals] = {}
+        self._undialable: set[Host] = set()
+        self._silences: list[float] = []
+        self._doubted_at = desk.now
+
+    def doubt(self) -> None:
+        """This controller has just started, lagged or reconnected, so hosts need time to find it."""
+        desk = self._desk
+        self._doubted_at = desk.now
+        desk.settled_at = desk.now + desk.tuning.settle_seconds
+        if not any(lab.in_touch for lab in desk.fleet.home_labs):
+            desk.cut_off_until = desk.now + desk.tuning.cut_off_seconds
+
+    def read_directory(self, info: HostInfo) -> None:
+        desk = self._desk
+        is_new = info.name not in desk.fleet.hosts
+        host = desk.fleet.enrol(info)
+        if is_new:
+            host.since, host.offer = desk.now, info.offer
+        if host.local:
+            if info.state is HostState.REVOKED:
+                self._set_state(host, info.state, info.reason)
+            elif not is_new or info.state is not HostState.AWAY:
+                desk.unpublished[host] = None
+            return
+        if info.run != host.run or (info.state.in_touch and not host.in_touch):
+            self.forget_holdings(host)
+        host.run, host.address, host.offer, host.room = (
+            info.run,
+            info.address,
+            info.offer,
+            info.room or NO_ROOM,
+        )
+        host.dead = info.state is HostState.AWAY
+        self._set_state(host, info.state, info.reason)
+
+    def joined(self, host: Host, hello: Hello, address: Address) -> None:
+        desk = self._desk
+        if desk.unsettled and host.state is not HostState.READY:
+            limit = self._doubted_at + LONGEST_SETTLING * desk.tuning.settle_seconds
+            desk.settled_at = min(max(desk.settled_at, desk.now + desk.tuning.settle_seconds / 2), limit)
+        self.forget_holdings(host)
+        host.run, host.offer, host.dead = hello.run, hello.offer, False
+        host.address = None if host in self._undialable else address
+        self._vitals[host] = hello.vitals
+        self.heard_again(host)
+
+    def heard_again(self, host: Host) -> None:
+        desk = self._desk
+        if desk.now < desk.cut_off_until:  # the campus is back, and the rest of it will follow
+            desk.cut_off_until = desk.now
+            self._doubted_at = desk.now
+            desk.settled_at = max(desk.settled_at, desk.now + desk.tuning.settle_seconds)
+            desk.stirred.update(dict.fromkeys(desk.jobs.values()))
+        self._review(host)
+
+    def probed(self, host: Host, address: Address | None) -> None:
+        host.address = address
+        if address:
+            self._undialable.discard(host)
+        else:
+            self._undialable.add(host)
+        if host.in_touch:
+            self._review(host)
+            self._desk.stir_watchers(host)
+
+    def vitals(self, host: Host, vitals: Vitals) -> None:
+        if vitals.sequence > self._vitals[host].sequence:
+            self._vitals[host] = vitals
+            self._review(host)
+
+    def fell_silent(self, host: Host, last_heard: float) -> None:
+        desk = self._desk
+        if not host.in_touch:
+            return
+        self._set_state(host, HostState.SILENT, "")
+        host.since = last_heard
+        if not any(lab.in_touch > CUT_OFF_SHARE * len(lab.hosts) for lab in desk.fleet.home_labs):
+            recent = [at for at in self._silences if at > desk.now - CUT_OFF_WINDOW_SECONDS]
+            if len(recent) >= 3:
+                desk.cut_off_until = desk.now + desk.tuning.cut_off_seconds
+        self._silences = [*self._silences[-8:], desk.now]
+
+    def died(self, host: Host) -> None:
+        host.dead = True
+        self._set_state(host, HostState.AWAY, "")
+        self._desk.stir_watchers(host)
+
+    def holding(self, host: Host, holding: Holding) -> bool:
+        """Take in a report, unless a later one is known."""
+        desk, known = self._desk, host.holdings.get(holding.job)
+        if holding.run != host.run or (known and known.sequence > holding.sequence):
+            return False
+        host.holdings[holding.job] = holding
+        desk.present.setdefault(holding.job, {})[host] = None
+        instance, before = holding.instance, known.instance if known else None
+        fresh_end = instance and instance.ending and not (before and before.ending)
+        if fresh_end and instance and instance.ending and instance.ending.outcome.cause is Cause.HOST_FAULT:
+            self._bench.strike(host, instance.ending.outcome.detail, desk.now)
+        return True
+
+    def forget_holding(self, host: Host, job: JobId) -> None:
+        if host.holdings.pop(job, None):
+            present = self._desk.present[job]
+            del present[host]
+            if not present:
+                del self._desk.present[job]
+
+    def forget_holdings(self, host: Host) -> None:
+        for job in list(host.holdings):
+            self.forget_holding(host, job)
+        self._desk.stir_watchers(host)
+
+    def review_bench(self) -> None:
+        while self._bench.changed:
+            host, _ = self._bench.changed.popitem()
+            if host.in_touch:
+                self._review(host)
+
+    def _review(self, host: Host) -> None:
+        vitals = self._vitals[host]
+        host.room = vitals.room
+        if not vitals.fit:
+            self._set_state(host, HostState.BENCHED, vitals.reason)
+        elif not vitals.lending:
+            self._set_state(host, HostState.RECLAIMED, vitals.reason)
+        elif benched := self._bench.reason(host):
+            self._set_state(host, HostState.BENCHED, benched)
+        else:
+            self._set_state(host, HostState.READY, "" if host.address else CANNOT_BE_DIALLED)
+
+    def _set_state(self, host: Host, state: HostState, reason: str) -> None:
+        desk = self._desk
+        if host.state is HostState.REVOKED:
+            return
+        if state is not host.state:
+            desk.stir_watchers(host)
+        if state.in_touch != host.in_touch:
+            self._count(host, state.in_touch)
+        host.state, host.reason = state, reason
+        desk.host_changed(host)
+
+    def _count(self, host: Host, in_touch: bool) -> None:
+        desk = self._desk
+        host.in_touch, host.since = in_touch, desk.now
+        host.lab.in_touch += 1 if in_touch else -1
+        if in_touch:
+            desk.reliability.arrived(host.name, desk.now)
+            return
+        desk.reliability.left(host.name, desk.now, its_own_doing=not desk.unsettled)
+        if not desk.unsettled:
+            desk.timetable.lost_host(host.lab.name, host.lab.in_touch, desk.now + desk.wall_offset)

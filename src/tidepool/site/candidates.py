@@ -1,0 +1,150 @@
+"""Makes a candidate for a job: a host with a slot and a verified directory. Every start takes this path."""
+
+from collections import OrderedDict, deque
+
+from tidepool.model.host_messages import Discard, InstanceReport, Phase, Prepare, ShareInputs
+from tidepool.model.ids import Digest
+from tidepool.model.job import Cause, Outcome
+from tidepool.model.site_messages import Hold
+from tidepool.policy.rationing import Worth
+from tidepool.site.bench import Bench
+from tidepool.site.choosing import Chooser
+from tidepool.site.desk import RETRY_SECONDS, Desk
+from tidepool.site.fleet import Host
+from tidepool.site.job import Attempt, Job
+from tidepool.site.transfers import Transfers
+
+ANSWER_SECONDS = 1.5  # a host that has not begun by then may be silent, and no restore waits on one
+SHUN_SECONDS = {Cause.NO_ROOM: 2.0, Cause.BAD_COPY: 1.0, Cause.HOST_FAULT: 60.0}
+FAULTS_THAT_BLAME_THE_JOB = 6
+SHARERS = 3
+BUNDLES_REMEMBERED = 1000
+
+
+class Candidates:
+    def __init__(self, desk: Desk, chooser: Chooser, transfers: Transfers, bench: Bench) -> None:
+        self._desk = desk
+        self._chooser = chooser
+        self._transfers = transfers
+        self._bench = bench
+        self._have_inputs: OrderedDict[Digest, deque[Host]] = OrderedDict()
+
+    def begin(self, job: Job, sources: list[Host], *, abroad: bool) -> bool:
+        """Pick a host and book its slot. False if there is none."""
+        desk, record = self._desk, job.record
+        running = desk.named([record.runner.host]) if record.runner else []
+        barred = [host for host in running if job.instance_on(host)]
+        if record.faults and self.has_untried_host(job):
+            barred += desk.named(record.faults)
+        host = self._chooser.runner(job, sources, abroad=abroad, barred=barred)
+        if host is None:
+            return False
+        job.attempt = Attempt(host, record.checkpoint)
+        desk.book(host, job.id, record.needs)
+        desk.watch(job, host)
+        return True
+
+    def advance(self, job: Job, attempt: Attempt, sources: list[Host]) -> InstanceReport | None:
+        """Take the next step, and return the candidate once it is ready. A failed attempt is abandoned."""
+        desk, host = self._desk, attempt.host
+        instance = job.instance_on(host)
+        if not host.in_touch or attempt.origin != job.record.checkpoint:
+            self.abandon(job)
+        elif attempt.asked_at is None:
+            self._fetch_then_prepare(job, attempt, sources)
+        elif instance and instance.origin == attempt.origin and not instance.epoch:
+            attempt.ticket = instance.ticket
+            desk.unbook(host, job.id)
+            if instance.ending:
+                self.failed(job, host, instance.ending.outcome)
+                self.abandon(job)
+            elif instance.phase is Phase.READY:
+                self._remember_inputs(job, attempt)
+                return instance
+        elif attempt.ticket or desk.now >= attempt.asked_at + ANSWER_SECONDS:
+            job.shunned[host] = desk.now + RETRY_SECONDS
+            self.abandon(job)
+        else:
+            desk.wake(job, attempt.asked_at + ANSWER_SECONDS)
+        return None
+
+    def abandon(self, job: Job) -> None:
+        """Give up the attempt. Whatever the host has made of it is then discarded as a stray."""
+        if attempt := job.attempt:
+            job.attempt = None
+            self._desk.unbook(attempt.host, job.id)
+            self._desk.stirred[job] = None
+            shipment = self._transfers.of(job).get(attempt.host)
+            if shipment and attempt.host not in job.targets:
+                self._transfers.cancel(shipment)
+
+    def discard_strays(self, job: Job) -> None:
+        desk, record = self._desk, job.record
+        for host in desk.present.get(job.id, ()):
+            instance = host.holdings[job.id].instance
+            if instance is None or instance.epoch or not host.in_touch:
+                continue
+            attempt = job.attempt
+            wanted = attempt is not None and attempt.host is host and attempt.asked_at is not None
+            granted = any(p and p.ticket == instance.ticket for p in (record.runner, record.trial))
+            if not (wanted or granted):
+                desk.order(host, Discard(job.id, instance.ticket))
+                job.shunned[host] = max(job.shunned.get(host, 0.0), desk.now + 0.2)
+
+    def failed(self, job: Job, host: Host, outcome: Outcome) -> None:
+        """Draw the lesson from a candidate or an instance that came to nothing on that host."""
+        desk = self._desk
+        job.shunned[host] = desk.now + SHUN_SECONDS.get(outcome.cause, 1.0)
+        if outcome.cause is Cause.CANNOT_START:
+            job.failed_starts.append(host)
+        if outcome.cause is not Cause.HOST_FAULT or host.name in job.host_faults:
+            return
+        job.host_faults.append(host.name)
+        tried = len(job.host_faults)
+        if tried >= FAULTS_THAT_BLAME_THE_JOB or (tried > 1 and not self.has_untried_host(job)):
+            for blameless in desk.named(job.host_faults):
+                self._bench.pardon(blameless)
+            job.host_faults.clear()
+            job.shunned.clear()
+            desk.change(job, Hold(f"It could not be set up on any of {tried} hosts: {outcome.detail}"))
+
+    def has_untried_host(self, job: Job, besides: str = "") -> bool:
+        tried = {besides, *job.record.faults, *job.host_faults}
+        return any(
+            host.in_touch and host.name not in tried and host.could_run(job.spec, job.record.needs)
+            for host in self._desk.fleet.hosts.values()
+        )
+
+    def _fetch_then_prepare(self, job: Job, attempt: Attempt, sources: list[Host]) -> None:
+        desk, host = self._desk, attempt.host
+        if job.shuns(host, desk.now):
+            self.abandon(job)
+        elif attempt.origin is None or host in sources:
+            attempt.asked_at = desk.now
+            desk.order(host, self._prepare(job, attempt))
+            desk.wake(job, desk.now + ANSWER_SECONDS)
+        elif not self._transfers.ship(job, attempt.origin, sources, host, Worth.RESTORE):
+            job.shunned[host] = desk.now + RETRY_SECONDS
+            self.abandon(job)
+
+    def _prepare(self, job: Job, attempt: Attempt) -> Prepare:
+        host, inputs = attempt.host, job.spec.inputs
+        if attempt.origin or inputs is None:
+            return Prepare(job.id, job.record, job.spec)
+        known = self._have_inputs.get(inputs.digest, ())
+        peers = [peer for peer in known if peer.in_touch and peer.address and peer is not host]
+        self._desk.random.shuffle(peers)
+        nearby = sorted(peers, key=lambda peer: peer.lab is not host.lab)[:SHARERS] if host.local else []
+        for peer in nearby:
+            self._desk.order(peer, ShareInputs(job.id, inputs.digest, host.name))
+        return Prepare(job.id, job.record, job.spec, tuple(peer.peer for peer in nearby))
+
+    def _remember_inputs(self, job: Job, attempt: Attempt) -> None:
+        if job.spec.inputs is None or attempt.origin or not attempt.host.local:
+            return
+        hosts = self._have_inputs.setdefault(job.spec.inputs.digest, deque(maxlen=64))
+        if attempt.host not in hosts:
+            hosts.append(attempt.host)
+        self._have_inputs.move_to_end(job.spec.inputs.digest)
+        if len(self._have_inputs) > BUNDLES_REMEMBERED:
+            self._have_inputs.popitem(last=False)

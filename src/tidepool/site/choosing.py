@@ -1,0 +1,134 @@
+"""Chooses the hosts that run a job and the hosts that hold its checkpoints.
+
+Each choice first ranks labs, with a little noise, and then takes the best of a few hosts drawn from the
+first lab that has any. So its cost does not grow with the pool, and the best hosts are not mobbed.
+"""
+
+from collections.abc import Callable, Iterator, Sequence
+from itertools import chain, islice
+
+from tidepool.model.fleet import HostState
+from tidepool.site.desk import Desk
+from tidepool.site.fleet import Host, Lab
+from tidepool.site.job import Job
+
+DRAWS = 12
+NOISE = 0.15
+CLOSING_MARGIN = 1.5  # times the evacuation: nothing new goes to a lab that closes sooner
+
+
+class Chooser:
+    def __init__(self, desk: Desk) -> None:
+        self._desk = desk
+
+    def closing(self, lab: Lab) -> bool:
+        return lab.closes - self._desk.now < self._desk.tuning.evacuate_seconds * CLOSING_MARGIN
+
+    def runner(
+        self, job: Job, sources: Sequence[Host], *, abroad: bool, barred: Sequence[Host]
+    ) -> Host | None:
+        """A host with a slot for the job, as near to a copy as can be."""
+        desk, needs = self._desk, job.record.needs
+
+        def will_do(host: Host) -> bool:
+            if host in barred or job.shuns(host, desk.now) or not host.has_slot_for(job.spec, needs):
+                return False
+            if not sources or host in sources:
+                return True
+            in_reach = host.address is not None or any(source.address for source in sources)
+            return in_reach and (host.has_base(job.id) or host.unbooked.free.disk >= needs.disk + job.size)
+
+        def cost(host: Host) -> tuple[bool, bool, float]:
+            crowding = len(host.standby_for) - (job.id in host.standby_for)
+            return self.closing(host.lab), not host.local, crowding + desk.reliability.riskiness(host.name)
+
+        if standbys := [host for host in sources if will_do(host)]:
+            return min(standbys, key=cost)
+        near = {source.lab for source in sources}
+
+        def lab_cost(lab: Lab) -> tuple[bool, float, float]:
+            wait = max(lab.link.inward.backlog_seconds, 0 if lab in near else 1) if sources else 0
+            busy = lab.slots - lab.free_slots
+            return self.closing(lab), wait // 20, self._noisy((busy + 1) / lab.link.outward.budget)
+
+        def far_cost(lab: Lab) -> tuple[bool, float, float]:
+            beside_a_copy = any(lab.uplink is other.uplink for other in near)
+            wait = (
+                0 if beside_a_copy else (lab.uplink.inward.owed_bytes + job.size) / lab.uplink.inward.budget
+            )
+            return self.closing(lab), wait, self._noisy(1 - lab.free_slots / lab.slots)
+
+        labs = sorted((lab for lab in desk.fleet.home_labs if lab.free), key=lab_cost)
+        far = sorted((lab for lab in desk.fleet.other_labs if lab.free), key=far_cost) if abroad else []
+        for lab in chain(labs, far):
+            if drawn := self._draw(list(lab.free), will_do):
+                return min(drawn, key=cost)
+        return None
+
+    def distance(self, lab: Lab, runner: Host | None) -> int:
+        """How poor a place for a copy the lab is: 0 is best."""
+        if runner and lab is runner.lab:
+            return 3
+        if self.closing(lab):
+            return 2
+        return 0 if lab.campus == self._desk.fleet.campus else 1
+
+    def holder(
+        self, job: Job, runner: Host | None, beside: Sequence[Host], nearer_than: int = 4
+    ) -> Host | None:
+        """A host for one more copy, in a lab that has none of the others."""
+        desk = self._desk
+        taken = {host.lab for host in beside}
+        kin = [host.lab for host in (*beside, *([runner] if runner else []))]
+
+        def will_do(host: Host) -> bool:
+            return (
+                host.state is HostState.READY
+                and host.address is not None
+                and host is not runner
+                and not job.shuns(host, desk.now)
+                and (host.has_base(job.id) or host.unbooked.free.disk >= job.size)
+            )
+
+        def cost(host: Host) -> float:
+            # Jobs that fail together need different standbys, or their restores queue for one slot.
+            rivals = sum(runner is not None and lab == runner.lab.name for lab in host.standby_for.values())
+            could_take_over = host.has_slot_for(job.spec, job.record.needs)
+            crowding = 3 * rivals + len(host.standby_for) + 2 * desk.reliability.riskiness(host.name)
+            return crowding + (0 if could_take_over else 4)
+
+        def lab_cost(lab: Lab) -> tuple[int, bool, bool, float]:
+            link, uplink = lab.link.inward, lab.uplink.inward
+            load = (link.weight + job.weight + 1) / link.budget * (1 + link.backlog_seconds / 60)
+            if lab.campus != desk.fleet.campus:
+                load += (uplink.weight + job.weight + 1) / uplink.budget
+            # A second copy on the campus that has the first spares both uplinks.
+            apart = all(lab.uplink is not host.lab.uplink for host in beside)
+            together = max((desk.timetable.shared_outages(lab.name, other.name) for other in kin), default=0)
+            crowding = 1.0 if lab.free else 1.5
+            return self.distance(lab, runner), apart, together > 1, self._noisy(load * crowding)
+
+        returned = [host for host in desk.present.get(job.id, ()) if host.has_base(job.id)]
+        for distance, labs in self._tiers(runner, taken):
+            if distance >= nearer_than:
+                break
+            if known := [host for host in returned if host.lab in labs and will_do(host)]:
+                return max(known, key=lambda host: max(c.number for c in host.holdings[job.id].copies))
+            for lab in sorted(labs, key=lab_cost):
+                if drawn := self._draw(lab.hosts, will_do):
+                    return min(drawn, key=cost)
+        return None
+
+    def _tiers(self, runner: Host | None, taken: set[Lab]) -> Iterator[tuple[int, list[Lab]]]:
+        fleet = self._desk.fleet
+        for distance in range(4):
+            labs = fleet.home_labs if distance == 0 else list(fleet.labs.values())
+            open_labs = (lab for lab in labs if lab.in_touch and lab not in taken)
+            yield distance, [lab for lab in open_labs if self.distance(lab, runner) == distance]
+
+    def _draw(self, hosts: list[Host], will_do: Callable[[Host], bool]) -> list[Host]:
+        start = self._desk.random.randrange(len(hosts))
+        return list(islice(filter(will_do, chain(hosts[start:], hosts[:start])), DRAWS))
+
+    def _noisy(self, value: float) -> float:
+        return value * (1 + NOISE * self._desk.random.random())

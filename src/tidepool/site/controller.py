@@ -1,0 +1,250 @@
+"""The synchronous core of a controller's process: its connections, its postings, and a core for each campus.
+
+Hand it events, each with the time, and then call `drain` for what to do. Call `drain` at `next_wake` too.
+"""
+
+from collections.abc import Hashable
+from dataclasses import dataclass
+from random import Random
+from typing import NamedTuple, TypeAlias
+
+from tidepool.model.fleet import HostState
+from tidepool.model.host_messages import IDLE_BEAT_SECONDS, Beat, FromHost, Hello, ToHost, TurnAway, Welcome
+from tidepool.model.ids import Address, CampusName, HostName
+from tidepool.model.job import Stamp
+from tidepool.model.site_messages import Assign, Directory, FromCampus, Roster, SiteHello, ToCampus
+from tidepool.policy.liveness import CHECK_SECONDS, Liveness
+from tidepool.policy.tuning import Tuning
+from tidepool.site.campus import CampusCore
+from tidepool.site.fleet import Host
+
+Connection: TypeAlias = Hashable  # whatever the shell uses to tell connections apart
+
+ORPHAN_SECONDS = 10.0  # without a broker for this long, another controller may have been given our campuses
+CLONE = (
+    "Another running agent has this host's name and key. If this machine was cloned from an image, "
+    "delete its node folder and run `tidepool host join` with a new name."
+)
+REVOKED = "This host was revoked. To lend it again, run `tidepool host join` with a new name."
+
+
+class ToConnection(NamedTuple):
+    connection: Connection
+    message: ToHost  # after a `TurnAway`, close the connection
+
+
+class Probe(NamedTuple):
+    """Try a bare TCP connection, and hand the result to `probed`."""
+
+    connection: Connection
+    campus: CampusName
+    host: HostName
+    address: Address
+
+
+Effect: TypeAlias = ToConnection | Probe | FromCampus
+
+
+@dataclass(slots=True)
+class Session:
+    """A host's latest connection. It outlives the connection, until the host makes another."""
+
+    connection: Connection
+    campus: CampusCore
+    host: Host
+    address: Address
+    heard_at: float
+    is_open: bool = True
+    was_dialled: bool = False
+
+
+class ControllerCore:
+    def __init__(self, address: Address, tuning: Tuning, random: Random, now: float) -> None:
+        self._address = address
+        self._tuning = tuning
+        self._random = random
+        self._roster = Roster((), (), ())
+        self._campuses: dict[CampusName, CampusCore] = {}
+        self._generations: dict[CampusName, int] = {}
+        self._sessions: dict[HostName, Session] = {}
+        self._open: dict[Connection, Session] = {}
+        self._liveness = Liveness(now)
+        self._stamp: Stamp | None = None
+        self._orphaned_at: float | None = now
+        self._effects: list[Effect] = []
+        self._check_at = now
+
+    @property
+    def next_wake(self) -> float:
+        return min([self._check_at, *(campus.next_wake for campus in self._campuses.values())])
+
+    def greet_broker(self) -> SiteHello:
+        """The first message of each connection to the leader."""
+        return SiteHello(self._address, self._stamp)
+
+    def broker_lost(self, now: float) -> None:
+        self._generations.clear()
+        if self._orphaned_at is None:
+            self._orphaned_at = now
+
+    def from_broker(self, message: Roster | ToCampus, now: float) -> None:
+        self._notice_lag(now)
+        if isinstance(message, Roster):
+            self._take_roster(message)
+            return
+        name = message.campus
+        if not any(
+            p.yours and (p.campus, p.generation) == (name, message.generation) for p in self._roster.postings
+        ):
+            return
+        if any(isinstance(item, Assign) for item in message.items):
+            self._generations[name] = message.generation
+            if name not in self._campuses:
+                self._campuses[name] = CampusCore(name, self._tuning, self._random, now)
+        if self._generations.get(name) != message.generation:
+            return
+        self._witness(message.stamp)
+        self._campuses[name].from_broker(message.items, message.stamp, now)
+        for item in message.items:
+            if isinstance(item, Assign | Directory):
+                for info in item.hosts:
+                    if info.state is HostState.REVOKED and (session := self._sessions.get(info.name)):
+                        self._dismiss(session, TurnAway(REVOKED, needs_person=True))
+
+    def host_connected(
+        self,
+        connection: Connection,
+        name: HostName,
+        campus: CampusName,
+        address: Address,
+        hello: Hello,
+        now: float,
+    ) -> None:
+        """`name` and `campus` come from the host's certificate, and `address` is where peers would dial it."""
+        self._notice_lag(now)
+        core = self._campuses.get(campus)
+        host = core.host(name) if core else None
+        self._witness(hello.stamp)
+        if refusal := self._refusal(campus, host, hello):
+            if core and hello.stamp:
+                core.witness(hello.stamp)
+            self._effects.append(ToConnection(connection, refusal))
+            return
+        assert core and host
+        if earlier := self._sessions.get(name):
+            self._dismiss(earlier, TurnAway("This host has connected again."))
+        self._sessions[name] = self._open[connection] = Session(connection, core, host, address, now)
+        self._liveness.expect(name, IDLE_BEAT_SECONDS, now)
+        self._effects += [
+            ToConnection(connection, self._welcome(campus)),
+            Probe(connection, campus, name, address),
+        ]
+        core.host_joined(host, hello, address, now)
+
+    def from_host(self, connection: Connection, message: FromHost, now: float) -> None:
+        session = self._open.get(connection)
+        if session is None or isinstance(message, Hello):
+            return
+        session.heard_at = now
+        if not session.host.in_touch:
+            self._liveness.expect(session.host.name, IDLE_BEAT_SECONDS, now)
+            session.campus.host_heard_again(session.host, now)
+        if isinstance(message, Beat):
+            self._liveness.expect(session.host.name, min(IDLE_BEAT_SECONDS, message.next_in), now)
+            self._effects.append(ToConnection(connection, message))
+        else:
+            session.campus.host_said(session.host, message, now)
+
+    def host_disconnected(self, connection: Connection, now: float) -> None:
+        """The agent may have ended or may only be looking for another controller. Its port tells which."""
+        self._notice_lag(now)
+        if session := self._open.pop(connection, None):
+            session.is_open = False
+            self._liveness.expect(session.host.name, 0.0, now)
+            if session.was_dialled:
+                host = session.host
+                self._effects.append(Probe(connection, host.lab.campus, host.name, session.address))
+
+    def probed(self, probe: Probe, *, accepted: bool, refused: bool, now: float) -> None:
+        session = self._sessions.get(probe.host)
+        if session is None or session.connection != probe.connection:
+            return
+        if session.is_open:
+            session.was_dialled = accepted
+            session.campus.host_probed(session.host, probe.address if accepted else None, now)
+        elif refused:
+            self._liveness.forget(probe.host)
+            session.campus.host_died(session.host, now)
+
+    def drain(self, now: float, wall: float) -> list[Effect]:
+        if now >= self._check_at:
+            self._check(now)
+        for name, campus in self._campuses.items():
+            mail = campus.drain(now, wall)
+            for host, order in mail.to_hosts:
+                session = self._sessions.get(host)
+                if session and session.is_open:
+                    self._effects.append(ToConnection(session.connection, order))
+            if mail.to_broker and name in self._generations:
+                self._effects.append(FromCampus(name, self._generations[name], tuple(mail.to_broker)))
+        effects, self._effects = self._effects, []
+        return effects
+
+    def _check(self, now: float) -> None:
+        self._check_at = now + CHECK_SECONDS
+        self._notice_lag(now)
+        if self._orphaned_at is not None:
+            self._doubt(now)
+            if now > self._orphaned_at + ORPHAN_SECONDS:
+                for session in list(self._open.values()):
+                    self._dismiss(session, TurnAway("This controller has lost touch with the brokers."))
+        for name in self._liveness.check(now):
+            if session := self._sessions.get(name):
+                session.campus.host_silent(session.host, session.heard_at, now)
+
+    def _notice_lag(self, now: float) -> None:
+        if self._liveness.lagged(now):
+            self._doubt(now)
+
+    def _doubt(self, now: float) -> None:
+        for campus in self._campuses.values():
+            campus.doubt(now)
+
+    def _witness(self, stamp: Stamp | None) -> None:
+        if stamp and (self._stamp is None or stamp.sequence > self._stamp.sequence):
+            self._stamp = stamp
+
+    def _take_roster(self, roster: Roster) -> None:
+        self._roster, self._orphaned_at = roster, None
+        ours = {posting.campus for posting in roster.postings if posting.yours}
+        for name in [name for name in self._campuses if name not in ours]:
+            campus = self._campuses.pop(name)
+            self._generations.pop(name, None)
+            for session in [session for session in self._sessions.values() if session.campus is campus]:
+                self._dismiss(session, self._redirect(name))
+                del self._sessions[session.host.name]
+
+    def _redirect(self, campus: CampusName) -> TurnAway:
+        elsewhere = (p.address for p in self._roster.postings if p.campus == campus and not p.yours)
+        return TurnAway(f"This controller does not serve {campus} now.", next(elsewhere, None))
+
+    def _refusal(self, campus: CampusName, host: Host | None, hello: Hello) -> TurnAway | None:
+        if campus not in self._generations or host is None:
+            return self._redirect(campus)
+        if host.state is HostState.REVOKED:
+            return TurnAway(REVOKED, needs_person=True)
+        if hello.generation > self._generations[campus]:
+            return TurnAway(f"A later controller has been given {campus}.")
+        earlier = self._sessions.get(host.name)
+        if earlier and earlier.is_open and host.in_touch and host.run != hello.run:
+            return TurnAway(CLONE, needs_person=True)
+        return None
+
+    def _welcome(self, campus: CampusName) -> Welcome:
+        return Welcome(self._generations[campus], self._roster.controllers, self._roster.brokers)
+
+    def _dismiss(self, session: Session, farewell: TurnAway) -> None:
+        if session.is_open:
+            session.is_open = False
+            del self._open[session.connection]
+            self._effects.append(ToConnection(session.connection, farewell))

@@ -1,0 +1,172 @@
+"""Keeps a job's checkpoints on hosts in different labs: spreads new ones, commits them and repairs losses."""
+
+from zlib import crc32
+
+from tidepool.model.fleet import HostState
+from tidepool.model.job import Checkpoint, Proposal
+from tidepool.model.site_messages import Save, SetHolders
+from tidepool.policy.cadence import weight_of
+from tidepool.policy.links import Link, path
+from tidepool.policy.rationing import Worth
+from tidepool.site.choosing import Chooser
+from tidepool.site.desk import RETRY_SECONDS, Desk
+from tidepool.site.fleet import Host
+from tidepool.site.job import Job
+from tidepool.site.transfers import Transfers
+
+MOST_HOLDERS = 6  # keeps a job's record small
+
+
+def spans_two_labs(hosts: list[Host]) -> bool:
+    return any(host.lab is not hosts[0].lab for host in hosts)
+
+
+def leave_at(job: Job, host: Host, desk: Desk) -> float:
+    """When the job should quit the host's lab. Each job has its own time, so that the link keeps up."""
+    turn = crc32(job.id.encode()) / 2**32
+    return host.lab.closes - desk.tuning.evacuate_seconds * (0.3 + 0.7 * turn)
+
+
+class Copies:
+    def __init__(self, desk: Desk, chooser: Chooser, transfers: Transfers) -> None:
+        self._desk = desk
+        self._chooser = chooser
+        self._transfers = transfers
+
+    def save(self, job: Job, proposal: Proposal, runner: Host) -> bool:
+        """Bring the proposal nearer to being saved. False if that cannot be done now."""
+        desk = self._desk
+        sources = desk.sources(job, proposal.checkpoint)
+        vouched = [host for host in sources if host is not runner]
+        if spans_two_labs(vouched) and (len(job.targets) < 3 or self._best_have_it(job, vouched)):
+            desk.change(job, Save(proposal, tuple(host.name for host in vouched[:MOST_HOLDERS])))
+            return True
+        if not sources:
+            return False
+        self._choose_targets(job, runner)
+        self._spread(job, proposal.checkpoint, sources, runner, Worth.SAVE)
+        return len(job.targets) >= 2
+
+    def repair(self, job: Job, checkpoint: Checkpoint, runner: Host | None) -> None:
+        """Keep the saved checkpoint on enough hosts besides the one that runs the job, or is about to."""
+        desk = self._desk
+        sources = desk.sources(job, checkpoint)
+        if not sources:
+            return
+        if desk.unsettled:
+            desk.wake(job, desk.settled_at)
+            return
+        self._choose_targets(job, runner)
+        enough = spans_two_labs([host for host in sources if host is not runner])
+        self._spread(job, checkpoint, sources, runner, Worth.SPARE if enough else Worth.REPAIR)
+        if not job.changing:
+            self._record_holders(job, checkpoint, sources, runner)
+
+    def is_gone(self, job: Job, host: Host, checkpoint: Checkpoint) -> bool:
+        """Whether the host is known not to have that copy, as against being out of touch."""
+        if host.state is HostState.REVOKED:
+            return True
+        return host.has_told_of(job.id) and not host.has_copy(job.id, checkpoint)
+
+    def weigh(self, job: Job, runner: Host | None) -> None:
+        """Enter the job's saves on the links that they will cross."""
+        for link in job.route:
+            link.weight = max(0.0, link.weight - job.weight)
+        route: list[Link] = []
+        sender = runner
+        for target in job.targets:
+            target.standby_for[job.id] = runner.lab.name if runner else None
+            if sender:
+                route += path(sender, target)
+                sender = target if self._desk.tuning.relay else runner
+        job.route, job.weight = route, weight_of(job.delta_size)
+        for link in route:
+            link.weight += job.weight
+
+    def forget(self, job: Job) -> None:
+        self._set_targets(job, [], None)
+
+    def _best_have_it(self, job: Job, vouched: list[Host]) -> bool:
+        """A third holder is of use only if it is current, so a save waits for one that needs just the delta."""
+        return all(
+            target in vouched or not (target.in_touch and target.has_copy(job.id, job.record.checkpoint))
+            for target in job.targets
+        )
+
+    def _choose_targets(self, job: Job, runner: Host | None) -> None:
+        desk, chooser = self._desk, self._chooser
+        kept: list[Host] = []
+        for host in job.targets or desk.named(job.record.holders):
+            if host is not runner and self._will_stay(job, host) and all(host.lab is not k.lab for k in kept):
+                kept.append(host)
+        del kept[desk.tuning.holders :]
+        while len(kept) < desk.tuning.holders and (chosen := chooser.holder(job, runner, kept)):
+            kept.append(chosen)
+        if len(kept) < 2:
+            desk.wake(job, desk.now + RETRY_SECONDS)
+        for index, host in enumerate(kept):
+            distance = chooser.distance(host.lab, runner)
+            leaving = distance != 2 or desk.now >= leave_at(job, host, desk)
+            if distance and leaving and host not in self._transfers.of(job):
+                others = kept[:index] + kept[index + 1 :]
+                kept[index] = chooser.holder(job, runner, others, nearer_than=distance) or host
+        if kept != job.targets:
+            self._set_targets(job, sorted(kept, key=lambda host: not host.local), runner)
+
+    def _will_stay(self, job: Job, host: Host) -> bool:
+        desk = self._desk
+        if host.in_touch:
+            serving = host.address is not None and (host.state is HostState.READY or host.has_base(job.id))
+            return serving and (not job.shuns(host, desk.now) or self._is_current(job, host))
+        if host.dead or host.state is HostState.REVOKED:
+            return False
+        # Waiting for a silent holder is worth about what a first copy to another would cost.
+        patience = min(2 * job.size / host.links[0].inward.budget, desk.tuning.holder_patience_seconds)
+        until = max(host.since + patience, desk.settled_at)
+        if desk.now >= until:
+            return False
+        desk.wake(job, until)
+        return True
+
+    def _is_current(self, job: Job, host: Host) -> bool:
+        return host.has_copy(job.id, job.proposal.checkpoint if job.proposal else job.record.checkpoint)
+
+    def _set_targets(self, job: Job, targets: list[Host], runner: Host | None) -> None:
+        for host in job.targets:
+            if host not in targets:
+                host.standby_for.pop(job.id, None)
+                shipment = self._transfers.of(job).get(host)
+                if shipment and not (job.attempt and job.attempt.host is host):
+                    self._transfers.cancel(shipment)
+        job.targets = targets
+        for host in targets:
+            self._desk.watch(job, host)
+        self.weigh(job, runner)
+
+    def _spread(
+        self, job: Job, checkpoint: Checkpoint, sources: list[Host], runner: Host | None, worth: Worth
+    ) -> None:
+        desk = self._desk
+        for target in job.targets:
+            if target in sources or not target.in_touch:
+                continue
+            if not self._transfers.ship(job, checkpoint, sources, target, worth):
+                desk.wake(job, desk.now + RETRY_SECONDS)
+            elif desk.tuning.relay and sources == [runner]:
+                return
+
+    def _record_holders(
+        self, job: Job, checkpoint: Checkpoint, sources: list[Host], runner: Host | None
+    ) -> None:
+        desk, record = self._desk, job.record
+        running = record.runner.host if record.runner else None
+        holders = [host for host in sources if host.name != running]
+        if not spans_two_labs([host for host in holders if host is not runner]):
+            listed = desk.named(record.holders)
+            holders += [h for h in listed if h not in holders and not self.is_gone(job, h, checkpoint)]
+        if not spans_two_labs(holders):
+            holders += [host for host in sources if host not in holders]
+        holders.sort(key=lambda host: host not in job.targets)
+        names = tuple(host.name for host in holders[:MOST_HOLDERS])
+        if set(names) != set(record.holders):
+            desk.change(job, SetHolders(checkpoint, names))

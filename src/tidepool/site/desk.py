@@ -1,0 +1,116 @@
+"""The state that the parts of a campus's core share, and the only ways in which they speak."""
+
+import heapq
+from collections.abc import Iterable
+from math import inf
+from random import Random
+
+from tidepool.model.host_messages import JobOrder, JobReport
+from tidepool.model.ids import CampusName, HostName, JobId
+from tidepool.model.job import Checkpoint, JobState
+from tidepool.model.site_messages import Action, Book, CampusRequest, Change, Heard, Note, Tell
+from tidepool.model.spec import Resources
+from tidepool.policy.links import Plans
+from tidepool.policy.reliability import Reliability
+from tidepool.policy.timetable import Timetable
+from tidepool.policy.tuning import Tuning
+from tidepool.site.fleet import Fleet, Host
+from tidepool.site.job import Job
+
+RETRY_SECONDS = 3.0  # whatever crosses the broker to another campus may be lost, and is repeated this often
+LEASE_SECONDS = 4 * RETRY_SECONDS
+
+
+class Desk:
+    def __init__(self, campus: CampusName, tuning: Tuning, random: Random, now: float) -> None:
+        self.tuning = tuning
+        self.random = random
+        self.now = now
+        self.wall_offset = 0.0  # the wall clock less `now`
+        self.fleet = Fleet(campus, Plans(()))
+        self.reliability = Reliability(now)
+        self.timetable = Timetable(self.fleet.plans)
+        self.jobs: dict[JobId, Job] = {}
+        self.present: dict[JobId, dict[Host, None]] = {}  # the hosts that have a holding of each job
+        self.watchers: dict[Host, dict[Job, None]] = {}
+        self.settled_at = now  # until then, a host's silence proves nothing
+        self.cut_off_until = -inf  # until then, no silent runner is replaced for good
+
+        self.to_hosts: list[tuple[HostName, JobOrder]] = []
+        self.to_broker: list[CampusRequest] = []
+        self.unpublished: dict[Host, None] = {}
+        self.stirred: dict[Job, None] = {}  # jobs to look at again before anything is sent
+        self.slot_freed = False
+        self._timers: list[tuple[float, JobId]] = []
+
+    @property
+    def unsettled(self) -> bool:
+        return self.now < self.settled_at
+
+    def order(self, host: Host, order: JobOrder) -> None:
+        if not host.in_touch:
+            return
+        if host.local:
+            self.to_hosts.append((host.name, order))
+        else:
+            self.to_broker.append(Tell(host.name, order))
+
+    def report_abroad(self, host: Host, report: JobReport) -> None:
+        self.to_broker.append(Heard(host.name, report))
+
+    def change(self, job: Job, action: Action) -> None:
+        assert not job.changing, job.id
+        job.changing = True
+        self.to_broker.append(Change(job.id, job.record.version, action))
+
+    def note(self, job: Job, state: JobState, reason: str = "") -> None:
+        if not job.changing and (job.record.state, job.record.reason) != (state, reason):
+            self.change(job, Note(state, reason))
+
+    def book(self, host: Host, job: JobId, needs: Resources) -> None:
+        if not host.local:
+            self.to_broker.append(Tell(host.name, Book(job, needs)))
+        if job not in host.bookings:
+            host.bookings[job] = needs
+            self.host_changed(host)
+
+    def unbook(self, host: Host, job: JobId) -> None:
+        if host.bookings.pop(job, None):
+            self.host_changed(host)
+
+    def host_changed(self, host: Host) -> None:
+        self.slot_freed |= self.fleet.recount(host)
+        if host.local:
+            self.unpublished[host] = None
+
+    def watch(self, job: Job, host: Host) -> None:
+        if host not in job.watched:
+            job.watched[host] = None
+            self.watchers.setdefault(host, {})[job] = None
+
+    def stir_watchers(self, host: Host) -> None:
+        self.stirred.update(self.watchers.get(host, {}))
+
+    def named(self, names: Iterable[HostName]) -> list[Host]:
+        return [self.fleet.hosts[name] for name in names]
+
+    def sources(self, job: Job, checkpoint: Checkpoint) -> list[Host]:
+        """The hosts in touch that have vouched for the checkpoint."""
+        return [h for h in self.present.get(job.id, ()) if h.in_touch and h.has_copy(job.id, checkpoint)]
+
+    def wake(self, job: Job, at: float) -> None:
+        if at < job.wake_at:
+            job.wake_at = at
+            heapq.heappush(self._timers, (at, job.id))
+
+    @property
+    def next_wake(self) -> float:
+        return self._timers[0][0] if self._timers else inf
+
+    def ring_timers(self) -> None:
+        while self._timers and self._timers[0][0] <= self.now:
+            at, job_id = heapq.heappop(self._timers)
+            job = self.jobs.get(job_id)
+            if job and job.wake_at == at:
+                job.wake_at = inf
+                self.stirred[job] = None

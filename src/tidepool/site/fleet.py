@@ -1,0 +1,147 @@
+"""The pool's hosts as one campus's controller sees them: its own first hand, the others by the directory."""
+
+from math import inf
+
+from tidepool.model.fleet import HostInfo, HostState, Offer, Peer, Room
+from tidepool.model.host_messages import Holding
+from tidepool.model.ids import Address, CampusName, HostName, JobId, LabName
+from tidepool.model.job import Checkpoint
+from tidepool.model.spec import JobSpec, Resources
+from tidepool.policy.links import Duplex, Plans
+
+NO_ROOM = Room(0, Resources(0, 0, 0))
+
+
+class Lab:
+    def __init__(self, name: LabName, campus: CampusName, link: Duplex, uplink: Duplex) -> None:
+        self.name = name
+        self.campus = campus
+        self.link = link
+        self.uplink = uplink
+        self.hosts: list[Host] = []
+        self.free: dict[Host, None] = {}  # ready, with a slot that nothing has booked
+        self.in_touch = 0
+        self.slots = 0  # of its ready hosts
+        self.free_slots = 0
+        self.closes = inf  # on the controller's clock
+
+
+class Host:
+    def __init__(self, name: HostName, lab: Lab, link: Duplex, local: bool) -> None:
+        self.name = name
+        self.lab = lab
+        self.links = (link, lab.link, lab.uplink)
+        self.local = local
+        self.state = HostState.AWAY
+        self.in_touch = False
+        self.since = 0.0  # when it last came into touch or went out of it
+        self.dead = False  # its agent is known to have ended, and its instances with it
+        self.reason = ""
+        self.run = ""
+        self.address: Address | None = None
+        self.offer: Offer | None = None
+        self.room = NO_ROOM  # as it reported it, without the bookings
+        self.bookings: dict[JobId, Resources] = {}  # slots promised that its reports do not show yet
+        self.holdings: dict[JobId, Holding] = {}
+        self.standby_for: dict[JobId, LabName | None] = {}  # the jobs that it is to hold, and where each runs
+        self.counted = (0, 0)  # the slots and free slots that its lab's totals include
+
+    @property
+    def peer(self) -> Peer:
+        return Peer(self.name, self.address)
+
+    @property
+    def unbooked(self) -> Room:
+        if not self.bookings:
+            return self.room
+        free, booked = self.room.free, self.bookings.values()
+        return Room(
+            max(0, self.room.slots - len(booked)),
+            Resources(
+                free.memory - sum(needs.memory for needs in booked),
+                free.disk - sum(needs.disk for needs in booked),
+                free.cores - sum(needs.cores for needs in booked),
+            ),
+        )
+
+    @property
+    def info(self) -> HostInfo:
+        lab, room = self.lab, self.unbooked
+        return HostInfo(
+            self.name, lab.campus, lab.name, self.state, self.reason, self.run, self.address, self.offer, room
+        )
+
+    def could_run(self, spec: JobSpec, needs: Resources) -> bool:
+        """Whether the job could run here once whatever is here has ended."""
+        return self.offer is not None and self.offer.suits(spec) and needs.within(self.offer.total)
+
+    def has_slot_for(self, spec: JobSpec, needs: Resources) -> bool:
+        return self.state is HostState.READY and self.unbooked.fits(needs) and self.could_run(spec, needs)
+
+    def has_copy(self, job: JobId, checkpoint: Checkpoint | None) -> bool:
+        holding = self.holdings.get(job)
+        return holding is not None and checkpoint in holding.copies
+
+    def has_base(self, job: JobId) -> bool:
+        holding = self.holdings.get(job)
+        return holding is not None and bool(holding.copies)
+
+    def has_told_of(self, job: JobId) -> bool:
+        """Whether what is missing from its holding is really missing."""
+        return self.in_touch and (self.local or job in self.holdings)
+
+
+class Fleet:
+    def __init__(self, campus: CampusName, plans: Plans) -> None:
+        self.campus = campus
+        self.plans = plans
+        self.hosts: dict[HostName, Host] = {}
+        self.labs: dict[LabName, Lab] = {}
+        self.home_labs: list[Lab] = []
+        self.other_labs: list[Lab] = []
+        self._uplinks: dict[CampusName, Duplex] = {}
+        self.uplink = self._uplink(campus)
+
+    def enrol(self, info: HostInfo) -> Host:
+        host = self.hosts.get(info.name)
+        if host is None:
+            lab = self._lab(info.campus, info.lab)
+            link = Duplex(info.name, self.plans.campus(info.campus).host_link)
+            host = self.hosts[info.name] = Host(info.name, lab, link, info.campus == self.campus)
+            lab.hosts.append(host)
+        return host
+
+    def replan(self, plans: Plans) -> None:
+        self.plans = plans
+        for campus, uplink in self._uplinks.items():
+            uplink.set_budget(plans.uplink_budget(campus))
+        for lab in self.labs.values():
+            lab.link.set_budget(plans.lab_budget(lab.campus, lab.name))
+            for host in lab.hosts:
+                host.links[0].set_budget(plans.campus(lab.campus).host_link)
+
+    def recount(self, host: Host) -> bool:
+        """Bring the lab's totals up to date with the host, and say whether it has a slot free."""
+        lab, ready = host.lab, host.state is HostState.READY
+        slots = host.offer.slots if ready and host.offer else 0
+        free = host.unbooked.slots if ready else 0
+        lab.slots += slots - host.counted[0]
+        lab.free_slots += free - host.counted[1]
+        host.counted = (slots, free)
+        if free:
+            lab.free[host] = None
+        else:
+            lab.free.pop(host, None)
+        return free > 0
+
+    def _uplink(self, campus: CampusName) -> Duplex:
+        if campus not in self._uplinks:
+            self._uplinks[campus] = Duplex(campus, self.plans.uplink_budget(campus))
+        return self._uplinks[campus]
+
+    def _lab(self, campus: CampusName, name: LabName) -> Lab:
+        if name not in self.labs:
+            link = Duplex(name, self.plans.lab_budget(campus, name))
+            self.labs[name] = lab = Lab(name, campus, link, self._uplink(campus))
+            (self.home_labs if campus == self.campus else self.other_labs).append(lab)
+        return self.labs[name]

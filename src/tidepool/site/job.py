@@ -1,0 +1,82 @@
+"""What a controller keeps about one of its jobs. All but the record and the spec can be lost or wrong."""
+
+from dataclasses import dataclass
+from math import inf
+
+from tidepool.model.host_messages import InstanceReport
+from tidepool.model.ids import HostName, Ticket
+from tidepool.model.job import Checkpoint, JobRecord, Placement, Proposal
+from tidepool.model.spec import JobSpec
+from tidepool.policy.links import Link
+from tidepool.site.fleet import Host
+
+
+@dataclass(slots=True)
+class Attempt:
+    """A host that is being made into a candidate."""
+
+    host: Host
+    origin: Checkpoint | None
+    asked_at: float | None = None  # when it was told to prepare
+    ticket: Ticket | None = None
+
+
+class Job:
+    def __init__(self, record: JobRecord, spec: JobSpec, now: float) -> None:
+        self.id = record.id
+        self.record = record
+        self.spec = spec
+        self.changing = False  # a change to this version of the record is in flight
+        self.rest_until = 0.0  # after a refusal
+        self.wake_at = inf
+        self.asked_abroad_at = -inf
+        self.watched: dict[Host, None] = {}  # hosts whose coming or going matters to it
+        self.shunned: dict[Host, float] = {}  # hosts that failed it, and until when
+
+        # The runner
+        self.started_at: float | None = None
+        self.safe_at = now  # when the work that is not saved began
+        self.saved_at = -inf
+
+        # Saving
+        self.targets: list[Host] = []  # the hosts that are to hold its checkpoints
+        self.proposal: Proposal | None = None
+        self.captured_at = now
+        self.pause_seconds: float | None = None
+        self.delta_size = 0
+        self.interval = 0.0
+        self.slowed_by: Link | None = None  # the link that keeps `interval` above what is wanted
+        self.due: tuple[int, int, bool] | None = None  # the epoch, number and urgency last ordered
+        self.route: list[Link] = []
+        self.weight = 0.0
+
+        # Starting and restoring
+        self.attempt: Attempt | None = None
+        self.trial_started_at: float | None = None
+        self.waiting_since: float | None = None
+        self.moving_since: float | None = None
+        self.stay_until = 0.0  # after a move that found no better place
+        self.failed_starts: list[Host] = []
+        self.host_faults: list[HostName] = []
+
+    @property
+    def is_restore(self) -> bool:
+        return self.record.epoch > 0
+
+    @property
+    def size(self) -> int:
+        """Of a first copy."""
+        if self.proposal:
+            return self.proposal.size
+        return self.record.saved.size if self.record.saved else 0
+
+    def instance_on(self, host: Host) -> InstanceReport | None:
+        holding = host.holdings.get(self.id)
+        return holding.instance if holding else None
+
+    def instance_of(self, placement: Placement, host: Host) -> InstanceReport | None:
+        instance = self.instance_on(host)
+        return instance if instance and instance.ticket == placement.ticket else None
+
+    def shuns(self, host: Host, now: float) -> bool:
+        return self.shunned.get(host, -inf) > now

@@ -1,0 +1,177 @@
+"""Finds a job a new runner: when it has none, when its runner is lost or silent, or when it should move.
+
+A silent runner may only be paused. Its replacement starts on trial, and takes over once it has run for as
+long as the runner's unsaved work. Whichever of the two is further ahead keeps the job.
+"""
+
+from tidepool.model.fleet import HostState
+from tidepool.model.host_messages import InstanceReport, Phase
+from tidepool.model.job import Checkpoint, JobState, Placement
+from tidepool.model.site_messages import Claim, HandBack, Hold, Note
+from tidepool.site.candidates import Candidates
+from tidepool.site.copies import Copies
+from tidepool.site.desk import RETRY_SECONDS, Desk
+from tidepool.site.fleet import Host
+from tidepool.site.job import Job
+
+HAND_BACK_SECONDS = 1.0
+RECHECK_SECONDS = 10.0  # hosts that a job shuns or cannot use may become fit without freeing a slot
+
+
+class Restoration:
+    def __init__(self, desk: Desk, candidates: Candidates, copies: Copies) -> None:
+        self._desk = desk
+        self._candidates = candidates
+        self._copies = copies
+        self.waiting: dict[Job, bool] = {}  # for a slot, oldest first; true if some host could run it
+
+    def restore(self, job: Job, lost: Host | None, *, certain: bool) -> None:
+        """`lost` is the runner's host, and `certain` says that the runner is known to be no more."""
+        desk, record = self._desk, job.record
+        if record.trial:
+            self._judge_trial(job, record.trial, lost, certain)
+            return
+        sources = desk.sources(job, record.saved.checkpoint) if record.saved else []
+        if record.saved and not sources:
+            self.stand_down(job)
+            self._strand(job, record.saved.checkpoint, lost)
+            return
+        if not job.attempt and not self._candidates.begin(job, sources, abroad=self._may_leave(job, sources)):
+            self._wait_for_slot(job)
+            return
+        self._stop_waiting(job)
+        assert job.attempt
+        host = job.attempt.host
+        if candidate := self._candidates.advance(job, job.attempt, sources):
+            if lost is None or certain:
+                self._claim(job, host, candidate, lost, on_trial=False)
+            elif desk.tuning.trials:
+                self._claim(job, host, candidate, lost, on_trial=True)
+            elif self._may_take_over(job, lost, lost.since):
+                self._claim(job, host, candidate, lost, on_trial=False)
+        elif job.is_restore and job.attempt:
+            origin = f"checkpoint {record.saved.checkpoint.number}" if record.saved else "its inputs"
+            desk.note(job, self._restoring(job), f"Being restored on {host.name} from {origin}.")
+
+    def move(self, job: Job, checkpoint: Checkpoint, runner: Host, why: str) -> bool:
+        """Take the job from a healthy runner that has just saved it. False if there is no better place."""
+        sources = self._desk.sources(job, checkpoint)
+        if not job.attempt and not self._candidates.begin(job, sources, abroad=False):
+            return False
+        assert job.attempt
+        host = job.attempt.host
+        if host.lab is runner.lab or host.lab.closes <= runner.lab.closes < float("inf"):
+            job.attempt = None
+            self._desk.unbook(host, job.id)
+            return False
+        if candidate := self._candidates.advance(job, job.attempt, sources):
+            self._claim(job, host, candidate, runner, on_trial=False, why=why)
+        return True
+
+    def stand_down(self, job: Job) -> None:
+        self._candidates.abandon(job)
+        self._stop_waiting(job)
+
+    def _restoring(self, job: Job) -> JobState:
+        record = job.record
+        if record.saved and record.saved.end:
+            return JobState.FINISHING
+        return JobState.RESTORING if record.saved or record.runner else JobState.QUEUED
+
+    def _may_leave(self, job: Job, sources: list[Host]) -> bool:
+        backlog = self._desk.fleet.uplink.outward.backlog_seconds
+        affordable = backlog < self._desk.tuning.move_backlog_seconds
+        return job.is_restore and (affordable or not all(source.local for source in sources))
+
+    def _wait_for_slot(self, job: Job) -> None:
+        desk = self._desk
+        if job.waiting_since is None:
+            job.waiting_since = desk.now
+            self.waiting[job] = self._candidates.has_untried_host(job)
+        soonest = min((until for until in job.shunned.values() if until > desk.now), default=float("inf"))
+        desk.wake(job, min(soonest, desk.now + RECHECK_SECONDS))
+        if job.is_restore:
+            lack = "a free slot, which it gets before any new job" if self.waiting[job] else "a suitable host"
+            desk.note(job, self._restoring(job), f"Waiting for {lack}.")
+        elif desk.now >= job.waiting_since + HAND_BACK_SECONDS:
+            desk.change(job, HandBack())
+        else:
+            desk.wake(job, job.waiting_since + HAND_BACK_SECONDS)
+
+    def _stop_waiting(self, job: Job) -> None:
+        job.waiting_since = None
+        self.waiting.pop(job, None)
+
+    def _strand(self, job: Job, checkpoint: Checkpoint, lost: Host | None) -> None:
+        desk = self._desk
+        if desk.unsettled:
+            desk.wake(job, desk.settled_at)
+            return
+        remembered = [host for host in desk.present.get(job.id, ()) if host.has_copy(job.id, checkpoint)]
+        possible = dict.fromkeys([*desk.named(job.record.holders), *remembered, *([lost] if lost else [])])
+        awaited = [host for host in possible if not self._copies.is_gone(job, host, checkpoint)]
+        if any(host.in_touch for host in awaited):
+            desk.wake(job, desk.now + RETRY_SECONDS)  # on another campus, and it has not answered yet
+        elif awaited:
+            names = ", ".join(sorted(host.name for host in awaited))
+            reason = f"No copy of checkpoint {checkpoint.number} is in reach. Waiting for any of: {names}."
+            desk.note(job, JobState.STRANDED, reason)
+        else:
+            reason = (
+                f"Every copy of checkpoint {checkpoint.number} is gone (corrupt, wiped or revoked), so it "
+                "cannot resume. Submit it again to start afresh."
+            )
+            desk.change(job, Hold(reason))
+
+    def _judge_trial(self, job: Job, trial: Placement, lost: Host | None, certain: bool) -> None:
+        desk = self._desk
+        host = desk.fleet.hosts[trial.host]
+        instance = job.instance_of(trial, host)
+        if job.trial_started_at is None:
+            job.trial_started_at = desk.now
+        if (host.in_touch and not host.has_told_of(job.id)) or (not host.in_touch and desk.unsettled):
+            desk.wake(job, desk.now + RETRY_SECONDS)
+        elif not host.in_touch or instance is None or instance.ending:
+            if instance and instance.ending:
+                job.shunned[host] = desk.now + RECHECK_SECONDS
+            desk.change(job, Note(JobState.RESTORING, f"Its trial start on {host.name} was lost.", True))
+        elif (
+            lost is None
+            or certain
+            or instance.phase is Phase.FINISHING
+            or self._may_take_over(job, lost, job.trial_started_at)
+        ):
+            self._claim(job, host, instance, lost, on_trial=False)
+        else:
+            reason = (
+                f"{lost.name} is silent. Running on trial on {host.name}; the one further ahead keeps it."
+            )
+            desk.note(job, JobState.RESTORING, reason)
+
+    def _may_take_over(self, job: Job, lost: Host, counted_from: float) -> bool:
+        desk = self._desk
+        unsaved = min(lost.since - job.safe_at, desk.tuning.longest_trial_seconds)
+        at = max(counted_from + unsaved, desk.cut_off_until, desk.settled_at)
+        if desk.now < at:
+            desk.wake(job, at)
+        return desk.now >= at
+
+    def _claim(
+        self,
+        job: Job,
+        host: Host,
+        candidate: InstanceReport,
+        old: Host | None,
+        *,
+        on_trial: bool,
+        why: str = "",
+    ) -> None:
+        ran = 0.0
+        if old and job.started_at is not None:
+            ran = max(0.0, (self._desk.now if why else old.since) - job.started_at)
+        if old and not why:
+            why = {HostState.SILENT: "went silent", HostState.REVOKED: "was revoked"}.get(
+                old.state, "was lost"
+            )
+            why = f"its host {why}"
+        self._desk.change(job, Claim(host.name, candidate.ticket, candidate.origin, on_trial, ran, why))

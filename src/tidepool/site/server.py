@@ -1,0 +1,218 @@
+"""The controller's process: sockets and timers around `ControllerCore`."""
+
+import asyncio
+import logging
+import random
+import time
+from typing import Any, assert_never
+
+import aiohttp
+from aiohttp import web
+
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.host_messages import Beat, FromHost, Hello, ToHost, TurnAway
+from tidepool.model.ids import Address
+from tidepool.model.site_messages import (
+    SITE_BEAT_SECONDS,
+    SITE_SILENCE_SECONDS,
+    FromCampus,
+    FromSite,
+    Roster,
+    ToSite,
+)
+from tidepool.net.addresses import join_address, split_address
+from tidepool.net.channel import SMALL_FRAME_BYTES, Channel, accept, connect
+from tidepool.net.http import client_session, require_member, serve
+from tidepool.net.identity import Role, tls_name
+from tidepool.net.tls import client_context, server_context
+from tidepool.node.folder import Folder
+from tidepool.policy.tuning import Tuning
+from tidepool.site.controller import ControllerCore, Probe, ToConnection
+from tidepool.site.known_brokers import KnownBrokers
+
+HELLO_SECONDS = 10.0
+ABANDON_SECONDS = 600.0  # a host that lost power leaves its socket open for ever
+PROBE_SECONDS = 3.0
+REPROBE_SECONDS = 30.0
+REDIAL_SECONDS = 0.2
+MESSAGES_BEFORE_YIELD = 64
+
+log = logging.getLogger(__name__)
+
+
+async def run(folder: Folder) -> None:
+    async with client_session(client_context(folder.credentials), folder.source_ip) as session:
+        async with asyncio.TaskGroup() as tasks:
+            controller = Controller(folder, session, tasks)
+            app = web.Application()
+            app.router.add_get("/host", controller.serve_host)
+            async with serve(app, folder.listen, server_context(folder.credentials)):
+                await controller.act()
+
+
+class Controller:
+    def __init__(self, folder: Folder, session: aiohttp.ClientSession, tasks: asyncio.TaskGroup) -> None:
+        self._source = (folder.source_ip, 0) if folder.source_ip else None
+        self._session = session
+        self._tasks = tasks
+        self._core = ControllerCore(folder.address, Tuning(), random.Random(), time.monotonic())
+        self._known = KnownBrokers(folder)
+        self._dialling: set[Address] = set()
+        self._leader: Channel[ToSite, FromSite] | None = None
+        self._leaderless = asyncio.Event()
+        self._leaderless.set()
+        self._stirred = asyncio.Event()
+        self._bug: Exception | None = None
+
+    async def act(self) -> None:
+        """Carry out the core's effects, in one batch for all the events of a turn of the loop."""
+        self._dial_new_brokers()
+        self._tasks.create_task(self._beat())
+        loop = asyncio.get_running_loop()
+        while self._bug is None:
+            self._stirred.clear()
+            for effect in self._core.drain(time.monotonic(), time.time()):
+                match effect:
+                    case ToConnection(channel, message):
+                        assert isinstance(channel, Channel)
+                        channel.send(message)
+                        if isinstance(message, TurnAway):
+                            channel.close(message.reason)
+                    case FromCampus():
+                        if self._leader:
+                            self._leader.send(effect)
+                    case Probe():
+                        self._tasks.create_task(self._probe(effect))
+                    case _:
+                        assert_never(effect)
+            timer = loop.call_later(max(0.001, self._core.next_wake - time.monotonic()), self._stirred.set)
+            await self._stirred.wait()
+            timer.cancel()
+        raise self._bug
+
+    async def serve_host(self, request: web.Request) -> web.StreamResponse:
+        require_member(request, Role.HOST)
+        async with accept(request, FromHost, SMALL_FRAME_BYTES, SMALL_FRAME_BYTES) as channel:
+            try:
+                await self._listen_to_host(channel)
+            except TimeoutError:
+                channel.abort("it said nothing")
+            except Exception as bug:  # aiohttp would only log it, and leave the core half changed
+                self._bug = bug
+            finally:
+                self._core.host_disconnected(channel, time.monotonic())
+                self._stirred.set()
+        return channel.response
+
+    async def _listen_to_host(self, channel: Channel[FromHost, ToHost]) -> None:
+        peer, loop = channel.peer, asyncio.get_running_loop()
+        greeted = False
+        async with asyncio.timeout(HELLO_SECONDS) as deadline:
+            renew_at = 0.0
+            while batch := await channel.receive_batch():
+                for count, message in enumerate(batch, 1):
+                    if greeted:
+                        self._core.from_host(channel, message, time.monotonic())
+                    elif isinstance(message, Hello) and 0 < message.port < 1 << 16:
+                        greeted = True
+                        address = join_address(channel.peer_ip, message.port)
+                        self._core.host_connected(
+                            channel, peer.name, peer.campus, address, message, time.monotonic()
+                        )
+                    else:
+                        channel.close("the first message must be a hello with a port")
+                        return
+                    if count % MESSAGES_BEFORE_YIELD == 0:
+                        await asyncio.sleep(0)
+                self._stirred.set()
+                if loop.time() > renew_at:
+                    renew_at = loop.time() + ABANDON_SECONDS / 2
+                    deadline.reschedule(loop.time() + ABANDON_SECONDS)
+
+    async def _probe(self, probe: Probe) -> None:
+        assert isinstance(probe.connection, Channel)
+        while True:
+            was_open = not probe.connection.closed
+            failure = await self._knock(probe.address)
+            if failure is None and not was_open:  # a killed process closes its sockets one by one
+                await asyncio.sleep(0.02)
+                failure = await self._knock(probe.address)
+            refused = isinstance(failure, ConnectionRefusedError) and not was_open
+            self._core.probed(probe, accepted=failure is None, refused=refused, now=time.monotonic())
+            self._stirred.set()
+            if failure is None or probe.connection.closed:
+                return
+            await asyncio.sleep(REPROBE_SECONDS)
+            if probe.connection.closed:
+                return
+
+    async def _knock(self, address: Address) -> OSError | None:
+        try:
+            async with asyncio.timeout(PROBE_SECONDS):
+                transport, _ = await asyncio.get_running_loop().create_connection(
+                    asyncio.Protocol, *split_address(address), local_addr=self._source
+                )
+        except OSError as error:
+            return error
+        transport.close()
+        return None
+
+    async def _beat(self) -> None:
+        while True:
+            await asyncio.sleep(SITE_BEAT_SECONDS)
+            if self._leader:
+                self._leader.send(Beat(SITE_BEAT_SECONDS))
+
+    def _dial_new_brokers(self) -> None:
+        for address in self._known.addresses:
+            if address not in self._dialling:
+                self._dialling.add(address)
+                self._tasks.create_task(self._dial(address))
+
+    async def _dial(self, address: Address) -> None:
+        """Every broker is tried at once, so that one that is paused delays nothing. Only the leader accepts."""
+        while address in self._known.addresses:
+            await self._leaderless.wait()
+            try:
+                async with connect(
+                    self._session,
+                    address,
+                    "/site",
+                    tls_name(Role.BROKER),
+                    ToSite,
+                    timeout=SITE_SILENCE_SECONDS,
+                ) as channel:
+                    if self._leader is None:
+                        await self._follow(channel)
+            except TidepoolError as error:
+                if error.code is not Code.UNAVAILABLE:
+                    log.error("%s: %s", address, error)
+                    await asyncio.sleep(REPROBE_SECONDS)
+            await asyncio.sleep(REDIAL_SECONDS)
+        self._dialling.remove(address)
+
+    async def _follow(self, channel: Channel[ToSite, Any]) -> None:
+        self._leader = channel
+        self._leaderless.clear()
+        channel.send(self._core.greet_broker())
+        log.info("Connected to broker %s", channel.peer.name)
+        try:
+            while True:
+                async with asyncio.timeout(SITE_SILENCE_SECONDS):
+                    batch = await channel.receive_batch()
+                if not batch:
+                    return
+                for message in batch:
+                    if not isinstance(message, Beat):
+                        self._core.from_broker(message, time.monotonic())
+                    if isinstance(message, Roster):
+                        self._known.learn(message.brokers)
+                        self._dial_new_brokers()
+                self._stirred.set()
+        except TimeoutError:
+            channel.abort("it fell silent")
+        finally:
+            log.warning("Lost broker %s: %s", channel.peer.name, channel.reason)
+            self._leader = None
+            self._leaderless.set()
+            self._core.broker_lost(time.monotonic())

@@ -1,0 +1,188 @@
+"""Carries checkpoints between hosts: at most one transfer of a job to each target, at rationed rates."""
+
+from dataclasses import dataclass, field
+from itertools import count
+
+from tidepool.model.host_messages import Abort, Transfer, TransferFailed, TransferFault
+from tidepool.model.ids import JobId
+from tidepool.model.job import Checkpoint
+from tidepool.policy.links import Link, path
+from tidepool.policy.rationing import Flow, Rationing, Worth
+from tidepool.site.desk import LEASE_SECONDS, RETRY_SECONDS, Desk
+from tidepool.site.fleet import Host
+from tidepool.site.job import Job
+
+SHUN_SECONDS = {
+    TransferFault.FULL: 20.0,
+    TransferFault.UNREACHABLE: 20.0,
+    TransferFault.BAD_SOURCE: 10.0,
+    TransferFault.BROKEN: 10.0,
+}
+BREAKS_FORGIVEN = 2  # a broken transfer resumes, so the same pair is worth another try
+OVERDUE_SECONDS = 1.0
+REPEAT_SECONDS = 30.0
+
+
+@dataclass(slots=True, eq=False)
+class Shipment:
+    id: str
+    job: Job
+    checkpoint: Checkpoint
+    source: Host
+    target: Host
+    ordered_at: float | None = None
+    flow: Flow["Shipment | None"] = field(init=False)
+
+
+class Transfers:
+    def __init__(self, desk: Desk) -> None:
+        self._desk = desk
+        self._rationing: Rationing[Shipment | None] = Rationing()
+        self._shipments: dict[JobId, dict[Host, Shipment]] = {}
+        self._breaks: dict[JobId, int] = {}
+        self._busy: dict[JobId, tuple[int, float]] = {}  # refusals by another campus, and when to ask again
+        self._guests: dict[str, tuple[Flow[Shipment | None], float]] = {}
+        self._ids = (f"{desk.random.getrandbits(48):x}-{number}" for number in count())
+
+    def of(self, job: Job) -> dict[Host, Shipment]:
+        return self._shipments.get(job.id) or {}
+
+    def ship(self, job: Job, checkpoint: Checkpoint, sources: list[Host], target: Host, worth: Worth) -> bool:
+        """See that a transfer to the target is under way. False if none of the sources can reach it."""
+        desk = self._desk
+        if under_way := self.of(job).get(target):
+            if under_way.ordered_at is not None or under_way.flow.rank[0] <= worth:
+                return True
+            self.cancel(under_way)
+        sources = [source for source in sources if source.address or target.address]
+        if not sources:
+            return False
+        if job.id in self._busy and desk.now < self._busy[job.id][1]:
+            desk.wake(job, self._busy[job.id][1])
+            return True
+        source = sources[0] if len(sources) == 1 else min(sources, key=lambda s: self._cost(job, s, target))
+        is_delta = job.proposal is not None and target.has_copy(job.id, job.record.checkpoint)
+        size = job.proposal.delta_size if job.proposal and is_delta else job.size
+        since = job.captured_at if job.proposal else desk.now
+        shipment = Shipment(next(self._ids), job, checkpoint, source, target)
+        shipment.flow = Flow(shipment, path(source, target), size, worth, since)
+        if not (source.local and target.local):
+            shipment.flow.fixed = True
+            shipment.flow.top_rate /= 2 ** min(self._busy.get(job.id, (0, 0.0))[0], 3)
+        self._rationing.request(shipment.flow)
+        self._shipments.setdefault(job.id, {})[target] = shipment
+        desk.watch(job, source)
+        desk.watch(job, target)
+        return True
+
+    def tidy(self, job: Job) -> None:
+        """Close the job's transfers that have arrived or never will, and nudge those that are slow."""
+        for shipment in list(self.of(job).values()):
+            source, target = shipment.source, shipment.target
+            if target.has_copy(job.id, shipment.checkpoint):
+                self._breaks.pop(job.id, None)
+                self._busy.pop(job.id, None)
+                self._close(shipment, tell=not (source.local and target.local))
+            elif not (source.in_touch and target.in_touch) or job.record.has_outlived(shipment.checkpoint):
+                self.cancel(shipment)
+            elif shipment.ordered_at is not None:
+                self._nudge(shipment, shipment.ordered_at)
+
+    def cancel(self, shipment: Shipment) -> None:
+        self._close(shipment, tell=True)
+
+    def cancel_with(self, job: Job, host: Host) -> None:
+        for shipment in list(self.of(job).values()):
+            if host in (shipment.source, shipment.target):
+                self.cancel(shipment)
+
+    def forget(self, job: Job) -> None:
+        for shipment in list(self.of(job).values()):
+            self.cancel(shipment)
+        for table in (self._shipments, self._breaks, self._busy):
+            table.pop(job.id, None)
+
+    def failed(self, job: Job, failure: TransferFailed) -> None:
+        shipment = next((s for s in self.of(job).values() if s.id == failure.id), None)
+        if shipment is None:
+            return
+        self.cancel(shipment)
+        now, fault = self._desk.now, failure.fault
+        if fault is TransferFault.BUSY:
+            refusals = self._busy.get(job.id, (0, 0.0))[0] + 1
+            self._busy[job.id] = (refusals, now + self._desk.random.uniform(0.1, 0.5) * min(refusals, 10))
+            return
+        self._breaks[job.id] = self._breaks.get(job.id, 0) + 1
+        if fault is not TransferFault.BROKEN or self._breaks[job.id] > BREAKS_FORGIVEN:
+            job.shunned[shipment.target] = now + SHUN_SECONDS[fault]
+            if fault is not TransferFault.FULL:  # either end may be to blame, so try others for both
+                job.shunned[shipment.source] = now + SHUN_SECONDS[fault] / 10
+            if fault is TransferFault.BAD_SOURCE:
+                job.shunned[shipment.target], job.shunned[shipment.source] = now + 1, now + 10
+
+    def admit_guest(self, order: Transfer) -> bool:
+        """Find room on this campus's links for a transfer that another campus's controller has ordered."""
+        guest = self._guests.get(order.id)
+        if guest:
+            flow = guest[0]
+        else:
+            source, target = self._desk.named((order.source.name, order.target.name))
+            flow = Flow(None, _home_links(source, target), order.size, Worth.RESTORE, self._desk.now)
+            if not self._rationing.admit(flow, order.rate):
+                return False
+        self._guests[order.id] = (flow, self._desk.now + LEASE_SECONDS)
+        return True
+
+    def dismiss_guest(self, transfer_id: str) -> None:
+        if guest := self._guests.pop(transfer_id, None):
+            self._rationing.close(guest[0])
+
+    def dismiss_lapsed_guests(self) -> None:
+        for transfer_id in [key for key, (_, until) in self._guests.items() if until < self._desk.now]:
+            self.dismiss_guest(transfer_id)
+
+    def grant(self) -> None:
+        for flow in self._rationing.grant():
+            if flow.cargo:
+                self._order(flow.cargo)
+
+    def _cost(self, job: Job, source: Host, target: Host) -> tuple[bool, float]:
+        seconds = max((link.owed_bytes + job.size) / link.budget for link in path(source, target))
+        runs_it = job.record.runner is not None and job.record.runner.host == source.name
+        return job.shuns(source, self._desk.now), seconds * (2 if runs_it and self._desk.tuning.relay else 1)
+
+    def _order(self, shipment: Shipment) -> None:
+        desk, job, source, target = self._desk, shipment.job, shipment.source, shipment.target
+        rate = shipment.flow.rate
+        order = Transfer(job.id, shipment.id, shipment.checkpoint, source.peer, target.peer, job.size, rate)
+        desk.order(target, order)
+        desk.order(source, order)
+        shipment.ordered_at = desk.now
+        desk.wake(job, self._nudge_at(shipment, desk.now))
+
+    def _nudge_at(self, shipment: Shipment, ordered_at: float) -> float:
+        flow = shipment.flow
+        if flow.fixed:
+            return ordered_at + RETRY_SECONDS
+        throttled = flow.top_rate < min(link.budget for link in flow.links)
+        return ordered_at + (OVERDUE_SECONDS if throttled else REPEAT_SECONDS)
+
+    def _nudge(self, shipment: Shipment, ordered_at: float) -> None:
+        if self._desk.now < (at := self._nudge_at(shipment, ordered_at)):
+            self._desk.wake(shipment.job, at)
+            return
+        if not shipment.flow.fixed:
+            self._rationing.unthrottle(shipment.flow)
+        self._order(shipment)
+
+    def _close(self, shipment: Shipment, *, tell: bool) -> None:
+        del self._shipments[shipment.job.id][shipment.target]
+        self._rationing.close(shipment.flow)
+        if tell and shipment.ordered_at is not None:
+            for end in (shipment.source, shipment.target):
+                self._desk.order(end, Abort(shipment.job.id, shipment.id))
+
+
+def _home_links(source: Host, target: Host) -> list[Link]:
+    crossed = path(source, target)
+    return (crossed[0::2] if source.local else []) + (crossed[1::2] if target.local else [])
