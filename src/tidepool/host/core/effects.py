@@ -32,13 +32,15 @@ class Start(InstanceEffect, frozen=True):
 class SetDue(InstanceEffect, frozen=True):
     """Tell the job that a checkpoint is wanted. The next `Capture` takes that back."""
 
+    base: Checkpoint | None  # what that is likely to compare with
+
 
 class Continue(InstanceEffect, frozen=True):
     """Answer the safe point, or start the command again after its exit 85."""
 
 
 class Capture(InstanceEffect, frozen=True):
-    """Capture the directory, let the job go on, and upload the output so far: `Captured`."""
+    """Capture the directory, let the job go on, and upload the output: `Captured` or `CaptureFailed`."""
 
     epoch: int
     number: int
@@ -51,6 +53,7 @@ class Capture(InstanceEffect, frozen=True):
 class UploadEnd(InstanceEffect, frozen=True):
     """Upload the rest of the output and the results: perhaps `ResultsRefused`, and at last `EndUploaded`."""
 
+    epoch: int
     outcome: Outcome
     committed: Output
 

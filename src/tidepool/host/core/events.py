@@ -37,6 +37,10 @@ class Captured(InstanceEvent, frozen=True):
     copy: Copy
 
 
+class CaptureFailed(InstanceEvent, frozen=True):
+    """Nothing was captured, and the job goes on."""
+
+
 class Stopped(InstanceEvent, frozen=True):
     """The command has ended, or some work for the instance has failed for good."""
 
@@ -84,6 +88,6 @@ class Wake(Struct, frozen=True):
 
 
 Order: TypeAlias = News | Prepare | Discard | Due | Transfer | Abort | Ask
-Progress: TypeAlias = Prepared | SafePoint | Captured | Stopped | EndUploaded | ResultsRefused
+Progress: TypeAlias = Prepared | SafePoint | Captured | CaptureFailed | Stopped | EndUploaded | ResultsRefused
 JobEvent: TypeAlias = Order | Progress | TransferEnded | CopyDamaged
 Event: TypeAlias = JobEvent | Lending | Probed | Shutdown | Wake

@@ -86,6 +86,14 @@ class HostCore:
         """Whether it has anything of any job, and so must beat often."""
         return bool(self._shares)
 
+    @property
+    def instance_bytes(self) -> int:
+        """The disk that is set aside for working directories. The rest of the offer is the store's."""
+        return sum(instance.needs.disk for instance in self._instances.values() if instance.has_directory)
+
+    def has_any_of(self, job: JobId) -> bool:
+        return job in self._shares
+
     def ticket_of(self, job: JobId, epoch: int) -> Ticket | None:
         """The ticket that is that epoch's runner. A trial shows nothing."""
         instance = self._instances.get(job)
@@ -165,6 +173,8 @@ class HostCore:
                 instance.safe_point(record, share.copies.kept, now)
             case events.Captured():
                 instance.captured(event.proposal)
+            case events.CaptureFailed():
+                instance.capture_failed(now)
             case events.Prepared():
                 instance.prepared()
             case events.Stopped():
@@ -282,7 +292,8 @@ class HostCore:
             self._count(share)
         room = self._room()
         if self._evictable_bytes:
-            self._evict(room.free.disk - self._arriving_bytes)
+            # Each instance's snapshot may need as much again as its directory.
+            self._evict(room.free.disk - self._arriving_bytes - self.instance_bytes)
         if self._is_news(room):
             self._vitals = self._new_vitals(room)
             self._effects.append(self._vitals)

@@ -26,6 +26,7 @@ SLOW_END_SECONDS = 20.0  # an end that takes longer than this to upload is also 
 # A shutdown may signal the job before the agent, so an end is believed only once the agent has outlived it.
 SUCCESS_DOUBT_SECONDS = 0.25
 FAILURE_DOUBT_SECONDS = 1.0
+CAPTURE_RETRY_SECONDS = 5.0
 RARE_GAP_INTERVALS = 0.5  # taking safe points this far apart at most doubles the rate of saves
 ASSUMED_INTERVAL_SECONDS = 120.0  # until a controller names one
 
@@ -56,6 +57,7 @@ class Instance:
 
         self._number = self.origin.number if self.origin else 0  # of the latest capture
         self._capturing = False
+        self._capture_after = -inf
         self._due: Due | None = None
         self._due_at = inf
         self._due_shown = False
@@ -65,7 +67,7 @@ class Instance:
 
         self._saved_end = record.saved.end if record.saved else None
         self._outcome: Outcome | None = None
-        self._believe_at = 0.0
+        self._believe_at = -inf
         self._save_end_at = inf
         self._uploading = False
         self._refusal: Outcome | None = None
@@ -74,10 +76,6 @@ class Instance:
     @property
     def has_slot(self) -> bool:
         return self.phase in _SLOT_PHASES and self._saved_end is None
-
-    @property
-    def _saving(self) -> bool:
-        return self._capturing or self.proposal is not None
 
     def report(self, now: float) -> InstanceReport:
         ending = self._ending if self.phase is Phase.ENDED else None
@@ -115,7 +113,7 @@ class Instance:
         self._last_safe_point = now
         # One that must be let pass is made up for at the next, whether or not that is due.
         self._owes_capture |= rare
-        if self.is_runner and not self._saving and (self._owes_capture or now >= self._wanted_at()):
+        if self._can_capture(now) and (self._owes_capture or now >= self._wanted_at()):
             self._capture(record, copies, now)
         else:
             self._effects.append(Continue(self.job, self.ticket))
@@ -124,6 +122,12 @@ class Instance:
         self._capturing = False
         if self.phase is not Phase.ENDED:
             self.proposal = proposal
+
+    def capture_failed(self, now: float) -> None:
+        self._number -= 1
+        self._capturing = False
+        self._owes_capture = True
+        self._capture_after = now + CAPTURE_RETRY_SECONDS
 
     def stopped(self, outcome: Outcome, now: float) -> None:
         if outcome.cause not in _UPLOADED_CAUSES:
@@ -179,10 +183,10 @@ class Instance:
         if limit is not None and self._has_come(self._started_at + limit - record.ran_seconds, now):
             self._effects.append(Kill(self.job, self.ticket))
             self._finish(Outcome(Cause.TIME_LIMIT, detail=f"it reached its time limit of {limit:g} s"), now)
-        elif self.is_runner and not (self._saving or self._due_shown):
+        elif not self._due_shown and self._can_capture(now):
             self._due_shown = self._has_come(self._wanted_at(), now)
             if self._due_shown:
-                self._effects.append(SetDue(self.job, self.ticket))
+                self._effects.append(SetDue(self.job, self.ticket, record.checkpoint))
 
     def _finish(self, outcome: Outcome, now: float) -> None:
         self.phase = Phase.FINISHING
@@ -197,7 +201,7 @@ class Instance:
         elif not self._uploading:
             self._uploading = True
             self._save_end_at = now + SLOW_END_SECONDS
-            self._effects.append(UploadEnd(self.job, self.ticket, outcome, record.output))
+            self._effects.append(UploadEnd(self.job, self.ticket, self.epoch, outcome, record.output))
         if not self._has_come(self._believe_at, now):
             return
         if self._ending:
@@ -205,8 +209,12 @@ class Instance:
         elif self._saved_end or outcome.cause not in _FINAL_CAUSES:
             if self._refusal:
                 self.abandon(self._refusal, now)
-        elif not self._saving and self._has_come(self._save_end_at, now):
+        elif self._can_capture(now) and self._has_come(self._save_end_at, now):
             self._capture(record, copies, now)
+
+    def _can_capture(self, now: float) -> bool:
+        saving = self._capturing or self.proposal is not None
+        return self.is_runner and not saving and self._has_come(self._capture_after, now)
 
     def _capture(self, record: JobRecord, copies: Container[Checkpoint], now: float) -> None:
         self._number += 1

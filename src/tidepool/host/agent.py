@@ -1,0 +1,168 @@
+"""Joins the core to the world: events go in through `tell`, and each effect goes to the part that does it."""
+
+import asyncio
+import time
+from collections.abc import Coroutine
+from math import inf
+from pathlib import Path
+from typing import Any, assert_never
+
+import aiohttp
+from aiohttp import web
+
+from tidepool.checkpoint.store import CopyStore
+from tidepool.host.core import HostCore, effects, events
+from tidepool.host.inputs import INPUTS_PATH, Inputs
+from tidepool.host.link import Link
+from tidepool.host.memory import Memory
+from tidepool.host.peers import COPY_PATH, Peers
+from tidepool.host.runtime.interface import Runtime
+from tidepool.host.shelf import Shelf
+from tidepool.host.tasks import in_thread
+from tidepool.host.vault import VaultClient
+from tidepool.host.worker import Worker
+from tidepool.host.workplace import Services, Workplace
+from tidepool.model.host_messages import (
+    AskTail,
+    Hello,
+    Holding,
+    JobOrder,
+    News,
+    ShareInputs,
+    Tail,
+    TransferFailed,
+    Vitals,
+)
+from tidepool.model.ids import Address, Ticket
+
+INPUTS_SHARE_OF_DISK = 10  # the cache of inputs that are not in use takes at most a tenth
+
+
+class Agent:
+    def __init__(
+        self,
+        core: HostCore,
+        store: CopyStore,
+        runtime: Runtime,
+        memory: Memory,
+        work: Path,
+        brokers: tuple[Address, ...],
+        http: aiohttp.ClientSession,
+        group: asyncio.TaskGroup,
+    ) -> None:
+        self.port = 0
+        self.link = Link(http, memory, brokers, self)
+        self.shelf = Shelf(store, self.spawn, self.tell, core.has_any_of)
+        self._core = core
+        self._memory = memory
+        self._group = group
+        vault = VaultClient(http, self.link.brokers)
+        self._inputs = Inputs(work / "inputs", http, vault, self.spawn)
+        self._peers = Peers(http, self.shelf, self.spawn, self.tell)
+        self._services = Services(work, runtime, self.shelf, self._inputs, vault, self.spawn, self.tell)
+        self._workers: dict[Ticket, Worker] = {}
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._alarm: asyncio.Task[None] | None = None
+        self._alarm_at = inf
+        self._over = False
+
+    @property
+    def is_busy(self) -> bool:
+        return self._core.is_busy
+
+    def routes(self) -> list[web.RouteDef]:
+        return [web.get(COPY_PATH, self._peers.answer), web.get(INPUTS_PATH, self._inputs.answer)]
+
+    def spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        task = self._group.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(self._forget)
+        return task
+
+    def hello(self) -> Hello:
+        known = self._memory.known
+        return self._core.hello(self.port, known.generation, known.stamp, time.monotonic())
+
+    def obey(self, order: JobOrder) -> None:
+        if isinstance(order, News):
+            self._memory.witness(order.stamp)
+        if isinstance(order, ShareInputs):
+            self._inputs.permit(order)
+        elif isinstance(order, AskTail):
+            self.spawn(self._send_tail(order))
+        else:
+            self.tell(order)
+
+    def tell(self, event: events.Event) -> None:
+        if self._over:
+            return
+        for effect in self._core.handle(event, time.monotonic()):
+            self._do(effect)
+        if not isinstance(event, events.SafePoint):
+            self._divide_disk()
+        self._set_alarm()
+
+    async def stop(self) -> None:
+        """Kills the jobs before anything else, says that they are lost, and ends every task (rule 12)."""
+        self.tell(events.Shutdown())
+        if not self._over:
+            self._over = True
+            for ticket, worker in self._workers.items():
+                worker.do(effects.Remove(worker.place.job, ticket))
+            await asyncio.sleep(0)  # so that every removal has begun, and will be finished
+            await self.link.close()
+        for task in self._tasks:
+            task.cancel()
+
+    def _do(self, effect: effects.Effect) -> None:
+        match effect:
+            case Holding() | Vitals() | TransferFailed():
+                self.link.send(effect)
+            case effects.MakeCandidate():
+                worker = Worker(Workplace(self._services, effect.ticket, effect.order))
+                self._workers[effect.ticket] = worker
+                worker.do(effect)
+            case effects.Remove():
+                self._workers.pop(effect.ticket).do(effect)
+            case effects.InstanceEffect():
+                self._workers[effect.ticket].do(effect)
+            case effects.SendCopy() | effects.ReceiveCopy():
+                self._peers.begin(effect.order, sending=isinstance(effect, effects.SendCopy))
+            case effects.SetRate():
+                self._peers.set_rate(effect.job, effect.id, effect.rate)
+            case effects.CancelTransfer():
+                self._peers.cancel(effect.job, effect.id)
+            case effects.DropCopy():
+                self.shelf.drop(effect.job, effect.checkpoint)
+            case effects.VerifyCopy():
+                self.spawn(self.shelf.verify(effect.job, effect.checkpoint))
+            case _:
+                assert_never(effect)
+
+    def _divide_disk(self) -> None:
+        lent, store = self._core.offer.total.disk, self.shelf.store
+        store.set_limit(max(lent - self._core.instance_bytes, 0))
+        self._inputs.trim(min(lent // INPUTS_SHARE_OF_DISK, store.room() // 2))
+
+    def _set_alarm(self) -> None:
+        moment = self._core.next_wake
+        if moment < self._alarm_at:  # an alarm that rings too early is harmless, and is then set again
+            if self._alarm:
+                self._alarm.cancel()
+            self._alarm_at, self._alarm = moment, self.spawn(self._wake(moment))
+
+    async def _wake(self, moment: float) -> None:
+        await asyncio.sleep(max(moment - time.monotonic(), 0.001))
+        self._alarm_at, self._alarm = inf, None
+        self.tell(events.Wake())
+
+    async def _send_tail(self, question: AskTail) -> None:
+        offset, data = question.after, b""
+        if worker := self._workers.get(self._core.ticket_of(question.job, question.epoch) or ""):
+            offset, data = await in_thread(worker.place.spool.tail, question.stream, question.after)
+        self.link.send(Tail(question.job, question.id, offset, data))
+
+    def _forget(self, task: asyncio.Task[None]) -> None:
+        self._tasks.discard(task)
+        if not task.cancelled() and task.exception():
+            self._over = True  # a bug of ours: the group is ending the process, and its sandboxes with it

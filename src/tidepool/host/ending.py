@@ -1,0 +1,46 @@
+"""Uploads what a job leaves when it ends: the rest of its output, and its results."""
+
+import asyncio
+
+from tidepool.files.pack import Packed
+from tidepool.files.results import pack_results
+from tidepool.host.core import effects, events
+from tidepool.host.output import insist
+from tidepool.host.tasks import in_thread
+from tidepool.host.workplace import Workplace
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.job import Cause, Ending, Outcome, ResultsReceipt
+
+QUOTA_RETRY_SECONDS = 30.0
+NAMED_RESULTS = 10
+
+
+async def upload_end(place: Workplace, order: effects.UploadEnd) -> Ending:
+    services, spec = place.services, place.order.spec
+    output, receipts = await place.spool.upload(order.epoch, place.spool.positions(), order.committed)
+    async with services.runtime.job_files(spec, place.directory) as files:
+        given = await services.inputs.index(place.order)
+        async with place.reading:
+            packed, missing = await in_thread(pack_results, files, spec.results, given)
+        results = await _upload_results(place, order.epoch, packed)
+    return Ending(_judge(order.outcome, missing), output, receipts, results)
+
+
+async def _upload_results(place: Workplace, epoch: int, packed: Packed) -> ResultsReceipt:
+    services = place.services
+    while True:
+        try:
+            return await insist(place.job, lambda: services.vault.upload_results(place.job, epoch, packed))
+        except TidepoolError as error:
+            if error.code is not Code.OVER_QUOTA:
+                raise
+            services.tell(events.ResultsRefused(place.job, place.ticket, error.message))
+        await asyncio.sleep(QUOTA_RETRY_SECONDS)
+
+
+def _judge(outcome: Outcome, missing: tuple[str, ...]) -> Outcome:
+    """A job that failed anyway keeps its own cause."""
+    if missing and outcome.cause is Cause.EXITED and outcome.exit_code == 0:
+        names = ", ".join(repr(name[:200]) for name in missing[:NAMED_RESULTS])
+        return Outcome(Cause.MISSING_RESULT, 0, f"the job made no result that matches {names}")
+    return outcome

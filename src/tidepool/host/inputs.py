@@ -1,0 +1,149 @@
+"""A cache of input bundles, filled from nearby hosts where possible and otherwise from the vault."""
+
+import asyncio
+from collections import OrderedDict
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
+from dataclasses import dataclass, field
+from itertools import count
+from pathlib import Path
+
+import aiohttp
+from aiohttp import web
+
+from tidepool.checkpoint.tree import remove_tree
+from tidepool.files.blobs import MAX_BLOB_BYTES, BlobFolder
+from tidepool.files.bundle import Entry, read_index
+from tidepool.files.unpack import unpack
+from tidepool.host.output import insist
+from tidepool.host.tasks import Spawn, in_thread
+from tidepool.host.vault import VaultClient
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.fleet import Peer
+from tidepool.model.formats import Format
+from tidepool.model.host_messages import Prepare, ShareInputs
+from tidepool.model.ids import Digest, HostName
+from tidepool.model.spec import Bundle
+from tidepool.net.http import require_member
+from tidepool.net.identity import Role, tls_name
+
+INPUTS_PATH = f"/v{Format.WIRE.version}/inputs"
+MAX_GUESTS = 4096  # permissions remembered for one bundle
+MAX_BUNDLES = 256
+PERMISSION_WAIT_SECONDS = 1.0
+_PEER_DEADLINE = aiohttp.ClientTimeout(connect=2.0, sock_read=5.0, total=120.0)
+
+
+@dataclass
+class _Cached:
+    size: int
+    blobs: BlobFolder
+    users: int = 0
+    filling: asyncio.Lock = field(default_factory=asyncio.Lock)
+    guests: OrderedDict[HostName, None] = field(default_factory=OrderedDict)
+
+
+class Inputs:
+    def __init__(self, folder: Path, http: aiohttp.ClientSession, vault: VaultClient, spawn: Spawn) -> None:
+        self._folders = (folder / str(number) for number in count())  # never one that is being deleted
+        self._http = http
+        self._vault = vault
+        self._spawn = spawn
+        self._cached: OrderedDict[Digest, _Cached] = OrderedDict()  # least recently used first
+        self._permitted = asyncio.Event()
+
+    async def unpack(self, order: Prepare, directory: Path) -> None:
+        if bundle := order.spec.inputs:
+            async with self._using(bundle) as cached:
+                await self._download(order, bundle, cached)
+                await in_thread(unpack, bundle, cached.blobs.get, directory)
+
+    async def index(self, order: Prepare) -> list[Entry]:
+        """What the job was given, to tell what it has changed."""
+        bundle = order.spec.inputs
+        if bundle is None:
+            return []
+        async with self._using(bundle) as cached:
+            try:
+                return await in_thread(read_index, bundle, cached.blobs.get)
+            except TidepoolError as error:
+                if error.code is not Code.NOT_FOUND:
+                    raise
+            await self._download(order, bundle, cached)
+            return await in_thread(read_index, bundle, cached.blobs.get)
+
+    def trim(self, budget_bytes: int) -> None:
+        excess = sum(cached.size for cached in self._cached.values()) - budget_bytes
+        for digest, cached in list(self._cached.items()):
+            if (excess > 0 or len(self._cached) > MAX_BUNDLES) and not cached.users:
+                excess -= cached.size
+                del self._cached[digest]
+                self._spawn(_remove(cached.blobs.path))
+
+    def permit(self, order: ShareInputs) -> None:
+        if cached := self._cached.get(order.bundle):
+            cached.guests[order.host] = None
+            if len(cached.guests) > MAX_GUESTS:
+                cached.guests.popitem(last=False)
+            self._permitted.set()
+            self._permitted.clear()
+
+    async def answer(self, request: web.Request) -> web.Response:
+        peer = require_member(request, Role.HOST)
+        cached = self._cached.get(request.query.get("bundle", ""))
+        if cached:
+            with suppress(TimeoutError, TidepoolError, OSError):
+                async with asyncio.timeout(PERMISSION_WAIT_SECONDS):
+                    while peer.name not in cached.guests:
+                        await self._permitted.wait()
+                return web.Response(body=await in_thread(cached.blobs.get, request.query.get("blob", "")))
+        raise web.HTTPNotFound(text="This host shares no such blob with you.")
+
+    @asynccontextmanager
+    async def _using(self, bundle: Bundle) -> AsyncIterator[_Cached]:
+        if bundle.digest not in self._cached:
+            self._cached[bundle.digest] = _Cached(bundle.size, BlobFolder(next(self._folders)))
+        self._cached.move_to_end(bundle.digest)
+        cached = self._cached[bundle.digest]
+        cached.users += 1
+        try:
+            yield cached
+        finally:
+            cached.users -= 1
+
+    async def _download(self, order: Prepare, bundle: Bundle, cached: _Cached) -> None:
+        peers = [peer for peer in order.nearby if peer.address]
+
+        async def from_nearby(digest: Digest) -> bytes | None:
+            for peer in peers.copy():
+                if blob := await self._fetch(peer, bundle, digest):
+                    return blob
+                with suppress(ValueError):
+                    peers.remove(peer)
+            return None
+
+        async with cached.filling:
+            await insist(
+                order.job,
+                lambda: self._vault.download_inputs(
+                    order.job, bundle, cached.blobs, nearby=from_nearby, rate=order.input_rate
+                ),
+            )
+
+    async def _fetch(self, peer: Peer, bundle: Bundle, digest: Digest) -> bytes | None:
+        with suppress(OSError, aiohttp.ClientError):
+            async with self._http.get(
+                f"https://{peer.address}{INPUTS_PATH}",
+                params={"bundle": bundle.digest, "blob": digest},
+                server_hostname=tls_name(Role.HOST, peer.name),
+                timeout=_PEER_DEADLINE,
+                allow_redirects=False,
+            ) as response:
+                if response.status == 200 and 0 < (response.content_length or 0) <= MAX_BLOB_BYTES:
+                    return await response.read()
+        return None
+
+
+async def _remove(path: Path) -> None:
+    with suppress(OSError):  # the next start of the agent tries again
+        await in_thread(remove_tree, path)

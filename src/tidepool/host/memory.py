@@ -1,0 +1,77 @@
+"""The little that a host remembers of its pool across restarts (rules 9 and 15)."""
+
+import asyncio
+import logging
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+from msgspec.structs import replace
+
+from tidepool.durable import write_file
+from tidepool.host.tasks import in_thread
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.host_messages import Welcome
+from tidepool.model.ids import Address
+from tidepool.model.job import Stamp
+
+log = logging.getLogger(__name__)
+
+WRITE_EVERY_SECONDS = 5.0  # a slightly old stamp only weakens a last defence, so writes are batched
+
+
+class Known(Struct, frozen=True):
+    generation: int = 0
+    stamp: Stamp | None = None
+    controllers: tuple[Address, ...] = ()
+    brokers: tuple[Address, ...] = ()
+
+
+class Memory:
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.known = self._written = _read(path)
+        self._changed = asyncio.Event()
+
+    def witness(self, stamp: Stamp) -> None:
+        if self.known.stamp is None or stamp.sequence > self.known.stamp.sequence:
+            self.known = replace(self.known, stamp=stamp)
+            self._changed.set()
+
+    def accept(self, welcome: Welcome) -> bool:
+        """False if a later controller has already had this host."""
+        if welcome.generation < self.known.generation:
+            return False
+        self.known = Known(welcome.generation, self.known.stamp, welcome.controllers, welcome.brokers)
+        self._changed.set()
+        return True
+
+    async def keep_written(self) -> None:
+        try:
+            while True:
+                await self._changed.wait()
+                self._changed.clear()
+                await self._write()
+                await asyncio.sleep(WRITE_EVERY_SECONDS)
+        finally:
+            await self._write()
+
+    async def _write(self) -> None:
+        known = self.known
+        if known != self._written:
+            try:
+                await in_thread(write_file, self.path, msgspec.json.encode(known))
+                self._written = known
+            except OSError as error:
+                log.warning("Cannot write %s: %s", self.path, error)
+
+
+def _read(path: Path) -> Known:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=Known)
+    except FileNotFoundError:
+        return Known()
+    except msgspec.DecodeError as error:
+        raise TidepoolError(
+            Code.UNKNOWN_FORMAT, f"{path} is damaged ({error}). Delete it and start the agent again."
+        ) from error

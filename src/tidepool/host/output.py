@@ -1,0 +1,99 @@
+"""One instance's output: two spool files, and how much of them the vault has."""
+
+import asyncio
+import logging
+import os
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import TypeVar
+
+from tidepool.host.runtime.interface import OutputPositions
+from tidepool.host.vault import VaultClient
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.host_messages import MAX_TAIL_BYTES
+from tidepool.model.ids import JobId
+from tidepool.model.job import Output, SegmentReceipt, Stream
+
+log = logging.getLogger(__name__)
+
+Result = TypeVar("Result")
+
+RETRY_SECONDS = 1.0
+# A conflict may only mean that the vault has not heard of the epoch yet. A record says if it is really over.
+_PASSING = frozenset({Code.UNAVAILABLE, Code.OVERLOADED, Code.CONFLICT})
+
+
+async def insist(job: JobId, call: Callable[[], Awaitable[Result]]) -> Result:
+    """Repeats a call to the vault for as long as the servers are away (rule 11)."""
+    complaint = ""
+    while True:
+        try:
+            return await call()
+        except TidepoolError as error:
+            if error.code not in _PASSING:
+                raise
+            if complaint != error.message:
+                complaint = error.message
+                log.info("Job %s: waiting for the vault: %s", job, complaint)
+        await asyncio.sleep(RETRY_SECONDS)
+
+
+class Spool:
+    def __init__(self, job: JobId, folder: Path, start: Output, vault: VaultClient) -> None:
+        """`start` is the job's committed output, which the spool files continue."""
+        self._job = job
+        self._folder = folder
+        self._start = start
+        self._vault = vault
+        self._heads = {stream: start.head(stream) for stream in Stream}
+        self._receipts: list[SegmentReceipt] = []
+        self._uploading = asyncio.Lock()
+
+    def path(self, stream: Stream) -> Path:
+        return self._folder / stream
+
+    def positions(self) -> OutputPositions:
+        return OutputPositions(self._length(Stream.STDOUT), self._length(Stream.STDERR))
+
+    async def upload(
+        self, epoch: int, positions: OutputPositions, committed: Output
+    ) -> tuple[Output, tuple[SegmentReceipt, ...]]:
+        """Returns the heads at `positions`, which must not go back, and the receipts from `committed` on."""
+        async with self._uploading:
+            await self._extend(epoch, Stream.STDOUT, positions.stdout)
+            await self._extend(epoch, Stream.STDERR, positions.stderr)
+            self._receipts = [
+                receipt
+                for receipt in self._receipts
+                if receipt.after.length > committed.head(receipt.stream).length
+            ]
+            return Output(self._heads[Stream.STDOUT], self._heads[Stream.STDERR]), tuple(self._receipts)
+
+    def tail(self, stream: Stream, after: int) -> tuple[int, bytes]:
+        """The last bytes past that offset of the job's whole stream, and where they begin. Blocks."""
+        start = self._start.head(stream).length
+        try:
+            with self.path(stream).open("rb") as file:
+                length = os.fstat(file.fileno()).st_size
+                position = min(max(after - start, length - MAX_TAIL_BYTES, 0), length)
+                return start + position, os.pread(file.fileno(), MAX_TAIL_BYTES, position)
+        except OSError:
+            return after, b""
+
+    async def _extend(self, epoch: int, stream: Stream, end: int) -> None:
+        head = self._heads[stream]
+        begin = head.length - self._start.head(stream).length
+        assert begin <= end, "a checkpoint must never cover output from after its safe point"
+        if begin < end:
+            path = self.path(stream)
+            receipts = await insist(
+                self._job, lambda: self._vault.upload_output(self._job, epoch, stream, head, path, begin, end)
+            )
+            self._receipts += receipts
+            self._heads[stream] = receipts[-1].after
+
+    def _length(self, stream: Stream) -> int:
+        try:
+            return self.path(stream).stat().st_size
+        except FileNotFoundError:
+            return 0  # the command never ran here

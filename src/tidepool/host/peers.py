@@ -1,0 +1,152 @@
+"""Copies on their way to and from other hosts.
+
+A peer is let in only for a transfer that the controller has ordered, and only if that order names it.
+"""
+
+import asyncio
+import logging
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
+from dataclasses import dataclass, field
+
+import aiohttp
+from aiohttp import web
+
+from tidepool.checkpoint import transfer
+from tidepool.checkpoint.errors import TransferError
+from tidepool.host.core.events import TransferEnded
+from tidepool.host.pipe import STALL_SECONDS, Pacer, Socket, open_pipe
+from tidepool.host.shelf import Shelf
+from tidepool.host.tasks import Spawn, Tell
+from tidepool.model.fleet import Peer
+from tidepool.model.formats import Format
+from tidepool.model.host_messages import Transfer, TransferFault
+from tidepool.model.ids import JobId
+from tidepool.net.http import require_member
+from tidepool.net.identity import Role, tls_name
+
+log = logging.getLogger(__name__)
+
+COPY_PATH = f"/v{Format.WIRE.version}/copy"
+ORDER_WAIT_SECONDS = 3.0  # the peer's order may have overtaken ours
+DIAL_SECONDS = ORDER_WAIT_SECONDS + 2.0
+_FRAME_BYTES = 2 * transfer.MAX_MESSAGE_BYTES
+
+
+@dataclass
+class _Session:
+    order: Transfer
+    sending: bool
+    pacer: Pacer
+    caller: asyncio.Future[Socket] = field(default_factory=asyncio.Future)
+    task: asyncio.Task[None] = field(init=False)
+
+    @property
+    def peer(self) -> Peer:
+        return self.order.target if self.sending else self.order.source
+
+    @property
+    def dials(self) -> bool:
+        source_dials = self.order.target.address is not None or self.order.source.address is None
+        return source_dials == self.sending
+
+
+class Peers:
+    def __init__(self, http: aiohttp.ClientSession, shelf: Shelf, spawn: Spawn, tell: Tell) -> None:
+        self._http = http
+        self._shelf = shelf
+        self._spawn = spawn
+        self._tell = tell
+        self._sessions: dict[tuple[JobId, str], _Session] = {}
+        self._ordered = asyncio.Event()
+
+    def begin(self, order: Transfer, sending: bool) -> None:
+        self._sessions[order.job, order.id] = session = _Session(order, sending, Pacer(order.rate))
+        session.task = self._spawn(self._run(session))
+        self._ordered.set()
+        self._ordered.clear()
+
+    def set_rate(self, job: JobId, transfer_id: str, rate: int) -> None:
+        if session := self._sessions.get((job, transfer_id)):
+            session.pacer.rate = rate
+
+    def cancel(self, job: JobId, transfer_id: str) -> None:
+        if session := self._sessions.pop((job, transfer_id), None):
+            session.task.cancel()
+
+    async def answer(self, request: web.Request) -> web.StreamResponse:
+        peer = require_member(request, Role.HOST)
+        key = (request.query.get("job", ""), request.query.get("id", ""))
+        with suppress(TimeoutError):
+            async with asyncio.timeout(ORDER_WAIT_SECONDS):
+                while key not in self._sessions:
+                    await self._ordered.wait()
+        session = self._sessions.get(key)
+        if not session or session.peer.name != peer.name or session.dials or session.caller.done():
+            raise web.HTTPForbidden(text="This host has no order for that transfer with you.")
+        socket = web.WebSocketResponse(max_msg_size=_FRAME_BYTES, compress=False)
+        try:
+            await socket.prepare(request)
+        except ConnectionError:
+            raise web.HTTPGone from None
+        if not session.caller.done():
+            session.caller.set_result(socket)
+            await asyncio.wait([session.task])
+        return socket
+
+    async def _run(self, session: _Session) -> None:
+        order, store = session.order, self._shelf.store
+        await self._shelf.open_for(order.job)
+        used_before = store.used(order.job)
+        try:
+            async with self._connect(session) as socket, open_pipe(socket, session.pacer) as pipe:
+                # The core hears before the socket is closed, which may take a while.
+                self._end(session, await self._move(session, pipe), used_before)
+        except (OSError, aiohttp.ClientError) as error:
+            log.info(
+                "Job %s: no connection with %s: %s", order.job, session.peer.name, str(error) or "timeout"
+            )
+            refused = isinstance(error, aiohttp.WSServerHandshakeError) or not session.dials
+            self._end(session, TransferFault.BROKEN if refused else TransferFault.UNREACHABLE, used_before)
+
+    async def _move(self, session: _Session, pipe: transfer.Pipe) -> TransferFault | None:
+        order = session.order
+        move = transfer.send if session.sending else transfer.receive
+        try:
+            with self._shelf.noticing_damage(order.job):
+                await move(self._shelf.store, order.job, order.checkpoint, pipe)
+        except (TransferError, OSError) as error:
+            log.info("Job %s: the transfer with %s failed: %s", order.job, session.peer.name, error)
+            return error.fault if isinstance(error, TransferError) else TransferFault.BROKEN
+        except asyncio.CancelledError:
+            self._end(session, TransferFault.BROKEN, 0)  # the copy may have arrived just in time
+            raise
+        return None
+
+    def _end(self, session: _Session, fault: TransferFault | None, used_before: int) -> None:
+        order = session.order
+        current = self._sessions.get((order.job, order.id)) is session
+        if current:
+            del self._sessions[order.job, order.id]
+        if not session.sending and order.checkpoint in self._shelf.store.versions(order.job):
+            copy = self._shelf.describe(order.job, order.checkpoint, used_before)
+            self._tell(TransferEnded(order.job, order.id, None, copy))
+        elif current:
+            self._tell(TransferEnded(order.job, order.id, fault))
+
+    @asynccontextmanager
+    async def _connect(self, session: _Session) -> AsyncIterator[Socket]:
+        order, peer = session.order, session.peer
+        if not session.dials:
+            yield await asyncio.wait_for(session.caller, STALL_SECONDS)
+            return
+        if peer.address is None:
+            raise ConnectionError("neither host can be dialled")
+        async with asyncio.timeout(DIAL_SECONDS):
+            socket = await self._http.ws_connect(
+                f"https://{peer.address}{COPY_PATH}",
+                params={"job": order.job, "id": order.id},
+                server_hostname=tls_name(Role.HOST, peer.name),
+                max_msg_size=_FRAME_BYTES,
+            )
+        yield socket

@@ -1,0 +1,107 @@
+"""A websocket between two hosts, as the pipe of one transfer: paced, and quick to notice a lost peer."""
+
+import asyncio
+import time
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
+from typing import TypeAlias
+
+import aiohttp
+from aiohttp import web
+
+STALL_SECONDS = 10.0
+_KEEP_ALIVE_SECONDS = STALL_SECONDS / 4  # a peer that is syncing a large copy has nothing else to say
+_QUEUED_MESSAGES = 4
+_BURST_SECONDS = 0.02  # makes up for sleeping too long
+_RATE_CHECK_SECONDS = 0.25
+
+Socket: TypeAlias = web.WebSocketResponse | aiohttp.ClientWebSocketResponse
+
+
+class Pacer:
+    def __init__(self, rate: int) -> None:
+        self.rate = rate  # may be changed at any time
+        self._owed_bytes = 0.0
+        self._paid_at = time.monotonic()
+
+    async def admit(self, size: int) -> None:
+        """Waits until what was admitted before has had its time."""
+        while True:
+            now, rate = time.monotonic(), max(self.rate, 1)
+            self._owed_bytes = max(self._owed_bytes - (now - self._paid_at) * rate, -_BURST_SECONDS * rate)
+            self._paid_at = now
+            if self._owed_bytes <= 0:
+                self._owed_bytes += size
+                return
+            await asyncio.sleep(min(self._owed_bytes / rate, _RATE_CHECK_SECONDS))
+
+
+class SocketPipe:
+    def __init__(self, socket: Socket, pacer: Pacer) -> None:
+        self._socket = socket
+        self._pacer = pacer
+        self._arrived: asyncio.Queue[bytes | None] = asyncio.Queue()
+        self._space = asyncio.Semaphore(_QUEUED_MESSAGES)
+        self._reader = asyncio.create_task(self._read())
+        self._keeper = asyncio.create_task(self._keep_alive())
+
+    async def send(self, message: bytes, /) -> None:
+        # A write to a peer that has vanished may block for many minutes. The reader knows sooner.
+        writer = asyncio.create_task(self._write(message))
+        try:
+            await asyncio.wait([writer, self._reader], return_when=asyncio.FIRST_COMPLETED)
+            if not (writer.done() and writer.result()):
+                raise ConnectionError("the peer is gone or silent")
+        finally:
+            writer.cancel()
+
+    async def receive(self) -> bytes:
+        message = await self._arrived.get()
+        if message is None:
+            self._arrived.put_nowait(None)
+            raise ConnectionError("the peer is gone or silent")
+        self._space.release()
+        return message
+
+    async def close(self) -> None:
+        self._reader.cancel()
+        self._keeper.cancel()
+        await asyncio.wait([self._reader, self._keeper])
+        with suppress(TimeoutError, OSError):
+            async with asyncio.timeout(STALL_SECONDS):
+                await self._socket.close()
+
+    async def _write(self, message: bytes) -> bool:
+        await self._pacer.admit(len(message))
+        try:
+            await self._socket.send_bytes(message)
+        except (OSError, aiohttp.ClientError):
+            return False
+        return True
+
+    async def _read(self) -> None:
+        with suppress(OSError, aiohttp.ClientError):  # TimeoutError is one
+            while True:
+                async with asyncio.timeout(STALL_SECONDS):
+                    frame = await self._socket.receive()
+                if frame.type is aiohttp.WSMsgType.BINARY:
+                    await self._space.acquire()
+                    self._arrived.put_nowait(frame.data)
+                elif frame.type is not aiohttp.WSMsgType.TEXT:
+                    break
+        self._arrived.put_nowait(None)
+
+    async def _keep_alive(self) -> None:
+        with suppress(OSError, aiohttp.ClientError):
+            while True:
+                await asyncio.sleep(_KEEP_ALIVE_SECONDS)
+                await self._socket.send_str("")
+
+
+@asynccontextmanager
+async def open_pipe(socket: Socket, pacer: Pacer) -> AsyncIterator[SocketPipe]:
+    pipe = SocketPipe(socket, pacer)
+    try:
+        yield pipe
+    finally:
+        await pipe.close()

@@ -1,0 +1,103 @@
+"""From a still directory to a proposal, and from a saved checkpoint back to a directory."""
+
+import logging
+from contextlib import ExitStack
+
+import msgspec
+
+from tidepool.checkpoint import store
+from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom
+from tidepool.host.core import effects, events
+from tidepool.host.runtime.interface import OutputPositions, Sandbox
+from tidepool.host.tasks import in_thread, uninterrupted
+from tidepool.host.workplace import Workplace
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.job import Checkpoint, Output, Proposal, SegmentReceipt
+
+log = logging.getLogger(__name__)
+
+FREEZE_ATTEMPTS = 3
+
+
+async def restore(place: Workplace, origin: Checkpoint) -> None:
+    shelf = place.services.shelf
+    with shelf.noticing_damage(place.job):
+        covered = await in_thread(shelf.store.materialise, place.job, origin, place.directory)
+    if covered != _covering(place.order.record.output):
+        raise TidepoolError(Code.INVALID, "The saved checkpoint does not go with the committed output.")
+
+
+class Save(ExitStack):
+    """One `Capture` order: `take` or `take_frozen`, then `finish`. Leaving the block frees what is left."""
+
+    def __init__(self, place: Workplace, order: effects.Capture) -> None:
+        super().__init__()
+        self._place = place
+        self._order = order
+        self._shelf = place.services.shelf
+        self._used_before = self._shelf.store.used(place.job)
+        self._taken: tuple[store.Capture, OutputPositions] | None = None
+
+    async def take_frozen(self, sandbox: Sandbox) -> None:
+        for _ in range(FREEZE_ATTEMPTS):
+            positions = await sandbox.freeze()
+            if positions is None:
+                return
+            await self.take(positions)
+            if self._taken is None or await sandbox.stayed_frozen():
+                return
+            self.discard()
+
+    async def take(self, positions: OutputPositions) -> None:
+        place = self._place
+
+        def capture() -> store.Capture:
+            taken = self._shelf.store.capture(place.job, place.directory, self._order.base)
+            self.callback(taken.close)
+            return taken
+
+        try:
+            async with place.reading:
+                self._taken = await in_thread(capture), positions
+        except (NoRoom, BadCopy) as error:
+            log.warning("Job %s: no checkpoint was taken: %s", place.job, error)
+
+    def discard(self) -> None:
+        self._taken = None
+        self.close()
+
+    async def finish(self, pause_seconds: float) -> None:
+        place, order = self._place, self._order
+        if self._taken:
+            capture, positions = self._taken
+            output, receipts = await place.spool.upload(order.epoch, positions, order.committed)
+            try:
+                # Whatever the store comes to list, the core must hear of, or nobody would delete it.
+                return await uninterrupted(self._seal(capture, output, receipts, pause_seconds))
+            except (NoRoom, NoCopy, BadCopy) as error:
+                log.warning("Job %s: checkpoint %d was not kept: %s", place.job, order.number, error)
+        return place.services.tell(events.CaptureFailed(place.job, place.ticket))
+
+    async def _seal(
+        self, capture: store.Capture, output: Output, receipts: tuple[SegmentReceipt, ...], pause: float
+    ) -> None:
+        order, shelf = self._order, self._shelf
+        with shelf.noticing_damage(order.job):
+            sealed = await in_thread(shelf.store.seal, capture, order.epoch, order.number, _covering(output))
+        proposal = Proposal(
+            checkpoint=sealed.checkpoint,
+            output=output,
+            receipts=receipts,
+            size=sealed.size,
+            delta_size=sealed.delta_size,
+            pause_seconds=pause,
+            ran_seconds=order.ran_seconds,
+            end=order.end,
+        )
+        copy = shelf.describe(order.job, sealed.checkpoint, self._used_before)
+        self._place.services.tell(events.Captured(order.job, order.ticket, proposal, copy))
+
+
+def _covering(output: Output) -> bytes:
+    """What a root hash covers besides the directory, so that state and output cannot be mixed up (rule 4)."""
+    return msgspec.msgpack.encode(output)

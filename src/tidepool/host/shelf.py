@@ -1,0 +1,96 @@
+"""The copy store as the agent uses it: off the event loop, and with the core told of every change."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+
+from tidepool.checkpoint.store import CopyStore
+from tidepool.host.core.events import Copy, CopyDamaged
+from tidepool.host.tasks import Spawn, Tell, in_thread
+from tidepool.model.ids import JobId
+from tidepool.model.job import Checkpoint
+
+log = logging.getLogger(__name__)
+
+SWEEP_EVERY_SECONDS = 600.0
+
+
+async def verify_what_is_left(store: CopyStore) -> list[tuple[JobId, Copy]]:
+    """An earlier run's copies that are still good (rule 15)."""
+    for job in store.jobs():
+        for checkpoint in store.unverified(job):
+            await in_thread(_is_good, store, job, checkpoint)
+    return [
+        (job, Copy(checkpoint, store.used(job), 0))
+        for job in store.jobs()
+        for checkpoint in store.versions(job)
+    ]
+
+
+class Shelf:
+    def __init__(self, store: CopyStore, spawn: Spawn, tell: Tell, is_held: Callable[[JobId], bool]) -> None:
+        self.store = store
+        self._spawn = spawn
+        self._tell = tell
+        self._is_held = is_held
+        self._clearing: dict[JobId, asyncio.Task[None]] = {}
+
+    def describe(self, job: JobId, checkpoint: Checkpoint, used_before: int) -> Copy:
+        used = self.store.used(job)
+        return Copy(checkpoint, used, max(used - used_before, 0))
+
+    @contextmanager
+    def noticing_damage(self, job: JobId) -> Iterator[None]:
+        """Any reader may find a copy rotten, and the store then stops listing it."""
+        before = self.store.versions(job)
+        try:
+            yield
+        finally:
+            for checkpoint in before:
+                if checkpoint not in self.store.versions(job):
+                    self._tell(CopyDamaged(job, checkpoint))  # means nothing if the core has dropped it
+
+    async def verify(self, job: JobId, checkpoint: Checkpoint) -> None:
+        if not await in_thread(_is_good, self.store, job, checkpoint):
+            self._tell(CopyDamaged(job, checkpoint))
+
+    def drop(self, job: JobId, checkpoint: Checkpoint) -> None:
+        if self._is_held(job):
+            self._spawn(_delete(job, lambda: self.store.drop(job, checkpoint)))
+        else:
+            self._clear(job)
+
+    async def open_for(self, job: JobId) -> None:
+        """Call before adding to a job, so that no deletion decided earlier can take the new copy."""
+        if clearing := self._clearing.get(job):
+            await asyncio.wait([clearing])
+
+    async def keep_swept(self) -> None:
+        """Deletes remains that the host does not vouch for, once no transfer has come to resume them."""
+        idle: set[JobId] = set()
+        while True:
+            await asyncio.sleep(SWEEP_EVERY_SECONDS)
+            was_idle, idle = idle, {job for job in self.store.jobs() if not self._is_held(job)}
+            for job in idle & was_idle:
+                self._clear(job)
+
+    def _clear(self, job: JobId) -> None:
+        if job not in self._clearing:
+            self._clearing[job] = task = self._spawn(_delete(job, lambda: self.store.drop_job(job)))
+            task.add_done_callback(lambda _: self._clearing.pop(job))
+
+
+def _is_good(store: CopyStore, job: JobId, checkpoint: Checkpoint) -> bool:
+    try:
+        return store.verify(job, checkpoint)
+    except OSError as error:
+        log.warning("Job %s: cannot read checkpoint %d: %s", job, checkpoint.number, error)
+        return False
+
+
+async def _delete(job: JobId, deletion: Callable[[], None]) -> None:
+    try:
+        await in_thread(deletion)
+    except OSError as error:
+        log.warning("Job %s: cannot delete a copy: %s", job, error)

@@ -1,0 +1,34 @@
+"""Waiting for work that must not be left half done."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Coroutine
+from typing import Any, ParamSpec, TypeAlias, TypeVar
+
+from tidepool.host.core.events import Event
+
+Arguments = ParamSpec("Arguments")
+Result = TypeVar("Result")
+
+Spawn: TypeAlias = Callable[[Coroutine[Any, Any, None]], "asyncio.Task[None]"]  # into the agent's task group
+Tell: TypeAlias = Callable[[Event], None]  # the core, whose effects have been set going when this returns
+
+
+async def uninterrupted(work: Awaitable[Result]) -> Result:
+    """If the caller is cancelled, the work still finishes before the cancellation goes on."""
+    task = asyncio.ensure_future(work)
+    cancellation: asyncio.CancelledError | None = None
+    while not task.done():
+        try:
+            await asyncio.wait([task])
+        except asyncio.CancelledError as error:
+            cancellation = error
+    if cancellation:
+        raise cancellation from (None if task.cancelled() else task.exception())
+    return task.result()
+
+
+async def in_thread(
+    function: Callable[Arguments, Result], *args: Arguments.args, **kwargs: Arguments.kwargs
+) -> Result:
+    """A thread cannot be cancelled, so whoever cleans up after this must not start until it is over."""
+    return await uninterrupted(asyncio.to_thread(function, *args, **kwargs))

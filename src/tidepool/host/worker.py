@@ -1,0 +1,191 @@
+"""Does what the core orders for one instance."""
+
+import asyncio
+import errno
+import logging
+import time
+from collections.abc import Awaitable, Callable
+from typing import assert_never
+
+from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom
+from tidepool.checkpoint.tree import remove_tree
+from tidepool.host.core import effects, events
+from tidepool.host.ending import upload_end
+from tidepool.host.runtime.interface import Launch, Sandbox
+from tidepool.host.saving import Save, restore
+from tidepool.host.tasks import in_thread, uninterrupted
+from tidepool.host.workplace import Workplace
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import task_of
+from tidepool.model.job import Cause, Outcome, Stream
+
+log = logging.getLogger(__name__)
+
+_HOST_IS_FULL = (errno.ENOSPC, errno.EDQUOT, errno.ENOMEM)
+
+
+class Worker:
+    def __init__(self, place: Workplace) -> None:
+        self.place = place
+        self._services = place.services
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._sandbox: Sandbox | None = None
+        self._prepared = self._due = self._killed = False
+        self._paused_at = 0.0
+        self._may_go_on = asyncio.Event()
+
+    def do(self, effect: effects.InstanceWork) -> None:
+        match effect:
+            case effects.MakeCandidate():
+                self._begin(self._prepare)
+            case effects.Start():
+                self._begin(lambda: self._run(effect.epoch))
+            case effects.SetDue():
+                self._due = True
+                self._begin(lambda: self._show_due(effect))
+            case effects.Continue():
+                self._may_go_on.set()
+            case effects.Capture():
+                self._due = False
+                self._begin(lambda: self._save_end(effect) if effect.end else self._save(effect))
+            case effects.UploadEnd():
+                self._begin(lambda: self._upload_end(effect))
+            case effects.Kill():
+                self._killed = True
+                self._begin(self._kill)
+            case effects.Remove():
+                self._killed = True
+                for task in self._tasks:
+                    task.cancel()
+                self._services.spawn(self._remove())
+            case _:
+                assert_never(effect)
+
+    def _begin(self, work: Callable[[], Awaitable[None]]) -> None:
+        task = self._services.spawn(self._guard(work))
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+    async def _guard(self, work: Callable[[], Awaitable[None]]) -> None:
+        try:
+            await work()
+        except (TidepoolError, OSError) as error:
+            self._stop(Outcome(_cause_of(error, self._prepared), detail=str(error)))
+
+    def _stop(self, outcome: Outcome) -> None:
+        log.info(
+            "Job %s: stopped (%s) %s", self.place.job, outcome.cause, outcome.detail or outcome.exit_code
+        )
+        self._services.tell(events.Stopped(self.place.job, self.place.ticket, outcome))
+
+    async def _prepare(self) -> None:
+        place, services = self.place, self._services
+        await services.shelf.open_for(place.job)
+        await in_thread(place.directory.mkdir, parents=True)
+        if origin := place.order.record.checkpoint:
+            await restore(place, origin)
+        else:
+            await services.runtime.lay_inputs(
+                place.order.spec, place.directory, lambda into: services.inputs.unpack(place.order, into)
+            )
+        self._prepared = True
+        services.tell(events.Prepared(place.job, place.ticket))
+
+    async def _run(self, epoch: int) -> None:
+        sandbox = await uninterrupted(self._start(epoch))
+        while not self._killed:
+            event = await sandbox.next_event()
+            if self._killed:
+                break
+            if isinstance(event, Outcome):
+                self._stop(event)
+                break
+            self._paused_at = time.monotonic()
+            self._may_go_on.clear()
+            self._services.tell(events.SafePoint(self.place.job, self.place.ticket))
+            await self._may_go_on.wait()
+            if not self._killed:
+                await sandbox.resume()
+        await sandbox.kill()
+
+    async def _start(self, epoch: int) -> Sandbox:
+        place, record = self.place, self.place.order.record
+        number = record.checkpoint.number if record.checkpoint else 0
+        log.info("Job %s: starting epoch %d from checkpoint %d", place.job, epoch, number)
+        launch = Launch(
+            job=place.job,
+            task=task_of(place.job),
+            epoch=epoch,
+            checkpoint=number,
+            spec=place.order.spec,
+            limits=record.needs,
+            directory=place.directory,
+            scratch=place.folder / "scratch",
+            stdout=place.spool.path(Stream.STDOUT),
+            stderr=place.spool.path(Stream.STDERR),
+        )
+        self._sandbox = sandbox = await self._services.runtime.start(launch)
+        sandbox.set_wanted(True)  # the core judges each one, by how rarely they come
+        if self._due:
+            sandbox.set_due(True)
+        return sandbox
+
+    async def _show_due(self, order: effects.SetDue) -> None:
+        await in_thread(self._services.shelf.store.warm, order.job, order.base)
+        if self._sandbox and self._due:
+            self._sandbox.set_due(True)
+
+    async def _save(self, order: effects.Capture) -> None:
+        assert self._sandbox is not None
+        self._sandbox.set_due(False)
+        with Save(self.place, order) as save:
+            await save.take_frozen(self._sandbox)
+            if self._killed:
+                save.discard()  # the end's upload may already have passed this safe point
+            self._may_go_on.set()
+            await save.finish(time.monotonic() - self._paused_at)
+
+    async def _save_end(self, order: effects.Capture) -> None:
+        await self._kill()
+        with Save(self.place, order) as save:
+            await save.take(self.place.spool.positions())
+            await save.finish(0.0)
+
+    async def _upload_end(self, order: effects.UploadEnd) -> None:
+        await self._kill()
+        ending = await upload_end(self.place, order)
+        self._services.tell(events.EndUploaded(order.job, order.ticket, ending))
+
+    async def _kill(self) -> None:
+        if self._sandbox:
+            await self._sandbox.kill()
+
+    async def _remove(self) -> None:
+        await uninterrupted(self._clear_away())
+
+    async def _clear_away(self) -> None:
+        try:
+            await self._kill()
+            if self._tasks:
+                await asyncio.wait(self._tasks)
+            await self._kill()  # it may have been starting
+            await in_thread(remove_tree, self.place.folder)
+        except OSError as error:
+            log.warning("Job %s: cannot remove %s: %s", self.place.job, self.place.folder, error)
+
+
+def _cause_of(error: TidepoolError | OSError, prepared: bool) -> Cause:
+    match error:
+        case OSError():
+            return Cause.LOST if error.errno in _HOST_IS_FULL else Cause.HOST_FAULT
+        case NoRoom():
+            return Cause.NO_ROOM
+        case BadCopy() | NoCopy():
+            return Cause.BAD_COPY
+        case TidepoolError(code=Code.OVER_QUOTA):
+            return Cause.OVER_QUOTA
+        case TidepoolError(code=Code.TOO_LARGE):
+            return Cause.DISK_LIMIT
+        case TidepoolError(code=Code.INVALID | Code.NOT_FOUND) if not prepared:
+            return Cause.CANNOT_START
+    return Cause.HOST_FAULT

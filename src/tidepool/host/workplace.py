@@ -1,0 +1,38 @@
+"""Where one instance lives, and what all of a host's instances share."""
+
+import asyncio
+from dataclasses import dataclass
+from pathlib import Path
+
+from tidepool.host.inputs import Inputs
+from tidepool.host.output import Spool
+from tidepool.host.runtime.interface import Runtime
+from tidepool.host.shelf import Shelf
+from tidepool.host.tasks import Spawn, Tell
+from tidepool.host.vault import VaultClient
+from tidepool.model.host_messages import Prepare
+from tidepool.model.ids import Ticket
+
+
+@dataclass(frozen=True)
+class Services:
+    work: Path
+    runtime: Runtime
+    shelf: Shelf
+    inputs: Inputs
+    vault: VaultClient
+    spawn: Spawn
+    tell: Tell
+
+
+class Workplace:
+    def __init__(self, services: Services, ticket: Ticket, order: Prepare) -> None:
+        self.services = services
+        self.job = order.job
+        self.ticket = ticket
+        self.order = order
+        self.folder = services.work / ticket
+        self.directory = self.folder / "state"
+        self.spool = Spool(order.job, self.folder, order.record.output, services.vault)
+        # Whoever reads the directory may briefly change its modes, which another reader must not see.
+        self.reading = asyncio.Lock()
