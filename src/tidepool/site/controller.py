@@ -120,7 +120,7 @@ class ControllerCore:
         hello: Hello,
         now: float,
     ) -> None:
-        """`name` and `campus` come from the host's certificate, and `address` is where peers would dial it."""
+        """`name` and `campus` come from the host's certificate. `address` is where peers would dial it."""
         self._notice_lag(now)
         core = self._campuses.get(campus)
         host = core.host(name) if core else None
@@ -199,8 +199,8 @@ class ControllerCore:
                 for session in list(self._open.values()):
                     self._dismiss(session, TurnAway("This controller has lost touch with the brokers."))
         for name in self._liveness.check(now):
-            if session := self._sessions.get(name):
-                session.campus.host_silent(session.host, session.heard_at, now)
+            if silent := self._sessions.get(name):
+                silent.campus.host_silent(silent.host, silent.heard_at, now)
 
     def _notice_lag(self, now: float) -> None:
         if self._liveness.lagged(now):

@@ -87,7 +87,7 @@ class Copies:
         self._set_targets(job, [], None)
 
     def _best_have_it(self, job: Job, vouched: list[Host]) -> bool:
-        """A third holder is of use only if it is current, so a save waits for one that needs just the delta."""
+        """A third holder is of use only if current, so a save waits for one that needs just the delta."""
         return all(
             target in vouched or not (target.in_touch and target.has_copy(job.id, job.record.checkpoint))
             for target in job.targets

@@ -41,13 +41,13 @@ log = logging.getLogger(__name__)
 
 
 async def run(folder: Folder) -> None:
-    async with client_session(client_context(folder.credentials), folder.source_ip) as session:
-        async with asyncio.TaskGroup() as tasks:
-            controller = Controller(folder, session, tasks)
-            app = web.Application()
-            app.router.add_get("/host", controller.serve_host)
-            async with serve(app, folder.listen, server_context(folder.credentials)):
-                await controller.act()
+    session = client_session(client_context(folder.credentials), folder.source_ip)
+    async with session, asyncio.TaskGroup() as tasks:
+        controller = Controller(folder, session, tasks)
+        app = web.Application()
+        app.router.add_get("/host", controller.serve_host)
+        async with serve(app, folder.listen, server_context(folder.credentials)):
+            await controller.act()
 
 
 class Controller:
@@ -170,7 +170,7 @@ class Controller:
                 self._tasks.create_task(self._dial(address))
 
     async def _dial(self, address: Address) -> None:
-        """Every broker is tried at once, so that one that is paused delays nothing. Only the leader accepts."""
+        """Every broker is tried at once, so that a paused one delays nothing. Only the leader accepts."""
         while address in self._known.addresses:
             await self._leaderless.wait()
             try:

@@ -86,7 +86,7 @@ class Tending:
         return job.record.saved is not None and bool(self._desk.sources(job, job.record.saved.checkpoint))
 
     def _finish_save(self, job: Job, runner: Host) -> bool:
-        """A checkpoint that got out before its runner went is worth saving, if that is quicker than the work."""
+        """A checkpoint that got out before its runner went is saved, if that is quicker than the work."""
         if job.proposal is None:
             return False
         give_up_at = runner.since + (job.captured_at - job.safe_at)
