@@ -119,6 +119,7 @@ class Saved(Struct, frozen=True):
     size: int
     at: float  # wall clock, for people only
     end: Outcome | None = None
+    ran_seconds: float = 0.0  # of the instance that saved it, at the safe point
 
 
 class Placement(Struct, frozen=True, array_like=True):
