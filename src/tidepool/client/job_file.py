@@ -31,11 +31,11 @@ def architecture_name(text: str) -> str:
 class JobFile(Struct, frozen=True):
     """None is a setting that was not given."""
 
-    command: tuple[str | int, ...] | None = None
+    command: tuple[object, ...] | None = None
     name: str | None = None
     inputs: tuple[str, ...] = ()
     results: tuple[str, ...] | None = None
-    env: dict[str, str | int] = {}
+    env: dict[str, object] = {}
     array: int | None = None
     memory: Size | None = None
     disk: Size | None = None
@@ -78,6 +78,10 @@ class JobFile(Struct, frozen=True):
 class _CheckedJobFile(JobFile, frozen=True):
     def __post_init__(self) -> None:
         """One setting at a time, so that a refusal can name its line."""
+        for key, words in (("command", self.command or ()), ("env", self.env.values())):
+            for word in words:
+                if type(word) not in (str, int):  # 1.10 would become "1.1"
+                    raise BadValue((key,), f"`{key}`: write {word!s:.40} as text in quotes.")
         for key, value in self._settings().items():
             try:
                 check_spec(JobSpec(**{"command": ("true",), key: value}))

@@ -1,6 +1,6 @@
 """The JSON API in one table, from which the broker serves it, the client calls it and OpenAPI describes it.
 
-A POST carries its request as a JSON body, and any other method as query parameters. Every one can be repeated.
+A POST carries its request as a JSON body, and any other method as query parameters. All can be repeated.
 """
 
 from dataclasses import dataclass

@@ -1,0 +1,122 @@
+import platform
+
+import pytest
+
+from tidepool.client import TidepoolError
+from tidepool.client.inputs import input_sources
+from tidepool.client.job_file import JobFile, architecture_name, read_job_file
+from tidepool.model.spec import GIB, JobSpec
+
+FULL = """\
+command = ["python3", "données.py", 7]
+name = "sweep"
+results = ["out/*.csv"]
+array = 3
+memory = "4GB"
+disk = "10 gb"
+cores = 2
+labels = ["gpu"]
+architecture = "arm64"
+time_limit = "1h30m"
+retries = 1
+checkpoint_every = "15m"
+checkpoint_signal = "usr1"
+runtime = "process"
+
+[env]
+THREADS = 4
+"""
+
+
+@pytest.fixture
+def read(tmp_path):
+    def read(content):
+        path = tmp_path / "job.toml"
+        path.write_bytes(content if isinstance(content, bytes) else content.encode())
+        return read_job_file(path)
+
+    return read
+
+
+def test_every_key_reaches_the_spec(read):
+    assert read(FULL).spec() == JobSpec(
+        command=("python3", "données.py", "7"),
+        name="sweep",
+        results=("out/*.csv",),
+        env={"THREADS": "4"},
+        array=3,
+        memory=4 * GIB,
+        disk=10 * GIB,
+        cores=2,
+        labels=("gpu",),
+        architecture="aarch64",
+        time_limit=5400,
+        retries=1,
+        checkpoint_every=900,
+        checkpoint_signal="SIGUSR1",
+    )
+
+
+def test_a_command_alone_gets_the_default_size_and_this_architecture(read):
+    spec = read('command = ["true"]').spec()
+    assert (spec.memory, spec.disk) == (2 * GIB, 6 * GIB)
+    assert spec.architecture == architecture_name(platform.machine())
+
+
+def test_a_file_saved_on_windows_reads_like_any_other(read):
+    assert read(FULL.replace("\n", "\r\n").encode("utf-8-sig")) == read(FULL)
+
+
+@pytest.mark.parametrize("size", ["2GB", "2 gb", "2G", "2GiB", "2048MB"])
+def test_sizes_have_many_spellings(read, size):
+    assert read(f'memory = "{size}"').memory == 1 << 31
+
+
+@pytest.mark.parametrize(
+    ("line", "advice"),
+    [
+        ('memroy = "2GB"', "`memory`"),
+        ('checkpoint-every = "2m"', "`checkpoint_every`"),
+        ("memory = 2048", "no unit"),
+        ("time_limit = 60", "no unit"),
+        ("memory = 2GB", "not valid TOML"),
+        ('command = "./run.sh --fast"', "[brackets]"),
+        ("command = []", "must name a program"),
+        ("array = 0", "from 1 to"),
+        ('results = ["../secrets"]', "inside the job's directory"),
+        ('checkpoint_signal = "KILL"', "SIGUSR1"),
+        ('inputs = [""]', "empty"),
+        ("env = { RATE = 1.10 }", "text in quotes"),
+    ],
+)
+def test_a_mistake_is_refused_with_its_line_and_a_remedy(read, line, advice):
+    with pytest.raises(TidepoolError, match="line 3") as refusal:
+        read(f'# A job\nname = "x"\n{line}\n')
+    assert advice in refusal.value.message
+
+
+def test_flags_win_and_add_to_variables_and_inputs(read, tmp_path):
+    job = read(
+        'command = ["a"]\nretries = 3\ncores = 2\nlabels = ["x"]\n'
+        'inputs = ["run.sh", "data.csv"]\nenv = { A = "1", B = "2" }'
+    ).overridden_by(JobFile(retries=0, labels=("y",), env={"B": "3"}, inputs=("other/data.csv",)))
+    assert (job.command, job.retries, job.cores, job.labels) == (("a",), 0, 2, ("y",))
+    assert job.env == {"A": "1", "B": "3"}
+    assert job.inputs == (str(tmp_path / "run.sh"), "other/data.csv")
+
+
+@pytest.mark.parametrize(
+    ("written", "name", "source"),
+    [("a b/é.txt", "é.txt", "a b/é.txt"), ("a b", "a b", "a b"), ("a b/", ".", "a b"), (".", ".", "")],
+)
+def test_inputs_start_from_the_files_folder_and_land_under_their_base_names(
+    read, tmp_path, written, name, source
+):
+    (tmp_path / "a b").mkdir()
+    (tmp_path / "a b/é.txt").touch()
+    assert dict(input_sources(read(f'inputs = ["{written}"]').inputs)) == {name: tmp_path / source}
+
+
+def test_a_missing_input_is_named(tmp_path):
+    with pytest.raises(TidepoolError, match=r"absent\.dat"):
+        input_sources([tmp_path / "absent.dat"])

@@ -1,0 +1,157 @@
+"""The client against scripted brokers, over real TLS."""
+
+import json
+import socket
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+
+from tidepool.client import Client, ClientConfig, Code, JobSpec, TidepoolError, transport
+from tidepool.client.deployment import init_pool
+from tidepool.config.node_file import NodeFile
+from tidepool.net.tls import server_context
+
+SPEC = JobSpec(("true",))
+SUBMITTED = (200, {"id": "7", "jobs": 1})
+UNAVAILABLE = (503, {"code": "unavailable", "message": "No leader."})
+HANG_UP, CUT_SHORT, SILENCE = "hang up", "cut short", "silence"
+
+
+class Scripted(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+
+    def do_GET(self):
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        self.server.seen.append((self.client_address, self.path, body))
+        step = self.server.script.pop(0) if self.server.script else UNAVAILABLE
+        self.close_connection = isinstance(step, str)
+        if step == SILENCE:
+            self.rfile.read()
+        elif step == CUT_SHORT:
+            self.wfile.write(b'HTTP/1.1 200 OK\r\nContent-Length: 99\r\n\r\n{"id": "1", "jobs": 1}')
+        elif step != HANG_UP:
+            answer = json.dumps(step[1]).encode()
+            self.wfile.write(
+                b"HTTP/1.1 %d X\r\nContent-Length: %d\r\n\r\n%s" % (step[0], len(answer), answer)
+            )
+
+    do_POST = do_GET
+
+
+def found(path):
+    return init_pool(path, "broker", "campus", NodeFile("127.0.0.1:7700"))
+
+
+@pytest.fixture(scope="module")
+def folder(tmp_path_factory):
+    return found(tmp_path_factory.mktemp("pool") / "broker")
+
+
+@pytest.fixture
+def broker(folder):
+    servers = []
+
+    def start(*script, identity=folder):
+        server = ThreadingHTTPServer(("127.0.0.1", 0), Scripted)
+        context = server_context(identity.credentials, members_only=False)
+        server.socket = context.wrap_socket(server.socket, server_side=True)
+        server.script, server.seen = list(script), []
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        servers.append(server)
+        return server
+
+    yield start
+    for server in servers:
+        server.shutdown()
+        server.server_close()
+
+
+@pytest.fixture
+def client_of(folder):
+    clients = []
+
+    def connect(*brokers, **options):
+        ports = [getattr(broker, "socket", broker).getsockname()[1] for broker in brokers]
+        config = ClientConfig(tuple(f"127.0.0.1:{port}" for port in ports), "t", folder.pool_keys().authority)
+        clients.append(Client(config, **options))
+        return clients[-1]
+
+    yield connect
+    for client in clients:
+        client.close()
+
+
+def test_a_lost_acknowledgement_is_repeated_elsewhere_with_the_same_key(broker, client_of):
+    first, second = broker(HANG_UP, CUT_SHORT), broker(UNAVAILABLE, UNAVAILABLE, SUBMITTED)
+    assert client_of(first, second).submit(SPEC) == "7"
+    keys = [json.loads(body)["key"] for _, _, body in first.seen + second.seen]
+    assert len(keys) >= 4
+    assert keys[0] and set(keys) == {keys[0]}
+
+
+def test_submissions_share_a_connection_but_not_a_key(broker, client_of):
+    server = broker(SUBMITTED, SUBMITTED)
+    client = client_of(server)
+    client.submit(SPEC)
+    client.submit(SPEC)
+    assert len({peer for peer, _, _ in server.seen}) == 1
+    assert len({json.loads(body)["key"] for _, _, body in server.seen}) == 2
+
+
+def test_dead_and_paused_brokers_are_passed_over_in_one_attempt(broker, client_of):
+    with socket.socket() as dead, socket.create_server(("127.0.0.1", 0)) as paused:
+        dead.bind(("127.0.0.1", 0))
+        assert client_of(paused, dead, broker(SUBMITTED), patience=0).submit(SPEC) == "7"
+
+
+def test_a_broker_that_goes_silent_mid_request_is_left(broker, client_of, monkeypatch):
+    monkeypatch.setattr(transport, "FIRST_DEADLINE_SECONDS", 0.3)
+    assert client_of(broker(SILENCE), broker(SUBMITTED, SUBMITTED)).submit(SPEC) == "7"
+
+
+def test_a_refusal_is_final(broker, client_of):
+    server = broker((429, {"code": "overloaded", "message": "The queue is full."}), SUBMITTED)
+    with pytest.raises(TidepoolError, match="queue is full") as refusal:
+        client_of(server).submit(SPEC)
+    assert (refusal.value.code, len(server.seen)) == (Code.OVERLOADED, 1)
+
+
+def test_giving_up_on_a_submission_names_the_key_that_settles_it(broker, client_of):
+    server = broker()
+    with pytest.raises(TidepoolError) as refusal:
+        client_of(server, patience=0.05).submit(SPEC)
+    assert refusal.value.code is Code.UNAVAILABLE
+    assert json.loads(server.seen[0][2])["key"] in refusal.value.message
+
+
+def test_following_outlasts_patience_and_gives_each_byte_once(broker, client_of):
+    server = broker(
+        (200, {"data": "YWI=", "length": 2, "final": False}),
+        HANG_UP,
+        UNAVAILABLE,
+        (200, {"data": "", "length": 2, "final": False}),
+        (200, {"data": "Yw==", "length": 4, "final": True}),
+        (200, {"data": "ZA==", "length": 4, "final": True}),
+    )
+    assert b"".join(client_of(server, patience=0).logs("7", follow=True)) == b"abcd"
+    assert [path.split("offset=")[1][0] for _, path, _ in server.seen] == list("022223")
+
+
+def test_waiting_through_an_outage_ends_at_its_timeout(broker, client_of):
+    with pytest.raises(TimeoutError):
+        client_of(broker()).wait("7", timeout=0.05)
+
+
+def test_the_token_is_never_sent_to_another_pools_broker(broker, client_of, tmp_path):
+    stranger = broker(SUBMITTED, identity=found(tmp_path / "other"))
+    with pytest.raises(TidepoolError, match="not a broker of the pool"):
+        client_of(stranger).submit(SPEC)
+    assert not stranger.seen
+
+
+def test_a_client_file_reads_back_and_keeps_its_token_out_of_logs(folder, tmp_path):
+    config = ClientConfig(("[::1]:7700", "a.example:1"), "s3cret", folder.pool_keys().authority)
+    (tmp_path / "client.toml").write_text(config.to_toml())
+    assert ClientConfig.load(tmp_path / "client.toml") == config
+    assert "s3cret" not in repr(config)
