@@ -8,7 +8,7 @@ import msgspec
 
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import DIGEST_PATTERN, NAME_PATTERN
-from tidepool.model.spec import JobSpec, Resources
+from tidepool.model.spec import Bundle, JobSpec, Resources
 
 MAX_ARRAY = 1_000_000
 MAX_SPEC_BYTES = 128 << 10  # the command, the environment and the rest, encoded
@@ -53,14 +53,18 @@ def check_spec(spec: JobSpec) -> None:
     for label in spec.labels:
         check_name("label", label)
     if spec.inputs:
-        if not re.match(DIGEST_PATTERN, spec.inputs.digest):
-            raise _invalid("inputs must name an uploaded bundle by its digest of 64 hex digits.")
-        check_range("the size of the inputs", spec.inputs.size, 0, MAX_SIZE_BYTES)
+        check_bundle(spec.inputs)
         if spec.inputs.size > spec.disk:
             raise _invalid(
                 f"The inputs take {spec.inputs.size:,} bytes, and the job's disk is {spec.disk:,}. "
                 "Ask for more disk."
             )
+
+
+def check_bundle(bundle: Bundle) -> None:
+    if not re.match(DIGEST_PATTERN, bundle.digest):
+        raise _invalid("inputs must name an uploaded bundle by its digest of 64 hex digits.")
+    check_range("the size of the inputs", bundle.size, 0, MAX_SIZE_BYTES)
 
 
 def check_needs(needs: Resources, time_limit: float | None) -> None:

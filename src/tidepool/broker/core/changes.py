@@ -1,0 +1,278 @@
+"""A controller's changes to a job. Every rule is checked again here, whatever the controller has checked."""
+
+from typing import assert_never
+
+from msgspec.structs import replace
+
+from tidepool.broker.core import endings, transitions
+from tidepool.broker.core.directory import Directory
+from tidepool.broker.core.dispatch import Dispatcher
+from tidepool.broker.core.endings import Verdict
+from tidepool.broker.core.history import Histories
+from tidepool.broker.core.jobs import Jobs, looked_after_by
+from tidepool.broker.core.outbox import Outbox
+from tidepool.broker.core.settings import Clock
+from tidepool.broker.core.storage import Storage
+from tidepool.broker.notary import Notary
+from tidepool.model.fleet import HostInfo
+from tidepool.model.ids import CampusName, HostName
+from tidepool.model.job import (
+    Cause,
+    JobRecord,
+    JobState,
+    Outcome,
+    Output,
+    Placement,
+    Saved,
+    SegmentReceipt,
+    Stream,
+)
+from tidepool.model.site_messages import (
+    Action,
+    Change,
+    Claim,
+    End,
+    HandBack,
+    Hold,
+    JobNews,
+    Note,
+    Save,
+    SetHolders,
+)
+from tidepool.model.spec import JobSpec
+
+MAX_HOLDERS = 64
+
+
+class RefusedError(Exception):
+    """The change breaks a rule. Nothing has been changed."""
+
+
+class Changes:
+    def __init__(
+        self,
+        outbox: Outbox,
+        jobs: Jobs,
+        histories: Histories,
+        directory: Directory,
+        storage: Storage,
+        dispatcher: Dispatcher,
+        notary: Notary,
+        clock: Clock,
+    ) -> None:
+        self._outbox = outbox
+        self._jobs = jobs
+        self._histories = histories
+        self._directory = directory
+        self._storage = storage
+        self._dispatcher = dispatcher
+        self._notary = notary
+        self._clock = clock
+
+    def apply(self, campus: CampusName, change: Change) -> None:
+        found = self._jobs.find(change.job)
+        if found is None:
+            return  # if it was removed, its campus has been sent the final record
+        family, old = found
+        action = change.action
+        try:
+            _check_standing(old, campus, change)
+            new = self._decide(old, family.submission.spec, action)
+        except RefusedError as refusal:
+            self._outbox.send(campus, JobNews(old, answers=change.version, refusal=str(refusal)))
+            return
+        self._outbox.boundary()
+        self._jobs.put(family, old, new, answers=change.version)
+        if old.runner is not new.runner or old.trial is not new.trial:
+            self._histories.follow(old, new, *_account(old, new, action))
+        if isinstance(action, HandBack):
+            self._dispatcher.handed_back(campus, family.demand(new.needs))
+
+    def _decide(self, record: JobRecord, spec: JobSpec, action: Action) -> JobRecord:
+        match action:
+            case Save():
+                return self._save(record, action)
+            case Claim():
+                return self._claim(record, spec, action)
+            case SetHolders():
+                return self._set_holders(record, action)
+            case Note():
+                return _note(record, action)
+            case End():
+                return self._end(record, spec, action)
+            case Hold():
+                return transitions.held(record, action.reason)
+            case HandBack():
+                if record.runner or record.saved:
+                    raise RefusedError("a job with a runner or a saved checkpoint cannot be handed back")
+                return replace(transitions.closed(record, JobState.QUEUED, ""), campus=None)
+            case _:
+                assert_never(action)
+
+    def _save(self, record: JobRecord, save: Save) -> JobRecord:
+        proposal, saved = save.proposal, record.saved
+        runner = _runner_of(record, proposal.checkpoint.epoch)
+        self._host(runner.host)
+        if saved and saved.end:
+            raise RefusedError("the job's end is already saved")
+        if proposal.checkpoint.number != (saved.checkpoint.number if saved else 0) + 1:
+            raise RefusedError("the checkpoint is not the next one")
+        if runner.host in save.holders:
+            raise RefusedError("the runner is not one of the copies")
+        if len({holder.lab for holder in self._holders(save.holders)}) < 2:
+            raise RefusedError("the holders are not in two labs")
+        self._check_chain(record, proposal.receipts, proposal.output)
+        new = replace(
+            record,
+            version=record.version + 1,
+            state=JobState.FINISHING if proposal.end else JobState.RUNNING,
+            reason="",
+            trial=None,
+            saved=Saved(
+                proposal.checkpoint, proposal.size, self._clock.wall, proposal.end, proposal.ran_seconds
+            ),
+            holders=save.holders,
+            output=proposal.output,
+            faults=(),
+        )
+        growth = sum(receipt.after.length - receipt.before.length for receipt in proposal.receipts)
+        if growth and growth > self._storage.quota_left(record.user):
+            return replace(_held_for(new, Outcome(Cause.OVER_QUOTA), 0.0), version=new.version)
+        return new
+
+    def _claim(self, record: JobRecord, spec: JobSpec, claim: Claim) -> JobRecord:
+        host = self._host(claim.host)
+        if claim.origin != record.checkpoint:
+            raise RefusedError("the candidate does not descend from the saved checkpoint")
+        if host.offer and not host.offer.suits(spec):
+            raise RefusedError(f"{host.name} does not suit the job")
+        promotes = _names(record.trial, claim)
+        if _names(record.runner, claim) or (promotes and claim.on_trial):
+            raise RefusedError("that ticket has already been granted an epoch")
+        epoch = record.trial.epoch if record.trial and promotes else record.last_epoch + 1
+        placement = Placement(claim.host, claim.ticket, epoch)
+        if claim.on_trial:
+            return replace(record, version=record.version + 1, trial=placement, last_epoch=epoch)
+        state = JobState.FINISHING if record.saved and record.saved.end else JobState.RUNNING
+        return replace(
+            transitions.closed(record, state, "", claim.ran_seconds),
+            campus=host.campus,
+            epoch=epoch,
+            last_epoch=max(epoch, record.last_epoch),
+            runner=placement,
+        )
+
+    def _set_holders(self, record: JobRecord, change: SetHolders) -> JobRecord:
+        if change.checkpoint != record.checkpoint:
+            raise RefusedError("that is not the saved checkpoint")
+        self._holders(change.holders)
+        return replace(record, version=record.version + 1, holders=change.holders)
+
+    def _end(self, record: JobRecord, spec: JobSpec, end: End) -> JobRecord:
+        host = _runner_of(record, end.epoch).host
+        outcome = end.ending.outcome
+        verdict = endings.judge(record, end, spec.retries, host, self._histories.killed_on(record))
+        reason = endings.describe(outcome, record)
+        if verdict is Verdict.HOLD:
+            return _held_for(record, outcome, end.ran_seconds)
+        if verdict in (Verdict.SUCCEED, Verdict.FAIL):
+            self._host(host)
+            state, reason = (
+                (JobState.SUCCEEDED, "") if verdict is Verdict.SUCCEED else (JobState.FAILED, reason)
+            )
+            return self._with_end(transitions.closed(record, state, reason, end.ran_seconds), end)
+        again = transitions.closed(record, transitions.waiting_state(record), reason, end.ran_seconds)
+        if verdict is Verdict.RETRY:
+            return replace(again, failures=record.failures + 1, faults=())
+        return replace(again, faults=(*record.faults, host)) if verdict is Verdict.BLAME_HOST else again
+
+    def _with_end(self, record: JobRecord, end: End) -> JobRecord:
+        ending = end.ending
+        if ending.output:
+            uncommitted = tuple(
+                receipt
+                for receipt in ending.receipts
+                if receipt.after.length > record.output.head(receipt.stream).length
+            )
+            self._check_chain(record, uncommitted, ending.output)
+        if ending.results and not self._notary.made_results(record.id, ending.results):
+            raise RefusedError("the vault has not vouched for the results")
+        return replace(
+            record,
+            output=ending.output or record.output,
+            exit_code=ending.outcome.exit_code,
+            results=ending.results.bundle if ending.results else None,
+        )
+
+    def _check_chain(self, record: JobRecord, receipts: tuple[SegmentReceipt, ...], goal: Output) -> None:
+        heads = {Stream.STDOUT: record.output.stdout, Stream.STDERR: record.output.stderr}
+        for receipt in receipts:
+            if receipt.before != heads[receipt.stream]:
+                raise RefusedError("the output does not extend what is committed")
+            if not self._notary.made_segment(record.id, receipt):
+                raise RefusedError("the vault has not vouched for the output")
+            heads[receipt.stream] = receipt.after
+        if heads[Stream.STDOUT] != goal.stdout or heads[Stream.STDERR] != goal.stderr:
+            raise RefusedError("the receipts do not lead to that output")
+
+    def _holders(self, names: tuple[HostName, ...]) -> list[HostInfo]:
+        if not 0 < len(names) <= MAX_HOLDERS or len(set(names)) != len(names):
+            raise RefusedError(f"the holders must be 1 to {MAX_HOLDERS} different hosts")
+        return [self._host(name) for name in names]
+
+    def _host(self, name: HostName) -> HostInfo:
+        host = self._directory.usable(name)
+        if host is None:
+            raise RefusedError(f"{name[:80]} is not an enrolled host, or it was revoked")
+        return host
+
+
+def _check_standing(record: JobRecord, campus: CampusName, change: Change) -> None:
+    if record.version != change.version:
+        raise RefusedError("the record has changed")
+    if looked_after_by(record) != campus:
+        raise RefusedError("this campus does not look after the job")
+    if record.state is JobState.HELD and not isinstance(change.action, SetHolders):
+        raise RefusedError("the job is held")
+
+
+def _runner_of(record: JobRecord, epoch: int) -> Placement:
+    if record.runner is None or record.runner.epoch != epoch:
+        raise RefusedError(f"epoch {epoch} is not the runner's")
+    return record.runner
+
+
+def _names(placement: Placement | None, claim: Claim) -> bool:
+    return placement is not None and placement.host == claim.host and placement.ticket == claim.ticket
+
+
+def _note(record: JobRecord, note: Note) -> JobRecord:
+    end_is_saved = record.saved is not None and record.saved.end is not None
+    possible = {
+        JobState.QUEUED: record.saved is None,
+        JobState.RUNNING: record.runner is not None,
+        JobState.RESTORING: True,
+        JobState.STRANDED: True,
+        JobState.FINISHING: record.runner is not None or end_is_saved,
+    }
+    if not possible.get(note.state):
+        raise RefusedError(f"the job cannot be said to be {note.state}")
+    return replace(
+        record,
+        version=record.version + 1,
+        state=JobState.FINISHING if end_is_saved and note.state is JobState.RUNNING else note.state,
+        reason=transitions.clipped(note.reason),
+        trial=None if note.void_trial else record.trial,
+    )
+
+
+def _held_for(record: JobRecord, outcome: Outcome, ran_seconds: float) -> JobRecord:
+    reason = f"{endings.describe(outcome, record)}. {endings.remedy(outcome.cause, record)}"
+    return transitions.held(record, reason, ran_seconds)
+
+
+def _account(old: JobRecord, new: JobRecord, action: Action) -> tuple[str, Outcome | None]:
+    """What became of the old runner, for the history."""
+    if isinstance(action, End):
+        return endings.describe(action.ending.outcome, old), action.ending.outcome
+    return (action.why if isinstance(action, Claim) else new.reason), None

@@ -1,0 +1,127 @@
+"""An owner's hold, release, cancellation and removal of a job, a task or an array.
+
+A change to a whole array may take many batches. Its first write says what is under way, so a broker that
+starts from any of them finishes it.
+"""
+
+from msgspec.structs import replace
+
+from tidepool.broker.core import transitions
+from tidepool.broker.core.admission import require_offered
+from tidepool.broker.core.directory import Directory
+from tidepool.broker.core.family import Family, raised
+from tidepool.broker.core.history import Histories
+from tidepool.broker.core.jobs import Jobs
+from tidepool.broker.core.outbox import Outbox
+from tidepool.broker.core.schema import Sweep
+from tidepool.broker.core.storage import Storage
+from tidepool.model import limits
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import JobId, UserName
+from tidepool.model.job import FINAL_STATES, JobRecord, JobState
+from tidepool.model.views import Affected, ReleaseRequest
+
+_NO_LARGER = ReleaseRequest()
+
+
+class Control:
+    def __init__(
+        self, outbox: Outbox, jobs: Jobs, histories: Histories, directory: Directory, storage: Storage
+    ) -> None:
+        self._outbox = outbox
+        self._jobs = jobs
+        self._histories = histories
+        self._directory = directory
+        self._storage = storage
+
+    def hold(self, user: UserName, job: JobId) -> Affected:
+        return self._apply(*self._jobs.owned(user, job), Sweep(JobState.HELD))
+
+    def cancel(self, user: UserName, job: JobId) -> Affected:
+        return self._apply(*self._jobs.owned(user, job), Sweep(JobState.CANCELLED))
+
+    def release(self, user: UserName, job: JobId, request: ReleaseRequest = _NO_LARGER) -> Affected:
+        family, record = self._jobs.owned(user, job)
+        if request != _NO_LARGER:
+            self._check_limits(family, record, request)
+        return self._apply(family, record, Sweep(JobState.QUEUED, request))
+
+    def remove(self, user: UserName, job: JobId) -> Affected:
+        """Forgets jobs that are over, with their output, results and history."""
+        family, record = self._jobs.owned(user, job)
+        if not FINAL_STATES.issuperset([record.state] if record else family.counts):
+            raise TidepoolError(Code.CONFLICT, f"{job} is not over. Wait for it, or cancel it first.")
+        left = len(family.tasks) - family.removed
+        self._outbox.boundary()
+        if record and left > 1:
+            self._jobs.remove_task(family, record)
+            return Affected(job, 1)
+        self._jobs.remove_family(family)
+        if inputs := family.submission.spec.inputs:
+            self._storage.drop_if_unused(user, inputs.digest)
+        return Affected(job, left)
+
+    def finish_sweeps(self) -> None:
+        for family in self._jobs.families.values():
+            if family.submission.sweep:
+                self._sweep_records(family, family.submission.sweep)
+
+    def _check_limits(self, family: Family, record: JobRecord | None, request: ReleaseRequest) -> None:
+        spec = family.submission.spec
+        now = (record.needs, record.time_limit) if record else (spec.needs, spec.time_limit)
+        needs, time_limit = raised(*now, request)
+        for what, asked, kept in (
+            ("memory", request.memory, needs.memory),
+            ("disk", request.disk, needs.disk),
+            ("cores", request.cores, needs.cores),
+            ("time_limit", request.time_limit, time_limit),
+        ):
+            if asked is not None and asked != kept:
+                raise TidepoolError(
+                    Code.INVALID,
+                    f"A release can only raise a limit, and that would lower {what}. Leave it out.",
+                )
+        limits.check_needs(needs, time_limit)
+        require_offered(family.demand(needs), self._directory)
+
+    def _apply(self, family: Family, record: JobRecord | None, sweep: Sweep) -> Affected:
+        if record:
+            return Affected(record.id, self._change(family, record, sweep))
+        count = sum(jobs for state, jobs in family.counts.items() if _applies(sweep, state))
+        if count:
+            submission = replace(family.submission, sweep=sweep)
+            if _applies(sweep, submission.rest):
+                needs, time_limit = raised(*family.rest_limits, sweep.limits)
+                kept = ReleaseRequest(needs.memory, needs.disk, needs.cores, time_limit)
+                submission = replace(submission, rest=sweep.state, limits=kept)
+            self._outbox.boundary()
+            self._jobs.amend(family, submission)
+            self._sweep_records(family, sweep)
+        return Affected(str(family.number), count)
+
+    def _sweep_records(self, family: Family, sweep: Sweep) -> None:
+        for record in list(family.records.values()):
+            if record:
+                self._change(family, record, sweep)
+        self._outbox.boundary()
+        self._jobs.amend(family, replace(family.submission, sweep=None))
+
+    def _change(self, family: Family, old: JobRecord, sweep: Sweep) -> int:
+        if not _applies(sweep, old.state):
+            return 0
+        if sweep.state is JobState.HELD:
+            new = transitions.held(old, transitions.HELD_BY_OWNER)
+        elif sweep.state is JobState.CANCELLED:
+            new = transitions.cancelled(old)
+        else:
+            new = transitions.released(old, sweep.limits)
+        self._outbox.boundary()
+        self._jobs.put(family, old, new)
+        self._histories.follow(old, new, new.reason)
+        return 1
+
+
+def _applies(sweep: Sweep, state: JobState) -> bool:
+    if sweep.state is JobState.QUEUED:
+        return state is JobState.HELD
+    return state is not sweep.state and state not in FINAL_STATES

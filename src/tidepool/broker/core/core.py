@@ -1,0 +1,102 @@
+"""Puts the broker's state machine together from the ledger."""
+
+from collections.abc import Iterable
+
+from tidepool.broker.core.accounts import Accounts
+from tidepool.broker.core.admission import Admission
+from tidepool.broker.core.changes import Changes
+from tidepool.broker.core.control import Control
+from tidepool.broker.core.directory import Demand, Directory
+from tidepool.broker.core.dispatch import Dispatcher
+from tidepool.broker.core.history import Histories
+from tidepool.broker.core.jobs import Jobs
+from tidepool.broker.core.members import Members
+from tidepool.broker.core.outbox import Batch, Outbox
+from tidepool.broker.core.postings import Postings
+from tidepool.broker.core.reports import Reports
+from tidepool.broker.core.schema import Snapshot
+from tidepool.broker.core.settings import Clock, Settings
+from tidepool.broker.core.sites import Sites
+from tidepool.broker.core.storage import Storage
+from tidepool.broker.notary import Notary
+from tidepool.model.views import Role
+from tidepool.policy.fair_share import FairQueue
+
+
+class BrokerCore:
+    """The leader's memory. Its parts change it at once, and raise `TidepoolError` having changed nothing.
+
+    The shell calls `set_time` before each call and `tick` several times a second. It commits the batches from
+    `drain` in order, and sends messages and answers only once theirs is durable. If a write may have been
+    lost, it throws the whole core away. `term` is random, and never given to two cores.
+    """
+
+    def __init__(
+        self,
+        pairs: Iterable[tuple[str, bytes]],
+        term: str,
+        notary: Notary,
+        settings: Settings | None = None,
+        *,
+        now: float,
+        wall: float,
+    ) -> None:
+        settings = settings or Settings()
+        snapshot = Snapshot(pairs)
+        queue: FairQueue[Demand] = FairQueue()
+        clock = self._clock = Clock(now, wall)
+        outbox = self._outbox = Outbox(snapshot, term, notary)
+        accounts = self.accounts = Accounts(snapshot, outbox, settings.default_quota, queue.set_shares)
+        members = self.members = Members(snapshot, outbox)
+        directory = Directory(snapshot, outbox, members.of_role(Role.HOST))
+        histories = Histories(snapshot, outbox, directory, clock)
+        jobs = self._jobs = Jobs(snapshot, outbox, queue, histories)
+        storage = Storage(snapshot, outbox, jobs, accounts, directory, clock, settings.inputs_pin_seconds)
+        dispatcher = self._dispatcher = Dispatcher(outbox, jobs, queue, directory, clock, settings)
+        postings = Postings(snapshot, outbox, members, directory, jobs, dispatcher, clock, settings)
+        changes = Changes(outbox, jobs, histories, directory, storage, dispatcher, notary, clock)
+        self._postings = postings
+        self.storage = storage
+        self.sites = Sites(outbox, members, directory, jobs, storage, dispatcher, postings, changes, clock)
+        self.admission = Admission(outbox, jobs, queue, accounts, directory, storage, clock, settings)
+        self.control = Control(outbox, jobs, histories, directory, storage)
+        self.reports = Reports(
+            jobs,
+            histories,
+            queue,
+            accounts,
+            members,
+            directory,
+            storage,
+            dispatcher,
+            postings,
+            clock,
+            settings,
+        )
+        if not self.halted:
+            self.control.finish_sweeps()
+
+    @property
+    def halted(self) -> str | None:
+        """Why the broker must answer nothing until `recover` has been run (rule 15)."""
+        return self._outbox.halt.message if self._outbox.halt else None
+
+    def require_running(self) -> None:
+        self._outbox.require_running()
+
+    def set_time(self, now: float, wall: float) -> None:
+        self._clock.now = now
+        self._clock.wall = wall
+
+    def tick(self) -> None:
+        if not self.halted:
+            self._postings.review()
+            self._dispatcher.tick()
+            self.storage.expire_pins()
+            self._jobs.purge()
+
+    def drain(self) -> list[Batch]:
+        """Dispatches what can be, and returns all that has been decided since the last call."""
+        if not self.halted:
+            self._dispatcher.run()
+        return self._outbox.drain()

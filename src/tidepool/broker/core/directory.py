@@ -1,0 +1,148 @@
+"""Every enrolled host as its controller last described it, indexed for "would this job fit there?".
+
+Only offers are durable, so that a job too large for the pool is refused even while the hosts are off.
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from typing import TypeVar
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from tidepool.broker.core.outbox import Outbox
+from tidepool.broker.core.schema import Snapshot, Table
+from tidepool.model.fleet import HostInfo, HostState, Offer, Room
+from tidepool.model.ids import CampusName, HostName, LabName
+from tidepool.model.spec import JobSpec, Resources
+from tidepool.model.views import Member
+
+Counted = TypeVar("Counted")
+
+MAX_REMEMBERED_MISFITS = 10_000
+
+
+class Demand(Struct, frozen=True, cache_hash=True):
+    """All of a job that decides where it can run."""
+
+    needs: Resources
+    architecture: str
+    runtime: str
+    labels: tuple[str, ...]
+
+    @classmethod
+    def of(cls, spec: JobSpec, needs: Resources) -> "Demand":
+        return cls(needs, spec.architecture, spec.runtime, spec.labels)
+
+    def suited_by(self, offer: Offer) -> bool:
+        return offer.suits(
+            JobSpec((), architecture=self.architecture, runtime=self.runtime, labels=self.labels)
+        )
+
+    def met_by(self, offer: Offer) -> bool:
+        return self.needs.within(offer.total) and self.suited_by(offer)
+
+    def times_in(self, room: Room) -> int:
+        needs, free = self.needs, room.free
+        return min(
+            room.slots, free.memory // needs.memory, free.disk // needs.disk, free.cores // needs.cores
+        )
+
+
+@dataclass
+class CampusHosts:
+    labs: set[LabName] = field(default_factory=set)
+    census: Counter[tuple[Offer | None, HostState]] = field(default_factory=Counter)
+    slots: int = 0  # of ready hosts
+    free_slots: int = 0
+    free: dict[Offer, dict[HostName, Room]] = field(default_factory=dict)  # ready hosts with a free slot
+    misfits: set[Demand] = field(default_factory=set)  # known to fit none of those
+
+    def places_for(self, demand: Demand) -> Iterator[HostName]:
+        """A host's name for each such job that would fit on it now."""
+        if demand in self.misfits:
+            return
+        found = False
+        for offer, rooms in self.free.items():
+            if demand.met_by(offer):
+                for name, room in rooms.items():
+                    for _ in range(demand.times_in(room)):
+                        found = True
+                        yield name
+        if not found:
+            if len(self.misfits) >= MAX_REMEMBERED_MISFITS:
+                self.misfits.clear()
+            self.misfits.add(demand)
+
+    def count(self, line: HostInfo, change: int) -> None:
+        _tally(self.census, (line.offer, line.state), change)
+        offer, room = line.offer, line.room
+        if line.state is not HostState.READY or offer is None or room is None:
+            return
+        self.slots += change * offer.slots
+        if room.slots <= 0:
+            return
+        self.free_slots += change * room.slots
+        if change > 0:
+            self.free.setdefault(offer, {})[line.name] = room
+            self.misfits -= {d for d in self.misfits if room.fits(d.needs) and d.met_by(offer)}
+        else:
+            del self.free[offer][line.name]
+            if not self.free[offer]:
+                del self.free[offer]
+
+
+class Directory:
+    def __init__(self, snapshot: Snapshot, outbox: Outbox, hosts: Iterable[Member]) -> None:
+        self._outbox = outbox
+        self.lines: dict[HostName, HostInfo] = {}
+        self.campuses: dict[CampusName, CampusHosts] = {}
+        self.offers: Counter[Offer] = Counter()  # of unrevoked hosts
+        offers = dict(snapshot.rows(Table.OFFER, Offer))
+        for host in hosts:
+            self.enrol(host, offers.get(host.name))
+
+    def enrol(self, host: Member, offer: Offer | None = None) -> HostInfo:
+        """Takes in a new host, or a revocation."""
+        line = self.lines.get(host.name) or HostInfo(host.name, host.campus, host.lab or "", offer=offer)
+        if host.revoked:
+            line = HostInfo(line.name, line.campus, line.lab, HostState.REVOKED, offer=line.offer)
+        self.campuses.setdefault(line.campus, CampusHosts()).labs.add(line.lab)
+        self._set(line)
+        return line
+
+    def report(self, campus: CampusName, line: HostInfo) -> HostInfo | None:
+        """Takes in a controller's line, and returns it as corrected, or None if it is not that campus's."""
+        known = self.lines.get(line.name)
+        if known is None or known.campus != campus or HostState.REVOKED in (known.state, line.state):
+            return None
+        if (line.campus, line.lab) != (campus, known.lab) or line.offer is None:
+            line = replace(line, campus=campus, lab=known.lab, offer=line.offer or known.offer)
+        if line.offer != known.offer:
+            self._outbox.boundary()
+            self._outbox.put(Table.OFFER.key(line.name), line.offer)
+        self._set(line)
+        return line
+
+    def usable(self, host: HostName) -> HostInfo | None:
+        """The host's line, if it is enrolled and not revoked."""
+        line = self.lines.get(host)
+        return line if line and line.state is not HostState.REVOKED else None
+
+    def _set(self, line: HostInfo) -> None:
+        if line.name in self.lines:
+            self._count(self.lines[line.name], -1)
+        self.lines[line.name] = line
+        self._count(line, +1)
+
+    def _count(self, line: HostInfo, change: int) -> None:
+        self.campuses[line.campus].count(line, change)
+        if line.offer and line.state is not HostState.REVOKED:
+            _tally(self.offers, line.offer, change)
+
+
+def _tally(counter: Counter[Counted], key: Counted, change: int) -> None:
+    counter[key] += change
+    if not counter[key]:
+        del counter[key]

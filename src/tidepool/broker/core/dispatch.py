@@ -1,0 +1,180 @@
+"""Gives queued jobs to campuses. Fair share says whose turn it is, and this says whether and where."""
+
+from collections import Counter, deque
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from itertools import islice
+
+from msgspec.structs import replace
+
+from tidepool.broker.core.directory import Demand, Directory
+from tidepool.broker.core.family import REST, split_place
+from tidepool.broker.core.jobs import Jobs
+from tidepool.broker.core.outbox import Outbox
+from tidepool.broker.core.settings import Clock, Settings
+from tidepool.model.ids import CampusName, HostName
+from tidepool.model.site_messages import Load
+from tidepool.policy.fair_share import FairQueue
+
+MAX_DISPATCHES_PER_ROUND = 1_000  # keeps the event loop moving; the next drain carries on
+EASY_LINK_USE = 0.7  # of a budget. Use beyond it counts against a campus as its busy slots do.
+
+
+@dataclass
+class Intake:
+    """What a served campus will take."""
+
+    load: Load = field(default_factory=lambda: Load(0, 0, 0, {}))
+    link_strain: float = 0.0
+    dispatched: int = 0  # since its `Assign`
+    unseen: deque[Demand] = field(default_factory=deque)  # dispatched, and not yet counted in `load`
+    shunned: dict[Demand, float] = field(default_factory=dict)  # handed back; until when
+    # While restores wait, queued jobs get only openings that stood free for a whole grace period (rule 13).
+    ripe: int = 0
+    ripening: int = 0  # the fewest openings so far in this period
+
+    @property
+    def openings(self) -> int:
+        return max(0, self.load.openings - len(self.unseen))
+
+
+class Dispatcher:
+    def __init__(
+        self,
+        outbox: Outbox,
+        jobs: Jobs,
+        queue: FairQueue[Demand],
+        directory: Directory,
+        clock: Clock,
+        settings: Settings,
+    ) -> None:
+        self._outbox = outbox
+        self._jobs = jobs
+        self._queue = queue
+        self._directory = directory
+        self._clock = clock
+        self._settings = settings
+        self.intakes: dict[CampusName, Intake] = {}
+        self._ripens_at: float | None = None  # set exactly while restores wait
+        self._worth_a_round = False
+
+    @property
+    def waiting_restores(self) -> int:
+        return sum(intake.load.waiting_restores for intake in self.intakes.values())
+
+    def open(self, campus: CampusName) -> None:
+        self.intakes[campus] = Intake()
+
+    def shut(self, campus: CampusName) -> None:
+        self.intakes.pop(campus, None)
+
+    def wake(self) -> None:
+        self._worth_a_round = True
+
+    def take_load(self, campus: CampusName, load: Load) -> None:
+        intake = self.intakes[campus]
+        more_restores = load.waiting_restores > intake.load.waiting_restores
+        intake.load = load
+        intake.link_strain = _link_strain(campus, load)
+        while len(intake.unseen) > max(0, intake.dispatched - load.jobs_seen):
+            intake.unseen.popleft()
+        intake.ripening = min(intake.ripening, intake.openings)
+        intake.ripe = min(intake.ripe, intake.openings)
+        if more_restores and self._ripens_at is None:
+            self._begin_period(keep_ripened=False)
+        elif not self.waiting_restores:
+            self._ripens_at = None
+        self.wake()
+
+    def handed_back(self, campus: CampusName, demand: Demand) -> None:
+        self.intakes[campus].shunned[demand] = self._clock.now + self._settings.hand_back_seconds
+
+    def tick(self) -> None:
+        now = self._clock.now
+        if self._ripens_at is not None and now >= self._ripens_at:
+            self._begin_period(keep_ripened=True)
+            self.wake()
+        for intake in self.intakes.values():
+            for demand in [demand for demand, until in intake.shunned.items() if until <= now]:
+                del intake.shunned[demand]
+                self.wake()
+
+    def run(self) -> None:
+        if not (self._worth_a_round or self._jobs.queue_grew):
+            return
+        self._worth_a_round = self._jobs.queue_grew = False
+        room = sum(map(self._allowance, self.intakes.values()))
+        if not room or not self._queue.users_waiting:
+            return
+        places = _Places(self._directory, self.intakes)
+        turns = self._queue.turns(lambda demand: self._best_campus(demand, places) is not None)
+        for count, (demand, place) in enumerate(islice(turns, min(room, MAX_DISPATCHES_PER_ROUND)), start=1):
+            campus = self._best_campus(demand, places)
+            assert campus is not None
+            places.take(campus, demand)
+            self._dispatch(campus, demand, place)
+            self._worth_a_round = count == MAX_DISPATCHES_PER_ROUND
+
+    def _begin_period(self, keep_ripened: bool) -> None:
+        self._ripens_at = self._clock.now + self._settings.restore_grace_seconds
+        for intake in self.intakes.values():
+            intake.ripe = intake.ripening if keep_ripened else 0
+            intake.ripening = intake.openings
+
+    def _allowance(self, intake: Intake) -> int:
+        return intake.openings if self._ripens_at is None else intake.ripe
+
+    def _best_campus(self, demand: Demand, places: "_Places") -> CampusName | None:
+        candidates = sorted(
+            (self._pressure(campus, intake), campus)
+            for campus, intake in self.intakes.items()
+            if self._allowance(intake) and demand not in intake.shunned
+        )
+        return next((campus for _, campus in candidates if places.has(campus, demand)), None)
+
+    def _pressure(self, campus: CampusName, intake: Intake) -> float:
+        """The share of the campus's slots that would be spoken for, plus the strain on its links."""
+        slots = max(1, self._directory.campuses[campus].slots)
+        return 1 - (intake.openings - 0.5) / slots + intake.link_strain
+
+    def _dispatch(self, campus: CampusName, demand: Demand, place: int) -> None:
+        number, task = split_place(place)
+        family = self._jobs.families[str(number)]
+        old = self._jobs.record(family, family.next_of_rest() if task == REST else task)
+        assert old is not None
+        self._outbox.boundary()
+        self._jobs.put(family, old, replace(old, version=old.version + 1, campus=campus), dispatched=True)
+        intake = self.intakes[campus]
+        intake.dispatched += 1
+        intake.unseen.append(demand)
+        intake.ripe = max(0, intake.ripe - 1)
+        intake.ripening = max(0, intake.ripening - 1)
+
+
+class _Places:
+    """One round's count of free places, so that a kind of job that few hosts suit takes few openings."""
+
+    def __init__(self, directory: Directory, intakes: dict[CampusName, Intake]) -> None:
+        self._directory = directory
+        self._owed = Counter((campus, demand) for campus, each in intakes.items() for demand in each.unseen)
+        self._found: Counter[tuple[CampusName, Demand]] = Counter()
+        self._searches: dict[tuple[CampusName, Demand], Iterator[HostName]] = {}
+
+    def has(self, campus: CampusName, demand: Demand) -> bool:
+        key = (campus, demand)
+        if key not in self._searches:
+            self._searches[key] = self._directory.campuses[campus].places_for(demand)
+        while self._found[key] <= self._owed[key]:
+            if next(self._searches[key], None) is None:
+                return False
+            self._found[key] += 1
+        return True
+
+    def take(self, campus: CampusName, demand: Demand) -> None:
+        self._owed[campus, demand] += 1
+
+
+def _link_strain(campus: CampusName, load: Load) -> float:
+    labs = [use for link, use in load.link_use.items() if link != campus]
+    use = max(load.link_use.get(campus, 0.0), sum(labs) / len(labs) if labs else 0.0)
+    return max(0.0, use - EASY_LINK_USE) / (1 - EASY_LINK_USE)

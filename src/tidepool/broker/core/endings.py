@@ -1,0 +1,82 @@
+"""What the end of an instance means for its job (rule 12, and the table in docs/protocol.md)."""
+
+from collections.abc import Sequence
+from enum import Enum, auto
+
+from tidepool.model.ids import HostName
+from tidepool.model.job import Cause, JobRecord, Outcome
+from tidepool.model.site_messages import End
+from tidepool.model.units import format_duration, format_size
+
+MAX_FAULTS = 3  # kills and failed starts with no save between them
+
+
+class Verdict(Enum):
+    SUCCEED = auto()
+    FAIL = auto()
+    RETRY = auto()
+    HOLD = auto()
+    BLAME_HOST = auto()
+    RESTORE = auto()
+
+
+def judge(
+    record: JobRecord, end: End, retries: int, host: HostName, killed_on: Sequence[HostName]
+) -> Verdict:
+    outcome = end.ending.outcome
+    end_is_saved = record.saved is not None and record.saved.end is not None
+    failure = Verdict.RETRY if record.failures < retries and not end_is_saved else Verdict.FAIL
+    match outcome.cause:
+        case Cause.EXITED:
+            return Verdict.SUCCEED if outcome.exit_code == 0 else failure
+        case Cause.MISSING_RESULT | Cause.TIME_LIMIT:
+            return Verdict.FAIL
+        case Cause.MEMORY_LIMIT | Cause.DISK_LIMIT | Cause.OVER_QUOTA:
+            return Verdict.HOLD
+        case Cause.KILLED | Cause.CANNOT_START:
+            killed_elsewhere = outcome.cause is Cause.KILLED and any(other != host for other in killed_on)
+            repeats = killed_elsewhere or len(record.faults) + 1 >= MAX_FAULTS
+            return failure if repeats or end.last_resort else Verdict.BLAME_HOST
+        case Cause.LOST | Cause.HOST_FAULT | Cause.NO_ROOM | Cause.BAD_COPY:
+            return Verdict.RESTORE
+
+
+def describe(outcome: Outcome, record: JobRecord) -> str:
+    words = _words(outcome, record)
+    return f"{words}: {outcome.detail}" if outcome.detail else words
+
+
+def remedy(cause: Cause, record: JobRecord) -> str:
+    """For a cause that holds the job."""
+    if cause is Cause.OVER_QUOTA:
+        return f"Remove old jobs or ask for a larger quota, then run `tidepool release {record.id}`."
+    flag = "--memory" if cause is Cause.MEMORY_LIMIT else "--disk"
+    return f"Give it more with `tidepool release {record.id} {flag} SIZE`."
+
+
+def _words(outcome: Outcome, record: JobRecord) -> str:
+    match outcome.cause:
+        case Cause.EXITED:
+            return f"exited with code {outcome.exit_code}"
+        case Cause.MISSING_RESULT:
+            return "a declared result is missing"
+        case Cause.TIME_LIMIT:
+            return f"reached its time limit of {format_duration(record.time_limit or 0)}"
+        case Cause.MEMORY_LIMIT:
+            return f"passed its memory limit of {format_size(record.needs.memory)}"
+        case Cause.DISK_LIMIT:
+            return f"passed its disk limit of {format_size(record.needs.disk)}"
+        case Cause.OVER_QUOTA:
+            return "passed its owner's quota"
+        case Cause.KILLED:
+            return "was killed"
+        case Cause.CANNOT_START:
+            return "could not start"
+        case Cause.LOST:
+            return "lost its host"
+        case Cause.HOST_FAULT:
+            return "its host had a fault"
+        case Cause.NO_ROOM:
+            return "its host had no room"
+        case Cause.BAD_COPY:
+            return "its copy of the checkpoint failed verification"

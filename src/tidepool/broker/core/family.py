@@ -1,0 +1,98 @@
+"""The jobs of one submission. Those that nothing has happened to have no record: they are "the rest"."""
+
+import bisect
+from collections.abc import Iterable, Sequence
+
+from tidepool.broker.core.directory import Demand
+from tidepool.broker.core.schema import Submission
+from tidepool.model.ids import JobId
+from tidepool.model.job import JobRecord, JobState
+from tidepool.model.spec import Resources
+from tidepool.model.views import ReleaseRequest
+
+_TASK_BITS = 30
+REST = (1 << _TASK_BITS) - 1  # in the queue, the rest stand behind the tasks that have had a turn
+_ONE_TASK = range(1)
+
+
+def queue_place(number: int, task: int) -> int:
+    return number << _TASK_BITS | task
+
+
+def split_place(place: int) -> tuple[int, int]:
+    return place >> _TASK_BITS, place & REST
+
+
+def to_bitmap(tasks: Iterable[int], size: int) -> bytes:
+    bitmap = bytearray((size + 7) // 8)
+    for task in tasks:
+        bitmap[task // 8] |= 1 << task % 8
+    return bytes(bitmap)
+
+
+def raised(
+    needs: Resources, time_limit: float | None, limits: ReleaseRequest
+) -> tuple[Resources, float | None]:
+    """A release never lowers a limit: a smaller disk might not hold the checkpoint."""
+    larger = Resources(
+        max(needs.memory, limits.memory or 0),
+        max(needs.disk, limits.disk or 0),
+        max(needs.cores, limits.cores or 0),
+    )
+    return larger, time_limit and max(time_limit, limits.time_limit or 0)
+
+
+class Family:
+    __slots__ = ("_cursor", "counts", "number", "records", "removed", "stored_bytes", "submission", "tasks")
+
+    def __init__(self, number: int, submission: Submission) -> None:
+        self.number = number
+        self.submission = submission
+        self.tasks = _tasks_of(submission)
+        self.records: dict[int, JobRecord | None] = {}  # None for a removed task
+        self.counts: dict[JobState, int] = {}  # the rest included
+        self.removed = 0
+        self.stored_bytes = 0  # of output and results
+        self._cursor = 0  # every task before this position has a record
+
+    @property
+    def is_array(self) -> bool:
+        return self.submission.spec.array is not None
+
+    @property
+    def rest_count(self) -> int:
+        return len(self.tasks) - len(self.records)
+
+    @property
+    def rest_limits(self) -> tuple[Resources, float | None]:
+        spec, limits = self.submission.spec, self.submission.limits
+        return raised(spec.needs, spec.time_limit, limits) if limits else (spec.needs, spec.time_limit)
+
+    def demand(self, needs: Resources) -> Demand:
+        return Demand.of(self.submission.spec, needs)
+
+    def job_id(self, task: int) -> JobId:
+        return f"{self.number}.{task}" if self.is_array else str(self.number)
+
+    def has(self, task: int) -> bool:
+        """Whether the task was submitted, removed or not."""
+        position = bisect.bisect_left(self.tasks, task)
+        return position < len(self.tasks) and self.tasks[position] == task
+
+    def next_of_rest(self) -> int:
+        while self.tasks[self._cursor] in self.records:
+            self._cursor += 1
+        return self.tasks[self._cursor]
+
+    def state_of(self, task: int) -> JobState | None:
+        if task not in self.records:
+            return self.submission.rest
+        record = self.records[task]
+        return record.state if record else None
+
+
+def _tasks_of(submission: Submission) -> Sequence[int]:
+    if submission.only is not None:
+        used = ((index, byte) for index, byte in enumerate(submission.only) if byte)
+        return [index * 8 + bit for index, byte in used for bit in range(8) if byte >> bit & 1]
+    return range(submission.spec.array) if submission.spec.array else _ONE_TASK

@@ -1,0 +1,79 @@
+"""Each job's instances and how they ended. It has its own keys, so that a save never rewrites it."""
+
+import msgspec
+from msgspec.structs import replace
+
+from tidepool.broker.core.directory import Directory
+from tidepool.broker.core.outbox import Outbox
+from tidepool.broker.core.schema import Snapshot, Table
+from tidepool.broker.core.settings import Clock
+from tidepool.broker.core.transitions import clipped
+from tidepool.model.ids import HostName, JobId
+from tidepool.model.job import Cause, JobRecord, Outcome, Placement
+from tidepool.model.limits import MAX_HISTORY
+from tidepool.model.views import InstanceView
+
+MAX_HISTORY_BYTES = 256 << 10
+
+_decode = msgspec.msgpack.Decoder(list[InstanceView]).decode
+
+
+class Histories:
+    def __init__(self, snapshot: Snapshot, outbox: Outbox, directory: Directory, clock: Clock) -> None:
+        self._encoded = snapshot.raw(Table.HISTORY)
+        self._outbox = outbox
+        self._directory = directory
+        self._clock = clock
+
+    def of(self, job: JobId) -> list[InstanceView]:
+        return _decode(self._encoded[job]) if job in self._encoded else []
+
+    def killed_on(self, record: JobRecord) -> list[HostName]:
+        """Those of the record's faults that were kills, not failed starts."""
+        if not record.faults:
+            return []
+        faults = [each for each in self.of(record.id) if each.cause in (Cause.KILLED, Cause.CANNOT_START)]
+        return [each.host for each in faults[-len(record.faults) :] if each.cause is Cause.KILLED]
+
+    def follow(self, old: JobRecord, new: JobRecord, why: str, outcome: Outcome | None = None) -> None:
+        """Notes the instances that this change starts, promotes or ends. `why` is of the old runner."""
+        if old.runner == new.runner and old.trial == new.trial:
+            return
+        instances = {each.epoch: each for each in self.of(new.id)}
+        number = new.saved.checkpoint.number if new.saved else 0
+        for placement in (old.runner, old.trial):
+            if placement and new.has_closed(placement.epoch) and placement.epoch in instances:
+                ended = replace(
+                    instances[placement.epoch], ended_at=self._clock.wall, saved_checkpoint=number
+                )
+                if placement is old.trial:
+                    ended = replace(ended, ended="its trial start was not needed")
+                elif outcome:
+                    ended = replace(
+                        ended, ended=clipped(why), cause=outcome.cause, exit_code=outcome.exit_code
+                    )
+                else:
+                    ended = replace(ended, ended=clipped(why))
+                instances[placement.epoch] = ended
+        for placement in (new.runner, new.trial):
+            if placement:
+                started = instances.get(placement.epoch) or self._started(placement, number)
+                instances[placement.epoch] = replace(started, on_trial=placement is new.trial)
+        self._store(new, list(instances.values()))
+
+    def forget(self, job: JobId) -> None:
+        if self._encoded.pop(job, None):
+            self._outbox.delete(Table.HISTORY.key(job))
+
+    def _started(self, placement: Placement, resumed_from: int) -> InstanceView:
+        host = self._directory.lines[placement.host]
+        return InstanceView(placement.epoch, host.name, host.lab, host.campus, resumed_from, self._clock.wall)
+
+    def _store(self, record: JobRecord, instances: list[InstanceView]) -> None:
+        encoded = msgspec.msgpack.encode(instances)
+        while len(instances) > MAX_HISTORY or len(encoded) > MAX_HISTORY_BYTES:
+            # The first stays, because it says when the job started.
+            instances.remove(next(each for each in instances[1:] if each.ended_at is not None))
+            encoded = msgspec.msgpack.encode(instances)
+        self._encoded[record.id] = encoded
+        self._outbox.put_encoded(Table.HISTORY.key(record.id), encoded)

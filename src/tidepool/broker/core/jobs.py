@@ -1,0 +1,262 @@
+"""Every submission and job record, and the indexes over them. All changes to a job pass through `put`."""
+
+import bisect
+import re
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from itertools import islice
+
+import msgspec
+
+from tidepool.broker.core.directory import Demand
+from tidepool.broker.core.family import REST, Family, queue_place
+from tidepool.broker.core.history import Histories
+from tidepool.broker.core.outbox import Outbox
+from tidepool.broker.core.schema import Snapshot, Submission, Table
+from tidepool.broker.core.transitions import CANCELLED_BY_OWNER, HELD_BY_OWNER
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import JOB_ID_PATTERN, CampusName, Digest, JobId, UserName, submission_of, task_of
+from tidepool.model.job import FINAL_STATES, JobRecord, JobState
+from tidepool.model.site_messages import JobNews
+from tidepool.policy.fair_share import FairQueue
+
+SUBMISSION_COUNTER = "submission"
+PURGES_PER_TICK = 2_000
+
+_is_job_id = re.compile(JOB_ID_PATTERN).match
+_decode_record = msgspec.msgpack.Decoder(JobRecord | None).decode
+_REASON_OF_REST = {JobState.HELD: HELD_BY_OWNER, JobState.CANCELLED: CANCELLED_BY_OWNER}
+
+
+@dataclass
+class Portfolio:
+    """All that one user has."""
+
+    numbers: list[int] = field(default_factory=list)  # of their submissions, ascending
+    keys: dict[str, Family] = field(default_factory=dict)
+    counts: Counter[JobState] = field(default_factory=Counter)
+    inputs: Counter[Digest] = field(default_factory=Counter)  # how many submissions name each bundle
+    stored_bytes: int = 0  # of output and results
+
+
+def looked_after_by(record: JobRecord) -> CampusName | None:
+    return None if record.state in FINAL_STATES else record.campus
+
+
+def stored_bytes(record: JobRecord) -> int:
+    output = record.output
+    return output.stdout.length + output.stderr.length + (record.results.size if record.results else 0)
+
+
+class Jobs:
+    def __init__(
+        self, snapshot: Snapshot, outbox: Outbox, queue: FairQueue[Demand], histories: Histories
+    ) -> None:
+        self._outbox = outbox
+        self._queue = queue
+        self._histories = histories
+        self.families: dict[JobId, Family] = {}
+        self.portfolios: defaultdict[UserName, Portfolio] = defaultdict(Portfolio)
+        self.counts: Counter[JobState] = Counter()
+        self.on_campus: defaultdict[CampusName, dict[JobId, Family]] = defaultdict(dict)
+        self.queue_grew = False  # since dispatch last looked
+        self._orphans: list[Iterator[JobId]] = []  # records of removed submissions, still to be deleted
+        self._load(snapshot)
+
+    def find(self, job: JobId) -> tuple[Family, JobRecord] | None:
+        number, dot, index = job.partition(".")
+        family = self.families.get(number)
+        if family is None or family.is_array != bool(dot) or not _is_job_id(job):
+            return None
+        task = int(index or 0)
+        record = self.record(family, task) if task in family.records or family.has(task) else None
+        return (family, record) if record else None
+
+    def owned(self, user: UserName, job: JobId) -> tuple[Family, JobRecord | None]:
+        """A job with its record, or an array with None. Another user's looks like one that does not exist."""
+        family = self.families.get(job)
+        found = (family, None) if family and family.is_array else self.find(job)
+        if found is None or found[0].submission.user != user:
+            raise TidepoolError(
+                Code.NOT_FOUND, f"You have no job {job[:80]!r}. `tidepool status` lists your jobs."
+            )
+        return found
+
+    def owned_job(self, user: UserName, job: JobId) -> tuple[Family, JobRecord]:
+        family, record = self.owned(user, job)
+        if record is None:
+            example = family.job_id(family.tasks[0])
+            raise TidepoolError(Code.INVALID, f"{job} is an array. Name one of its jobs, such as {example}.")
+        return family, record
+
+    def record(self, family: Family, task: int) -> JobRecord | None:
+        """The task's record, made up if it is one of the rest. None if it was removed."""
+        if task in family.records:
+            return family.records[task]
+        submission, floors = family.submission, self._outbox.floors
+        return JobRecord(
+            family.job_id(task),
+            submission.user,
+            floors.version,
+            submission.rest,
+            *family.rest_limits,
+            reason=_REASON_OF_REST.get(submission.rest, ""),
+            last_epoch=floors.epoch,
+        )
+
+    def was_removed(self, job: JobId) -> bool:
+        """True only of an id that was issued and is gone."""
+        if not _is_job_id(job):
+            return False
+        family = self.families.get(submission_of(job))
+        if family is None:
+            return int(submission_of(job)) <= self._outbox.last_issued(SUBMISSION_COUNTER)
+        return "." in job and family.state_of(task_of(job)) is None
+
+    def add(self, submission: Submission) -> Family:
+        family = Family(self._outbox.issue(SUBMISSION_COUNTER), submission)
+        self._admit(family)
+        self._count_rest(family, +1)
+        self._outbox.put(Table.SUBMISSION.key(str(family.number)), submission)
+        return family
+
+    def amend(self, family: Family, submission: Submission) -> None:
+        self._count_rest(family, -1)
+        family.submission = submission
+        self._count_rest(family, +1)
+        self._outbox.put(Table.SUBMISSION.key(str(family.number)), submission)
+        self._outbox.note_change(f"{family.number}.*")
+
+    def put(
+        self,
+        family: Family,
+        old: JobRecord,
+        new: JobRecord,
+        answers: int | None = None,
+        dispatched: bool = False,
+    ) -> None:
+        """Writes the record, and tells the campus that had the job and the one that has it now."""
+        self._swap(family, task_of(new.id), old, new)
+        outbox = self._outbox
+        outbox.put(Table.JOB.key(new.id), new)
+        outbox.note_change(new.id)
+        if old.campus:
+            outbox.send(old.campus, JobNews(new, answers=answers))
+        if new.campus and new.campus != old.campus:
+            outbox.send(new.campus, JobNews(new, family.submission.spec, dispatched))
+
+    def remove_task(self, family: Family, record: JobRecord) -> None:
+        self._swap(family, task_of(record.id), record, None)
+        self._outbox.put(Table.JOB.key(record.id), None)
+        self._outbox.note_change(record.id)
+        self._histories.forget(record.id)
+
+    def remove_family(self, family: Family) -> None:
+        """One write removes a submission whose jobs are all over. `purge` deletes their records later."""
+        name, submission = str(family.number), family.submission
+        portfolio = self.portfolios[submission.user]
+        del self.families[name]
+        del portfolio.numbers[bisect.bisect_left(portfolio.numbers, family.number)]
+        if submission.key is not None:
+            del portfolio.keys[submission.key]
+        if submission.spec.inputs:
+            portfolio.inputs[submission.spec.inputs.digest] -= 1
+        portfolio.stored_bytes -= family.stored_bytes
+        portfolio.counts.subtract(family.counts)
+        self.counts.subtract(family.counts)
+        self._orphans.append(map(family.job_id, family.records))
+        self._outbox.delete(Table.SUBMISSION.key(name))
+        self._outbox.note_change(f"{name}.*")
+
+    def purge(self) -> None:
+        budget = PURGES_PER_TICK
+        while self._orphans and budget:
+            for job in islice(self._orphans[-1], budget):
+                budget -= 1
+                self._outbox.boundary()
+                self._outbox.delete(Table.JOB.key(job))
+                self._histories.forget(job)
+            if budget:
+                self._orphans.pop()
+
+    def _load(self, snapshot: Snapshot) -> None:
+        for name, submission in snapshot.rows(Table.SUBMISSION, Submission):
+            self._admit(Family(int(name), submission))
+        orphans = []
+        for job, value in sorted(snapshot.raw(Table.JOB).items()):
+            family = self.families.get(submission_of(job))
+            if family is None:
+                orphans.append(job)
+            else:
+                self._enter(family, task_of(job), _decode_record(value))
+        for family in self.families.values():
+            self._count_rest(family, +1)
+        self._orphans.append(iter(orphans))
+
+    def _admit(self, family: Family) -> None:
+        submission = family.submission
+        portfolio = self.portfolios[submission.user]
+        self.families[str(family.number)] = family
+        portfolio.numbers.append(family.number)
+        if submission.key is not None:
+            portfolio.keys[submission.key] = family
+        if submission.spec.inputs:
+            portfolio.inputs[submission.spec.inputs.digest] += 1
+
+    def _swap(self, family: Family, task: int, old: JobRecord, new: JobRecord | None) -> None:
+        if task not in family.records:
+            self._count_state(family, family.submission.rest, -1)
+            if family.rest_count == 1:
+                self._line_up(family, family.demand(old.needs), REST, -1)
+        elif new and new.state is old.state and new.campus and new.campus == old.campus:
+            family.records[task] = new  # a save or a repair, which is nearly every change
+            self._count_bytes(family, stored_bytes(new) - stored_bytes(old))
+            return
+        else:
+            self._count_record(family, task, old, -1)
+        self._enter(family, task, new)
+
+    def _enter(self, family: Family, task: int, record: JobRecord | None) -> None:
+        family.records[task] = record
+        if record:
+            self._count_record(family, task, record, +1)
+        else:
+            family.removed += 1
+
+    def _count_rest(self, family: Family, change: int) -> None:
+        if family.rest_count:
+            self._count_state(family, family.submission.rest, change * family.rest_count)
+            if family.submission.rest is JobState.QUEUED:
+                self._line_up(family, family.demand(family.rest_limits[0]), REST, change)
+
+    def _count_record(self, family: Family, task: int, record: JobRecord, change: int) -> None:
+        self._count_state(family, record.state, change)
+        self._count_bytes(family, change * stored_bytes(record))
+        if campus := looked_after_by(record):
+            if change > 0:
+                self.on_campus[campus][record.id] = family
+            else:
+                del self.on_campus[campus][record.id]
+            if record.state is not JobState.HELD:
+                self._queue.count_slots(record.user, change)
+        elif record.state is JobState.QUEUED:
+            self._line_up(family, family.demand(record.needs), task, change)
+
+    def _count_state(self, family: Family, state: JobState, change: int) -> None:
+        family.counts[state] = family.counts.get(state, 0) + change
+        if not family.counts[state]:
+            del family.counts[state]
+        self.portfolios[family.submission.user].counts[state] += change
+        self.counts[state] += change
+
+    def _count_bytes(self, family: Family, change: int) -> None:
+        family.stored_bytes += change
+        self.portfolios[family.submission.user].stored_bytes += change
+
+    def _line_up(self, family: Family, demand: Demand, task: int, change: int) -> None:
+        if change > 0:
+            self._queue.add(family.submission.user, demand, queue_place(family.number, task))
+            self.queue_grew = True
+        else:
+            self._queue.discard(family.submission.user, demand, queue_place(family.number, task))

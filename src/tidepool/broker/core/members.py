@@ -1,0 +1,183 @@
+"""The pool's enrolled machines, the tokens that let them join, and the campuses' plans."""
+
+from collections.abc import Callable, Iterable
+
+from msgspec.structs import replace
+
+from tidepool.broker.core.accounts import hash_token
+from tidepool.broker.core.outbox import Outbox
+from tidepool.broker.core.schema import Snapshot, Table
+from tidepool.model import limits
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.fleet import CampusPlan
+from tidepool.model.ids import Address, CampusName, LabName
+from tidepool.model.views import JoinGrant, Member, Role
+
+MAX_LABS_PER_CAMPUS = 2_000
+_A_CAMPUS = "a campus"
+
+
+class Members:
+    def __init__(self, snapshot: Snapshot, outbox: Outbox) -> None:
+        self.on_member: Callable[[Member], None] = lambda member: None  # enrolled or revoked
+        self.on_plans: Callable[[], None] = lambda: None
+        self._outbox = outbox
+        self._grants = dict(snapshot.rows(Table.JOIN, JoinGrant))
+        self._plans = dict(snapshot.rows(Table.PLAN, CampusPlan))
+        self._members: dict[str, Member] = {}
+        self._by_role: dict[Role, dict[str, Member]] = {role: {} for role in Role}
+        self._meanings: dict[str, str] = {}  # what each node's, lab's and campus's name stands for
+        for grant in self._grants.values():
+            self._meanings.update(_place_names(grant.campus, grant.lab))
+        for plan in self._plans.values():
+            self._meanings.update(_plan_names(plan))
+        for _, member in snapshot.rows(Table.MEMBER, Member):
+            self._remember(member)
+
+    def get(self, name: str) -> Member | None:
+        return self._members.get(name)
+
+    def of_role(self, role: Role) -> list[Member]:
+        """Revoked ones too."""
+        return sorted(self._by_role[role].values(), key=lambda member: member.name)
+
+    def require(self, name: str, role: Role | None = None) -> Member:
+        member = self._members.get(name)
+        if member is None or member.revoked or role not in (None, member.role):
+            raise TidepoolError(
+                Code.FORBIDDEN,
+                f"{name[:80]!r} is not an enrolled {role or 'member'} of this pool, or it was revoked. "
+                "Join again under a new name.",
+            )
+        return member
+
+    def brokers(self) -> tuple[Address, ...]:
+        brokers = self.of_role(Role.BROKER)
+        return tuple(broker.address for broker in brokers if broker.address and not broker.revoked)
+
+    def plan(self, campus: CampusName) -> CampusPlan:
+        return self._plans.get(campus) or CampusPlan(campus)
+
+    def plans(self) -> tuple[CampusPlan, ...]:
+        """Those that an administrator has applied."""
+        return tuple(self._plans[campus] for campus in sorted(self._plans))
+
+    def add_join_token(self, grant: JoinGrant, token: str) -> None:
+        """`token` must be unguessable. Any number of machines may join with it until it is revoked."""
+        _check_lab(grant.role, grant.lab)
+        names = self._check_names(_place_names(grant.campus, grant.lab))
+        digest = hash_token(token)
+        if self._grants.get(digest, grant) != grant:
+            raise TidepoolError(Code.CONFLICT, "That token is bound to another place. Make a new one.")
+        self._outbox.boundary()
+        self._meanings.update(names)
+        self._grants[digest] = grant
+        self._outbox.put(Table.JOIN.key(digest), grant)
+
+    def grant_of(self, token: str) -> JoinGrant:
+        grant = self._grants.get(hash_token(token))
+        if grant is None:
+            raise TidepoolError(
+                Code.UNAUTHENTICATED,
+                "This pool does not know that join token, or it was revoked. "
+                "Ask an administrator for a new one.",
+            )
+        return grant
+
+    def revoke_join_token(self, token: str) -> None:
+        digest = hash_token(token)
+        if self._grants.pop(digest, None):
+            self._outbox.boundary()
+            self._outbox.delete(Table.JOIN.key(digest))
+
+    def enrol(self, token: str, name: str, key: str, address: Address | None = None) -> Member:
+        grant = self.grant_of(token)
+        return self.add(Member(name, grant.role, grant.campus, grant.lab, key, address))
+
+    def add(self, member: Member) -> Member:
+        """May be repeated with the same key, and may then change the address. A name is never given twice."""
+        _check_lab(member.role, member.lab)
+        known = self._members.get(member.name)
+        if known and replace(known, address=member.address) != member:
+            raise TidepoolError(
+                Code.CONFLICT, f"Another machine has enrolled as {member.name}. Join under another name."
+            )
+        self._check_names(_member_names(member))
+        if known != member:
+            self._store(member)
+        return member
+
+    def revoke(self, name: str) -> Member:
+        member = self._members.get(name)
+        if member is None:
+            raise TidepoolError(Code.NOT_FOUND, f"No machine has enrolled as {name[:80]!r}.")
+        if not member.revoked:
+            if member.role is Role.BROKER and self.brokers() == (member.address,):
+                raise TidepoolError(Code.CONFLICT, f"{name} is the only broker. Add another one first.")
+            self._store(replace(member, revoked=True))
+        return self._members[name]
+
+    def apply_plans(self, plans: Iterable[CampusPlan]) -> None:
+        """Replaces the plans of these campuses, and leaves the others'."""
+        plans = tuple(plans)
+        for plan in plans:
+            _check_plan(plan)
+        self._meanings.update(self._check_names([name for plan in plans for name in _plan_names(plan)]))
+        for plan in plans:
+            self._outbox.boundary()
+            self._plans[plan.name] = plan
+            self._outbox.put(Table.PLAN.key(plan.name), plan)
+        self.on_plans()
+
+    def _store(self, member: Member) -> None:
+        self._outbox.boundary()
+        self._remember(member)
+        self._outbox.put(Table.MEMBER.key(member.name), member)
+        self.on_member(member)
+
+    def _remember(self, member: Member) -> None:
+        self._members[member.name] = self._by_role[member.role][member.name] = member
+        self._meanings.update(_member_names(member))
+
+    def _check_names(self, names: list[tuple[str, str]]) -> dict[str, str]:
+        checked: dict[str, str] = {}
+        for name, meaning in names:
+            limits.check_name(f"name for {meaning}", name)
+            taken = self._meanings.get(name) or checked.setdefault(name, meaning)
+            if taken != meaning:
+                raise TidepoolError(
+                    Code.CONFLICT,
+                    f"{name} is the name of {taken}, so it cannot name {meaning}. Names of nodes, labs and "
+                    "campuses are unique across the pool: choose another.",
+                )
+        return checked
+
+
+def _place_names(campus: CampusName, lab: LabName | None) -> list[tuple[str, str]]:
+    return [(campus, _A_CAMPUS)] + ([] if lab is None else [(lab, f"a lab on {campus}")])
+
+
+def _member_names(member: Member) -> list[tuple[str, str]]:
+    return [*_place_names(member.campus, member.lab), (member.name, f"a {member.role}")]
+
+
+def _plan_names(plan: CampusPlan) -> list[tuple[str, str]]:
+    return [
+        (plan.name, _A_CAMPUS),
+        *(name for lab in plan.labs for name in _place_names(plan.name, lab.name)),
+    ]
+
+
+def _check_lab(role: Role, lab: LabName | None) -> None:
+    if (role is Role.HOST) != (lab is not None):
+        raise TidepoolError(Code.INVALID, "A host must be given a lab, and no other kind of node has one.")
+
+
+def _check_plan(plan: CampusPlan) -> None:
+    limits.check_range("the number of labs on a campus", len(plan.labs), 0, MAX_LABS_PER_CAMPUS)
+    limits.check_range("the length of a timezone's name", len(plan.timezone), 1, limits.MAX_NAME_CHARACTERS)
+    limits.check_range("share", plan.share, 0.001, 1)
+    for rate in (plan.uplink, plan.host_link, *(lab.link for lab in plan.labs)):
+        limits.check_range("a link's rate, in bytes a second,", rate, 1, limits.MAX_SIZE_BYTES)
+    for lab in plan.labs:
+        limits.check_range("a closing time, in seconds after midnight,", lab.closes_at or 0, 0, 86_400)

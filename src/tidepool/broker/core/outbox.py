@@ -1,0 +1,161 @@
+"""Store, then speak: collects writes and the messages that must wait for them, and cuts them into batches.
+
+It also keeps the ledger's sequence, and so can tell whether a stamp is one that the ledger lacks (rule 15).
+"""
+
+from dataclasses import dataclass, field
+from typing import TypeAlias
+
+import msgspec
+
+from tidepool.broker.core.schema import FORMAT_KEY, ONLY, Halt, Snapshot, Table
+from tidepool.broker.notary import Notary
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.formats import Format
+from tidepool.model.ids import CampusName, JobId, submission_of
+from tidepool.model.job import Stamp
+from tidepool.model.site_messages import CampusOrder, Roster, ToCampus, ToSite
+
+LinkId: TypeAlias = int  # one connection of one controller
+
+# A batch is cut at the first boundary past either of these. No step between two boundaries writes more than
+# 100 keys or 512 KiB, so a batch stays within what etcd takes in one transaction.
+CUT_AT_WRITES = 400
+CUT_AT_BYTES = 500 << 10
+
+_encode = msgspec.msgpack.Encoder().encode
+
+
+@dataclass
+class Batch:
+    """Commit `writes` as one guarded write, where None deletes, and only then act on the rest."""
+
+    writes: dict[str, bytes | None] = field(default_factory=dict)
+    messages: list[tuple[LinkId, ToSite]] = field(default_factory=list)
+    closes: list[LinkId] = field(default_factory=list)
+    changed: set[JobId] = field(default_factory=set)  # jobs and their arrays; "17.*" for all of 17's tasks
+
+
+@dataclass
+class _Parcel:
+    campus: CampusName
+    generation: int
+    items: list[CampusOrder]
+
+
+class Outbox:
+    def __init__(self, snapshot: Snapshot, term: str, notary: Notary) -> None:
+        self._term = term
+        self._notary = notary
+        self._terms = dict(snapshot.rows(Table.TERM, int))
+        self._counters = dict(snapshot.rows(Table.COUNTER, int))
+        self.floors = snapshot.floors()
+        self.halt = snapshot.row(Table.HALT, ONLY, Halt)
+        self.routes: dict[CampusName, tuple[LinkId, int]] = {}  # to each served campus, with its generation
+        self._sequence = max(self.floors.sequence, *self._terms.values(), 0)
+        self._sealed: list[Batch] = []
+        self._begin_batch()
+        if snapshot.is_empty:
+            self.put_encoded(FORMAT_KEY, str(Format.LEDGER.version).encode())
+        if not self.halt:
+            self.put(Table.TERM.key(term), self._sequence + 1)  # no stamp may name a term the ledger lacks
+
+    def put(self, key: str, value: object) -> None:
+        self.put_encoded(key, _encode(value))
+
+    def put_encoded(self, key: str, value: bytes) -> None:
+        self._batch.writes[key] = value
+        self._bytes += len(key) + len(value)
+
+    def delete(self, key: str) -> None:
+        self._batch.writes[key] = None
+        self._bytes += len(key)
+
+    def last_issued(self, counter: str) -> int:
+        return self._counters.get(counter, 0)
+
+    def issue(self, counter: str) -> int:
+        number = self._counters[counter] = self.last_issued(counter) + 1
+        self.put(Table.COUNTER.key(counter), number)
+        return number
+
+    def note_change(self, job: JobId) -> None:
+        self._batch.changed.add(job)
+        self._batch.changed.add(submission_of(job))
+
+    def send(self, campus: CampusName, order: CampusOrder) -> None:
+        """Dropped if no controller serves the campus: the next one starts from the whole state."""
+        parcel = self._parcels.get(campus)
+        if parcel is None:
+            if campus not in self.routes:
+                return
+            link, generation = self.routes[campus]
+            parcel = self._parcels[campus] = _Parcel(campus, generation, [])
+            self._post.append((link, parcel))
+        parcel.items.append(order)
+
+    def send_roster(self, link: LinkId, roster: Roster) -> None:
+        self._parcels.clear()  # what follows must come after the roster, and by the new routes
+        self._post.append((link, roster))
+
+    def close(self, link: LinkId) -> None:
+        self._batch.closes.append(link)
+
+    def boundary(self) -> None:
+        """Call before each step that writes, where the ledger would be consistent if it ended here."""
+        if len(self._batch.writes) >= CUT_AT_WRITES or self._bytes >= CUT_AT_BYTES:
+            self._seal()
+
+    def drain(self) -> list[Batch]:
+        if self._batch.writes or self._post or self._batch.closes:
+            self._seal()
+        batches, self._sealed = self._sealed, []
+        return batches
+
+    def stamp(self) -> Stamp:
+        """Of the write that makes durable all that has been decided so far."""
+        return self._notary.stamp(self._sequence + bool(self._batch.writes), self._term)
+
+    def witness(self, stamp: Stamp) -> None:
+        """Halts the broker for good if the stamp is genuine and the ledger lacks its write."""
+        known = max(self._terms.get(stamp.term, 0), self.floors.sequence)
+        if self.halt or stamp.sequence <= known or not self._notary.made_stamp(stamp):
+            return
+        self.halt = Halt(
+            stamp.sequence,
+            f"The broker has stopped, because its ledger has lost writes: a node showed it write "
+            f"{stamp.sequence} of term {stamp.term}, which the ledger lacks. It may be on an old or restored "
+            "disk. Put the newest ledger back, or accept the loss: stop the brokers and run "
+            "`tidepool broker recover`.",
+        )
+        self.put(Table.HALT.key(ONLY), self.halt)
+        self._post.clear()
+        self._parcels.clear()
+        self.routes.clear()
+
+    def require_running(self) -> None:
+        if self.halt:
+            raise TidepoolError(Code.UNAVAILABLE, self.halt.message)
+
+    def _seal(self) -> None:
+        batch = self._batch
+        if self._post:
+            stamp = self.stamp()
+            batch.messages = [(link, _stamped(item, stamp)) for link, item in self._post]
+        if batch.writes:
+            self._sequence = self._terms[self._term] = self._sequence + 1
+            self.put(Table.TERM.key(self._term), self._sequence)
+        self._sealed.append(batch)
+        self._begin_batch()
+
+    def _begin_batch(self) -> None:
+        self._batch = Batch()
+        self._bytes = 0
+        self._post: list[tuple[LinkId, Roster | _Parcel]] = []
+        self._parcels: dict[CampusName, _Parcel] = {}
+
+
+def _stamped(item: Roster | _Parcel, stamp: Stamp) -> ToSite:
+    if isinstance(item, Roster):
+        return item
+    return ToCampus(item.campus, item.generation, stamp, tuple(item.items))

@@ -1,0 +1,63 @@
+"""An administrator's acceptance of a ledger that has lost writes (rule 15). It runs while no broker leads.
+
+The lost writes may have issued ids, generations, epochs and versions, so each of these skips far ahead.
+"""
+
+from collections.abc import Iterable
+
+import msgspec
+from msgspec.structs import replace
+
+from tidepool.broker.core import transitions
+from tidepool.broker.core.jobs import SUBMISSION_COUNTER
+from tidepool.broker.core.schema import ONLY, Floors, Halt, Snapshot, Table
+from tidepool.broker.core.storage import UPLOAD_COUNTER
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.job import FINAL_STATES, JobRecord, JobState
+
+# Each recovery opens an era. The era is read off the highest sequence seen, a witness's included, so it rises
+# even if the ledger has lost an earlier recovery too.
+SEQUENCES_PER_ERA = 10**12
+NUMBERS_PER_ERA = 10**9
+EPOCHS_PER_ERA = 10**6
+RECORDS_PER_BATCH = 100  # a record takes at most 10 KiB
+REASON = "the ledger was recovered after losing writes"
+
+
+def recover(pairs: Iterable[tuple[str, bytes]]) -> list[dict[str, bytes | None]]:
+    """Batches to commit in order. Only the last lifts the halt, so a recovery can be repeated."""
+    snapshot = Snapshot(pairs)
+    halt = snapshot.row(Table.HALT, ONLY, Halt)
+    if halt is None:
+        raise TidepoolError(Code.CONFLICT, "The broker has not halted, so there is nothing to recover.")
+    sequences = (sequence for _, sequence in snapshot.rows(Table.TERM, int))
+    era = max(halt.shown_sequence, snapshot.floors().sequence, *sequences) // SEQUENCES_PER_ERA + 1
+    floors = Floors(
+        era * SEQUENCES_PER_ERA, era * NUMBERS_PER_ERA, era * EPOCHS_PER_ERA, era * NUMBERS_PER_ERA
+    )
+    rows = _job_rows(snapshot, floors)
+    batches = [
+        dict(rows[start : start + RECORDS_PER_BATCH]) for start in range(0, len(rows), RECORDS_PER_BATCH)
+    ]
+    return [*batches, _last_batch(snapshot, floors, era)]
+
+
+def _job_rows(snapshot: Snapshot, floors: Floors) -> list[tuple[str, bytes | None]]:
+    rows: list[tuple[str, bytes | None]] = []
+    decode = msgspec.msgpack.Decoder(JobRecord | None).decode
+    for job, value in snapshot.raw(Table.JOB).items():
+        record: JobRecord | None = decode(value)
+        if record and record.state not in FINAL_STATES:
+            if record.state is not JobState.HELD:
+                record = transitions.closed(record, transitions.waiting_state(record), REASON)
+            record = replace(record, version=floors.version, last_epoch=floors.epoch)
+            rows.append((Table.JOB.key(job), msgspec.msgpack.encode(record)))
+    return rows
+
+
+def _last_batch(snapshot: Snapshot, floors: Floors, era: int) -> dict[str, bytes | None]:
+    batch = {Table.HALT.key(ONLY): None, Table.FLOORS.key(ONLY): msgspec.msgpack.encode(floors)}
+    for counter in (SUBMISSION_COUNTER, UPLOAD_COUNTER):
+        last = snapshot.row(Table.COUNTER, counter, int) or 0
+        batch[Table.COUNTER.key(counter)] = msgspec.msgpack.encode(last + era * NUMBERS_PER_ERA)
+    return batch

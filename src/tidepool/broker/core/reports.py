@@ -1,0 +1,206 @@
+"""Everything that clients read. A page looks at a bounded number of jobs, so a short one may not be last."""
+
+import bisect
+import heapq
+import re
+from collections import Counter
+from collections.abc import Callable, Mapping
+from functools import partial
+
+from msgspec.structs import replace
+
+from tidepool.broker.core.accounts import Accounts
+from tidepool.broker.core.directory import CampusHosts, Demand, Directory
+from tidepool.broker.core.dispatch import Dispatcher, Intake
+from tidepool.broker.core.history import Histories
+from tidepool.broker.core.jobs import Jobs
+from tidepool.broker.core.members import Members
+from tidepool.broker.core.postings import Postings
+from tidepool.broker.core.settings import Clock, Settings
+from tidepool.broker.core.status import Viewer
+from tidepool.broker.core.storage import Storage
+from tidepool.broker.core.waits import Waits
+from tidepool.model import limits
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.fleet import CampusPlan, HostInfo, HostState
+from tidepool.model.ids import JOB_ID_PATTERN, CampusName, HostName, JobId, UserName, submission_of, task_of
+from tidepool.model.job import JobState
+from tidepool.model.spec import JobSpec
+from tidepool.model.views import CampusView, History, HostPage, JobPage, JobView, PoolView, UserView
+from tidepool.policy.fair_share import FairQueue
+
+MAX_EXAMINED_PER_PAGE = 20_000
+
+
+class Reports:
+    def __init__(
+        self,
+        jobs: Jobs,
+        histories: Histories,
+        queue: FairQueue[Demand],
+        accounts: Accounts,
+        members: Members,
+        directory: Directory,
+        storage: Storage,
+        dispatcher: Dispatcher,
+        postings: Postings,
+        clock: Clock,
+        settings: Settings,
+    ) -> None:
+        self._jobs = jobs
+        self._histories = histories
+        self._queue = queue
+        self._accounts = accounts
+        self._members = members
+        self._directory = directory
+        self._storage = storage
+        self._dispatcher = dispatcher
+        self._postings = postings
+        self._settings = settings
+        waits = Waits(directory, dispatcher, queue)
+        self._viewer = partial(Viewer, histories, directory, dispatcher, waits, clock)
+
+    def status(self, user: UserName, job: JobId) -> JobView:
+        family, record = self._jobs.owned(user, job)
+        return self._viewer().job(family, record) if record else self._viewer().array(family)
+
+    def spec(self, user: UserName, job: JobId) -> JobSpec:
+        return self._jobs.owned(user, job)[0].submission.spec
+
+    def history(self, user: UserName, job: JobId) -> History:
+        family, _ = self._jobs.owned_job(user, job)
+        return History(job, family.submission.at, tuple(self._histories.of(job)))
+
+    def jobs(
+        self, user: UserName, *, state: JobState | None = None, after: JobId | None = None, limit: int = 100
+    ) -> JobPage:
+        """Newest first, with each array as one line. An array matches a state that any of its jobs is in."""
+        _check_page(after, limit)
+        numbers, viewer = self._jobs.portfolios[user].numbers, self._viewer()
+        end = len(numbers) if after is None else bisect.bisect_left(numbers, int(submission_of(after)))
+
+        def view(position: int) -> JobView | None:
+            family = self._jobs.families[str(numbers[position])]
+            if state and state not in family.counts:
+                return None
+            record = None if family.is_array else self._jobs.record(family, 0)
+            return viewer.job(family, record) if record else viewer.array(family)
+
+        return _page(range(end - 1, -1, -1), limit, view, lambda position: str(numbers[position]))
+
+    def tasks(
+        self,
+        user: UserName,
+        array: JobId,
+        *,
+        state: JobState | None = None,
+        after: JobId | None = None,
+        limit: int = 100,
+    ) -> JobPage:
+        """An array's jobs in order, or just the job if it is not an array."""
+        _check_page(after, limit)
+        family, only = self._jobs.owned(user, array)
+        viewer = self._viewer()
+        tasks = [task_of(only.id)] if only else family.tasks
+        start = 0 if after is None else bisect.bisect_right(tasks, task_of(after))
+
+        def view(position: int) -> JobView | None:
+            if state and family.state_of(tasks[position]) is not state:
+                return None
+            record = self._jobs.record(family, tasks[position])
+            return viewer.job(family, record) if record else None
+
+        if state and state not in family.counts:
+            return JobPage(())
+        return _page(range(start, len(tasks)), limit, view, lambda position: family.job_id(tasks[position]))
+
+    def hosts(
+        self, *, campus: CampusName | None = None, after: HostName | None = None, limit: int = limits.MAX_PAGE
+    ) -> HostPage:
+        limits.check_range("limit", limit, 1, limits.MAX_PAGE)
+        lines = self._directory.lines
+        wanted = (
+            name for name, line in lines.items() if name > (after or "") and campus in (None, line.campus)
+        )
+        names = heapq.nsmallest(limit + 1, wanted)
+        hosts = tuple(self._as_known(lines[name]) for name in names[:limit])
+        return HostPage(hosts, hosts[-1].name if len(names) > limit else None)
+
+    def pool(self) -> PoolView:
+        return PoolView(
+            tuple(map(self._campus, self._postings.plans())),
+            _nonzero(self._jobs.counts),
+            self._settings.max_queued,
+            self._queue.users_waiting,
+            self._members.brokers(),
+            self._postings.addresses(),
+        )
+
+    def user(self, name: UserName) -> UserView:
+        account = self._accounts.get(name)
+        return UserView(
+            name,
+            account.admin,
+            account.shares,
+            account.quota,
+            self._storage.used(name),
+            self._accounts.count_tokens(name),
+            _nonzero(self._jobs.portfolios[name].counts),
+        )
+
+    def users(self) -> tuple[UserView, ...]:
+        return tuple(map(self.user, self._accounts.names()))
+
+    def _as_known(self, line: HostInfo) -> HostInfo:
+        state = self._state_as_known(line.campus, line.state)
+        if state is line.state:
+            return line
+        return replace(line, state=state, reason=f"no site controller serves {line.campus}")
+
+    def _state_as_known(self, campus: CampusName, state: HostState) -> HostState:
+        return HostState.SILENT if state.in_touch and campus not in self._dispatcher.intakes else state
+
+    def _campus(self, plan: CampusPlan) -> CampusView:
+        hosts = self._directory.campuses.get(plan.name) or CampusHosts()
+        appointment = self._postings.appointments.get(plan.name)
+        served = plan.name in self._dispatcher.intakes
+        intake = self._dispatcher.intakes.get(plan.name) or Intake()
+        states: Counter[str] = Counter()
+        for (_, state), count in hosts.census.items():
+            states[self._state_as_known(plan.name, state).value] += count
+        return CampusView(
+            name=plan.name,
+            plan=plan,
+            controller=appointment.controller if appointment and served else None,
+            generation=appointment.generation if appointment else 0,
+            labs=tuple(sorted(hosts.labs)),
+            hosts=dict(sorted(states.items())),
+            slots=hosts.slots if served else 0,
+            busy_slots=hosts.slots - hosts.free_slots if served else 0,
+            openings=intake.openings,
+            jobs=len(self._jobs.on_campus[plan.name]),
+            waiting_restores=intake.load.waiting_restores,
+            link_use=dict(intake.load.link_use),
+        )
+
+
+def _check_page(after: JobId | None, limit: int) -> None:
+    limits.check_range("limit", limit, 1, limits.MAX_PAGE)
+    if after is not None and not re.match(JOB_ID_PATTERN, after):
+        raise TidepoolError(Code.INVALID, "after must be the `next` of the page before.")
+
+
+def _page(
+    positions: range, limit: int, view: Callable[[int], JobView | None], name: Callable[[int], JobId]
+) -> JobPage:
+    views: list[JobView] = []
+    for examined, position in enumerate(positions, start=1):
+        if found := view(position):
+            views.append(found)
+        if (len(views) == limit or examined == MAX_EXAMINED_PER_PAGE) and examined < len(positions):
+            return JobPage(tuple(views), name(position))
+    return JobPage(tuple(views))
+
+
+def _nonzero(counts: Mapping[JobState, int]) -> dict[JobState, int]:
+    return {state: counts[state] for state in JobState if counts.get(state)}

@@ -1,0 +1,136 @@
+"""What the ledger holds. A key is `table/name`, and a value is msgpack, except for the format's."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from enum import StrEnum
+from typing import TypeVar
+
+import msgspec
+from msgspec import Struct
+
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.formats import Format
+from tidepool.model.ids import Address, JobId, UserName
+from tidepool.model.job import JobState
+from tidepool.model.spec import Bundle, JobSpec
+from tidepool.model.views import ReleaseRequest
+
+T = TypeVar("T")
+
+FORMAT_KEY = "format"
+ONLY = "pool"  # the name of the row in a table that has just one
+
+
+class Table(StrEnum):
+    TERM = "term"  # a leader's term: its last sequence
+    FLOORS = "floors"  # Floors
+    HALT = "halt"  # Halt
+    COUNTER = "counter"  # what is counted: the last number issued
+    USER = "user"  # user: Account
+    TOKEN = "token"  # a token's hash: its user
+    JOIN = "join"  # a join token's hash: JoinGrant
+    MEMBER = "member"  # member: Member
+    OFFER = "offer"  # host: Offer
+    PLAN = "plan"  # campus: CampusPlan
+    POSTING = "posting"  # campus: Appointment
+    INPUTS = "inputs"  # user/digest: Inputs
+    SUBMISSION = "submission"  # id: Submission
+    JOB = "job"  # id: JobRecord, or nil for a task that was removed from its array
+    HISTORY = "history"  # job id: InstanceViews
+
+    def key(self, name: str) -> str:
+        return f"{self._value_}/{name}"
+
+
+class Floors(Struct, frozen=True):
+    """Set by a recovery. Numbers up to these may have been used in writes that the ledger has lost."""
+
+    sequence: int = 0
+    generation: int = 0
+    epoch: int = 0
+    version: int = 0
+
+
+class Halt(Struct, frozen=True):
+    shown_sequence: int
+    message: str
+
+
+class Account(Struct, frozen=True):
+    name: UserName
+    admin: bool
+    shares: int
+    quota: int
+
+    def require_admin(self) -> None:
+        if not self.admin:
+            raise TidepoolError(
+                Code.FORBIDDEN, "Only an administrator may do this. Use the administrator's client file."
+            )
+
+
+class Appointment(Struct, frozen=True):
+    controller: str
+    generation: int
+    address: Address
+    has_been_home: bool  # whether a controller on that campus has ever served it
+
+
+class Inputs(Struct, frozen=True):
+    number: int  # of the upload; never reused, so a late deletion cannot hit a later upload
+    bundle: Bundle
+    whole: bool = False
+
+
+class Sweep(Struct, frozen=True):
+    """A hold, a cancellation or a release, by the state that it leads to."""
+
+    state: JobState  # held, cancelled or queued
+    limits: ReleaseRequest = ReleaseRequest()
+
+
+class Submission(Struct, frozen=True, omit_defaults=True):
+    """One job or one array. It stands for all of its jobs that have no record of their own yet."""
+
+    user: UserName
+    spec: JobSpec
+    at: float
+    key: str | None = None
+    rerun_of: JobId | None = None
+    only: bytes | None = None  # a bitmap of the array's tasks that exist, if not all do
+    rest: JobState = JobState.QUEUED  # of the jobs without a record
+    limits: ReleaseRequest | None = None  # that those were released with
+    sweep: Sweep | None = None  # begun on its records, which may take many batches
+
+
+class Snapshot:
+    """The ledger's pairs, sorted into tables."""
+
+    def __init__(self, pairs: Iterable[tuple[str, bytes]]) -> None:
+        self._tables: defaultdict[str, dict[str, bytes]] = defaultdict(dict)
+        version = b"unknown"
+        for key, value in pairs:
+            if key == FORMAT_KEY:
+                version = value
+            table, _, name = key.partition("/")
+            self._tables[table][name] = value
+        self.is_empty = not self._tables
+        if not self.is_empty:
+            Format.LEDGER.require(version.decode(errors="replace"))
+
+    def raw(self, table: Table) -> dict[str, bytes]:
+        return self._tables[table]
+
+    def rows(self, table: Table, kind: type[T]) -> Iterator[tuple[str, T]]:
+        """In an order that does not depend on the back end: numbers ascend."""
+        decode = msgspec.msgpack.Decoder(kind).decode
+        rows = self._tables[table]
+        for name in sorted(sorted(rows), key=len):
+            yield name, decode(rows[name])
+
+    def row(self, table: Table, name: str, kind: type[T]) -> T | None:
+        value = self._tables[table].get(name)
+        return None if value is None else msgspec.msgpack.decode(value, type=kind)
+
+    def floors(self) -> Floors:
+        return self.row(Table.FLOORS, ONLY, Floors) or Floors()

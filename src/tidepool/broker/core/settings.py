@@ -1,0 +1,23 @@
+"""What the shell hands the core besides the ledger: its settings and the time."""
+
+from dataclasses import dataclass
+
+from tidepool.model.limits import DEFAULT_MAX_QUEUED, DEFAULT_MAX_QUEUED_PER_USER, DEFAULT_QUOTA_BYTES
+
+
+@dataclass(frozen=True)
+class Settings:
+    max_queued: int = DEFAULT_MAX_QUEUED  # held jobs count too
+    max_queued_per_user: int = DEFAULT_MAX_QUEUED_PER_USER
+    default_quota: int = DEFAULT_QUOTA_BYTES
+    controller_grace_seconds: float = 2.0  # for the other controllers, once the first has connected
+    homecoming_seconds: float = 30.0  # before a campus returns to its own controller
+    restore_grace_seconds: float = 3.0  # for a waiting restore to take an opening
+    hand_back_seconds: float = 1.0  # before a campus is offered a kind of job that it handed back
+    inputs_pin_seconds: float = 3600.0  # for an upload to be named by a submission
+
+
+@dataclass
+class Clock:
+    now: float  # monotonic
+    wall: float  # for people only

@@ -1,0 +1,161 @@
+"""The controllers' connections, and what they say. Beats and silence are the shell's business."""
+
+from typing import assert_never
+
+from tidepool.broker.core.changes import Changes
+from tidepool.broker.core.directory import Directory
+from tidepool.broker.core.dispatch import Dispatcher
+from tidepool.broker.core.jobs import Jobs, looked_after_by
+from tidepool.broker.core.members import Members
+from tidepool.broker.core.outbox import LinkId, Outbox
+from tidepool.broker.core.postings import Controller, Postings
+from tidepool.broker.core.settings import Clock
+from tidepool.broker.core.storage import Storage
+from tidepool.model import site_messages
+from tidepool.model.fleet import HostInfo
+from tidepool.model.host_messages import News, Prepare, Transfer
+from tidepool.model.ids import CampusName
+from tidepool.model.job import Stamp
+from tidepool.model.site_messages import (
+    CampusRequest,
+    Change,
+    FromCampus,
+    Heard,
+    Load,
+    Plans,
+    SiteHello,
+    Tell,
+    Witness,
+)
+from tidepool.model.views import Member, Role
+
+
+class Sites:
+    def __init__(
+        self,
+        outbox: Outbox,
+        members: Members,
+        directory: Directory,
+        jobs: Jobs,
+        storage: Storage,
+        dispatcher: Dispatcher,
+        postings: Postings,
+        changes: Changes,
+        clock: Clock,
+    ) -> None:
+        self._outbox = outbox
+        self._members = members
+        self._directory = directory
+        self._jobs = jobs
+        self._storage = storage
+        self._dispatcher = dispatcher
+        self._postings = postings
+        self._changes = changes
+        self._clock = clock
+        self._names: dict[LinkId, str] = {}
+        self._last_link = 0
+        members.on_member = self._member_changed
+        members.on_plans = self._send_plans
+
+    def connect(self, name: str, hello: SiteHello) -> LinkId:
+        """A link that is refused for a halt, or replaced by this one, is listed in `Batch.closes`."""
+        member = self._members.require(name, Role.SITE)
+        if replaced := self._postings.connected.get(name):
+            self._close(replaced.link)
+        link = self._last_link = self._last_link + 1
+        self._names[link] = name
+        self._witness(hello.stamp)
+        if not self._outbox.halt:
+            self._postings.arrive(Controller(name, member.campus, hello.address, link, self._clock.now))
+        return link
+
+    def disconnect(self, link: LinkId) -> None:
+        if name := self._names.pop(link, None):
+            self._postings.leave(name)
+
+    def receive(self, link: LinkId, message: FromCampus) -> None:
+        if self._outbox.routes.get(message.campus) != (link, message.generation):
+            return
+        for item in message.items:
+            if self._outbox.halt:
+                return
+            self._handle(message.campus, item)
+
+    def _handle(self, campus: CampusName, item: CampusRequest) -> None:
+        match item:
+            case Change():
+                self._changes.apply(campus, item)
+            case site_messages.Directory():
+                reported = (self._directory.report(campus, line) for line in item.hosts)
+                self._share(tuple(line for line in reported if line), but_not_with=campus)
+                self._dispatcher.wake()
+            case Load():
+                self._dispatcher.take_load(campus, item)
+            case Heard():
+                self._pass_report(campus, item)
+            case Tell():
+                self._pass_order(campus, item)
+            case Witness():
+                self._witness(item.stamp)
+            case _:
+                assert_never(item)
+
+    def _pass_report(self, campus: CampusName, heard: Heard) -> None:
+        host, job = self._directory.usable(heard.host), heard.report.job
+        if host is None or host.campus != campus:
+            return
+        record = self._storage.record(job)
+        if record and (keeper := looked_after_by(record)):
+            self._outbox.send(keeper, heard)
+        elif record or self._jobs.was_removed(job):
+            self._outbox.send(campus, Tell(host.name, News(job, record, self._outbox.stamp())))
+
+    def _pass_order(self, campus: CampusName, tell: Tell) -> None:
+        host, order = self._directory.usable(tell.host), tell.order
+        if host is None:
+            return
+        if isinstance(order, Prepare | Transfer):
+            record = self._storage.record(order.job)
+            if record is None or looked_after_by(record) != campus:
+                return
+            self._storage.invite(host.name, order.job)
+        self._outbox.send(host.campus, tell)
+
+    def _witness(self, stamp: Stamp | None) -> None:
+        if stamp:
+            self._outbox.witness(stamp)
+        if self._outbox.halt:
+            self._postings.connected.clear()
+            for link in list(self._names):
+                self._close(link)
+
+    def _close(self, link: LinkId) -> None:
+        del self._names[link]
+        self._outbox.close(link)
+
+    def _member_changed(self, member: Member) -> None:
+        match member.role:
+            case Role.HOST:
+                campus_is_new = member.campus not in self._directory.campuses
+                line = self._directory.enrol(member)
+                if campus_is_new:
+                    self._send_plans()
+                self._share((line,))
+                if campus_is_new:
+                    self._postings.review()
+            case Role.SITE:
+                if member.revoked and (controller := self._postings.connected.get(member.name)):
+                    self._close(controller.link)
+                    self._postings.leave(member.name)
+            case Role.BROKER:
+                self._postings.review(announce=True)
+
+    def _send_plans(self) -> None:
+        plans = Plans(self._postings.plans())
+        for campus in self._outbox.routes:
+            self._outbox.send(campus, plans)
+
+    def _share(self, lines: tuple[HostInfo, ...], but_not_with: CampusName | None = None) -> None:
+        for campus in self._outbox.routes:
+            if lines and campus != but_not_with:
+                self._outbox.send(campus, site_messages.Directory(lines))

@@ -1,0 +1,189 @@
+"""What the vault asks: who may read or write a file, how much room a user has, and what may be deleted.
+
+Output and results need no mark of their own (rule 14): a final record never changes, and an id is never
+reused. For inputs, the mark is the write that drops their record, because an upload's number is never reused.
+"""
+
+from collections import Counter, OrderedDict
+
+from msgspec.structs import replace
+
+from tidepool.broker.core.accounts import Accounts
+from tidepool.broker.core.directory import Directory
+from tidepool.broker.core.jobs import Jobs, looked_after_by
+from tidepool.broker.core.outbox import Outbox
+from tidepool.broker.core.schema import Inputs, Snapshot, Table
+from tidepool.broker.core.settings import Clock
+from tidepool.model import limits
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import Digest, HostName, JobId, UserName
+from tidepool.model.job import JobRecord
+from tidepool.model.spec import Bundle
+from tidepool.model.units import format_size
+
+UPLOAD_COUNTER = "upload"
+MAX_INVITATIONS = 100_000
+EXPIRIES_PER_TICK = 1_000
+
+
+class Storage:
+    def __init__(
+        self,
+        snapshot: Snapshot,
+        outbox: Outbox,
+        jobs: Jobs,
+        accounts: Accounts,
+        directory: Directory,
+        clock: Clock,
+        pin_seconds: float,
+    ) -> None:
+        self._outbox = outbox
+        self._jobs = jobs
+        self._accounts = accounts
+        self._directory = directory
+        self._clock = clock
+        self._pin_seconds = pin_seconds
+        self._inputs: dict[tuple[UserName, Digest], Inputs] = {}
+        self._input_bytes: Counter[UserName] = Counter()
+        self._pins: OrderedDict[tuple[UserName, Digest], float] = OrderedDict()  # soonest to expire first
+        self._invitations: OrderedDict[tuple[JobId, HostName], None] = OrderedDict()
+        for name, inputs in snapshot.rows(Table.INPUTS, Inputs):
+            user, _, digest = name.partition("/")
+            self._inputs[user, digest] = inputs
+            self._input_bytes[user] += inputs.bundle.size
+            self._pin(user, digest)
+
+    def used(self, user: UserName) -> int:
+        return self._jobs.portfolios[user].stored_bytes + self._input_bytes[user]
+
+    def quota_left(self, user: UserName) -> int:
+        """May be negative."""
+        return self._accounts.get(user).quota - self.used(user)
+
+    def record(self, job: JobId) -> JobRecord | None:
+        found = self._jobs.find(job)
+        return found[1] if found else None
+
+    def was_removed(self, job: JobId) -> bool:
+        return self._jobs.was_removed(job)
+
+    def for_owner(self, user: UserName, job: JobId) -> JobRecord:
+        return self._jobs.owned_job(user, job)[1]
+
+    def for_upload(self, host: HostName, job: JobId) -> JobRecord:
+        """Only the runner may upload output or results."""
+        record = self.record(job)
+        if not (record and record.runner and record.runner.host == host and self._directory.usable(host)):
+            raise TidepoolError(Code.FORBIDDEN, f"{host} is not the runner of job {job[:80]}.")
+        return record
+
+    def inputs_for(self, host: HostName, job: JobId) -> tuple[UserName, Bundle]:
+        found = self._jobs.find(job)
+        if found is None or not self._has_business(host, found[1]):
+            raise TidepoolError(Code.FORBIDDEN, f"{host} has not been given job {job[:80]}.")
+        submission = found[0].submission
+        if submission.spec.inputs is None:
+            raise TidepoolError(Code.NOT_FOUND, f"Job {job} has no inputs.")
+        return submission.user, submission.spec.inputs
+
+    def invite(self, host: HostName, job: JobId) -> None:
+        """The job's controller has given work to a host on another campus."""
+        self._invitations[job, host] = None
+        self._invitations.move_to_end((job, host))
+        if len(self._invitations) > MAX_INVITATIONS:
+            self._invitations.popitem(last=False)
+
+    def open_inputs(self, user: UserName, bundle: Bundle) -> int:
+        """Begins or resumes an upload, pins it for a while, and returns its number."""
+        limits.check_bundle(bundle)
+        known = self._inputs.get((user, bundle.digest))
+        if known and known.bundle != bundle and known.whole:
+            raise TidepoolError(
+                Code.INVALID, f"That bundle's size is {known.bundle.size}, not {bundle.size}."
+            )
+        if known is None or known.bundle != bundle:
+            self._require_room(user, bundle.size - (known.bundle.size if known else 0))
+            self._outbox.boundary()
+            self._store(user, bundle.digest, Inputs(self._outbox.issue(UPLOAD_COUNTER), bundle))
+        self._pin(user, bundle.digest)
+        return self._inputs[user, bundle.digest].number
+
+    def finish_inputs(self, user: UserName, digest: Digest, number: int) -> None:
+        """A majority of the vaults has every part."""
+        inputs = self._inputs.get((user, digest))
+        if inputs is None or inputs.number != number:
+            raise TidepoolError(Code.CONFLICT, "The upload took too long and was dropped. Upload it again.")
+        self._pin(user, digest)
+        if not inputs.whole:
+            self._outbox.boundary()
+            self._store(user, digest, replace(inputs, whole=True))
+
+    def inputs_number(self, user: UserName, digest: Digest) -> int | None:
+        inputs = self._inputs.get((user, digest))
+        return inputs.number if inputs else None
+
+    def inputs_dropped(self, user: UserName, digest: Digest, number: int) -> bool:
+        """Once true it stays true, and that upload's files may be deleted."""
+        return number <= self._outbox.last_issued(UPLOAD_COUNTER) and number != self.inputs_number(
+            user, digest
+        )
+
+    def require_inputs(self, user: UserName, bundle: Bundle) -> None:
+        inputs = self._inputs.get((user, bundle.digest))
+        if inputs is None or not inputs.whole or inputs.bundle != bundle:
+            raise TidepoolError(
+                Code.INVALID, "The vault does not have these inputs. Upload the inputs again."
+            )
+
+    def unpin(self, user: UserName, digest: Digest) -> None:
+        """A submission names the bundle, and keeps it from now on."""
+        self._pins.pop((user, digest), None)
+
+    def drop_if_unused(self, user: UserName, digest: Digest) -> None:
+        if (user, digest) not in self._pins and not self._jobs.portfolios[user].inputs[digest]:
+            del self._jobs.portfolios[user].inputs[digest]
+            self._store(user, digest, None)
+
+    def expire_pins(self) -> None:
+        for _ in range(min(len(self._pins), EXPIRIES_PER_TICK)):
+            (user, digest), deadline = next(iter(self._pins.items()))
+            if deadline > self._clock.now:
+                return
+            self._outbox.boundary()
+            self.unpin(user, digest)
+            self.drop_if_unused(user, digest)
+
+    def _has_business(self, host: HostName, record: JobRecord) -> bool:
+        line, campus = self._directory.usable(host), looked_after_by(record)
+        if line is None or campus is None:
+            return False
+        placed = [placement.host for placement in (record.runner, record.trial) if placement]
+        return (
+            line.campus == campus
+            or host in (*placed, *record.holders)
+            or (record.id, host) in self._invitations
+        )
+
+    def _require_room(self, user: UserName, size: int) -> None:
+        left = max(0, self.quota_left(user))
+        if size > left:
+            raise TidepoolError(
+                Code.OVER_QUOTA,
+                f"The inputs take {format_size(size)}, and {format_size(left)} is left of your quota of "
+                f"{format_size(self._accounts.get(user).quota)}. Remove old jobs or ask for a larger quota.",
+            )
+
+    def _pin(self, user: UserName, digest: Digest) -> None:
+        self._pins[user, digest] = self._clock.now + self._pin_seconds
+        self._pins.move_to_end((user, digest))
+
+    def _store(self, user: UserName, digest: Digest, inputs: Inputs | None) -> None:
+        key = Table.INPUTS.key(f"{user}/{digest}")
+        if old := self._inputs.pop((user, digest), None):
+            self._input_bytes[user] -= old.bundle.size
+        if inputs is None:
+            self._outbox.delete(key)
+            return
+        self._inputs[user, digest] = inputs
+        self._input_bytes[user] += inputs.bundle.size
+        self._outbox.put(key, inputs)

@@ -1,0 +1,60 @@
+"""How a job's record changes when its epoch is closed or it is let go again. Each raises the version by one.
+
+A job with a saved checkpoint always keeps its campus, so that its copies are repaired even while it is held.
+"""
+
+from msgspec.structs import replace
+
+from tidepool.broker.core.family import raised
+from tidepool.model.job import JobRecord, JobState
+from tidepool.model.views import ReleaseRequest
+
+HELD_BY_OWNER = "held by its owner"
+CANCELLED_BY_OWNER = "cancelled by its owner"
+MAX_REASON_CHARACTERS = 1_000
+
+
+def clipped(text: str) -> str:
+    return text[:MAX_REASON_CHARACTERS]
+
+
+def total_seconds(record: JobRecord, reported: float) -> float:
+    """The job's run time once its runner is gone: at least what that runner had at its last save."""
+    runner, saved = record.runner, record.saved
+    if runner is None:
+        return record.ran_seconds
+    at_save = saved.ran_seconds if saved and saved.checkpoint.epoch == runner.epoch else 0.0
+    return record.ran_seconds + max(at_save, reported)
+
+
+def closed(record: JobRecord, state: JobState, reason: str, ran_seconds: float = 0.0) -> JobRecord:
+    return replace(
+        record,
+        version=record.version + 1,
+        state=state,
+        reason=clipped(reason),
+        runner=None,
+        trial=None,
+        ran_seconds=total_seconds(record, ran_seconds),
+    )
+
+
+def waiting_state(record: JobRecord) -> JobState:
+    """The state of a job that should be running and has no runner."""
+    if record.saved is None:
+        return JobState.QUEUED
+    return JobState.FINISHING if record.saved.end else JobState.RESTORING
+
+
+def held(record: JobRecord, reason: str, ran_seconds: float = 0.0) -> JobRecord:
+    stopped = closed(record, JobState.HELD, reason, ran_seconds)
+    return stopped if record.saved else replace(stopped, campus=None)
+
+
+def cancelled(record: JobRecord) -> JobRecord:
+    return closed(record, JobState.CANCELLED, CANCELLED_BY_OWNER)
+
+
+def released(record: JobRecord, limits: ReleaseRequest) -> JobRecord:
+    needs, time_limit = raised(record.needs, record.time_limit, limits)
+    return replace(closed(record, waiting_state(record), ""), needs=needs, time_limit=time_limit, faults=())

@@ -1,0 +1,71 @@
+"""Why a job waits, from the same facts that dispatch decides by."""
+
+from collections import Counter
+
+from tidepool.broker.core.admission import why_too_much
+from tidepool.broker.core.directory import Demand, Directory
+from tidepool.broker.core.dispatch import Dispatcher
+from tidepool.model.fleet import HostState
+from tidepool.model.ids import UserName
+from tidepool.policy.fair_share import FairQueue
+
+_OUT_OF_REACH = "on a campus with no site controller"
+
+
+def counted(number: int, noun: str) -> str:
+    return f"{number:,} {noun}{'' if number == 1 else 's'}"
+
+
+class Waits:
+    def __init__(self, directory: Directory, dispatcher: Dispatcher, queue: FairQueue[Demand]) -> None:
+        self._directory = directory
+        self._dispatcher = dispatcher
+        self._queue = queue
+
+    def explain(self, user: UserName, demand: Demand) -> str:
+        """For a job in the broker's queue."""
+        if not self._directory.offers:
+            return f"waiting for a host: {len(self._directory.lines):,} enrolled, and none has connected yet"
+        if why := why_too_much(demand, self._directory.offers):
+            return f"waiting for a suitable host: {why}"
+        hosts = self._survey(demand)
+        listed = ", ".join(f"{count:,} {what}" for what, count in sorted(hosts.items()) if count)
+        return f"{self._cause(user, hosts)} ({counted(hosts.total(), 'host')}: {listed})"
+
+    def _cause(self, user: UserName, hosts: Counter[str]) -> str:
+        if not hosts["free"] and not hosts["busy"]:
+            if hosts["short of memory, disk or cores"]:
+                return "waiting for room on a suitable host"
+            return "waiting for a site controller" if hosts[_OUT_OF_REACH] else "waiting for a suitable host"
+        if restores := self._dispatcher.waiting_restores:
+            return f"waiting behind {counted(restores, 'restore')}, which get free slots first"
+        if hosts["free"]:
+            return "waiting for a campus to take it: the free slots are promised to other jobs or kept back"
+        cause = "waiting for a free slot"
+        if others := self._queue.users_waiting - 1:
+            slots = counted(self._queue.slots(user), "slot")
+            cause += f", in fair shares with {counted(others, 'other user')}; you have {slots}"
+        return cause
+
+    def _survey(self, demand: Demand) -> Counter[str]:
+        hosts: Counter[str] = Counter()
+        for name, campus in self._directory.campuses.items():
+            served = name in self._dispatcher.intakes
+            for (offer, state), count in campus.census.items():
+                if state is HostState.REVOKED:
+                    continue
+                if offer is None:
+                    hosts["never connected"] += count
+                elif not demand.met_by(offer):
+                    hosts["too small" if demand.suited_by(offer) else "unsuitable"] += count
+                elif not served:
+                    hosts[_OUT_OF_REACH] += count
+                elif state is not HostState.READY:
+                    hosts[state.value] += count
+                else:
+                    rooms = campus.free.get(offer, {})
+                    fitting = sum(room.fits(demand.needs) for room in rooms.values())
+                    hosts["free"] += fitting
+                    hosts["short of memory, disk or cores"] += len(rooms) - fitting
+                    hosts["busy"] += count - len(rooms)
+        return hosts
