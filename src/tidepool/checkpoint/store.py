@@ -1,25 +1,46 @@
-"""A host's copies: for each job, a set of immutable versions."""
+"""A host's copies: for each job, a set of immutable versions. See docs/formats/copy-store.md."""
 
-from dataclasses import dataclass
+from __future__ import annotations
+
+import re
+import threading
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
-from tidepool.model.ids import JobId
+from tidepool import durable
+from tidepool.checkpoint.arrival import BrokenArrivals
+from tidepool.checkpoint.capture import Base, Scan, warm_up
+from tidepool.checkpoint.errors import BadCopy, NoCopy
+from tidepool.checkpoint.restore import restore
+from tidepool.checkpoint.room import Room, full_disk_as_no_room
+from tidepool.checkpoint.seal import Sealed, seal
+from tidepool.checkpoint.shelf import Shelf, Standing
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.formats import Format
+from tidepool.model.ids import JOB_ID_PATTERN, JobId
 from tidepool.model.job import Checkpoint
 
-
-@dataclass(frozen=True)
-class Sealed:
-    checkpoint: Checkpoint
-    size: int  # on the wire, for a first copy
-    delta_size: int  # on the wire, for a holder of the base
+__all__ = ["Capture", "CopyStore", "Sealed"]
 
 
 class Capture:
     """What was copied out in a pause. Pass it to `CopyStore.seal`, or close it."""
 
+    def __init__(self, shelf: Shelf, scan: Scan, cleanup: ExitStack) -> None:
+        self.shelf = shelf
+        self._scan: Scan | None = scan
+        self._cleanup = cleanup
+        self._lock = threading.Lock()
+
+    def take(self) -> tuple[Scan | None, ExitStack]:
+        """Only the first caller gets anything, so that `close` cannot pull pages from under `seal`."""
+        with self._lock:
+            scan, self._scan = self._scan, None
+            return scan, self._cleanup.pop_all()
+
     def close(self) -> None:
-        """Gives up the capture. Harmless after `seal`, and when repeated."""
-        raise NotImplementedError
+        """Gives up the capture. Harmless during or after `seal`, and when repeated."""
+        self.take()[1].close()
 
 
 class CopyStore:
@@ -28,50 +49,103 @@ class CopyStore:
 
     def __init__(self, root: Path, limit: int) -> None:
         """Opens or makes the store, which takes at most `limit` bytes. What it finds is unverified."""
-        raise NotImplementedError
+        marker = root / "format"
+        if marker.exists():
+            Format.COPY_STORE.require(marker.read_text(errors="replace"))
+        else:
+            durable.make_directory(root)
+            root.chmod(0o700)
+            durable.write_file(marker, b"%d\n" % Format.COPY_STORE.version)
+        self._jobs_directory = root / "jobs"
+        durable.make_directory(self._jobs_directory)
+        for directory in (root, self._jobs_directory):  # a run that was killed may have left them unsynced
+            durable.sync_directory(directory)
+        self.arrivals = BrokenArrivals()
+        self._room = Room(root, limit, self.arrivals.discard_all)
+        self._lock = threading.Lock()
+        self._shelves: dict[JobId, Shelf] = {}
+        self._warmed: dict[JobId, Base] = {}
+        for directory in self._jobs_directory.iterdir():
+            if re.match(JOB_ID_PATTERN, directory.name):
+                self.shelf(directory.name).recover()
 
     def jobs(self) -> list[JobId]:
         """Every job that has anything here, a broken transfer's remains included."""
-        raise NotImplementedError
+        with self._lock:
+            return sorted(self._shelves)
 
     def versions(self, job: JobId) -> tuple[Checkpoint, ...]:
         """What this run has verified and synced, oldest first: the copies that the host may vouch for."""
-        raise NotImplementedError
+        shelf = self._shelves.get(job)
+        return shelf.listed(Standing.VERIFIED) if shelf else ()
 
     def unverified(self, job: JobId) -> tuple[Checkpoint, ...]:
         """What an earlier run left, until `verify` or `materialise` has read it whole."""
-        raise NotImplementedError
+        shelf = self._shelves.get(job)
+        return shelf.listed(Standing.UNVERIFIED) if shelf else ()
 
     def used(self, job: JobId | None = None) -> int:
         """Bytes of disk taken or reserved, by one job or by all."""
-        raise NotImplementedError
+        return self._room.used(job)
 
     def room(self) -> int:
         """What is left of the limit."""
-        raise NotImplementedError
+        return max(self._room.limit - self._room.used(), 0)
 
     def set_limit(self, limit: int) -> None:
         """A limit below what is used refuses new copies and deletes nothing."""
-        raise NotImplementedError
+        self._room.limit = limit
 
     def warm(self, job: JobId, base: Checkpoint | None) -> None:
         """Call when a capture is near, so that the pause loads no library and waits for no disk."""
-        raise NotImplementedError
+        warm_up()
+        shelf = self.shelf(job)
+        with suppress(OSError, NoCopy):  # the capture will report it
+            shelf.draft().close()
+        prepared = self._take_base(shelf, base)
+        if prepared is None:
+            return
+        with ExitStack() as cleanup, suppress(BadCopy), shelf.guarding(prepared.checkpoint):
+            cleanup.enter_context(prepared.reader)
+            prepared.preload()
+            with self._lock:
+                listed = prepared.checkpoint in shelf.listed(Standing.VERIFIED)
+                if listed and self._warmed.setdefault(job, prepared) is prepared:
+                    cleanup.pop_all()
 
     def capture(self, job: JobId, directory: Path, base: Checkpoint | None) -> Capture:
         """The part inside the pause: copies out what differs from `base`, or all if that is not here.
 
         FIFOs are kept, empty; sockets and devices are left out. Raises `NoRoom` or `TooLarge`.
         """
-        raise NotImplementedError
+        shelf = self.shelf(job)
+        with full_disk_as_no_room(), ExitStack() as cleanup:
+            prepared = self._take_base(shelf, base)
+            if prepared:
+                cleanup.enter_context(prepared.reader)
+            scan = Scan(cleanup.enter_context(shelf.draft()), prepared)
+            try:
+                scan.run(directory)
+                return Capture(shelf, scan, cleanup.pop_all())
+            except BadCopy as error:
+                assert prepared is not None  # nothing else is read from the store
+                shelf.set_aside(prepared.checkpoint, error)
+        return self.capture(job, directory, None)
 
     def seal(self, capture: Capture, epoch: int, number: int, extra: bytes = b"") -> Sealed:
         """After the pause: hashes, encodes, syncs and lists the version. Always closes the capture.
 
-        The root covers `extra` (up to 64 KiB). Raises `NoRoom`, `TooLarge`, or `BadCopy` if the base has
-        rotted; the base is then set aside, and the next capture is a whole one.
+        The root covers `extra` (up to 64 KiB). Raises `NoRoom`, `TooLarge`, or `BadCopy` if the disk has
+        damaged the capture; a bad base is then set aside, and the next capture is a whole one.
         """
-        raise NotImplementedError
+        scan, cleanup = capture.take()
+        with full_disk_as_no_room(), cleanup:
+            if scan is None or capture.shelf.deleted:
+                raise NoCopy("The capture has been given up.")
+            try:
+                return seal(capture.shelf, scan, epoch, number, extra)
+            except FileNotFoundError:
+                raise NoCopy("The job was dropped while its capture was being sealed.") from None
 
     def materialise(
         self, job: JobId, checkpoint: Checkpoint, directory: Path, owner: tuple[int, int] | None = None
@@ -81,16 +155,60 @@ class CopyStore:
         `owner` is a uid and a gid. Raises `NoCopy`, `NoRoom`, or `BadCopy` once the copy has been set
         aside. After any failure the directory is the caller's to remove, as `tree.remove_tree` can.
         """
-        raise NotImplementedError
+        shelf = self.existing_shelf(job)
+        with full_disk_as_no_room(), shelf.open(checkpoint) as reader, shelf.guarding(checkpoint):
+            restore(reader, directory, owner)
+        shelf.credit(checkpoint)
+        return reader.manifest.extra
 
     def verify(self, job: JobId, checkpoint: Checkpoint) -> bool:
         """Reads a version whole. A good one is listed from now on, and a bad one is set aside."""
-        raise NotImplementedError
+        shelf = self._shelves.get(job)
+        return shelf is not None and shelf.verify(checkpoint)
 
     def drop(self, job: JobId, checkpoint: Checkpoint) -> None:
         """Deletes one version, if it is here. Those who are reading it finish undisturbed."""
-        raise NotImplementedError
+        if shelf := self._shelves.get(job):
+            self._cool(job)
+            shelf.drop(checkpoint)
 
     def drop_job(self, job: JobId) -> None:
         """Deletes all of a job. A capture or a transfer that is still arriving fails with `NoCopy`."""
-        raise NotImplementedError
+        if shelf := self._shelves.get(job):
+            shelf.delete()
+            self._cool(job)
+            self.arrivals.discard(shelf)
+            with self._lock:
+                if self._shelves.get(job) is shelf:
+                    del self._shelves[job]
+
+    def shelf(self, job: JobId) -> Shelf:
+        """For `transfer`, like `existing_shelf` and `arrivals`."""
+        if not re.match(JOB_ID_PATTERN, job):
+            raise TidepoolError(Code.INVALID, f"{job[:40]!r} is not a job id.")
+        with self._lock:
+            if job not in self._shelves:
+                self._shelves[job] = Shelf(job, self._jobs_directory / job, self._room)
+            return self._shelves[job]
+
+    def existing_shelf(self, job: JobId) -> Shelf:
+        if shelf := self._shelves.get(job):
+            return shelf
+        raise NoCopy(f"This host has no copy of job {job[:40]}.")
+
+    def _take_base(self, shelf: Shelf, base: Checkpoint | None) -> Base | None:
+        with self._lock:
+            warmed = self._warmed.pop(shelf.job, None)
+        if warmed and warmed.checkpoint == base and base in shelf.listed(Standing.VERIFIED):
+            return warmed
+        if warmed:
+            warmed.reader.close()
+        reader = shelf.open_if_verified(base)
+        return Base(reader) if reader else None
+
+    def _cool(self, job: JobId) -> None:
+        """A warmed base pins its slots, which a drop or a fold is about to free."""
+        with self._lock:
+            warmed = self._warmed.pop(job, None)
+        if warmed:
+            warmed.reader.close()

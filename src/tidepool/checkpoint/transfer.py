@@ -1,12 +1,34 @@
-"""Moves one version between two stores."""
+"""Moves one version between two stores, over any pipe. The conversation is set out in `messages`.
 
-from typing import Protocol
+Each end does its disk and CPU work on a thread of its own, one step at a time. So when it is cancelled,
+its clean-up simply waits in line behind the step that is running.
+"""
 
+import asyncio
+from collections.abc import AsyncIterator, Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import asynccontextmanager, suppress
+from typing import Protocol, TypeVar, TypeVarTuple
+
+from tidepool.checkpoint import messages
+from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom, TransferError
+from tidepool.checkpoint.exchange import Receiver, Sender
+from tidepool.checkpoint.messages import Done, End, Frame, Have, Message, Offer, Refuse, Want
+from tidepool.checkpoint.room import full_disk_as_no_room
 from tidepool.checkpoint.store import CopyStore
+from tidepool.model.errors import TidepoolError
+from tidepool.model.host_messages import TransferFault
 from tidepool.model.ids import JobId
 from tidepool.model.job import Checkpoint
 
 MAX_MESSAGE_BYTES = 256 * 1024
+IDLE_SECONDS = 120.0  # for one message of the pipe
+_PARTING_SECONDS = 2.0
+_PIECE_BYTES = MAX_MESSAGE_BYTES - 1
+_MORE, _LAST = b"+", b"."
+
+Arguments = TypeVarTuple("Arguments")
+Result = TypeVar("Result")
 
 
 class Pipe(Protocol):
@@ -19,7 +41,23 @@ class Pipe(Protocol):
 
 async def send(store: CopyStore, job: JobId, checkpoint: Checkpoint, pipe: Pipe) -> int:
     """Returns the bytes sent, once the other end lists the copy. Raises `TransferError`; may be cancelled."""
-    raise NotImplementedError
+    sender = Sender(store, job, checkpoint)
+    async with _conversation(pipe, lambda _: sender.close(), source_is_to_blame=NoCopy) as talk:
+        have = await talk.hear()
+        if isinstance(have, Done):
+            return talk.bytes_sent
+        await talk.say(await talk.work(sender.offer, _expect(have, Have)))
+        frames = sender.frames(await talk.work(sender.wanted, _expect(await talk.hear(), Want)))
+        try:
+            while frame := await talk.work(lambda: next(frames, None)):
+                await talk.say(frame)
+            await talk.say(End())
+        except ConnectionError:
+            async with asyncio.timeout(_PARTING_SECONDS):
+                await talk.hear()  # a refusal may be waiting, which tells more than the closed pipe does
+            raise
+        _expect(await talk.hear(), Done)
+        return talk.bytes_sent
 
 
 async def receive(store: CopyStore, job: JobId, checkpoint: Checkpoint, pipe: Pipe) -> None:
@@ -27,4 +65,86 @@ async def receive(store: CopyStore, job: JobId, checkpoint: Checkpoint, pipe: Pi
 
     It reserves room before any content is sent, and keeps what arrived for the next attempt.
     """
-    raise NotImplementedError
+    receiver = Receiver(store, job, checkpoint)
+
+    def close(fault: TransferFault | None) -> None:
+        receiver.close(resumable=fault is not TransferFault.FULL)
+
+    async with _conversation(pipe, close, source_is_to_blame=BadCopy) as talk:
+        if have := await talk.work(receiver.have):
+            await talk.say(have)
+            offer = _expect(await talk.hear(messages.MAX_OFFER_BYTES), Offer)
+            await talk.say(await talk.work(receiver.want, offer))
+            while not isinstance(message := await talk.hear(), End):
+                await talk.work(receiver.take, _expect(message, Frame))
+            await talk.work(receiver.finish)
+        with suppress(ConnectionError, TimeoutError):  # the copy is here, whether or not the sender hears
+            await talk.say(Done())
+
+
+def _expect(message: Message, kind: type[Result]) -> Result:
+    if not isinstance(message, kind):
+        raise BadCopy(f"The other end sent {type(message).__name__} in place of {kind.__name__}.")
+    return message
+
+
+class _Conversation:
+    def __init__(self, pipe: Pipe) -> None:
+        self.bytes_sent = 0
+        self.thread = ThreadPoolExecutor(1, "transfer")
+        self._pipe = pipe
+
+    async def work(self, step: Callable[[*Arguments], Result], *arguments: *Arguments) -> Result:
+        with full_disk_as_no_room():
+            return await asyncio.wrap_future(self.thread.submit(lambda: step(*arguments)))
+
+    async def say(self, message: Message) -> None:
+        content = messages.encode(message)
+        for start in range(0, len(content), _PIECE_BYTES):
+            stop = start + _PIECE_BYTES
+            piece = (_MORE if stop < len(content) else _LAST) + content[start:stop]
+            async with asyncio.timeout(IDLE_SECONDS):
+                await self._pipe.send(piece)
+            self.bytes_sent += len(piece)
+
+    async def hear(self, max_bytes: int = messages.MAX_FRAME_BYTES) -> Message:
+        content = bytearray()
+        while True:
+            async with asyncio.timeout(IDLE_SECONDS):
+                piece = await self._pipe.receive()
+            content += memoryview(piece)[1:]
+            if len(content) > max_bytes:
+                raise BadCopy("The other end sent too long a message.")
+            if piece.startswith(_LAST):
+                break
+            if not piece.startswith(_MORE) or len(piece) != MAX_MESSAGE_BYTES:
+                raise BadCopy("The other end sent a malformed piece of a message.")
+        message = messages.decode(content)
+        if isinstance(message, Refuse):
+            raise TransferError(message.fault, f"The other end refused: {message.reason}")
+        return message
+
+
+@asynccontextmanager
+async def _conversation(
+    pipe: Pipe, close: Callable[[TransferFault | None], None], source_is_to_blame: type[Exception]
+) -> AsyncIterator[_Conversation]:
+    """Turns every failure into a `TransferError`, tells the other end, and cleans up."""
+    talk = _Conversation(pipe)
+    fault = None
+    try:
+        yield talk
+    except TransferError:
+        raise
+    except (TidepoolError, OSError) as error:  # which include ConnectionError and TimeoutError
+        faults = {NoRoom: TransferFault.FULL, source_is_to_blame: TransferFault.BAD_SOURCE}
+        fault = next((its for kind, its in faults.items() if isinstance(error, kind)), TransferFault.BROKEN)
+        reason = str(error)[:1000] or "The other end fell silent or went away."
+        with suppress(OSError):
+            async with asyncio.timeout(_PARTING_SECONDS):
+                await talk.say(Refuse(fault, reason))
+        raise TransferError(fault, reason) from error
+    finally:
+        closed = talk.thread.submit(close, fault)
+        talk.thread.shutdown(wait=False)
+        await asyncio.shield(asyncio.wrap_future(closed))

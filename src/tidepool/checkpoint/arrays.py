@@ -1,0 +1,86 @@
+"""numpy, imported on first use so that an idle agent stays small, and helpers for arrays of pages."""
+
+from __future__ import annotations
+
+import importlib
+import os
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
+from typing import TYPE_CHECKING, Any, TypeAlias, TypeVar
+
+if TYPE_CHECKING:
+    import numpy as np
+
+    Array: TypeAlias = np.ndarray[Any, Any]
+else:
+
+    class _Numpy:
+        def __getattr__(self, name):
+            os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # or it starts an idle thread for each core
+            value = getattr(importlib.import_module("numpy"), name)
+            setattr(self, name, value)
+            return value
+
+    np = _Numpy()
+    Array = Any
+
+__all__ = ["BLOCK", "BLOCK_PAGES", "PAGE", "Array", "np"]
+
+PAGE = 4096  # the unit of comparing, storing and sending
+BLOCK_PAGES = 16
+BLOCK = PAGE * BLOCK_PAGES  # the unit of hashing
+MAX_THREADS = 4
+
+Item = TypeVar("Item")
+Result = TypeVar("Result")
+
+
+def to_masks(flags: Array) -> Array:
+    """Sixteen flags to each 16-bit mask."""
+    return np.packbits(flags.reshape(-1), bitorder="little").view("<u2")
+
+
+def to_flags(masks: Array) -> Array:
+    """Each 16-bit mask to a row of sixteen flags."""
+    octets = np.ascontiguousarray(masks, "<u2").view(np.uint8)
+    return np.unpackbits(octets, bitorder="little").view(bool).reshape(-1, BLOCK_PAGES)
+
+
+def equal_runs(values: Array) -> Iterator[tuple[int, int]]:
+    """The start and stop of each run of equal values."""
+    if not len(values):
+        return iter(())
+    edges = (values[1:] != values[:-1]).nonzero()[0] + 1
+    return pairwise([0, *edges.tolist(), len(values)])
+
+
+def consecutive_runs(values: Array) -> Iterator[tuple[int, int]]:
+    """The start and stop of each run of values that rise by one."""
+    return equal_runs(values - np.arange(len(values)))
+
+
+def batches(rows: Array, pages: Array, about_pages: int, max_rows: int) -> Iterator[Array]:
+    """Cuts `rows`, which have `pages` each, into batches."""
+    for start, stop in equal_runs((np.cumsum(pages) - pages) // about_pages):
+        for first in range(start, stop, max_rows):
+            yield rows[first : min(first + max_rows, stop)]
+
+
+def find(haystack: Array, needles: Array, order: Array | None = None) -> Array:
+    """Each needle's index in `haystack`, or -1. The haystack is sorted, or `order` sorts it."""
+    if not len(haystack):
+        return np.full(len(needles), -1)
+    found = np.minimum(np.searchsorted(haystack, needles, sorter=order), len(haystack) - 1)
+    if order is not None:
+        found = order[found]
+    return np.where(haystack[found] == needles, found, -1)
+
+
+def in_parallel(work: Callable[[Item], Result], items: Sequence[Item]) -> list[Result]:
+    """Results in order. Even after an error, no call is still running when this returns."""
+    threads = min(MAX_THREADS, len(os.sched_getaffinity(0)), len(items) // 2)
+    if threads < 2:
+        return [work(item) for item in items]
+    with ThreadPoolExecutor(threads, "checkpoint") as pool:
+        return list(pool.map(work, items))

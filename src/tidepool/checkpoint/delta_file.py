@@ -1,0 +1,84 @@
+"""A version's encoded delta, kept so that it can be sent and relayed without encoding it again.
+
+It is only a cache. It is not synced, every message has a checksum, and whatever is missing from it is
+sent as whole blocks. It holds the frames, then the offer, then the offer's place in the file.
+"""
+
+import os
+import tempfile
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+from typing import BinaryIO
+
+from blake3 import blake3
+
+from tidepool import durable
+from tidepool.checkpoint import messages
+from tidepool.checkpoint.errors import BadCopy
+from tidepool.checkpoint.messages import MAX_OFFER_BYTES, Frame, Message, Offer
+from tidepool.checkpoint.version import Draft
+
+_NUMBER_BYTES = 8
+_CHECKSUM_BYTES = 16
+
+
+class DeltaWriter:
+    """Lives as long as its draft does, and leaves nothing behind unless it is finished."""
+
+    def __init__(self, draft: Draft, path: Path) -> None:
+        self._draft = draft
+        self._path = path
+        descriptor, temporary = tempfile.mkstemp(prefix=durable.TEMPORARY_PREFIX, dir=path.parent)
+        self._temporary = Path(temporary)
+        self._file = os.fdopen(descriptor, "wb")
+        draft.cleanup.callback(self._discard)
+
+    def add(self, frame: Frame) -> None:
+        if not frame.stands_alone:
+            self._append(frame)
+
+    def finish(self, offer: Offer) -> None:
+        place = self._file.tell()
+        self._append(offer)
+        self._file.write(place.to_bytes(_NUMBER_BYTES, "little"))
+        self._file.close()
+        os.replace(self._temporary, self._path)
+
+    def _append(self, message: Message) -> None:
+        content = messages.encode(message)
+        header = len(content).to_bytes(_NUMBER_BYTES, "little") + blake3(content).digest(_CHECKSUM_BYTES)
+        self._draft.spend(len(header) + len(content))
+        self._file.write(header)
+        self._file.write(content)
+
+    def _discard(self) -> None:
+        with suppress(OSError):  # a full disk fails the last flush
+            self._file.close()
+        self._temporary.unlink(missing_ok=True)
+
+
+def read_offer(file: BinaryIO) -> Offer | None:
+    with suppress(OSError, BadCopy):
+        end = file.seek(-_NUMBER_BYTES, os.SEEK_END)
+        file.seek(min(int.from_bytes(file.read(_NUMBER_BYTES), "little"), end))
+        if isinstance(offer := _read_message(file), Offer):
+            return offer
+    return None
+
+
+def read_frames(file: BinaryIO) -> Iterator[Frame]:
+    """As many as are intact."""
+    with suppress(OSError, BadCopy):
+        file.seek(0)
+        while isinstance(frame := _read_message(file), Frame):
+            yield frame
+
+
+def _read_message(file: BinaryIO) -> Message:
+    length = int.from_bytes(file.read(_NUMBER_BYTES), "little")
+    checksum = file.read(_CHECKSUM_BYTES)
+    content = file.read(min(length, MAX_OFFER_BYTES))
+    if blake3(content).digest(_CHECKSUM_BYTES) != checksum:
+        raise BadCopy("A stored delta does not match its checksum.")
+    return messages.decode(content)

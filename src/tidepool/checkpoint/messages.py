@@ -1,0 +1,96 @@
+"""What the two ends of a transfer say, and what a stored delta consists of.
+
+receiver: Have, or Done     sender: Offer     receiver: Want     sender: Frame..., End     receiver: Done
+
+Either end may say Refuse instead.
+"""
+
+from enum import IntEnum
+from typing import Annotated, TypeAlias
+
+import msgspec
+from msgspec import Meta, Struct
+
+from tidepool.checkpoint.errors import BadCopy
+from tidepool.checkpoint.manifest import MAX_BLOCKS, MAX_MANIFEST_BYTES
+from tidepool.model.host_messages import TransferFault
+from tidepool.model.job import Checkpoint
+
+MAX_HAVE = 8
+MAX_FRAME_ROWS = 64
+MAX_REFERENCE_ROWS = 96
+MAX_FRAME_BYTES = 5 * 2**20  # and of every other message but an offer
+MAX_OFFER_BYTES = MAX_MANIFEST_BYTES + 2**20
+
+_Row: TypeAlias = Annotated[int, Meta(ge=0, lt=MAX_BLOCKS)]
+_Source: TypeAlias = Annotated[int, Meta(ge=-1, lt=MAX_BLOCKS)]
+_Mask: TypeAlias = Annotated[int, Meta(ge=0, le=0xFFFF)]
+
+
+class Encoding(IntEnum):
+    PLAIN = 0
+    XOR = 1  # with the pages at the same places in the source rows
+    XOR_SHUFFLE = 2  # and then byte 0 of every 8-byte word, byte 1 of every word, ...
+    PATCH = 3  # compressed with the reference rows as a dictionary, for data that has moved
+
+
+class _Message(Struct, frozen=True, array_like=True, tag=True):
+    pass
+
+
+class Have(_Message, frozen=True):
+    format: int
+    versions: Annotated[tuple[Checkpoint, ...], Meta(max_length=MAX_HAVE)]
+
+
+class Offer(_Message, frozen=True):
+    base: Checkpoint | None  # one that the receiver has
+    manifest: bytes  # compressed, with the base's manifest as a dictionary
+    disk_bytes: Annotated[int, Meta(ge=0)] = 0  # what a holder of the base should reserve for a delta
+
+
+class Want(_Message, frozen=True):
+    rows: bytes  # a bit for each, compressed
+
+
+class Frame(_Message, frozen=True):
+    rows: Annotated[list[_Row], Meta(min_length=1, max_length=MAX_FRAME_ROWS)]
+    sources: Annotated[list[_Source], Meta(max_length=MAX_FRAME_ROWS)]  # each row's row in the base, or -1
+    sent: Annotated[list[_Mask], Meta(max_length=MAX_FRAME_ROWS)]  # each row's pages that are in the payload
+    encoding: Encoding
+    reference: Annotated[list[_Row], Meta(max_length=MAX_REFERENCE_ROWS)]
+    payload: bytes
+
+    @property
+    def stands_alone(self) -> bool:
+        """Whether it owes nothing to a base, so that any holder of its blocks can make it again."""
+        return self.encoding is Encoding.PLAIN and max(self.sources) < 0 and not self.reference
+
+
+class End(_Message, frozen=True):
+    pass
+
+
+class Done(_Message, frozen=True):
+    pass
+
+
+class Refuse(_Message, frozen=True):
+    fault: TransferFault
+    reason: Annotated[str, Meta(max_length=1000)]
+
+
+Message: TypeAlias = Have | Offer | Want | Frame | End | Done | Refuse
+
+_decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
+
+
+def encode(message: Message) -> bytes:
+    return msgspec.msgpack.encode(message)
+
+
+def decode(content: bytes | bytearray) -> Message:
+    try:
+        return _decoder.decode(content)
+    except (ValueError, RecursionError) as error:
+        raise BadCopy(f"A message is malformed: {error}") from None

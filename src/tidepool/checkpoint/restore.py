@@ -1,0 +1,129 @@
+"""Writes a version out as a private directory, verifying every block on the way."""
+
+from __future__ import annotations
+
+import os
+import secrets
+import stat
+from contextlib import ExitStack, closing
+from functools import partial
+from pathlib import Path
+
+from tidepool.checkpoint.arrays import BLOCK_PAGES, PAGE, Array, consecutive_runs, in_parallel, np
+from tidepool.checkpoint.heap import write_all
+from tidepool.checkpoint.manifest import Entry, Kind
+from tidepool.checkpoint.tree import Cursor, remove_tree
+from tidepool.checkpoint.version import READ_PAGES, Reader
+from tidepool.model.errors import Code, TidepoolError
+
+_CREATE = os.O_WRONLY | os.O_CREAT | os.O_EXCL | os.O_NOFOLLOW
+
+
+def restore(reader: Reader, directory: Path, owner: tuple[int, int] | None) -> None:
+    directory.mkdir(0o700, parents=True, exist_ok=True)
+    if any(directory.iterdir()):
+        raise TidepoolError(Code.CONFLICT, f"{directory} is not empty. Restore into a new directory.")
+    with closing(Cursor(directory, stat.S_IRWXU)) as cursor:
+        _Builder(reader, cursor, owner).build(directory)
+
+
+class _Builder:
+    def __init__(self, reader: Reader, cursor: Cursor, owner: tuple[int, int] | None) -> None:
+        self._reader = reader
+        self._manifest = reader.manifest
+        self._cursor = cursor
+        self._owner = owner
+        self._next_row = 0
+        self._ahead: dict[int, memoryview] = {}  # verified content of small files to come, by row
+
+    def build(self, directory: Path) -> None:
+        entries = self._manifest.entries
+        linked = {entry.same_as for entry in entries if entry.kind is Kind.HARD_LINK}
+        open_directories = [entries[0]]
+        with ExitStack() as stack:
+            # An entry's first name may be too deep or too locked to link from, so it gets a handy one.
+            links = _scratch_directory(directory, stack) if linked else -1
+            for index, entry in enumerate(entries[1:], 1):
+                self._leave_until(open_directories, entry.depth)
+                parent = self._cursor.descriptor
+                if entry.kind is Kind.HARD_LINK:
+                    _link(links, b"%d" % entry.same_as, parent, entry.name)
+                elif entry.kind is Kind.DIRECTORY:
+                    os.mkdir(entry.name, 0o700, dir_fd=parent)
+                    self._cursor.enter(entry.name)
+                    open_directories.append(entry)
+                elif entry.kind is Kind.FILE:
+                    self._make_file(parent, entry)
+                else:
+                    self._make_special(parent, entry)
+                if index in linked:
+                    _link(parent, entry.name, links, b"%d" % index)
+        self._leave_until(open_directories, 0)
+
+    def _leave_until(self, open_directories: list[Entry], depth: int) -> None:
+        while len(open_directories) > depth:
+            self._cursor.leave(partial(self._set_metadata, open_directories.pop()))
+
+    def _set_metadata(self, entry: Entry, descriptor: int) -> None:
+        os.utime(descriptor, ns=(entry.mtime_ns, entry.mtime_ns))
+        os.fchmod(descriptor, entry.mode)
+        if self._owner:
+            os.fchown(descriptor, *self._owner)
+
+    def _make_special(self, parent: int, entry: Entry) -> None:
+        if entry.kind is Kind.SYMLINK:
+            os.symlink(entry.target, entry.name, dir_fd=parent)
+        else:
+            os.mkfifo(entry.name, 0o600, dir_fd=parent)
+            os.chmod(entry.name, entry.mode, dir_fd=parent)
+        os.utime(entry.name, ns=(entry.mtime_ns, entry.mtime_ns), dir_fd=parent, follow_symlinks=False)
+        if self._owner:
+            os.chown(entry.name, *self._owner, dir_fd=parent, follow_symlinks=False)
+
+    def _make_file(self, parent: int, entry: Entry) -> None:
+        first = self._next_row
+        self._next_row += entry.rows
+        descriptor = os.open(entry.name, _CREATE, 0o600, dir_fd=parent)
+        try:
+            if entry.rows == 1 and self._manifest.page_counts[first] * PAGE >= entry.size:
+                write_all(descriptor, self._small_content(first)[: entry.size], 0)
+            else:
+                os.ftruncate(descriptor, entry.size)
+                batches = self._reader.batches(np.arange(first, self._next_row))
+                in_parallel(partial(self._write_rows, descriptor, entry.size), batches)
+            self._set_metadata(entry, descriptor)
+        finally:
+            os.close(descriptor)
+
+    def _write_rows(self, descriptor: int, size: int, rows: Array) -> None:
+        pages = self._reader.read(rows)
+        first_pages = self._manifest.positions[rows].astype(np.int64) * BLOCK_PAGES
+        places = (first_pages[:, None] + np.arange(BLOCK_PAGES))[self._manifest.present(rows)]
+        for start, stop in consecutive_runs(places):
+            offset = int(places[start]) * PAGE
+            write_all(descriptor, pages[start:stop].reshape(-1).data[: size - offset], offset)
+
+    def _small_content(self, row: int) -> memoryview:
+        if row not in self._ahead:
+            rows = np.arange(row, min(row + READ_PAGES, len(self._manifest)))
+            rows = self._reader.batches(rows)[0]
+            content = self._reader.read(rows).reshape(-1).data
+            stops = (np.cumsum(self._manifest.page_counts[rows]) * PAGE).tolist()
+            self._ahead = {
+                each: content[start:stop]
+                for each, start, stop in zip(rows.tolist(), [0, *stops], stops, strict=False)
+            }
+        return self._ahead[row]
+
+
+def _scratch_directory(directory: Path, stack: ExitStack) -> int:
+    path = directory / f".links-{secrets.token_hex(16)}"
+    path.mkdir(0o700)
+    stack.callback(remove_tree, path)
+    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
+    stack.callback(os.close, descriptor)
+    return descriptor
+
+
+def _link(source_directory: int, source: bytes, directory: int, name: bytes) -> None:
+    os.link(source, name, src_dir_fd=source_directory, dst_dir_fd=directory, follow_symlinks=False)

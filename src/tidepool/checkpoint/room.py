@@ -1,0 +1,90 @@
+"""Accounts for the disk that the owner lent."""
+
+import errno
+import os
+import threading
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from tidepool.checkpoint.errors import NoRoom
+from tidepool.model.ids import JobId
+
+SPARE_BYTES = 16 * 2**20  # left free on the disk, so that the owner and our own small writes still fit
+
+
+@contextmanager
+def full_disk_as_no_room() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.errno in (errno.ENOSPC, errno.EDQUOT):
+            raise NoRoom("The disk is full. Free some space on it.") from error
+        raise
+
+
+class Reservation:
+    def __init__(self, job: JobId) -> None:
+        self.job = job
+        self.granted = 0
+        self.spent = 0
+
+
+class Room:
+    def __init__(self, root: Path, limit: int, reclaim: Callable[[], None]) -> None:
+        """`reclaim` frees whatever is kept only to save time. It is called before anything is refused."""
+        self.limit = limit
+        self._root = root
+        self._reclaim = reclaim
+        self._lock = threading.Lock()
+        self._stored: dict[JobId, int] = {}
+        self._reservations: set[Reservation] = set()
+
+    def used(self, job: JobId | None = None) -> int:
+        with self._lock:
+            return self._used(job)
+
+    def set_stored(self, job: JobId, size: int) -> None:
+        with self._lock:
+            self._stored[job] = size
+            if not size:
+                del self._stored[job]
+
+    def reserve(self, reservation: Reservation, size: int) -> None:
+        """Makes sure that `size` more bytes can be spent, or raises `NoRoom`."""
+        self._require(reservation, size, spend=False)
+
+    def spend(self, reservation: Reservation, size: int) -> None:
+        """Call before writing `size` bytes. It reserves them if need be."""
+        self._require(reservation, size, spend=True)
+
+    def release(self, reservation: Reservation) -> None:
+        with self._lock:
+            self._reservations.discard(reservation)
+            reservation.granted = reservation.spent = 0
+
+    def _require(self, reservation: Reservation, size: int, spend: bool) -> None:
+        try:
+            self._grant(reservation, size, spend)
+        except NoRoom:
+            self._reclaim()
+            self._grant(reservation, size, spend)
+
+    def _grant(self, reservation: Reservation, size: int, spend: bool) -> None:
+        disk = os.statvfs(self._root)
+        with self._lock:
+            more = reservation.spent + size - reservation.granted
+            if more > 0:
+                if self._used(None) + more > self.limit:
+                    raise NoRoom(f"The copy does not fit in the {self.limit:,} bytes that this host lends.")
+                promised = sum(other.granted - other.spent for other in self._reservations)
+                if promised + more + SPARE_BYTES > disk.f_bavail * disk.f_frsize:
+                    raise NoRoom("The disk is full. Free some space on it.")
+                reservation.granted += more
+                self._reservations.add(reservation)
+            if spend:
+                reservation.spent += size
+
+    def _used(self, job: JobId | None) -> int:
+        stored = sum(self._stored.values()) if job is None else self._stored.get(job, 0)
+        return stored + sum(held.granted for held in self._reservations if job in (None, held.job))

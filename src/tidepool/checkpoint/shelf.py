@@ -1,0 +1,259 @@
+"""All that the store has of one job, and the order of the writes that change it.
+
+A version exists once its record does, and a record is written only after the pages that it names are
+synced. Its slots are released only once its removal or replacement is synced.
+"""
+
+from __future__ import annotations
+
+import logging
+import re
+import shutil
+import threading
+from collections.abc import Iterator
+from contextlib import closing, contextmanager, suppress
+from enum import Enum
+from pathlib import Path
+
+from tidepool import durable
+from tidepool.checkpoint.arrays import Array, find, np
+from tidepool.checkpoint.errors import BadCopy, NoCopy
+from tidepool.checkpoint.heap import Claim, Heap
+from tidepool.checkpoint.manifest import Manifest
+from tidepool.checkpoint.room import Reservation, Room
+from tidepool.checkpoint.version import (
+    READ_PAGES,
+    Draft,
+    Reader,
+    Table,
+    home_slots,
+    read_record,
+    record_bytes,
+    write_record,
+)
+from tidepool.model.ids import JobId
+from tidepool.model.job import Checkpoint
+
+log = logging.getLogger(__name__)
+
+_PAGES = "pages"
+_RECORD = re.compile(r"([0-9]+)-([0-9]+)-([0-9a-f]{64})\.version")
+
+
+class Standing(Enum):
+    VERIFIED = "verified"
+    UNVERIFIED = "unverified"
+    SET_ASIDE = "set aside"
+
+
+class Shelf:
+    def __init__(self, job: JobId, directory: Path, room: Room) -> None:
+        self.job = job
+        self.directory = directory
+        self.alarms = 0  # how often a bad copy has been found
+        self._room = room
+        self._lock = threading.RLock()  # held across syncs, so listing does without it
+        self._standings: dict[Checkpoint, Standing] = {}
+        self._claims: dict[Checkpoint, Claim] = {}
+        self._heap: Heap | None = None
+        self._measuring = threading.Lock()
+        self.deleted = False
+
+    def recover(self) -> None:
+        """Takes stock of what an earlier run left."""
+        for path in self.directory.iterdir():
+            if match := _RECORD.fullmatch(path.name):
+                self._standings[Checkpoint(int(match[1]), int(match[2]), match[3])] = Standing.UNVERIFIED
+            elif path.name.startswith(durable.TEMPORARY_PREFIX) or (
+                path.suffix == ".delta" and not path.with_suffix(".version").exists()
+            ):
+                path.unlink()
+        if not self._standings:
+            (self.directory / _PAGES).unlink(missing_ok=True)
+        durable.sync_directory(self.directory)  # a run that was killed may have left a rename unsynced
+        self.measure()
+
+    def listed(self, standing: Standing) -> tuple[Checkpoint, ...]:
+        found = (checkpoint for checkpoint, its in self._standings.copy().items() if its is standing)
+        return tuple(sorted(found, key=lambda name: (name.number, name.epoch, name.root)))
+
+    def delta_path(self, checkpoint: Checkpoint) -> Path:
+        return self._record_path(checkpoint).with_suffix(".delta")
+
+    def measure(self) -> None:
+        with self._measuring:
+            if self.deleted:
+                return
+            size = 0
+            for path in self.directory.glob("*"):
+                with suppress(FileNotFoundError):
+                    size += path.stat().st_blocks * 512
+            self._room.set_stored(self.job, size)
+
+    def open(self, checkpoint: Checkpoint) -> Reader:
+        with self._lock, self.guarding(checkpoint):
+            if self._standings.get(checkpoint, Standing.SET_ASIDE) is Standing.SET_ASIDE:
+                raise NoCopy(
+                    f"This host has no good copy of checkpoint {checkpoint.number} of job {self.job}."
+                )
+            heap = self._load()
+            encoded, table = read_record(self._record_path(checkpoint))
+            return Reader(heap, self.measure, Manifest(encoded, self.job, checkpoint), table)
+
+    def open_if_verified(self, checkpoint: Checkpoint | None) -> Reader | None:
+        if checkpoint is not None and self._standings.get(checkpoint) is Standing.VERIFIED:
+            with suppress(NoCopy, BadCopy):
+                return self.open(checkpoint)
+        return None
+
+    def draft(self) -> Draft:
+        with self._lock:
+            return Draft(self._load(), self.measure, self._room, Reservation(self.job))
+
+    def commit(self, draft: Draft, manifest: Manifest, table: Table, alarms: int | None = None) -> None:
+        """Lists a version. If it rests on pages that were not read back, pass `alarms` from before."""
+        checkpoint = manifest.checkpoint
+        draft.spend(record_bytes(manifest))
+        draft.file.sync()
+        with self._lock:
+            heap = self._load()
+            if alarms not in (None, self.alarms):
+                raise NoCopy(f"A copy of job {self.job} that the new one builds on has gone bad.")
+            if self._standings.get(checkpoint) is Standing.VERIFIED:
+                return
+            write_record(self._record_path(checkpoint), manifest.encoded, table)
+            self._replace_claim(checkpoint, heap.hold(table.slots))
+            self._standings[checkpoint] = Standing.VERIFIED
+            for bad in self.listed(Standing.SET_ASIDE):
+                if bad.number <= checkpoint.number:
+                    self.drop(bad)
+
+    def verify(self, checkpoint: Checkpoint) -> bool:
+        try:
+            with self.open(checkpoint) as reader, self.guarding(checkpoint):
+                reader.verify()
+        except (NoCopy, BadCopy):
+            return False
+        return self.credit(checkpoint)
+
+    def credit(self, checkpoint: Checkpoint) -> bool:
+        """Call once a version has been read whole. Says whether it is listed."""
+        with self._lock:
+            if self._standings.get(checkpoint) is Standing.UNVERIFIED:
+                self._standings[checkpoint] = Standing.VERIFIED
+            return self._standings.get(checkpoint) is Standing.VERIFIED
+
+    @contextmanager
+    def guarding(self, checkpoint: Checkpoint) -> Iterator[None]:
+        """Sets the version aside if reading it raises `BadCopy`."""
+        try:
+            yield
+        except BadCopy as error:
+            self.set_aside(checkpoint, error)
+            raise
+
+    def set_aside(self, checkpoint: Checkpoint, reason: BadCopy) -> None:
+        log.warning("Setting aside checkpoint %d of job %s: %s", checkpoint.number, self.job, reason)
+        with self._lock:
+            self.alarms += 1
+            if checkpoint in self._standings:
+                self._standings[checkpoint] = Standing.SET_ASIDE
+        for other in self.listed(Standing.VERIFIED):  # they may share the bad page
+            self.verify(other)
+
+    def drop(self, checkpoint: Checkpoint) -> None:
+        with self._lock:
+            if checkpoint not in self._standings:
+                return
+            heap = self._load()
+            del self._standings[checkpoint]
+            self._record_path(checkpoint).unlink(missing_ok=True)
+            self.delta_path(checkpoint).unlink(missing_ok=True)
+            durable.sync_directory(self.directory)
+            vacated = self._claims.pop(checkpoint, None) or Claim()
+            try:
+                self._fold(heap, vacated)
+            except (OSError, BadCopy) as error:
+                log.warning("Could not fold the copies of job %s, which are unharmed: %s", self.job, error)
+            heap.release(vacated)
+            self.measure()
+
+    def delete(self) -> None:
+        with self._lock:
+            with self._measuring:
+                self.deleted = True
+            self._standings.clear()
+            if self._heap:
+                self._heap.abandon()
+            with suppress(FileNotFoundError):
+                shutil.rmtree(self.directory)
+            durable.sync_directory(self.directory.parent)
+            self._room.set_stored(self.job, 0)
+
+    def _record_path(self, checkpoint: Checkpoint) -> Path:
+        return self.directory / f"{checkpoint.epoch}-{checkpoint.number}-{checkpoint.root}.version"
+
+    def _load(self) -> Heap:
+        if self.deleted:
+            raise NoCopy(f"Job {self.job} has been dropped from this host.")
+        if not (self.directory / _PAGES).exists():
+            durable.make_directory(self.directory)
+            (self.directory / _PAGES).touch(0o600)
+            durable.sync_directory(self.directory)
+        if self._heap is None:
+            heap = Heap(self.directory / _PAGES)
+            for checkpoint in self._standings:
+                try:
+                    self._claims[checkpoint] = heap.hold(read_record(self._record_path(checkpoint))[1].slots)
+                except BadCopy as error:
+                    log.warning("Setting aside a copy of job %s: %s", self.job, error)
+                    self._standings[checkpoint] = Standing.SET_ASIDE
+            heap.sweep()
+            self._heap = heap
+        return self._heap
+
+    def _replace_claim(self, checkpoint: Checkpoint, claim: Claim) -> None:
+        former = self._claims.get(checkpoint)
+        self._claims[checkpoint] = claim
+        if former:
+            self._load().release(former)
+
+    def _fold(self, heap: Heap, vacated: Claim) -> None:
+        """Copies loose pages into the homes that a dropped version left, so that reads stay sequential."""
+        survivors = self.listed(Standing.VERIFIED)
+        if not survivors:
+            return
+        sources, targets = _moves(read_record(self._record_path(survivors[0]))[1])
+        free = heap.take_over(vacated, targets)
+        sources, targets = sources[free], targets[free]
+        if not len(sources):
+            return
+        with closing(heap.open()) as file:
+            for start in range(0, len(sources), READ_PAGES):
+                part = slice(start, start + READ_PAGES)
+                file.write(targets[part], file.read(sources[part]))
+            file.sync()
+        for checkpoint in survivors:
+            manifest, table = read_record(self._record_path(checkpoint))
+            moved = Table(_after_moves(table.slots, sources, targets), table.homes)
+            heap.hold(moved.slots, self._claims[checkpoint])  # if the write fails, either record may stay
+            write_record(self._record_path(checkpoint), manifest, moved)
+            self._replace_claim(checkpoint, heap.hold(moved.slots))
+
+
+def _moves(table: Table) -> tuple[Array, Array]:
+    """The slots that are away from home, in order, and a distinct home slot for each."""
+    homes = home_slots(table.homes)
+    away = (table.slots != homes) & (table.slots != 0) & (table.homes != 0)[:, None]
+    targets, first = np.unique(homes[away], return_index=True)
+    sources, first = np.unique(table.slots[away][first], return_index=True)
+    return sources, targets[first]
+
+
+def _after_moves(slots: Array, sources: Array, targets: Array) -> Array:
+    moved = slots.copy()
+    for start in range(0, len(moved), READ_PAGES):
+        part = moved[start : start + READ_PAGES].reshape(-1)
+        move = find(sources, part)
+        part[move >= 0] = targets[move[move >= 0]]
+    return moved

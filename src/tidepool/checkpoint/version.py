@@ -1,0 +1,185 @@
+"""One version on this host's disk: its record, a reader of it, and the draft that it begins as."""
+
+from __future__ import annotations
+
+import errno
+import threading
+from collections.abc import Callable
+from contextlib import ExitStack
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Self
+
+import msgspec
+from blake3 import blake3
+
+from tidepool import durable
+from tidepool.checkpoint.arrays import BLOCK_PAGES, PAGE, Array, batches, in_parallel, np
+from tidepool.checkpoint.errors import BadCopy
+from tidepool.checkpoint.heap import Claim, Heap
+from tidepool.checkpoint.manifest import DIGEST_BYTES, Manifest
+from tidepool.checkpoint.room import Reservation, Room
+
+READ_PAGES = 512  # at a time, by one thread
+_REWRITE_PAGES = BLOCK_PAGES // 2  # from here on, writing a block anew is no dearer than folding it later
+_ALLOCATE_GROUPS = 1024  # at a time; it costs no disk
+
+
+@dataclass
+class Table:
+    """Where each row's pages are. Unlike the manifest, this differs from host to host."""
+
+    slots: Array  # sixteen for each row
+    homes: Array  # for each row, the group that folding gathers its pages in; 0 for none
+
+    @classmethod
+    def blank(cls, rows: int) -> Table:
+        return cls(np.zeros((rows, BLOCK_PAGES), "<u4"), np.zeros(rows, "<u4"))
+
+    def take(self, rows: Array) -> Table:
+        """A copy of those rows, in which row -1 is blank."""
+        if not len(self.homes):
+            return Table.blank(len(rows))
+        known = rows >= 0
+        return Table(self.slots[rows] * known[:, None], self.homes[rows] * known)
+
+    def put(self, rows: Array, other: Table) -> None:
+        self.slots[rows] = other.slots
+        self.homes[rows] = other.homes
+
+
+def record_bytes(manifest: Manifest) -> int:
+    return len(manifest.encoded) + 4 * (BLOCK_PAGES + 1) * len(manifest) + 2 * PAGE
+
+
+def write_record(path: Path, manifest: bytes, table: Table) -> None:
+    content = bytearray(DIGEST_BYTES)
+    parts = (manifest, table.slots.reshape(-1).data, table.homes.data)
+    msgspec.msgpack.Encoder().encode_into(parts, content, DIGEST_BYTES)
+    content[:DIGEST_BYTES] = blake3(memoryview(content)[DIGEST_BYTES:]).digest()
+    durable.write_file(path, bytes(content))
+
+
+def read_record(path: Path) -> tuple[bytes, Table]:
+    try:
+        content = memoryview(path.read_bytes())
+    except OSError as error:
+        if error.errno not in (errno.EIO, errno.ENOENT):
+            raise
+        raise BadCopy(f"The record {path.name} cannot be read: {error.strerror}.") from error
+    if blake3(content[DIGEST_BYTES:]).digest() != content[:DIGEST_BYTES]:
+        raise BadCopy(f"The record {path.name} does not match its checksum.")
+    manifest, slots, homes = msgspec.msgpack.decode(content[DIGEST_BYTES:])
+    return manifest, Table(np.frombuffer(slots, "<u4").reshape(-1, BLOCK_PAGES), np.frombuffer(homes, "<u4"))
+
+
+class Lease:
+    """A claim on the heap and a way to reach its pages. Closing it twice is harmless."""
+
+    def __init__(self, heap: Heap, closed: Callable[[], None]) -> None:
+        self.heap = heap
+        self.file = heap.open()
+        self.claim = Claim()
+        self.cleanup = ExitStack()
+        self.cleanup.callback(closed)
+        self.cleanup.callback(heap.release, self.claim)
+        self.cleanup.callback(self.file.close)
+
+    def close(self) -> None:
+        self.cleanup.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
+class Reader(Lease):
+    """Pins a version: it stays readable, whatever is dropped or folded meanwhile."""
+
+    def __init__(self, heap: Heap, closed: Callable[[], None], manifest: Manifest, table: Table) -> None:
+        super().__init__(heap, closed)
+        self.manifest = manifest
+        self.table = table
+        heap.hold(table.slots, self.claim)
+
+    def read(self, rows: Array) -> Array:
+        """The non-zero pages of those rows, verified."""
+        pages = self.file.read(self.table.slots[rows][self.manifest.present(rows)])
+        self.manifest.check(rows, pages)
+        return pages
+
+    def batches(self, rows: Array) -> list[Array]:
+        return list(batches(rows, self.manifest.page_counts[rows], READ_PAGES, READ_PAGES))
+
+    def verify(self) -> None:
+        in_parallel(lambda rows: len(self.read(rows)), self.batches(np.arange(len(self.manifest))))
+
+
+class Draft(Lease):
+    """Writes the pages of a version that has no record yet. Several threads may `store` at once."""
+
+    def __init__(self, heap: Heap, closed: Callable[[], None], room: Room, reservation: Reservation) -> None:
+        super().__init__(heap, closed)
+        self._room = room
+        self._reservation = reservation
+        self._lock = threading.Lock()
+        self._groups: Array = np.zeros(0, np.int64)
+        self._loose_slots: Array = np.zeros(0, np.int64)
+        self.cleanup.callback(self.release_room)
+
+    def reserve(self, size: int) -> None:
+        self._room.reserve(self._reservation, size)
+
+    def spend(self, size: int) -> None:
+        self._room.spend(self._reservation, size)
+
+    def release_room(self) -> None:
+        self._room.release(self._reservation)
+
+    def store(self, table: Table, pages: Array, given: Array, changed: Array) -> None:
+        """Writes the changed pages of some rows, and updates `table` to match.
+
+        `given` flags the pages that `pages` consists of, `changed` those of them that are new and not zeros,
+        and `table` has the slots of the rest. A block that is mostly new gets a home of its own. Other
+        changes go to loose slots, one after another, to be folded into their block's home later.
+        """
+        present = changed | (table.slots != 0)
+        rehomed = gets_new_home(table.homes, present.sum(axis=1), changed.sum(axis=1))
+        at_home, loose = present & rehomed[:, None], changed & ~rehomed[:, None]
+        written = at_home | loose
+        self.spend(int(written.sum()) * PAGE)
+        with self._lock:
+            groups = self._take_groups(int(rehomed.sum()))
+            table.slots[loose] = self._take_loose_slots(int(loose.sum()))
+        if len(groups):
+            table.homes[rehomed] = groups
+            table.slots[at_home] = home_slots(groups)[present[rehomed]]
+        chosen = written[given]
+        self.file.write(table.slots[written], pages if chosen.all() else pages[chosen])
+
+    def _take_groups(self, count: int) -> Array:
+        if len(self._groups) < count:
+            more = self.heap.allocate(self.claim, max(count, _ALLOCATE_GROUPS))
+            self._groups = np.concatenate([self._groups, more])
+        groups, self._groups = self._groups[:count], self._groups[count:]
+        return groups
+
+    def _take_loose_slots(self, count: int) -> Array:
+        if len(self._loose_slots) < count:
+            more = home_slots(self._take_groups(max(count // BLOCK_PAGES + 1, 64)))
+            self._loose_slots = np.concatenate([self._loose_slots, more.reshape(-1)])
+        slots, self._loose_slots = self._loose_slots[:count], self._loose_slots[count:]
+        return slots
+
+
+def gets_new_home(homes: Array, present_pages: Array, changed_pages: Array) -> Array:
+    outgrown = (homes == 0) & (present_pages >= _REWRITE_PAGES) & (changed_pages > 0)
+    rehomed: Array = (changed_pages >= _REWRITE_PAGES) | outgrown
+    return rehomed
+
+
+def home_slots(groups: Array) -> Array:
+    slots: Array = groups[:, None] * BLOCK_PAGES + np.arange(BLOCK_PAGES, dtype=groups.dtype)
+    return slots
