@@ -159,7 +159,6 @@ class CampusCore:
         if now >= self._chores_at:
             self._do_chores()
         self._settle()
-        self._transfers.grant()
         self._publish()
         mail = Mail(desk.to_hosts, desk.to_broker)
         desk.to_hosts, desk.to_broker = [], []
@@ -167,8 +166,12 @@ class CampusCore:
 
     def _settle(self) -> None:
         desk = self.desk
-        self._attendance.review_bench()
-        while desk.stirred or desk.slot_freed:
+        while True:
+            self._attendance.review_bench()
+            if not (desk.stirred or desk.slot_freed):
+                self._transfers.grant()
+                if not desk.stirred:
+                    return
             if desk.slot_freed:
                 desk.slot_freed = False
                 self._offer_slots()
@@ -176,7 +179,6 @@ class CampusCore:
             for job in sorted(stirred, key=_is_new) if len(stirred) > 1 else stirred:
                 if desk.jobs.get(job.id) is job:
                     self._tending.tend(job)
-            self._attendance.review_bench()
 
     def _offer_slots(self) -> None:
         """Restores get free slots first (rule 13), in the order in which they began to wait."""

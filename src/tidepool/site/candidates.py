@@ -1,9 +1,6 @@
 """Makes a candidate for a job: a host with a slot and a verified directory. Every start takes this path."""
 
-from collections import OrderedDict, deque
-
-from tidepool.model.host_messages import Discard, InstanceReport, Phase, Prepare, ShareInputs
-from tidepool.model.ids import Digest
+from tidepool.model.host_messages import Discard, InstanceReport, Phase, Prepare
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.site_messages import Hold
 from tidepool.policy.rationing import Worth
@@ -11,14 +8,13 @@ from tidepool.site.bench import Bench
 from tidepool.site.choosing import Chooser
 from tidepool.site.desk import RETRY_SECONDS, Desk
 from tidepool.site.fleet import Host
+from tidepool.site.inputs import Inputs
 from tidepool.site.job import Attempt, Job
 from tidepool.site.transfers import Transfers
 
 ANSWER_SECONDS = 1.5  # a host that has not begun by then may be silent, and no restore waits on one
 SHUN_SECONDS = {Cause.NO_ROOM: 2.0, Cause.BAD_COPY: 1.0, Cause.HOST_FAULT: 60.0}
 FAULTS_THAT_BLAME_THE_JOB = 6
-SHARERS = 3
-BUNDLES_REMEMBERED = 1000
 
 
 class Candidates:
@@ -27,7 +23,7 @@ class Candidates:
         self._chooser = chooser
         self._transfers = transfers
         self._bench = bench
-        self._have_inputs: OrderedDict[Digest, deque[Host]] = OrderedDict()
+        self._inputs = Inputs(desk, transfers)
 
     def begin(self, job: Job, sources: list[Host], *, abroad: bool) -> bool:
         """Pick a host and book its slot. False if there is none."""
@@ -59,7 +55,7 @@ class Candidates:
                 self.failed(job, host, instance.ending.outcome)
                 self.abandon(job)
             elif instance.phase is Phase.READY:
-                self._remember_inputs(job, attempt)
+                self._inputs.done(job, None if attempt.origin else host)
                 return instance
         elif attempt.ticket or desk.now >= attempt.asked_at + ANSWER_SECONDS:
             job.shunned[host] = desk.now + RETRY_SECONDS
@@ -72,6 +68,7 @@ class Candidates:
         """Give up the attempt. Whatever the host has made of it is then discarded as a stray."""
         if attempt := job.attempt:
             job.attempt = None
+            self._inputs.done(job, None)
             self._desk.unbook(attempt.host, job.id)
             self._desk.stirred[job] = None
             shipment = self._transfers.of(job).get(attempt.host)
@@ -117,34 +114,17 @@ class Candidates:
 
     def _fetch_then_prepare(self, job: Job, attempt: Attempt, sources: list[Host]) -> None:
         desk, host = self._desk, attempt.host
+        order = None
         if job.shuns(host, desk.now):
             self.abandon(job)
-        elif attempt.origin is None or host in sources:
-            attempt.asked_at = desk.now
-            desk.order(host, self._prepare(job, attempt))
-            desk.wake(job, desk.now + ANSWER_SECONDS)
+        elif attempt.origin is None:
+            order = self._inputs.prepare(job, host)
+        elif host in sources:
+            order = Prepare(job.id, job.record, job.spec)
         elif not self._transfers.ship(job, attempt.origin, sources, host, Worth.RESTORE):
             job.shunned[host] = desk.now + RETRY_SECONDS
             self.abandon(job)
-
-    def _prepare(self, job: Job, attempt: Attempt) -> Prepare:
-        host, inputs = attempt.host, job.spec.inputs
-        if attempt.origin or inputs is None:
-            return Prepare(job.id, job.record, job.spec)
-        known = self._have_inputs.get(inputs.digest, ())
-        peers = [peer for peer in known if peer.in_touch and peer.address and peer is not host]
-        self._desk.random.shuffle(peers)
-        nearby = sorted(peers, key=lambda peer: peer.lab is not host.lab)[:SHARERS] if host.local else []
-        for peer in nearby:
-            self._desk.order(peer, ShareInputs(job.id, inputs.digest, host.name))
-        return Prepare(job.id, job.record, job.spec, tuple(peer.peer for peer in nearby))
-
-    def _remember_inputs(self, job: Job, attempt: Attempt) -> None:
-        if job.spec.inputs is None or attempt.origin or not attempt.host.local:
-            return
-        hosts = self._have_inputs.setdefault(job.spec.inputs.digest, deque(maxlen=64))
-        if attempt.host not in hosts:
-            hosts.append(attempt.host)
-        self._have_inputs.move_to_end(job.spec.inputs.digest)
-        if len(self._have_inputs) > BUNDLES_REMEMBERED:
-            self._have_inputs.popitem(last=False)
+        if order:
+            attempt.asked_at = desk.now
+            desk.order(host, order)
+            desk.wake(job, desk.now + ANSWER_SECONDS)

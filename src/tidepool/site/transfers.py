@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass, field
 from itertools import count
+from typing import TypeAlias
 
 from tidepool.model.host_messages import Abort, Transfer, TransferFailed, TransferFault
 from tidepool.model.ids import JobId
@@ -31,17 +32,21 @@ class Shipment:
     source: Host
     target: Host
     ordered_at: float | None = None
-    flow: Flow["Shipment | None"] = field(init=False)
+    flow: Flow["Cargo"] = field(init=False)
+
+
+Cargo: TypeAlias = Shipment | Job | None  # a checkpoint, a job's inputs, or another campus's transfer
 
 
 class Transfers:
     def __init__(self, desk: Desk) -> None:
         self._desk = desk
-        self._rationing: Rationing[Shipment | None] = Rationing()
+        self._rationing: Rationing[Cargo] = Rationing()
         self._shipments: dict[JobId, dict[Host, Shipment]] = {}
         self._breaks: dict[JobId, int] = {}
         self._busy: dict[JobId, tuple[int, float]] = {}  # refusals by another campus, and when to ask again
-        self._guests: dict[str, tuple[Flow[Shipment | None], float]] = {}
+        self._guests: dict[str, tuple[Flow[Cargo], float]] = {}
+        self._reserved: dict[Job, Flow[Cargo]] = {}
         self._ids = (f"{desk.random.getrandbits(48):x}-{number}" for number in count())
 
     def of(self, job: Job) -> dict[Host, Shipment]:
@@ -120,6 +125,20 @@ class Transfers:
             if fault is TransferFault.BAD_SOURCE:
                 job.shunned[shipment.target], job.shunned[shipment.source] = now + 1, now + 10
 
+    def reserve(self, job: Job, links: list[Link], size: int) -> None:
+        """Ask for a rate at which the job's host may fetch something itself. The grant stirs the job."""
+        flow: Flow[Cargo] = Flow(job, links, size, Worth.REPAIR, self._desk.now)
+        flow.fixed = True
+        self._reserved[job] = flow
+        self._rationing.request(flow)
+
+    def reserved_rate(self, job: Job) -> int:
+        return self._reserved[job].rate
+
+    def release(self, job: Job) -> None:
+        if flow := self._reserved.pop(job, None):
+            self._rationing.close(flow)
+
     def admit_guest(self, order: Transfer) -> bool:
         """Find room on this campus's links for a transfer that another campus's controller has ordered."""
         guest = self._guests.get(order.id)
@@ -127,7 +146,7 @@ class Transfers:
             flow = guest[0]
         else:
             source, target = self._desk.named((order.source.name, order.target.name))
-            flow = Flow(None, _home_links(source, target), order.size, Worth.RESTORE, self._desk.now)
+            flow = Flow[Cargo](None, _home_links(source, target), order.size, Worth.RESTORE, self._desk.now)
             if not self._rationing.admit(flow, order.rate):
                 return False
         self._guests[order.id] = (flow, self._desk.now + LEASE_SECONDS)
@@ -143,8 +162,10 @@ class Transfers:
 
     def grant(self) -> None:
         for flow in self._rationing.grant():
-            if flow.cargo:
+            if isinstance(flow.cargo, Shipment):
                 self._order(flow.cargo)
+            elif flow.cargo:
+                self._desk.stirred[flow.cargo] = None
 
     def _cost(self, job: Job, source: Host, target: Host) -> tuple[bool, float]:
         seconds = max((link.owed_bytes + job.size) / link.budget for link in path(source, target))
