@@ -15,20 +15,14 @@ def lands_as(path: Path | str) -> str:
     return CONTENTS if name in ("", ".", "..") else name
 
 
-def input_sources(paths: Iterable[Path | str]) -> dict[str, Path]:
-    """By the name that each lands under."""
-    sources: dict[str, Path] = {}
+def input_sources(paths: Iterable[Path | str]) -> list[tuple[str, Path]]:
+    """Each with the name that it lands under. Packing refuses two different files of one name."""
+    sources = []
     for path in paths:
         if not os.path.exists(path):
             raise TidepoolError(
                 Code.INVALID,
                 f"The input {os.fspath(path)!r} does not exist. Paths in a job file start from its folder.",
             )
-        name, source = lands_as(path), Path(path).absolute()
-        if sources.setdefault(name, source) != source:
-            raise TidepoolError(
-                Code.INVALID,
-                f"The inputs {sources[name]} and {source} would both land as {name!r}. "
-                "Rename one, or send the folders that hold them.",
-            )
+        sources.append((lands_as(path), Path(path).absolute()))
     return sources

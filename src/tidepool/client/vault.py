@@ -1,8 +1,8 @@
-"""Sending inputs to the vault, and reading output and results from it. All of it resumes if it is broken."""
+"""Sending inputs to the vault, and fetching results from it. Both resume if they are broken."""
 
 import os
 import shutil
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeAlias
@@ -15,7 +15,6 @@ from tidepool.files.pack import pack_inputs
 from tidepool.files.unpack import survey, unpack
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Digest, JobId
-from tidepool.model.job import Head, Stream
 from tidepool.model.spec import Bundle
 
 WAIT_SECONDS = 3.0  # a broker may have to sync a blob, or get it from another
@@ -28,7 +27,7 @@ def _silently(done: int, total: int) -> None:
 
 
 def upload_inputs(
-    transport: Transport, sources: Mapping[str, Path], progress: Progress = _silently
+    transport: Transport, sources: Iterable[tuple[str, Path]], progress: Progress = _silently
 ) -> Bundle:
     """Send whatever the vault lacks of these files, each under its name ("." for a directory's contents)."""
     packed = pack_inputs(sources)
@@ -44,19 +43,6 @@ def upload_inputs(
             return packed.bundle
         _move(send, {part: sizes[part] for part in wanted.parts}, progress)
     raise TidepoolError(Code.UNAVAILABLE, "The brokers keep losing parts of the inputs. Try again later.")
-
-
-def read_output(
-    transport: Transport, job: JobId, stream: Stream, start: int, head: Head, *, patience: float | None = None
-) -> Iterator[bytes]:
-    """The committed bytes from `start` up to `head`."""
-    while start < head.length:
-        path = f"/vault/jobs/{job}/output/{stream}?start={start}"
-        page = transport.request("GET", path, wait=WAIT_SECONDS, patience=patience).body
-        if not page:
-            raise TidepoolError(Code.INVALID, f"Job {job} has not committed {head.length} bytes of {stream}.")
-        yield page[: head.length - start]
-        start += len(page)
 
 
 def fetch_results(

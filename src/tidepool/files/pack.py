@@ -7,7 +7,7 @@ compressed only if the vault lacks it.
 import os
 import stat
 import threading
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from functools import partial
 from itertools import groupby
 from pathlib import Path
@@ -112,14 +112,14 @@ class Packed:
         return b"".join(runs)
 
 
-def pack_inputs(sources: Mapping[str, Path]) -> Packed:
+def pack_inputs(sources: Iterable[tuple[str, Path]]) -> Packed:
     """Each source goes in under its name, and the name "." means a directory's contents.
 
     A source that is itself a link is followed, since its owner named it. Links inside one stay links.
     """
     chosen: dict[bytes, Found] = {}
     with Cursor() as cursor:
-        for name, source in sources.items():
+        for name, source in sources:
             for path, found in _expand(cursor, name, source):
                 earlier = chosen.setdefault(path, found)
                 if not (os.path.samestat(earlier.status, found.status) or _both_directories(earlier, found)):

@@ -35,7 +35,7 @@ _NO_OUTPUT = Output()
 
 
 class VaultClient:
-    """Raises UNAVAILABLE when no broker has served a request for `patience` seconds. Calling again resumes."""
+    """Raises UNAVAILABLE once no broker has served a request for `patience` seconds. A repeat resumes."""
 
     def __init__(
         self,

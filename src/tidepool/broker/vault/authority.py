@@ -3,23 +3,21 @@
 import asyncio
 from collections.abc import Awaitable, Callable
 from functools import partial
-from typing import TYPE_CHECKING, TypeAlias
+from typing import TypeAlias
 
 from msgspec.structs import replace
 
+from tidepool.broker.core import BrokerCore
 from tidepool.broker.vault.peers import Peers, first_success
-from tidepool.broker.vault.questions import Answer, Grant, Question
+from tidepool.broker.vault.questions import Answer, Brokers, Grant, Question
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.problem import Problem
-
-if TYPE_CHECKING:
-    from tidepool.broker.core import BrokerCore
 
 ASK_SECONDS = 2.0  # then the asker does better to try another broker
 HEAD_START_SECONDS = 0.1
 ASK_AGAIN_SECONDS = 0.2
 
-Call: TypeAlias = Callable[[Callable[["BrokerCore"], Answer]], Awaitable[Answer]]
+Call: TypeAlias = Callable[[Callable[[BrokerCore], Answer]], Awaitable[Answer]]
 
 
 class Authority:
@@ -53,7 +51,7 @@ class Authority:
             raise TidepoolError(answer.refusal.code, answer.refusal.message)
         return answer
 
-    async def grant(self, question: Question) -> tuple[Grant, dict[str, str]]:
+    async def grant(self, question: Question) -> tuple[Grant, Brokers]:
         answer = await self.ask(question)
         assert answer.grant is not None
         return answer.grant, answer.brokers

@@ -2,7 +2,7 @@
 
 from bisect import bisect_left, bisect_right
 from collections import OrderedDict
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncGenerator, Iterable
 from operator import attrgetter
 
 from tidepool.broker.vault.replicas import Replicas
@@ -41,7 +41,7 @@ class Contents:
             self._parts.popitem(last=False)
         return described
 
-    async def output(self, shelf: Shelf, head: Head, offset: int) -> AsyncIterator[bytes]:
+    async def output(self, shelf: Shelf, head: Head, offset: int) -> AsyncGenerator[bytes, None]:
         heads = await self._chain(shelf, head, offset)
         folder, at = self._replicas.disk.folder(shelf), 0
         while at < len(heads) - 1:

@@ -10,7 +10,7 @@ from pathlib import Path
 from tidepool import durable
 from tidepool.broker.vault.shelf import Section, Shelf
 from tidepool.files import segments
-from tidepool.files.blobs import BlobFolder, is_digest
+from tidepool.files.blobs import DAMAGED_SUFFIX, BlobFolder, is_digest
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
 from tidepool.model.ids import Digest
@@ -102,6 +102,8 @@ class Disk:
         """Link parts from the user's latest uploads, so that changing one input does not send them all."""
         others = sorted(self._shelves_in(shelf.user, Section.INPUTS), key=lambda other: other.upload[1])
         path = self.folder(shelf).path
+        # The other names of a part that was found damaged here lead to the same bytes.
+        wanted -= {name.removesuffix(DAMAGED_SUFFIX) for name in _names(path)}
         for other in others[-UPLOADS_TO_BORROW_FROM:]:
             for digest in wanted.intersection(self.digests(other)):
                 durable.make_directory(path)

@@ -1,18 +1,16 @@
 """What a vault asks of the ledger. The leader answers each from its core, with no I/O."""
 
-from typing import TYPE_CHECKING, TypeAlias
+from typing import TypeAlias
 
 from msgspec import Struct
 
+from tidepool.broker.core import BrokerCore
 from tidepool.broker.vault.shelf import Section, Shelf
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address, Digest, HostName, JobId
-from tidepool.model.job import Output
+from tidepool.model.job import FINAL_STATES, Output
 from tidepool.model.problem import Problem
 from tidepool.model.spec import Bundle
-
-if TYPE_CHECKING:
-    from tidepool.broker.core import BrokerCore
 
 Brokers: TypeAlias = dict[str, Address]
 
@@ -51,7 +49,7 @@ class WriteForJob(_Question, frozen=True):
     job: JobId
     epoch: int
 
-    def put_to(self, core: "BrokerCore") -> Answer:
+    def put_to(self, core: BrokerCore) -> Answer:
         record = core.storage.for_upload(self.host, self.job)
         if record.runner is None or record.runner.epoch != self.epoch:
             raise TidepoolError(
@@ -59,14 +57,14 @@ class WriteForJob(_Question, frozen=True):
             )
         committed = record.output.stdout.length + record.output.stderr.length
         shelf = Shelf.of_job(record.user, record.id)
-        return Answer(Grant(shelf, None, core.storage.room(record.user), committed, record.needs.disk))
+        return Answer(Grant(shelf, None, core.storage.quota_left(record.user), committed, record.needs.disk))
 
 
 class ReadInputs(_Question, frozen=True):
     host: HostName
     job: JobId
 
-    def put_to(self, core: "BrokerCore") -> Answer:
+    def put_to(self, core: BrokerCore) -> Answer:
         user, bundle = core.storage.inputs_for(self.host, self.job)
         return Answer(Grant(_inputs_shelf(core, user, bundle.digest), bundle))
 
@@ -75,7 +73,7 @@ class ReadResults(_Question, frozen=True):
     token: str
     job: JobId
 
-    def put_to(self, core: "BrokerCore") -> Answer:
+    def put_to(self, core: BrokerCore) -> Answer:
         record = core.storage.for_owner(core.accounts.authenticate(self.token).name, self.job)
         return Answer(Grant(Shelf.of_job(record.user, record.id), record.results))
 
@@ -83,7 +81,7 @@ class ReadResults(_Question, frozen=True):
 class Authenticate(_Question, frozen=True):
     token: str
 
-    def put_to(self, core: "BrokerCore") -> Answer:
+    def put_to(self, core: BrokerCore) -> Answer:
         core.accounts.authenticate(self.token)
         return Answer()
 
@@ -94,7 +92,7 @@ class OpenInputs(_Question, frozen=True):
     token: str
     bundle: Bundle
 
-    def put_to(self, core: "BrokerCore") -> Answer:
+    def put_to(self, core: BrokerCore) -> Answer:
         user = core.accounts.authenticate(self.token).name
         number = core.storage.open_inputs(user, self.bundle)
         return Answer(Grant(Shelf.of_inputs(user, self.bundle.digest, number)))
@@ -104,7 +102,7 @@ class WriteInputs(_Question, frozen=True):
     token: str
     bundle: Digest
 
-    def put_to(self, core: "BrokerCore") -> Answer:
+    def put_to(self, core: BrokerCore) -> Answer:
         return Answer(Grant(_inputs_shelf(core, core.accounts.authenticate(self.token).name, self.bundle)))
 
 
@@ -113,7 +111,7 @@ class FinishInputs(_Question, frozen=True):
 
     shelf: Shelf
 
-    def put_to(self, core: "BrokerCore") -> Answer:
+    def put_to(self, core: BrokerCore) -> Answer:
         core.storage.finish_inputs(self.shelf.user, *self.shelf.upload)
         return Answer()
 
@@ -121,7 +119,7 @@ class FinishInputs(_Question, frozen=True):
 class Fates(_Question, frozen=True):
     shelves: tuple[Shelf, ...]
 
-    def put_to(self, core: "BrokerCore") -> Answer:
+    def put_to(self, core: BrokerCore) -> Answer:
         return Answer(fates=tuple(_fate(core, shelf) for shelf in self.shelves))
 
 
@@ -130,17 +128,17 @@ Question: TypeAlias = (
 )
 
 
-def _inputs_shelf(core: "BrokerCore", user: str, bundle: Digest) -> Shelf:
+def _inputs_shelf(core: BrokerCore, user: str, bundle: Digest) -> Shelf:
     number = core.storage.inputs_number(user, bundle)
     if number is None:
         raise TidepoolError(Code.NOT_FOUND, "No upload of those inputs is open. Submit the job again.")
     return Shelf.of_inputs(user, bundle, number)
 
 
-def _fate(core: "BrokerCore", shelf: Shelf) -> Fate:
+def _fate(core: BrokerCore, shelf: Shelf) -> Fate:
     if shelf.section is Section.INPUTS:
         return Fate(gone=core.storage.inputs_dropped(shelf.user, *shelf.upload))
-    fate = core.storage.fate(shelf.name)
-    if fate.final is not None and fate.final.user == shelf.user:
-        return Fate(final_output=fate.final.output, results=fate.final.results)
-    return Fate(gone=fate.removed)
+    record = core.storage.record(shelf.name)
+    if record and record.state in FINAL_STATES and record.user == shelf.user:
+        return Fate(final_output=record.output, results=record.results)
+    return Fate(gone=core.storage.was_removed(shelf.name))

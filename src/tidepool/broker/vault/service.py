@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from collections.abc import AsyncGenerator, Awaitable, Callable, Mapping
 from functools import partial
 from pathlib import Path
 
@@ -68,7 +68,7 @@ class Vault:
         """The brokers that are not known to have all that this one has."""
         return sorted(peer.name for peer in self.peers.current() if not self.catch_up.is_level(peer.name))
 
-    def read_output(self, user: UserName, job: JobId, head: Head, offset: int) -> AsyncIterator[bytes]:
+    def read_output(self, user: UserName, job: JobId, head: Head, offset: int) -> AsyncGenerator[bytes, None]:
         """The verified bytes from `offset` to `head`, which must be a committed head of that user's job."""
         return self._contents.output(Shelf.of_job(user, job), head, offset)
 
