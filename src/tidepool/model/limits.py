@@ -31,6 +31,7 @@ DEFAULT_MAX_QUEUED_PER_USER = 1_500_000
 MAX_KINDS_PER_USER = 1_000  # different sizes and labels among one user's queued jobs
 
 RUNTIMES = ("process", "vm")
+_CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\x9f]")
 _UNCATCHABLE_SIGNALS = ("SIGKILL", "SIGSTOP")
 
 
@@ -45,8 +46,8 @@ def check_spec(spec: JobSpec) -> None:
     check_range("the number of labels", len(spec.labels), 0, MAX_LABELS)
     if spec.array is not None:
         check_range("array", spec.array, 1, MAX_ARRAY)
-    if len(spec.name) > MAX_NAME_CHARACTERS or not spec.name.isprintable():
-        raise _invalid(f"name must be at most {MAX_NAME_CHARACTERS} printable characters.")
+    if len(spec.name) > MAX_NAME_CHARACTERS or _CONTROL_CHARACTER.search(spec.name):
+        raise _invalid(f"name must be at most {MAX_NAME_CHARACTERS} characters, with no control characters.")
     if spec.runtime not in RUNTIMES:
         raise _invalid(f"runtime must be one of {', '.join(RUNTIMES)}, not {spec.runtime[:80]!r}.")
     check_name("architecture", spec.architecture)

@@ -257,13 +257,15 @@ def _note(record: JobRecord, note: Note) -> JobRecord:
     }
     if not possible.get(note.state):
         raise RefusedError(f"the job cannot be said to be {note.state}")
-    return replace(
+    noted = replace(
         record,
-        version=record.version + 1,
         state=JobState.FINISHING if end_is_saved and note.state is JobState.RUNNING else note.state,
         reason=transitions.clipped(note.reason),
         trial=None if note.void_trial else record.trial,
     )
+    if noted == record:
+        raise RefusedError("the record already says so")  # or a corrected note would be repeated for ever
+    return replace(noted, version=record.version + 1)
 
 
 def _held_for(record: JobRecord, outcome: Outcome, ran_seconds: float) -> JobRecord:

@@ -48,6 +48,8 @@ class Control:
 
     def remove(self, user: UserName, job: JobId) -> Affected:
         """Forgets jobs that are over, with their output, results and history."""
+        if self._jobs.was_removed(job):
+            return Affected(job, 0)  # perhaps by this very request, whose answer was lost
         family, record = self._jobs.owned(user, job)
         if not FINAL_STATES.issuperset([record.state] if record else family.counts):
             raise TidepoolError(Code.CONFLICT, f"{job} is not over. Wait for it, or cancel it first.")

@@ -12,6 +12,7 @@ from tidepool.broker.core.schema import FORMAT_KEY, ONLY, Halt, Snapshot, Table
 from tidepool.broker.notary import Notary
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
+from tidepool.model.host_messages import Tail
 from tidepool.model.ids import CampusName, JobId, submission_of
 from tidepool.model.job import Stamp
 from tidepool.model.site_messages import CampusOrder, Roster, ToCampus, ToSite
@@ -34,6 +35,7 @@ class Batch:
     messages: list[tuple[LinkId, ToSite]] = field(default_factory=list)
     closes: list[LinkId] = field(default_factory=list)
     changed: set[JobId] = field(default_factory=set)  # jobs and their arrays; "17.*" for all of 17's tasks
+    tails: list[Tail] = field(default_factory=list)  # runners' answers to `Sites.ask_tail`
 
 
 @dataclass
@@ -98,6 +100,9 @@ class Outbox:
         self._parcels.clear()  # what follows must come after the roster, and by the new routes
         self._post.append((link, roster))
 
+    def hand_over(self, tail: Tail) -> None:
+        self._batch.tails.append(tail)
+
     def close(self, link: LinkId) -> None:
         self._batch.closes.append(link)
 
@@ -107,7 +112,7 @@ class Outbox:
             self._seal()
 
     def drain(self) -> list[Batch]:
-        if self._batch.writes or self._post or self._batch.closes:
+        if self._batch.writes or self._post or self._batch.closes or self._batch.tails:
             self._seal()
         batches, self._sealed = self._sealed, []
         return batches

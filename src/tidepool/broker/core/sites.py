@@ -13,9 +13,9 @@ from tidepool.broker.core.settings import Clock
 from tidepool.broker.core.storage import Storage
 from tidepool.model import site_messages
 from tidepool.model.fleet import HostInfo
-from tidepool.model.host_messages import News, Prepare, Transfer
-from tidepool.model.ids import CampusName
-from tidepool.model.job import Stamp
+from tidepool.model.host_messages import AskTail, News, Prepare, Tail, Transfer
+from tidepool.model.ids import CampusName, JobId, UserName
+from tidepool.model.job import Stamp, Stream
 from tidepool.model.site_messages import (
     CampusRequest,
     Change,
@@ -81,6 +81,15 @@ class Sites:
                 return
             self._handle(message.campus, item)
 
+    def ask_tail(self, user: UserName, job: JobId, question: str, stream: Stream, after: int) -> bool:
+        """Whether there is a runner to ask. Its answer, if one comes, is in `Batch.tails` under that id."""
+        runner = self._storage.for_owner(user, job).runner
+        host = self._directory.usable(runner.host) if runner else None
+        if runner is None or host is None or host.campus not in self._outbox.routes:
+            return False
+        self._outbox.send(host.campus, Tell(host.name, AskTail(job, question, runner.epoch, stream, after)))
+        return True
+
     def _handle(self, campus: CampusName, item: CampusRequest) -> None:
         match item:
             case Change():
@@ -105,7 +114,10 @@ class Sites:
         if host is None or host.campus != campus:
             return
         record = self._storage.record(job)
-        if record and (keeper := looked_after_by(record)):
+        if isinstance(heard.report, Tail):
+            if record and record.runner and record.runner.host == host.name:
+                self._outbox.hand_over(heard.report)
+        elif record and (keeper := looked_after_by(record)):
             self._outbox.send(keeper, heard)
         elif record or self._jobs.was_removed(job):
             self._outbox.send(campus, Tell(host.name, News(job, record, self._outbox.stamp())))
