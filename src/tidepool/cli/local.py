@@ -4,15 +4,15 @@ import shlex
 import signal
 import sys
 from pathlib import Path
-from typing import TYPE_CHECKING
 
 import click
+from msgspec.structs import replace
 
-from tidepool.cli.text import print_json, printable, table
-
-if TYPE_CHECKING:
-    from tidepool.local.plan import Plan
-    from tidepool.local.pool import LocalPool
+from tidepool.cli.options import json_option
+from tidepool.cli.text import note, print_json, printable, table
+from tidepool.config.fleet_file import read_fleet
+from tidepool.local.plan import new_plan, regular_fleet
+from tidepool.local.pool import PLAN_FILE, LocalPool
 
 _directory = click.argument("directory", metavar="DIR", type=click.Path(file_okay=False, path_type=Path))
 _names = click.argument("names", metavar="NAME...", nargs=-1, required=True)
@@ -53,28 +53,27 @@ def up(
 
     Returns when every host is ready, and leaves DIR/client.toml for TIDEPOOL_CONFIG.
     """
-    from msgspec.structs import replace
 
     from tidepool.local.bring_up import bring_up
 
     plan = _plan_for(directory, fleet, {key: count for key, count in counts.items() if count is not None})
     if brokers and int(brokers) < plan.brokers:
-        _note(f"The pool in {directory} keeps its {plan.brokers} brokers.")
+        note(f"The pool in {directory} keeps its {plan.brokers} brokers.")
     plan = replace(plan, brokers=max(plan.brokers, int(brokers or 1)))
     if max_queued is not None:
         plan = replace(plan, broker_settings=replace(plan.broker_settings, max_queued=max_queued))
     _clean_up_when_terminated()
     pool = bring_up(directory, plan)
-    _note(f"The pool is ready, with {len(pool.nodes)} nodes. To use it:")
+    note(f"The pool is ready, with {len(pool.nodes)} nodes. To use it:")
     click.echo(f"export TIDEPOOL_CONFIG={shlex.quote(str(pool.client_file))}")
 
 
 @local.command()
 @_directory
-@click.option("--json", "as_json", is_flag=True, help="Print JSON.")
+@json_option
 def ps(directory: Path, as_json: bool) -> None:
     """List the nodes."""
-    nodes = _open(directory).ps()
+    nodes = LocalPool.open(directory).ps()
     if as_json:
         print_json(nodes)
         return
@@ -89,7 +88,7 @@ def ps(directory: Path, as_json: bool) -> None:
 @_directory
 def down(directory: Path) -> None:
     """Stop every node. Their folders stay."""
-    _open(directory).down()
+    LocalPool.open(directory).down()
 
 
 @local.command()
@@ -97,7 +96,7 @@ def down(directory: Path) -> None:
 @_names
 def kill(directory: Path, names: tuple[str, ...]) -> None:
     """Kill nodes without warning, and their jobs."""
-    _open(directory).kill(*names)
+    LocalPool.open(directory).kill(*names)
 
 
 @local.command()
@@ -105,7 +104,7 @@ def kill(directory: Path, names: tuple[str, ...]) -> None:
 @_names
 def pause(directory: Path, names: tuple[str, ...]) -> None:
     """Freeze nodes, and their jobs."""
-    _open(directory).pause(*names)
+    LocalPool.open(directory).pause(*names)
 
 
 @local.command()
@@ -113,7 +112,7 @@ def pause(directory: Path, names: tuple[str, ...]) -> None:
 @_names
 def resume(directory: Path, names: tuple[str, ...]) -> None:
     """Wake paused nodes."""
-    _open(directory).resume(*names)
+    LocalPool.open(directory).resume(*names)
 
 
 @local.command()
@@ -121,7 +120,7 @@ def resume(directory: Path, names: tuple[str, ...]) -> None:
 @_names
 def start(directory: Path, names: tuple[str, ...]) -> None:
     """Start stopped nodes."""
-    _open(directory).start(*names)
+    LocalPool.open(directory).start(*names)
 
 
 @local.command()
@@ -129,33 +128,20 @@ def start(directory: Path, names: tuple[str, ...]) -> None:
 @_names
 def wipe(directory: Path, names: tuple[str, ...]) -> None:
     """Erase stopped nodes' data, but not their credentials."""
-    _open(directory).wipe(*names)
+    LocalPool.open(directory).wipe(*names)
 
 
-def _plan_for(directory: Path, fleet_file: Path | None, counts: dict[str, int]) -> "Plan":
-    from tidepool.config.fleet_file import read_fleet
-    from tidepool.local.plan import new_plan, regular_fleet
-    from tidepool.local.pool import PLAN_FILE
+def _plan_for(directory: Path, fleet_file: Path | None, counts: dict[str, int]) -> Plan:
 
     if fleet_file and counts:
         raise click.UsageError("Give either --fleet, or --campuses, --labs and --hosts-per-lab.")
     fleet = read_fleet(fleet_file) if fleet_file else regular_fleet(**counts)
     if not (directory / PLAN_FILE).exists():
         return new_plan(fleet)
-    plan = _open(directory).plan
+    plan = LocalPool.open(directory).plan
     if (fleet_file or counts) and fleet != plan.fleet:
-        _note(f"The pool in {directory} keeps the fleet that it was made with. Use a new folder for another.")
+        note(f"The pool in {directory} keeps the fleet that it was made with. Use a new folder for another.")
     return plan
-
-
-def _open(directory: Path) -> "LocalPool":
-    from tidepool.local.pool import LocalPool
-
-    return LocalPool.open(directory)
-
-
-def _note(text: str) -> None:
-    click.echo(text, err=True)
 
 
 def _clean_up_when_terminated() -> None:

@@ -1,6 +1,6 @@
 """Starts nodes by forking them from one process that has already imported their code.
 
-A forked node starts at once and shares that code's memory, so it costs about 4 MB in place of 27. Each becomes
+A forked node starts at once and shares that code's memory, so thousands fit on one machine. Each becomes
 a session of its own with its output in its folder, and the launcher then ends.
 """
 

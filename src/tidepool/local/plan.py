@@ -63,7 +63,8 @@ class Plan(Struct, frozen=True):
         labs = [lab for campus in self.fleet.campuses for lab in campus.labs]
         if sum(lab.hosts for lab in labs) > MAX_HOSTS:
             raise TidepoolError(Code.TOO_LARGE, f"A local pool has at most {MAX_HOSTS:,} hosts.")
-        names = Counter(named.name for named in (*self.fleet.campuses, *labs, *self.nodes()))
+        names = Counter(node.name for node in self.nodes())
+        names.update([campus.name for campus in self.fleet.campuses] + [lab.name for lab in labs])
         for name, uses in names.items():
             if uses > 1 or not re.match(NAME_PATTERN, name):
                 problem = "is taken" if uses > 1 else "is too long"

@@ -3,7 +3,6 @@
 import functools
 import signal
 import time
-from collections.abc import Iterable
 from pathlib import Path
 from typing import Self
 
@@ -51,7 +50,7 @@ class Process(msgspec.Struct, frozen=True):
 
 
 def kill(nodes: list[Process]) -> None:
-    """As a power cut: nodes go before their children, so that none sees a job die. Returns once all have gone."""
+    """Nodes go before their children, so that none sees a job die. Returns once all have gone."""
     descendants = [Process.find(pid) for node in nodes for pid in process_tree.tree(node.pid)[1:]]
     everyone = nodes + [process for process in descendants if process]
     for process in everyone:
@@ -81,7 +80,7 @@ def stop(nodes: list[Process], grace_seconds: float) -> None:
     kill(wait_until_gone(nodes, grace_seconds))
 
 
-def wait_until_gone(processes: Iterable[Process], seconds: float) -> list[Process]:
+def wait_until_gone(processes: list[Process], seconds: float) -> list[Process]:
     """Returns those that are still alive."""
     deadline = time.monotonic() + seconds
     while (

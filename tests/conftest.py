@@ -1,0 +1,49 @@
+import os
+import subprocess
+import sys
+
+import pytest
+
+from tidepool.local.bring_up import bring_up
+from tidepool.local.plan import Plan, new_plan, regular_fleet
+from tidepool.local.pool import LocalPool
+
+
+@pytest.fixture
+def start_pool(tmp_path):
+    """`start_pool(campuses=1, labs=3, hosts_per_lab=1, brokers=1)` gives a ready `LocalPool`.
+
+    Use it with `Client(pool.client_file)`. Its nodes are killed after the test.
+    """
+    pools = []
+
+    def start(campuses=1, labs=3, hosts_per_lab=1, brokers=1, fleet=None):
+        fresh = new_plan(fleet or regular_fleet(campuses, labs, hosts_per_lab))
+        plan = Plan(fresh.fleet, fresh.network, fresh.port, brokers)
+        pools.append(bring_up(tmp_path / f"pool{len(pools)}", plan))
+        return pools[-1]
+
+    yield start
+    for pool in pools:
+        pool = LocalPool.open(pool.path)  # it may have grown
+        pool.kill(*(node.name for node in pool.nodes))
+
+
+@pytest.fixture
+def pool(start_pool):
+    """One campus with three labs of one host each: the least that can save a checkpoint."""
+    return start_pool()
+
+
+@pytest.fixture
+def tidepool():
+    """Runs the command as a user would. It must succeed unless `check=False`."""
+
+    def run(*arguments, config=None, check=True, **options):
+        environment = os.environ | {"TIDEPOOL_CONFIG": str(config or "/nonexistent")}
+        command = [sys.executable, "-m", "tidepool.cli", *map(str, arguments)]
+        done = subprocess.run(command, **{"env": environment, "capture_output": True, "text": True} | options)
+        assert not check or done.returncode == 0, f"{done.stdout}\n{done.stderr}"
+        return done
+
+    return run
