@@ -1,25 +1,118 @@
-"""The one way from a request handler to the core."""
+"""Takes the term whenever it is vacant, and is the one way from a request handler to the core."""
 
+import asyncio
+import logging
+import time
 from collections.abc import Callable
-from typing import Any, TypeAlias, TypeVar
+from contextlib import suppress
+from typing import NoReturn, TypeVar
 
-from tidepool.model.ids import JobId
+from tidepool.broker.core import BrokerCore, recover
+from tidepool.broker.ledger.interface import Ledger, Record, Term, TermLost, read_all
+from tidepool.broker.recovery import Notes
+from tidepool.broker.reign import Reign
+from tidepool.broker.tasks import first_of, until
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.host_messages import Tail
+from tidepool.model.ids import JobId, UserName
+from tidepool.model.job import Stream
 
 T = TypeVar("T")
-BrokerCore: TypeAlias = Any
+
+RETAKE_SECONDS = 0.2
+CHECK_SECONDS = 0.25
+
+log = logging.getLogger(__name__)
 
 
 class Leadership:
+    def __init__(self, build_core: Callable[[list[Record], str], BrokerCore], notes: Notes) -> None:
+        """`build_core` is given the ledger's records and the term's id, on another thread."""
+        self._build_core = build_core
+        self._notes = notes
+        self._reign: Reign | None = None
+
+    @property
+    def leading(self) -> bool:
+        return self._reign is not None
+
+    @property
+    def halted(self) -> str | None:
+        return self._reign.halted if self._reign else None
+
+    def reign(self) -> Reign:
+        if self._reign is None:
+            raise TidepoolError(Code.UNAVAILABLE, "This broker does not lead at present. Try again.")
+        return self._reign
+
     async def call(self, use: Callable[[BrokerCore], T]) -> T:
         """Run `use` on the core, and return once all that it wrote or read is durable and confirmed.
 
         A `TidepoolError` that it raises is held back in the same way. On a broker that does not lead, or
         that stops leading meanwhile, this raises UNAVAILABLE. `use` must not return live parts of the core.
         """
-        raise NotImplementedError
+        return await self.reign().call(use)
 
     async def watch(
         self, job: JobId, read: Callable[[BrokerCore], T], done: Callable[[T], bool], seconds: float
     ) -> T:
         """As `call`, again whenever the job or its array changes, until `done` or for `seconds` at most."""
-        raise NotImplementedError
+        reign, deadline = self.reign(), time.monotonic() + seconds
+        with reign.watching(job) as changed:
+            while True:
+                changed.clear()
+                value = await reign.call(read)
+                if done(value) or time.monotonic() >= deadline:
+                    return value
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(changed.wait(), deadline - time.monotonic())
+
+    async def tail(self, user: UserName, job: JobId, stream: Stream, after: int) -> Tail | None:
+        """What the job's runner has written past `after`. None if it has no runner that answers."""
+        reign = self.reign()
+        record = await reign.call(lambda core: core.storage.for_owner(user, job))
+        return await reign.tails.ask(record, stream, after)
+
+    async def run(self, ledger: Ledger) -> NoReturn:
+        while True:
+            try:
+                await first_of(ledger.vacancy(), until(self._notes.wants_recovery))
+                term = await ledger.take()
+                await first_of(term.hold(), self._lead(term))
+            except TermLost as why:
+                log.warning("Not leading: %s", why)
+            await asyncio.sleep(RETAKE_SECONDS)
+
+    async def _lead(self, term: Term) -> None:
+        if self._notes.wants_recovery():
+            await _recover(term)
+            self._notes.clear_recovery()
+        records = await read_all(term)
+        reign = Reign(await asyncio.to_thread(self._build_core, records, term.id), term)
+        log.info("Leading in term %s, with %d records", term.id, len(records))
+        del records
+        self._reign = reign
+        try:
+            await first_of(
+                reign.run(), reign.keep_time(), _report_halt(reign), until(self._notes.wants_recovery)
+            )
+        finally:
+            self._reign = None
+
+
+async def _recover(term: Term) -> None:
+    try:
+        batches = await asyncio.to_thread(recover, await read_all(term))
+    except TidepoolError as refusal:
+        log.warning("%s", refusal)
+        return
+    for writes in batches:
+        await term.write(writes)
+    log.warning("Recovered: the ledger is accepted as it stands")
+
+
+async def _report_halt(reign: Reign) -> NoReturn:
+    while True:
+        if reign.halted:
+            log.critical("%s", reign.halted)
+        await asyncio.sleep(60 if reign.halted else CHECK_SECONDS)

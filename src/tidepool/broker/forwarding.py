@@ -1,0 +1,71 @@
+"""Lets any broker's address work for a client, by passing its requests to the leader."""
+
+import asyncio
+from collections.abc import Callable
+
+import aiohttp
+from aiohttp import web
+
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import Address
+from tidepool.net.identity import Role, tls_name
+
+FORWARDED = "Tidepool-Forwarded"
+FORWARD_SECONDS = 45.0  # beyond the longest poll
+_ONE_HOP_HEADERS = frozenset(
+    {"connection", "content-length", "date", "expect", "host", "keep-alive", "server", "transfer-encoding"}
+)
+
+
+class Forwarder:
+    def __init__(self, me: Address, session: aiohttp.ClientSession, excuse: Callable[[], str]) -> None:
+        """`excuse` says why there is no leader, or is empty if that is only a passing thing."""
+        self._me = me
+        self._session = session
+        self._excuse = excuse
+        self._leader: Address | None = None
+        self._deadlines: set[asyncio.Timeout] = set()
+
+    def follow(self, leader: Address) -> None:
+        """Gives up what was sent to the last leader, which may be paused and never answer."""
+        if leader != self._leader:
+            self._leader = leader
+            for deadline in self._deadlines:
+                if not deadline.expired():
+                    deadline.reschedule(0)
+
+    async def forward(self, request: web.Request) -> web.StreamResponse:
+        body = await request.read()
+        if FORWARDED in request.headers or self._leader in (None, self._me):
+            raise self._no_leader()
+        headers = {name: value for name, value in request.headers.items() if _travels(name)}
+        try:
+            async with asyncio.timeout(FORWARD_SECONDS) as deadline:
+                self._deadlines.add(deadline)
+                try:
+                    return await self._send(request, {**headers, FORWARDED: "1"}, body)
+                finally:
+                    self._deadlines.remove(deadline)
+        except (OSError, aiohttp.ClientError):
+            raise self._no_leader() from None
+
+    async def _send(self, request: web.Request, headers: dict[str, str], body: bytes) -> web.Response:
+        async with self._session.request(
+            request.method,
+            f"https://{self._leader}{request.raw_path}",
+            headers=headers,
+            data=body,
+            server_hostname=tls_name(Role.BROKER),
+            allow_redirects=False,
+        ) as response:
+            answer = {name: value for name, value in response.headers.items() if _travels(name)}
+            return web.Response(status=response.status, headers=answer, body=await response.read())
+
+    def _no_leader(self) -> TidepoolError:
+        return TidepoolError(
+            Code.UNAVAILABLE, self._excuse() or "The brokers are choosing a leader. Try again."
+        )
+
+
+def _travels(header: str) -> bool:
+    return header.lower() not in _ONE_HOP_HEADERS

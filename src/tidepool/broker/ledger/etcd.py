@@ -1,0 +1,174 @@
+"""The ledger of three or more brokers.
+
+Every write compares the term, so no lease or clock has a part in safety. The leader rewrites the term's key
+a few times a second, only so that the others can see that it lives.
+
+Each write is followed by a second one, its seal, before it counts. etcd acknowledges an entry once a majority
+has it, but a member learns that it was committed, durably, only with the next entry. After the seal, a
+majority of disks can each show the write unaided, which is what a cold start relies on.
+"""
+
+import asyncio
+import secrets
+import time
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from contextlib import contextmanager
+from typing import NoReturn
+
+from tidepool.broker.ledger.gateway import (
+    Body,
+    Gateway,
+    Outcome,
+    Unanswered,
+    delete,
+    get,
+    has_value,
+    put,
+    unchanged_since,
+)
+from tidepool.broker.ledger.interface import Record, TermLost, Writes
+from tidepool.model.formats import Format
+from tidepool.model.ids import Address
+
+RECORDS = b"record/"
+OPEN = b"cluster/open"  # holds the format's version; absent until the ledger is whole and on two disks
+HOLDER = b"term/holder"  # "TERM ADDRESS"
+WRITTEN = b"term/written"  # "TERM COUNT", which lets a repeated write find that it was applied
+
+BEAT_SECONDS = 0.2
+SILENCE_SECONDS = 1.5
+POLL_SECONDS = 0.1
+STEADY_POLLS = 7  # prompt answers in a row, so that the leader had a working ledger to beat in
+PROMPT_SECONDS = 0.5
+
+
+def record_steps(writes: Writes) -> list[Body]:
+    return [
+        delete(RECORDS + key.encode()) if value is None else put(RECORDS + key.encode(), value)
+        for key, value in writes.items()
+    ]
+
+
+async def record_pages(gateway: Gateway) -> AsyncIterator[list[Record]]:
+    async for page in gateway.pages(RECORDS):
+        yield [(pair.key.removeprefix(RECORDS).decode(), pair.value) for pair in page]
+
+
+async def seal(gateway: Gateway, raft_term: int = 0) -> int:
+    """Make a majority of disks show all that is committed. Returns etcd's term, to pass next time.
+
+    A leader that was elected since `raft_term` may not yet know what is committed, so then it takes another.
+    """
+    while True:
+        outcome = await gateway.transact([], [put(b"seal", b"")])
+        if outcome.header.raft_term == raft_term:
+            return raft_term
+        raft_term = outcome.header.raft_term
+
+
+class EtcdLedger:
+    def __init__(self, gateway: Gateway, address: Address, on_leader: Callable[[Address], None]) -> None:
+        self._gateway = gateway
+        self._address = address
+        self._on_leader = on_leader
+        self._vacant_at: int | None = None  # so that of two who saw one vacancy, only one takes it
+
+    async def vacancy(self) -> None:
+        seen, changed_at, polled_at, steady = -1, 0.0, 0.0, 0
+        while True:
+            try:
+                revision, holder = await self._holder()
+            except (Unanswered, TermLost):
+                steady = 0
+            else:
+                now = time.monotonic()
+                if holder is None or holder == self._address:
+                    self._vacant_at = revision
+                    return
+                if revision != seen:
+                    seen, changed_at, steady = revision, now, 0
+                    self._on_leader(holder)
+                steady = steady + 1 if now - polled_at < POLL_SECONDS + PROMPT_SECONDS else 0
+                polled_at = now
+                if steady >= STEADY_POLLS and now - changed_at > SILENCE_SECONDS:
+                    self._vacant_at = revision
+                    return
+            await asyncio.sleep(POLL_SECONDS)
+
+    async def take(self) -> "EtcdTerm":
+        revision, self._vacant_at = self._vacant_at, None
+        with _lost_if_unanswered():
+            if revision is None:
+                revision, _ = await self._holder()
+            term = EtcdTerm(self._gateway, self._address)
+            await term.begin(revision)
+        return term
+
+    async def _holder(self) -> tuple[int, Address | None]:
+        outcome = await self._gateway.transact([], [get(OPEN), get(HOLDER)])
+        found = {pair.key: pair for pair in outcome.pairs}
+        if OPEN not in found:
+            raise TermLost("the ledger is not open yet")
+        Format.LEDGER.require(found[OPEN].value.decode())
+        if HOLDER not in found:
+            return 0, None
+        return found[HOLDER].mod_revision, found[HOLDER].value.decode().partition(" ")[2]
+
+
+class EtcdTerm:
+    def __init__(self, gateway: Gateway, address: Address) -> None:
+        self.id = secrets.token_hex(8)
+        self._gateway = gateway
+        self._holder = f"{self.id} {address}".encode()
+        self._count = 0
+        self._raft_term = 0
+
+    async def begin(self, vacant_at: int) -> None:
+        await self._advance(unchanged_since(HOLDER, vacant_at), [put(HOLDER, self._holder)])
+
+    async def write(self, writes: Writes) -> None:
+        await self._advance(has_value(WRITTEN, self._mark()), record_steps(writes))
+
+    async def confirm(self) -> None:
+        await self._while_holder([])
+
+    async def pages(self) -> AsyncIterator[list[Record]]:
+        with _lost_if_unanswered():
+            async for page in record_pages(self._gateway):
+                yield page
+        await self.confirm()
+
+    async def hold(self) -> NoReturn:
+        while True:
+            await self._while_holder([put(HOLDER, self._holder)])
+            await asyncio.sleep(BEAT_SECONDS)
+
+    async def _advance(self, guard: Body, steps: Sequence[Body]) -> None:
+        self._count += 1
+        with _lost_if_unanswered():
+            outcome = await self._gateway.transact(
+                [guard], [put(WRITTEN, self._mark()), *steps], otherwise=[get(WRITTEN)]
+            )
+            if not outcome.succeeded and not self._was_applied(outcome):
+                raise TermLost("another term has begun")
+            self._raft_term = await seal(self._gateway, self._raft_term)
+
+    async def _while_holder(self, steps: Sequence[Body]) -> None:
+        with _lost_if_unanswered():
+            outcome = await self._gateway.transact([has_value(HOLDER, self._holder)], steps)
+        if not outcome.succeeded:
+            raise TermLost("another term has begun")
+
+    def _was_applied(self, refused: Outcome) -> bool:
+        return [pair.value for pair in refused.pairs] == [self._mark()]
+
+    def _mark(self) -> bytes:
+        return f"{self.id} {self._count}".encode()
+
+
+@contextmanager
+def _lost_if_unanswered() -> Iterator[None]:
+    try:
+        yield
+    except Unanswered as error:
+        raise TermLost(str(error)) from error

@@ -1,0 +1,111 @@
+"""The ledger of a lone broker: one SQLite file, synced at every commit."""
+
+import asyncio
+import secrets
+import sqlite3
+from collections.abc import AsyncIterator, Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import NoReturn, TypeVar
+
+from tidepool.broker.ledger.interface import PAGE_RECORDS, Record, TermLost, Writes
+from tidepool.durable import make_directory
+from tidepool.model.formats import Format
+
+T = TypeVar("T")
+
+_SCHEMA = f"""
+BEGIN IMMEDIATE;
+CREATE TABLE records (key TEXT PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID;
+CREATE TABLE term (id TEXT NOT NULL);
+INSERT INTO term VALUES ('');
+PRAGMA user_version = {Format.LEDGER.version};
+COMMIT;
+"""
+
+
+class SqliteLedger:
+    def __init__(self, path: Path) -> None:
+        make_directory(path.parent)
+        self._database = _open(path)
+        self._thread = ThreadPoolExecutor(1, thread_name_prefix="ledger")
+
+    async def vacancy(self) -> None:
+        """The lock on the broker's folder leaves no rival to wait for."""
+
+    async def take(self) -> "SqliteTerm":
+        term = SqliteTerm(self)
+        await self.transact(lambda database: database.execute("UPDATE term SET id = ?", (term.id,)).rowcount)
+        return term
+
+    async def transact(self, work: Callable[[sqlite3.Connection], T]) -> T:
+        def commit() -> T:
+            with self._database:
+                self._database.execute("BEGIN IMMEDIATE")
+                return work(self._database)
+
+        try:
+            return await asyncio.get_running_loop().run_in_executor(self._thread, commit)
+        except sqlite3.OperationalError as error:
+            raise TermLost(f"the ledger's disk failed: {error}") from error
+
+    def close(self) -> None:
+        self._thread.shutdown()
+        self._database.close()
+
+
+class SqliteTerm:
+    def __init__(self, ledger: SqliteLedger) -> None:
+        self.id = secrets.token_hex(8)
+        self._ledger = ledger
+
+    async def write(self, writes: Writes) -> None:
+        def apply(database: sqlite3.Connection) -> None:
+            puts = [(key, value) for key, value in writes.items() if value is not None]
+            deletes = [(key,) for key, value in writes.items() if value is None]
+            database.executemany("INSERT OR REPLACE INTO records VALUES (?, ?)", puts)
+            database.executemany("DELETE FROM records WHERE key = ?", deletes)
+
+        await self._guarded(apply)
+
+    async def confirm(self) -> None:
+        await self._guarded(lambda _: None)
+
+    async def pages(self) -> AsyncIterator[list[Record]]:
+        after = ""
+        while page := await self._page(after):
+            yield page
+            after = page[-1][0]
+
+    async def hold(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(1)
+            await self.confirm()
+
+    async def _page(self, after: str) -> list[Record]:
+        query = "SELECT key, value FROM records WHERE key > ? ORDER BY key LIMIT ?"
+        return await self._guarded(lambda database: database.execute(query, (after, PAGE_RECORDS)).fetchall())
+
+    async def _guarded(self, work: Callable[[sqlite3.Connection], T]) -> T:
+        def check_then_work(database: sqlite3.Connection) -> T:
+            if database.execute("SELECT id FROM term").fetchone() != (self.id,):
+                raise TermLost("another term has begun")
+            return work(database)
+
+        return await self._ledger.transact(check_then_work)
+
+
+def _open(path: Path) -> sqlite3.Connection:
+    database = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
+    try:
+        (version,) = database.execute("PRAGMA user_version").fetchone()
+        if version:
+            Format.LEDGER.require(version)
+        database.execute("PRAGMA journal_mode = WAL")
+        database.execute("PRAGMA synchronous = FULL")
+        if not version:
+            database.executescript(_SCHEMA)
+    except BaseException:
+        database.close()
+        raise
+    return database

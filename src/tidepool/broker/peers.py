@@ -1,0 +1,150 @@
+"""What the brokers know of each other. It must work when the ledger does not, so they simply ask."""
+
+import asyncio
+from collections import Counter
+from typing import NoReturn
+
+import aiohttp
+import msgspec
+from aiohttp import web
+from msgspec import Struct
+
+from tidepool.broker.api.errors import json_response
+from tidepool.broker.replication.cold_start import Rest
+from tidepool.durable import write_file
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.formats import Format
+from tidepool.model.ids import Address
+from tidepool.net.http import require_member
+from tidepool.net.identity import Role, tls_name
+from tidepool.node.folder import Folder
+
+PATH = "/peers"
+REPLICATED_FROM = 3  # two members would stop when either did, which is worse than one
+SURVEY_SECONDS = 0.25
+ANSWER_SECONDS = 1.0
+# Counted in surveys, not seconds, so that a broker that was itself paused condemns nobody.
+DEAD_AFTER_REFUSALS = 12
+DEAD_AFTER_MISSES = 120
+
+
+class Roster(Struct, frozen=True):
+    """The pool's brokers, as the leader last announced them."""
+
+    version: int = 0
+    brokers: dict[str, Address] = {}
+    replicated: bool = False  # once true, no broker ever leads from SQLite again
+
+
+class Standing(Struct, frozen=True):
+    """How a broker's member of the replicated ledger is doing."""
+
+    running: bool = False
+    voting: bool = False
+    generation: int = 0  # of the cluster that it runs in
+    rest: Rest | None = None  # set while it is stopped and knows what its disk holds
+    without: tuple[str, ...] = ()  # brokers that an administrator has given up
+    waiting: str = ""
+
+
+class Report(Struct, frozen=True):
+    wire: int
+    roster: Roster
+    leading: bool
+    standing: Standing
+
+
+def read_roster(folder: Folder) -> Roster:
+    """It is kept outside `data`, so that a wiped broker does not take itself for a new pool."""
+    try:
+        return msgspec.json.decode((folder.path / "brokers.json").read_bytes(), type=Roster)
+    except FileNotFoundError:
+        return Roster()
+
+
+class Peers:
+    def __init__(self, folder: Folder, session: aiohttp.ClientSession) -> None:
+        self.roster = read_roster(folder)
+        self.standing = Standing()
+        self.leading = False
+        self.reports: dict[Address, Report] = {}  # of the others that answered when last asked
+        self.seats: tuple[Address, ...] = ()  # more to ask, which a disk names and the roster may not
+        self._folder = folder
+        self._session = session
+        self._refusals: Counter[Address] = Counter()
+        self._misses: Counter[Address] = Counter()
+
+    def brokers(self) -> dict[str, Address]:
+        """Every current broker. Until it has heard a roster, a broker that joined knows only addresses."""
+        known = {address: address for address in self._folder.brokers}
+        return self.roster.brokers or {**known, self._folder.name: self._folder.address}
+
+    def others(self) -> list[Address]:
+        return sorted({*self.brokers().values(), *self.seats} - {self._folder.address})
+
+    @property
+    def enrolled(self) -> bool:
+        return self._folder.name in self.brokers()
+
+    def is_dead(self, address: Address) -> bool:
+        return self._refusals[address] >= DEAD_AFTER_REFUSALS or self._misses[address] >= DEAD_AFTER_MISSES
+
+    def announce(self, brokers: dict[str, Address]) -> None:
+        """For the leader, with what the ledger says."""
+        if brokers != self.roster.brokers:
+            self._adopt(Roster(self.roster.version + 1, brokers, len(brokers) >= REPLICATED_FROM))
+
+    async def run(self) -> NoReturn:
+        while True:
+            await self.survey()
+            await asyncio.sleep(SURVEY_SECONDS)
+
+    async def survey(self) -> dict[Address, Report]:
+        """Fresh reports of those that answer."""
+        others = self.others()
+        answers = await asyncio.gather(*(self._ask(address) for address in others))
+        self.reports = {address: report for address, report in zip(others, answers, strict=True) if report}
+        return self.reports
+
+    async def answer(self, request: web.Request) -> web.Response:
+        require_member(request, Role.BROKER)
+        self._adopt(_decode(await request.read()).roster)
+        return json_response(self._report())
+
+    async def _ask(self, address: Address) -> Report | None:
+        try:
+            async with self._session.post(
+                f"https://{address}{PATH}",
+                data=msgspec.json.encode(self._report()),
+                server_hostname=tls_name(Role.BROKER),
+                timeout=aiohttp.ClientTimeout(total=ANSWER_SECONDS),
+                raise_for_status=True,
+            ) as response:
+                report = _decode(await response.read())
+        except (OSError, aiohttp.ClientError, TidepoolError) as error:
+            self._misses[address] += 1
+            if isinstance(getattr(error, "os_error", None), ConnectionRefusedError):
+                self._refusals[address] += 1
+            return None
+        del self._misses[address], self._refusals[address]
+        self._adopt(report.roster)
+        return report
+
+    def _report(self) -> Report:
+        return Report(Format.WIRE.version, self.roster, self.leading, self.standing)
+
+    def _adopt(self, heard: Roster) -> None:
+        newest = max(self.roster, heard, key=lambda roster: (roster.version, sorted(roster.brokers)))
+        roster = msgspec.structs.replace(newest, replicated=self.roster.replicated or heard.replicated)
+        if roster != self.roster:
+            write_file(self._folder.path / "brokers.json", msgspec.json.encode(roster), 0o644)
+            self.roster = roster
+
+
+def _decode(content: bytes) -> Report:
+    try:
+        report = msgspec.json.decode(content, type=Report)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise TidepoolError(Code.INVALID, f"That is not a broker's report: {error}.") from None
+    Format.WIRE.require(report.wire)
+    return report

@@ -1,0 +1,70 @@
+"""`tidepool broker recover`: an administrator's word, left in a broker's folder for the broker to act on."""
+
+from collections.abc import Iterable
+
+from tidepool.broker.peers import read_roster
+from tidepool.durable import make_directory, sync_directory, write_file
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.node.folder import Folder
+
+
+class Notes:
+    def __init__(self, folder: Folder) -> None:
+        self._data = folder.data
+        self._recovery = folder.data / "recover"
+        self._without = folder.data / "without"
+
+    def wants_recovery(self) -> bool:
+        return self._recovery.exists()
+
+    def ask_for_recovery(self) -> None:
+        make_directory(self._data)
+        write_file(self._recovery, b"", 0o644)
+
+    def clear_recovery(self) -> None:
+        self._recovery.unlink(missing_ok=True)
+        sync_directory(self._data)
+
+    def without(self) -> tuple[str, ...]:
+        try:
+            return tuple(self._without.read_text().split())
+        except FileNotFoundError:
+            return ()
+
+    def give_up(self, names: Iterable[str]) -> None:
+        make_directory(self._data)
+        write_file(self._without, "\n".join(sorted({*self.without(), *names})).encode(), 0o644)
+
+    def clear_without(self) -> None:
+        if self._without.exists():
+            self._without.unlink()
+            sync_directory(self._data)
+
+
+def recover(folder: Folder) -> str:
+    """Lets a halted pool go on from the ledger as it stands. Returns what to tell the administrator."""
+    if folder.brokers and not read_roster(folder).replicated:
+        raise TidepoolError(
+            Code.INVALID, f"{folder.name} does not keep the ledger. Run this on the pool's first broker."
+        )
+    Notes(folder).ask_for_recovery()
+    return (
+        f"If the pool has halted, {folder.name} will accept the ledger as it stands: at once if it is "
+        "running, and otherwise when it starts. The writes that the ledger lacks stay lost."
+    )
+
+
+def start_without(folder: Folder, names: Iterable[str]) -> str:
+    """Lets a cold start go on without those brokers' disks. Returns what to tell the administrator."""
+    names = sorted(set(names))
+    brokers = read_roster(folder).brokers
+    if unknown := [name for name in names if name not in brokers]:
+        raise TidepoolError(
+            Code.NOT_FOUND,
+            f"{unknown[0][:80]!r} is not one of this pool's brokers: {', '.join(sorted(brokers))}.",
+        )
+    Notes(folder).give_up(names)
+    return (
+        f"The ledger will not wait for {' or '.join(names)}. A write that no other broker has is lost. "
+        "Revoke any broker that is gone for good."
+    )

@@ -1,0 +1,163 @@
+"""One term's core, and the group commit that stands between it and the world: store, then speak."""
+
+import asyncio
+import time
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
+from typing import Any, NoReturn, TypeVar
+
+from tidepool.broker.core import Batch, BrokerCore, LinkId
+from tidepool.broker.ledger.interface import WRITE_BYTES, WRITE_RECORDS, Term, TermLost
+from tidepool.broker.tails import Tails
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import JobId, submission_of
+from tidepool.model.site_messages import ToCampus, ToSite
+from tidepool.net.channel import Channel
+
+T = TypeVar("T")
+
+TICK_SECONDS = 0.2
+MAX_WAITING_CALLS = 20_000
+
+
+class Reign:
+    def __init__(self, core: BrokerCore, term: Term) -> None:
+        self.links: dict[LinkId, Channel[Any, ToSite]] = {}
+        self.tails = Tails()
+        self.over = False
+        self._core = core
+        self._term = term
+        self._work = asyncio.Event()
+        self._uncommitted: list[asyncio.Future[None]] = []
+        self._committing: list[asyncio.Future[None]] = []
+        self._watchers: defaultdict[JobId, set[asyncio.Event]] = defaultdict(set)
+        self._broken = False
+
+    @property
+    def halted(self) -> str | None:
+        return self._core.halted
+
+    async def run(self) -> NoReturn:
+        """Commits until the term is lost."""
+        try:
+            while not self._broken:
+                await self._work.wait()
+                self._work.clear()
+                await self._commit()
+            raise TermLost("a request hit a fault, so the core is being rebuilt from the ledger")
+        finally:
+            self._end()
+
+    async def keep_time(self) -> NoReturn:
+        while True:
+            self.apply(lambda core: core.tick())
+            await asyncio.sleep(TICK_SECONDS)
+
+    def apply(self, use: Callable[[BrokerCore], T]) -> T:
+        """What it returns is not yet durable, and must not leave this process."""
+        if self.over or self._broken:
+            raise _deposed()
+        self._work.set()
+        self._core.set_time(time.monotonic(), time.time())
+        try:
+            return use(self._core)
+        except TidepoolError:
+            raise
+        except Exception:
+            self._broken = True  # it may be half changed, so none of it is committed
+            raise
+
+    async def call(self, use: Callable[[BrokerCore], T]) -> T:
+        if len(self._uncommitted) >= MAX_WAITING_CALLS:
+            raise TidepoolError(Code.OVERLOADED, "The broker has too many requests waiting. Try again soon.")
+        self._core.require_running()
+        try:
+            result = self.apply(use)
+        except TidepoolError:
+            await self._committed()  # a refusal is also a fact about the ledger
+            raise
+        await self._committed()
+        return result
+
+    @contextmanager
+    def watching(self, job: JobId) -> Iterator[asyncio.Event]:
+        """The event is set by each commit that changes the job, and at the end of the term."""
+        changed = asyncio.Event()
+        names = (job, f"{submission_of(job)}.*")
+        for name in names:
+            self._watchers[name].add(changed)
+        try:
+            yield changed
+        finally:
+            for name in names:
+                self._watchers[name].discard(changed)
+                if not self._watchers[name]:
+                    del self._watchers[name]
+
+    async def _committed(self) -> None:
+        if not self.over:
+            self._uncommitted.append(asyncio.get_running_loop().create_future())
+            return await self._uncommitted[-1]
+        raise _deposed()
+
+    async def _commit(self) -> None:
+        if self._broken:
+            return
+        self._committing, self._uncommitted = self._uncommitted, []
+        groups = list(_grouped(self._core.drain()))
+        if self._committing and not groups:
+            await self._term.confirm()
+        for group in groups:
+            if writes := {key: value for batch in group for key, value in batch.writes.items()}:
+                await self._term.write(writes)
+            else:
+                await self._term.confirm()
+            for batch in group:
+                self._speak(batch)
+        for waiter in self._committing:
+            if not waiter.done():
+                waiter.set_result(None)
+
+    def _speak(self, batch: Batch) -> None:
+        for link, message in batch.messages:
+            if channel := self.links.get(link):
+                channel.send(message)
+                if isinstance(message, ToCampus):
+                    self.tails.note_route(channel, message)
+        for link in batch.closes:
+            if channel := self.links.get(link):
+                channel.close("the broker has closed this link")
+        for job in batch.changed:
+            for changed in self._watchers.get(job, ()):
+                changed.set()
+
+    def _end(self) -> None:
+        self.over = True
+        for waiter in (*self._committing, *self._uncommitted):
+            if not waiter.done():
+                waiter.set_exception(_deposed())
+        for channel in self.links.values():
+            channel.abort("this broker no longer leads")
+        for watchers in self._watchers.values():
+            for changed in watchers:
+                changed.set()
+
+
+def _grouped(batches: Iterable[Batch]) -> Iterator[list[Batch]]:
+    """Consecutive batches that fit in one write."""
+    group: list[Batch] = []
+    records = size = 0
+    for batch in batches:
+        group.append(batch)
+        records += len(batch.writes)
+        size += sum(len(value) for value in batch.writes.values() if value)
+        if records >= WRITE_RECORDS or size >= WRITE_BYTES:
+            yield group
+            group, records, size = [], 0, 0
+    if group:
+        yield group
+
+
+def _deposed() -> TidepoolError:
+    return TidepoolError(Code.UNAVAILABLE, "The leading broker has changed. Repeat the request.")

@@ -1,0 +1,110 @@
+"""Who is in the running cluster, and the changes to that."""
+
+from msgspec import Struct, field
+
+from tidepool.broker.ledger.etcd import OPEN, record_steps, seal
+from tidepool.broker.ledger.gateway import Gateway, Header, Range, delete, put, unchanged_since
+from tidepool.broker.ledger.interface import Record, split_writes
+from tidepool.broker.replication.cold_start import Disk, Found
+from tidepool.broker.replication.process import broker_at, peer_url
+from tidepool.model.formats import Format
+from tidepool.model.ids import Address
+
+GENERATION = b"cluster/generation"  # absent until the founder has copied every record in
+SEATS = b"cluster/seat/"
+
+
+class Member(Struct, frozen=True):
+    id: int = field(name="ID")
+    peer_urls: list[str] = field(name="peerURLs")
+    learner: bool = field(name="isLearner", default=False)
+
+    @property
+    def broker(self) -> Address:
+        return broker_at(self.peer_urls[0])
+
+
+class _Members(Struct):
+    members: list[Member] = []
+
+
+class Status(Struct, rename="camel"):
+    header: Header
+    leader: int = 0
+    raft_index: int = 0
+    raft_applied_index: int = 0
+    db_size: int = 0
+    db_size_in_use: int = 0
+
+
+class View(Struct, frozen=True):
+    disk: Disk
+    seat_revisions: dict[Address, int]
+    members: list[Member]  # at least as new as `disk`
+
+    @property
+    def voters(self) -> list[Address]:
+        return [member.broker for member in self.members if not member.learner]
+
+    def member_at(self, broker: Address) -> Member | None:
+        return next((member for member in self.members if member.broker == broker), None)
+
+
+class Cluster:
+    """Every method raises `Unanswered` if etcd does not do as asked. Give it a gateway of its own."""
+
+    def __init__(self, gateway: Gateway) -> None:
+        self.gateway = gateway
+
+    async def view(self) -> View | None:
+        """Needs a quorum. None while the founder is still copying."""
+        page = await self.gateway.ask("kv/range", {"key": b"cluster/", "range_end": b"cluster0"}, Range)
+        values = {pair.key: pair.value.decode() for pair in page.kvs}
+        if GENERATION not in values:
+            return None
+        if OPEN in values:
+            Format.LEDGER.require(values[OPEN])
+        seats = {
+            pair.key.removeprefix(SEATS).decode(): pair for pair in page.kvs if pair.key.startswith(SEATS)
+        }
+        names = {seat: pair.value.decode() for seat, pair in seats.items()}
+        disk = Disk(int(values[GENERATION]), page.header.revision, names, OPEN in values)
+        return View(disk, {seat: pair.mod_revision for seat, pair in seats.items()}, await self.members())
+
+    async def members(self) -> list[Member]:
+        """As one member sees them. Needs no quorum."""
+        return (await self.gateway.ask_once("cluster/member/list", {}, _Members)).members
+
+    async def status(self) -> Status:
+        return await self.gateway.ask_once("maintenance/status", {}, Status)
+
+    async def found(self, plan: Found, records: list[Record]) -> None:
+        still_copying = [unchanged_since(GENERATION, 0)]
+        for writes in split_writes(records):
+            await self.gateway.transact(still_copying, record_steps(writes))
+        seats = [put(SEATS + seat.encode(), name.encode()) for seat, name in plan.seats.items()]
+        await self.gateway.transact(still_copying, [*seats, put(GENERATION, str(plan.generation).encode())])
+        await seal(self.gateway)
+
+    async def open(self) -> None:
+        await self.gateway.transact([], [put(OPEN, str(Format.LEDGER.version).encode())])
+
+    async def add_learner(self, broker: Address) -> list[Member]:
+        request = {"peerURLs": [peer_url(broker)], "isLearner": True}
+        return (await self.gateway.ask_once("cluster/member/add", request, _Members)).members
+
+    async def take_seat(self, broker: Address, name: str) -> None:
+        await self.gateway.transact([], [put(SEATS + broker.encode(), name.encode())])
+        await seal(self.gateway)
+
+    async def promote(self, member: Member) -> None:
+        await self.gateway.ask_once("cluster/member/promote", {"ID": str(member.id)}, _Members)
+
+    async def remove(self, member: Member) -> None:
+        await self.gateway.ask_once("cluster/member/remove", {"ID": str(member.id)}, _Members)
+
+    async def clear_seat(self, seat: Address, view: View) -> None:
+        """Does nothing if its broker has taken it again since `view`."""
+        key = SEATS + seat.encode()
+        await self.gateway.transact([unchanged_since(key, view.seat_revisions[seat])], [delete(key)])
+        await seal(self.gateway)

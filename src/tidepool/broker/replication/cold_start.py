@@ -1,0 +1,67 @@
+"""Which disk a new generation starts from, when no cluster has a quorum. No I/O.
+
+A broker takes a seat, in the ledger, before it votes, and loses it only after it has stopped voting. Suppose
+that a write came after the furthest disk heard from. The first such write was sealed on two disks that this
+disk names as seats. So once every seat has answered, and if no more than one of them is old or empty, there
+was no such write.
+"""
+
+from collections.abc import Collection, Mapping
+
+from msgspec import Struct
+
+from tidepool.model.ids import Address
+
+
+class Disk(Struct, frozen=True):
+    generation: int  # 0 for SQLite
+    revision: int
+    seats: dict[Address, str]  # with the brokers' names
+    opened: bool  # whether this generation ever took writes
+
+
+class Rest(Struct, frozen=True):
+    id: str  # new each time that the member stops, so that two equal surveys show that nothing moved between
+    disk: Disk | None  # None if it is empty or unreadable
+
+
+class Found(Struct, frozen=True):
+    founder: Address
+    generation: int
+    seats: dict[Address, str]
+
+
+class Wait(Struct, frozen=True):
+    reason: str
+
+
+def decide(rests: Mapping[Address, Rest], without: Collection[str]) -> Found | Wait:
+    """`rests` must all have held at one moment. `without` names brokers that are not to be waited for."""
+    disks = {address: rest.disk for address, rest in rests.items() if rest.disk}
+    if not disks:
+        return Wait("No broker that answers has the ledger on its disk. Start the other brokers.")
+
+    def progress(address: Address) -> tuple[int, int, bool, Address]:
+        disk = disks[address]
+        return disk.generation, disk.revision, address in disk.seats, address
+
+    founder = max(disks, key=progress)
+    best = disks[founder]
+    seats = {seat: name for seat, name in best.seats.items() if name not in without or seat == founder}
+    if absent := sorted(name for seat, name in seats.items() if seat not in rests):
+        return Wait(
+            f"The ledger has no quorum, and waits for {' and '.join(absent)}, whose disk may hold the latest "
+            f"writes. If that disk is gone for good, run {_override(absent)}."
+        )
+    empty = sorted(name for seat, name in seats.items() if seat not in disks)
+    if best.opened and len(empty) > 1:
+        return Wait(
+            f"The disks of {' and '.join(empty)} are empty, so the latest writes may be lost. Put one of them "
+            f"back, or to go on from what is left run {_override(empty)}."
+        )
+    return Found(founder, best.generation + 1, seats)
+
+
+def _override(names: list[str]) -> str:
+    options = " ".join(f"--without {name}" for name in names)
+    return f"`tidepool broker recover DIR {options}` on a broker that is left"

@@ -1,0 +1,136 @@
+"""An etcd process as a child of the broker, with certificates that only brokers can make."""
+
+import asyncio
+import os
+import shutil
+import socket
+from collections.abc import AsyncIterator, Mapping
+from contextlib import asynccontextmanager, suppress
+from pathlib import Path
+
+from blake3 import blake3
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+
+from tidepool.durable import make_directory, write_file
+from tidepool.model.ids import Address
+from tidepool.net.addresses import as_ip, join_address, split_address
+from tidepool.net.identity import Identity, Role
+from tidepool.net.tls import Credentials
+from tidepool.node.authority import Authority, new_authority, new_key, public_key_of
+
+NEEDS_ETCD = "A pool of several brokers needs etcd 3.4.23 or newer on each: `sudo apt install etcd-server`."
+# Given as variables, because etcd ignores one that its version does not know, where a flag would stop it.
+SETTINGS = {
+    "HEARTBEAT_INTERVAL": "70",
+    "ELECTION_TIMEOUT": "700",
+    "PRE_VOTE": "true",
+    "STRICT_RECONFIG_CHECK": "false",  # it refuses any change for five seconds after a member returns
+    "SNAPSHOT_COUNT": "10000",
+    "MAX_TXN_OPS": "100000",
+    "MAX_REQUEST_BYTES": str(10 << 20),
+    "QUOTA_BACKEND_BYTES": str(8 << 30),
+    "AUTO_COMPACTION_MODE": "periodic",
+    "AUTO_COMPACTION_RETENTION": "1m",
+    "CLIENT_CERT_AUTH": "true",
+    "PEER_CLIENT_CERT_AUTH": "true",
+    # The certificate proves membership. The address that a peer dials from is the kernel's choice.
+    "EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION": "true",
+    "PEER_SKIP_CLIENT_SAN_VERIFICATION": "true",
+    "LOGGER": "zap",
+    "LOG_LEVEL": "error",
+}
+
+
+class MemberStopped(Exception):
+    """The etcd process has exited, or has no reason to go on."""
+
+
+def client_endpoint(broker: Address) -> Address:
+    host, port = split_address(broker)
+    return join_address(host, port + 1)
+
+
+def peer_url(broker: Address) -> str:
+    host, port = split_address(broker)
+    return f"https://{join_address(host, port + 2)}"
+
+
+def broker_at(url: str) -> Address:
+    host, port = split_address(url.removeprefix("https://"))
+    return join_address(host, port - 2)
+
+
+def has_etcd() -> bool:
+    return shutil.which("etcd") is not None
+
+
+def make_credentials(directory: Path, secret: bytes, host: str) -> Credentials:
+    """All who know `secret` arrive at the same authority, which is not the one that signs for hosts."""
+    seed = blake3(secret, derive_key_context="tidepool etcd authority").digest(31)
+    authority_key = (
+        ec.derive_private_key(int.from_bytes(seed) + 1, ec.SECP256R1())
+        .private_bytes(
+            serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+        )
+        .decode()
+    )
+    authority, _ = new_authority("Tidepool ledger", authority_key)
+    key = new_key()
+    identity = Identity(Role.BROKER, "member", "ledger")
+    certificate = Authority(authority, authority_key).issue(identity, public_key_of(key), [host])
+    make_directory(directory)
+    credentials = Credentials(directory / "ca.pem", directory / "member.pem", directory / "member.key")
+    write_file(credentials.authority, authority.encode())
+    write_file(credentials.certificate, certificate.encode())
+    write_file(credentials.key, key.encode())
+    return credentials
+
+
+def listening(listen: Address, advertise: Address) -> dict[str, str]:
+    """The settings for the member of a broker with these addresses."""
+    host, port = split_address(listen)
+    bound = join_address(host if as_ip(host) else socket.gethostbyname(host), port)
+    return {
+        "LISTEN_CLIENT_URLS": f"https://{client_endpoint(bound)}",
+        "LISTEN_PEER_URLS": peer_url(bound),
+        "ADVERTISE_CLIENT_URLS": f"https://{client_endpoint(advertise)}",
+        "INITIAL_ADVERTISE_PEER_URLS": peer_url(advertise),
+    }
+
+
+@asynccontextmanager
+async def running_etcd(
+    directory: Path, credentials: Credentials, settings: Mapping[str, str]
+) -> AsyncIterator[None]:
+    """Runs etcd for the length of the block, and ends the block with `MemberStopped` if it exits first."""
+    variables = {**SETTINGS, **_tls_settings(credentials), "DATA_DIR": str(directory), **settings}
+    process = await asyncio.create_subprocess_exec(
+        *("setpriv", "--pdeathsig", "KILL", "etcd"),
+        env={"PATH": os.environ["PATH"], **{f"ETCD_{name}": value for name, value in variables.items()}},
+        stdin=asyncio.subprocess.DEVNULL,
+    )
+    exited = asyncio.create_task(process.wait())
+    scope, inside = asyncio.timeout(None), True
+    exited.add_done_callback(lambda _: scope.reschedule(0) if inside else None)
+    try:
+        async with scope:
+            yield
+    except TimeoutError:
+        if not scope.expired():
+            raise
+        raise MemberStopped(f"etcd exited with status {process.returncode}") from None
+    finally:
+        inside = False
+        with suppress(ProcessLookupError):
+            process.kill()  # it will never run as this member again, so there is nothing to tidy
+        await exited
+
+
+def _tls_settings(credentials: Credentials) -> dict[str, str]:
+    files = {
+        "TRUSTED_CA_FILE": credentials.authority,
+        "CERT_FILE": credentials.certificate,
+        "KEY_FILE": credentials.key,
+    }
+    return {f"{side}{name}": str(path) for side in ("", "PEER_") for name, path in files.items()}

@@ -1,0 +1,102 @@
+"""The cluster's housekeeping. Only the broker whose member leads etcd does it, so steps come one at a time."""
+
+import asyncio
+import logging
+import time
+from contextlib import suppress
+from typing import Any, NoReturn
+
+from msgspec import Struct
+
+from tidepool.broker.ledger.gateway import Unanswered
+from tidepool.broker.peers import Peers
+from tidepool.broker.replication.cluster import Cluster, Member, Status, View
+from tidepool.broker.replication.process import client_endpoint
+
+MEMBERS_SECONDS = 0.5
+SPACE_SECONDS = 30.0
+DEFRAGMENT_SECONDS = 300.0
+DEFRAGMENT_FROM_BYTES = 64 << 20  # of waste
+IDLE_LEARNER_ROUNDS = 6
+
+log = logging.getLogger(__name__)
+
+
+class _Alarms(Struct):
+    alarms: list[dict[str, Any]] = []
+
+
+class Upkeep:
+    def __init__(self, own: Cluster, peers: Peers) -> None:
+        self._own = own
+        self._peers = peers
+        self._idle_learner_rounds = 0
+
+    async def run(self) -> NoReturn:
+        space_tended_at = time.monotonic()
+        while True:
+            with suppress(Unanswered):
+                if time.monotonic() - space_tended_at > SPACE_SECONDS:
+                    space_tended_at = time.monotonic()
+                    await self.tend_space()
+                await self.tend_members()
+            await asyncio.sleep(MEMBERS_SECONDS)
+
+    async def tend_members(self) -> None:
+        if not (view := await self._view_if_leading()):
+            return
+        if member := self._to_remove(view):
+            log.info("Removing the member at %s from the ledger's cluster", member.broker)
+            await self._own.remove(member)
+        elif view.disk.opened:
+            for seat in view.disk.seats:
+                if not view.member_at(seat):
+                    await self._own.clear_seat(seat, view)
+        elif len(view.voters) >= min(2, len(view.disk.seats)):
+            await self._own.open()
+
+    async def tend_space(self) -> None:
+        """etcd compacts by itself, but gives the space back only when told, and is blocked meanwhile."""
+        if not (view := await self._view_if_leading()):
+            return
+        gateway = self._own.gateway
+        alarms = (await gateway.ask_once("maintenance/alarm", {"action": "GET"}, _Alarms)).alarms
+        full = [alarm for alarm in alarms if alarm.get("alarm") == "NOSPACE"]
+        if full:
+            log.error("The ledger has reached its quota. Compacting it; if this repeats, remove old jobs.")
+            with suppress(Unanswered):  # it refuses a revision that is compacted already
+                request = {"revision": str(view.disk.revision), "physical": True}
+                await gateway.ask_once("kv/compaction", request, object, DEFRAGMENT_SECONDS)
+        members = [Cluster(gateway.only(client_endpoint(voter))) for voter in view.voters]
+        statuses = [await member.status() for member in members]  # goes no further if one is away
+        for member, status in zip(members, statuses, strict=True):
+            if full or _is_wasteful(status):
+                await member.gateway.ask_once("maintenance/defragment", {}, object, DEFRAGMENT_SECONDS)
+        for alarm in full:
+            await gateway.ask_once("maintenance/alarm", {**alarm, "action": "DEACTIVATE"}, object)
+
+    async def _view_if_leading(self) -> View | None:
+        status = await self._own.status()
+        return await self._own.view() if status.leader == status.header.member_id else None
+
+    def _to_remove(self, view: View) -> Member | None:
+        """A dead voter could never vote again, and without it a cold start need not wait for its disk."""
+        for member in view.members:
+            seated = view.disk.seats.get(member.broker)
+            revoked = view.disk.opened and seated is not None and seated not in self._peers.brokers()
+            if member.learner:
+                report = self._peers.reports.get(member.broker)
+                idle = not (report and report.standing.running)
+                self._idle_learner_rounds = self._idle_learner_rounds + 1 if idle else 0
+                if self._idle_learner_rounds > IDLE_LEARNER_ROUNDS:  # it keeps every other learner out
+                    self._idle_learner_rounds = 0
+                    return member
+            elif (revoked and len(view.voters) > 1) or (
+                len(view.voters) > 2 and self._peers.is_dead(member.broker)
+            ):
+                return member
+        return None
+
+
+def _is_wasteful(status: Status) -> bool:
+    return status.db_size - status.db_size_in_use > max(DEFRAGMENT_FROM_BYTES, status.db_size_in_use)

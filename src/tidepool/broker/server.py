@@ -1,0 +1,180 @@
+"""The broker's process: one HTTPS port, the vault, and whichever ledger the size of the pool calls for."""
+
+import asyncio
+import logging
+import time
+from contextlib import closing, suppress
+from functools import partial
+from typing import NoReturn
+
+import aiohttp
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from tidepool.broker import peers, sites
+from tidepool.broker.api.errors import errors_as_json, json_response
+from tidepool.broker.api.mount import api_routes
+from tidepool.broker.core import BrokerCore, Settings
+from tidepool.broker.enrolment import enrolment_routes, seed_new_pool
+from tidepool.broker.forwarding import Forwarder
+from tidepool.broker.leadership import Leadership
+from tidepool.broker.ledger.etcd import EtcdLedger
+from tidepool.broker.ledger.gateway import Gateway
+from tidepool.broker.ledger.interface import Record
+from tidepool.broker.ledger.sqlite import SqliteLedger
+from tidepool.broker.notary import Notary
+from tidepool.broker.recovery import Notes
+from tidepool.broker.replication.keeper import Keeper
+from tidepool.broker.replication.process import NEEDS_ETCD, client_endpoint, has_etcd, make_credentials
+from tidepool.broker.replication.storage import Storage
+from tidepool.broker.tasks import first_of, until
+from tidepool.broker.vault.routes import routes as vault_routes
+from tidepool.broker.vault.service import Vault
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import Address
+from tidepool.net.addresses import split_address
+from tidepool.net.http import client_session, serve
+from tidepool.net.identity import Role
+from tidepool.net.tls import client_context, server_context
+from tidepool.node.folder import Folder
+
+STATUS_PATH = "/v1/broker"
+ANNOUNCE_SECONDS = 0.1
+LISTEN_FIRST_SECONDS = 0.5
+
+log = logging.getLogger(__name__)
+
+
+async def run(folder: Folder) -> None:
+    async with client_session(client_context(folder.credentials), folder.source_ip) as session:
+        await Broker(folder, session).run()
+
+
+class Broker:
+    def __init__(self, folder: Folder, session: aiohttp.ClientSession) -> None:
+        self._folder = folder
+        self._notary = Notary(folder.pool_keys().secret)
+        self._peers = peers.Peers(folder, session)
+        if (folder.brokers or self._peers.roster.replicated) and not has_etcd():
+            raise TidepoolError(Code.UNFIT_MACHINE, NEEDS_ETCD)
+        self._storage = Storage(folder.data)
+        self._leadership = Leadership(self._build_core, Notes(folder))
+        self._forwarder = Forwarder(folder.address, session, lambda: self._peers.standing.waiting)
+        self._vault = Vault(
+            directory=folder.data / "vault",
+            name=folder.name,
+            notary=self._notary,
+            call=self._leadership.call,
+            brokers=self._peers.brokers,
+            session=session,
+        )
+
+    async def run(self) -> None:
+        tls = server_context(self._folder.credentials, members_only=False)
+        async with serve(self._application(), self._folder.listen, tls):
+            await first_of(
+                self._keep_ledger(),
+                self._keep_in_step(),
+                self._peers.run(),
+                self._vault.run(),
+            )
+
+    def _application(self) -> web.Application:
+        app = web.Application(middlewares=[errors_as_json, self._pass_to_leader])
+        app.add_routes(api_routes(self._leadership, self._vault))
+        app.add_routes(enrolment_routes(self._leadership, self._folder))
+        app.add_routes(vault_routes(self._vault))
+        app.router.add_get(STATUS_PATH, self._status)
+        app.router.add_get(sites.PATH, partial(sites.serve_site, self._leadership))
+        app.router.add_post(peers.PATH, self._peers.answer)
+        return app
+
+    @web.middleware
+    async def _pass_to_leader(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        if self._leadership.leading or not request.path.startswith("/v1/") or request.path == STATUS_PATH:
+            return await handler(request)
+        return await self._forwarder.forward(request)
+
+    async def _status(self, _: web.Request) -> web.Response:
+        leading, standing = self._leadership.leading, self._peers.standing
+        led = leading or any(report.leading for report in self._peers.reports.values())
+        in_place = standing.voting if self._peers.roster.replicated else bool(self._peers.roster.brokers)
+        problem = self._leadership.halted or standing.waiting
+        role = "leading" if leading else "following" if led else "looking for a leader"
+        return json_response(
+            {
+                "name": self._folder.name,
+                "leader": leading,
+                "ready": led and in_place and not problem,
+                "state": problem or role,
+            }
+        )
+
+    def _build_core(self, records: list[Record], term: str) -> BrokerCore:
+        chosen = self._folder.broker
+        settings = Settings(max_queued=chosen.max_queued, default_quota=chosen.default_quota)
+        core = BrokerCore(records, term, self._notary, settings, now=time.monotonic(), wall=time.time())
+        seed_new_pool(core, self._folder)
+        return core
+
+    async def _keep_in_step(self) -> NoReturn:
+        """The leader tells the others who the brokers are, and they learn from it who leads."""
+        while True:
+            self._peers.leading = self._leadership.leading
+            if self._leadership.leading:
+                self._forwarder.follow(self._folder.address)
+                with suppress(TidepoolError):
+                    self._peers.announce(await self._leadership.call(_brokers_in))
+            elif not self._peers.standing.generation:  # etcd, once it runs, says so sooner
+                for address, report in self._peers.reports.items():
+                    if report.leading:
+                        self._forwarder.follow(address)
+            await asyncio.sleep(ANNOUNCE_SECONDS)
+
+    async def _keep_ledger(self) -> None:
+        if not self._folder.brokers and not self._peers.roster.replicated:
+            await first_of(self._lead_alone(), self._time_to_replicate())
+        await until(lambda: self._peers.roster.replicated)
+        host, _ = split_address(self._folder.address)
+        credentials = make_credentials(
+            self._storage.directory / "keys", self._folder.pool_keys().secret, host
+        )
+        async with client_session(client_context(credentials), self._folder.source_ip) as session:
+            keeper = Keeper(self._folder, self._storage, self._peers, credentials, session)
+            ledger = EtcdLedger(
+                Gateway(session, self._endpoints), self._folder.address, self._forwarder.follow
+            )
+            await first_of(keeper.run(), self._lead_while_enrolled(ledger))
+
+    async def _lead_alone(self) -> None:
+        if self._storage.sqlite.exists():
+            # If this is an old copy of the folder and the pool has grown since, the others will say so.
+            await asyncio.sleep(LISTEN_FIRST_SECONDS)
+        with closing(SqliteLedger(self._storage.sqlite)) as ledger:
+            await self._leadership.run(ledger)
+
+    async def _time_to_replicate(self) -> None:
+        await until(lambda: self._peers.roster.replicated)
+        if not has_etcd():
+            log.error("%s Until then, this broker alone keeps the ledger.", NEEDS_ETCD)
+            await until(has_etcd)
+        await until(
+            lambda: (
+                len(self._peers.reports) == len(self._peers.others())
+                or any(report.standing.generation for report in self._peers.reports.values())
+            )
+        )
+        log.info("Moving the ledger from SQLite to etcd")
+
+    async def _lead_while_enrolled(self, ledger: EtcdLedger) -> NoReturn:
+        while True:
+            await until(lambda: self._peers.enrolled)
+            await first_of(self._leadership.run(ledger), until(lambda: not self._peers.enrolled))
+
+    def _endpoints(self) -> list[Address]:
+        return [client_endpoint(broker) for broker in (self._folder.address, *self._peers.others())]
+
+
+def _brokers_in(core: BrokerCore) -> dict[str, Address]:
+    brokers = core.members.of_role(Role.BROKER)
+    return {broker.name: broker.address for broker in brokers if broker.address and not broker.revoked}

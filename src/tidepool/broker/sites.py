@@ -1,0 +1,88 @@
+"""The leader's end of each site controller's websocket."""
+
+import asyncio
+import logging
+from functools import partial
+
+from aiohttp import web
+
+from tidepool.broker.core import BrokerCore, LinkId
+from tidepool.broker.leadership import Leadership
+from tidepool.broker.reign import Reign
+from tidepool.broker.tasks import first_of
+from tidepool.model.errors import TidepoolError
+from tidepool.model.host_messages import Beat
+from tidepool.model.site_messages import (
+    SITE_BEAT_SECONDS,
+    SITE_SILENCE_SECONDS,
+    FromCampus,
+    FromSite,
+    SiteHello,
+    ToSite,
+)
+from tidepool.net.channel import LARGE_FRAME_BYTES, Channel, accept
+from tidepool.net.http import require_member
+from tidepool.net.identity import Role
+
+PATH = "/site"
+# Silence is counted in our own beats, so that time for which this broker was paused or busy does not count.
+SILENT_BEATS = round(SITE_SILENCE_SECONDS / SITE_BEAT_SECONDS)
+
+log = logging.getLogger(__name__)
+
+
+async def serve_site(leadership: Leadership, request: web.Request) -> web.StreamResponse:
+    name = require_member(request, Role.SITE).name
+    reign = leadership.reign()
+    await reign.call(lambda core: core.members.require(name, Role.SITE))
+    async with accept(request, FromSite, LARGE_FRAME_BYTES) as channel:
+        await _Link(reign, channel).run()
+    log.info("Controller %s is gone: %s", name, channel.reason)
+    return channel.response
+
+
+class _Link:
+    def __init__(self, reign: Reign, channel: Channel[FromSite, ToSite]) -> None:
+        self._reign = reign
+        self._channel = channel
+        self._id: LinkId | None = None
+        self._beats_unheard = 0
+
+    async def run(self) -> None:
+        try:
+            await first_of(self._listen(), self._beat())
+        except TidepoolError as error:
+            self._channel.close(error.message)
+        finally:
+            if self._id is not None and not self._reign.over:
+                del self._reign.links[self._id]
+                self._reign.apply(partial(_disconnect, self._id))
+
+    async def _listen(self) -> None:
+        async for message in self._channel:
+            self._beats_unheard = 0
+            self._reign.apply(partial(self._take, message))
+
+    def _take(self, message: FromSite, core: BrokerCore) -> None:
+        match message:
+            case SiteHello() if self._id is None:
+                self._id = core.sites.connect(self._channel.peer.name, message)
+                self._reign.links[self._id] = self._channel
+                log.info("Controller %s has connected", self._channel.peer.name)
+            case FromCampus() if self._id is not None:
+                core.sites.receive(self._id, self._reign.tails.take_answers(message))
+            case Beat() if self._id is not None:
+                pass
+            case _:
+                self._channel.close("a connection starts with one hello, and has no other")
+
+    async def _beat(self) -> None:
+        while self._beats_unheard <= SILENT_BEATS:
+            await asyncio.sleep(SITE_BEAT_SECONDS)
+            self._beats_unheard += 1
+            self._channel.send(Beat(SITE_BEAT_SECONDS))
+        self._channel.abort("it has gone silent")
+
+
+def _disconnect(link: LinkId, core: BrokerCore) -> None:
+    core.sites.disconnect(link)
