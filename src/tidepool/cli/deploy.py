@@ -146,7 +146,11 @@ def broker_join(
     """
 
     _join(
-        "broker", directory, join_token, name, _settings(listen, advertise=advertise, broker=BrokerSettings())
+        Role.BROKER,
+        directory,
+        join_token,
+        name,
+        _settings(listen, advertise=advertise, broker=BrokerSettings()),
     )
 
 

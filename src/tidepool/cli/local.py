@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from tidepool.cli.options import json_option
 from tidepool.cli.text import note, print_json, printable, table
 from tidepool.config.fleet_file import read_fleet
-from tidepool.local.plan import new_plan, regular_fleet
+from tidepool.local.plan import Plan, new_plan, regular_fleet
 from tidepool.local.pool import PLAN_FILE, LocalPool
 
 _directory = click.argument("directory", metavar="DIR", type=click.Path(file_okay=False, path_type=Path))

@@ -18,7 +18,7 @@ from tidepool.model.spec import GIB, Resources
 from tidepool.model.views import JoinGrant, Role
 
 MAX_HOSTS = 20_000
-_DISK_FOR_COPIES = 24 * GIB  # lent beyond what the slots need
+_DISK_FOR_COPIES = 44 * GIB  # lent beyond what the slots need
 _PORTS = range(10_000, 32_000)  # below those that the kernel hands to diallers
 _PORTS_A_BROKER = 3
 

@@ -31,9 +31,9 @@ def public_key_of(key_pem: str) -> bytes:
     return public.public_bytes(serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo)
 
 
-def new_authority(title: str) -> tuple[str, str]:
-    """A self-signed certificate and its key."""
-    key_pem = new_key()
+def new_authority(title: str, key_pem: str | None = None) -> tuple[str, str]:
+    """A self-signed certificate and its key, which is new unless one is given."""
+    key_pem = key_pem or new_key()
     key = _private_key(key_pem)
     name = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, title)])
     certificate = _builder(name, key.public_key(), name, key, is_authority=True).sign(key, hashes.SHA256())
