@@ -9,7 +9,7 @@ from tidepool.host.output import insist
 from tidepool.host.tasks import in_thread
 from tidepool.host.workplace import Workplace
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.job import Cause, Ending, Outcome, ResultsReceipt
+from tidepool.model.job import Cause, Ending, Outcome, Output, ResultsReceipt
 
 QUOTA_RETRY_SECONDS = 30.0
 NAMED_RESULTS = 10
@@ -22,15 +22,17 @@ async def upload_end(place: Workplace, order: effects.UploadEnd) -> Ending:
         given = await services.inputs.index(place.order)
         async with place.reading:
             packed, missing = await in_thread(pack_results, files, spec.results, given)
-        results = await _upload_results(place, order.epoch, packed)
+        results = await _upload_results(place, order.epoch, packed, output)
     return Ending(_judge(order.outcome, missing), output, receipts, results)
 
 
-async def _upload_results(place: Workplace, epoch: int, packed: Packed) -> ResultsReceipt:
+async def _upload_results(place: Workplace, epoch: int, packed: Packed, output: Output) -> ResultsReceipt:
     services = place.services
     while True:
         try:
-            return await insist(place.job, lambda: services.vault.upload_results(place.job, epoch, packed))
+            return await insist(
+                place.job, lambda: services.vault.upload_results(place.job, epoch, packed, uploaded=output)
+            )
         except TidepoolError as error:
             if error.code is not Code.OVER_QUOTA:
                 raise

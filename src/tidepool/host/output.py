@@ -2,12 +2,17 @@
 
 import asyncio
 import logging
+import mmap
 import os
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from tidepool.host.runtime.interface import OutputPositions
+from tidepool.host.tasks import in_thread
 from tidepool.host.vault import VaultClient
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.host_messages import MAX_TAIL_BYTES
@@ -45,7 +50,7 @@ class Spool:
         self._folder = folder
         self._start = start
         self._vault = vault
-        self._heads = {stream: start.head(stream) for stream in Stream}
+        self._uploaded = start
         self._receipts: list[SegmentReceipt] = []
         self._uploading = asyncio.Lock()
 
@@ -67,7 +72,7 @@ class Spool:
                 for receipt in self._receipts
                 if receipt.after.length > committed.head(receipt.stream).length
             ]
-            return Output(self._heads[Stream.STDOUT], self._heads[Stream.STDERR]), tuple(self._receipts)
+            return self._uploaded, tuple(self._receipts)
 
     def tail(self, stream: Stream, after: int) -> tuple[int, bytes]:
         """The last bytes past that offset of the job's whole stream, and where they begin. Blocks."""
@@ -81,19 +86,31 @@ class Spool:
             return after, b""
 
     async def _extend(self, epoch: int, stream: Stream, end: int) -> None:
-        head = self._heads[stream]
+        head = self._uploaded.head(stream)
         begin = head.length - self._start.head(stream).length
         assert begin <= end, "a checkpoint must never cover output from after its safe point"
         if begin < end:
             path = self.path(stream)
             receipts = await insist(
-                self._job, lambda: self._vault.upload_output(self._job, epoch, stream, head, path, begin, end)
+                self._job,
+                lambda: self._vault.upload_output(
+                    self._job, epoch, stream, head, path, begin, end, uploaded=self._uploaded
+                ),
             )
             self._receipts += receipts
-            self._heads[stream] = receipts[-1].after
+            self._uploaded = replace(self._uploaded, **{stream.value: receipts[-1].after})
+            if end > MAX_TAIL_BYTES + mmap.PAGESIZE:
+                await in_thread(_free, path, end - MAX_TAIL_BYTES)
 
     def _length(self, stream: Stream) -> int:
         try:
             return self.path(stream).stat().st_size
         except FileNotFoundError:
             return 0  # the command never ran here
+
+
+def _free(path: Path, length: int) -> None:
+    """Makes a hole of what the vault has, so that old output does not count against the job's disk."""
+    length -= length % mmap.PAGESIZE
+    with suppress(OSError), path.open("r+b") as file, mmap.mmap(file.fileno(), length) as uploaded:
+        uploaded.madvise(mmap.MADV_REMOVE)

@@ -1,0 +1,230 @@
+"""Whole agents, with real sandboxes, stores and TLS, under a controller that the test plays."""
+
+import asyncio
+from contextlib import AsyncExitStack
+
+import aiohttp
+import msgspec
+import pytest
+from aiohttp import web
+from msgspec.structs import replace
+
+from tidepool.config.node_file import HostSettings, NodeFile
+from tidepool.host import owner, peers, server
+from tidepool.host.memory import Known
+from tidepool.model.fleet import Peer
+from tidepool.model.host_messages import (
+    AskTail,
+    Beat,
+    FromHost,
+    Hello,
+    Holding,
+    News,
+    Phase,
+    Prepare,
+    Tail,
+    Transfer,
+    TurnAway,
+    Welcome,
+)
+from tidepool.model.job import Cause, JobRecord, JobState, Placement, Saved, Stamp, Stream
+from tidepool.model.spec import GIB, JobSpec
+from tidepool.net.channel import SMALL_FRAME_BYTES, accept
+from tidepool.net.http import client_session, serve
+from tidepool.net.identity import Identity, Role, tls_name
+from tidepool.net.tls import client_context, server_context
+from tidepool.node.authority import public_key_of
+from tidepool.node.create import certify, complete, found_pool, node_key
+from tidepool.node.enrolment import Enrolled
+
+pytestmark = pytest.mark.timeout(60)
+
+# Silent until it is restored, so that its saves need no vault.
+SPEC = JobSpec(
+    (
+        "sh",
+        "-c",
+        "if [ -e state ]; then cat state; else echo kept > state; "
+        "printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD; fi; sleep 600",
+    )
+)
+QUEUED = JobRecord("7", "ada", 1, JobState.QUEUED, SPEC.needs)
+
+
+class Visitor:
+    """A host's connection, as the controller sees it."""
+
+    def __init__(self, channel, hello):
+        self.channel, self.hello = channel, hello
+        self.peer = Peer(channel.peer.name, f"127.0.0.1:{hello.port}")
+        self.heard = asyncio.Queue()
+
+    async def says(self, kind, wanted=lambda message: True):
+        while not (isinstance(message := await self.heard.get(), kind) and wanted(message)):
+            pass
+        return message
+
+    async def reaches(self, phase):
+        return (
+            await self.says(Holding, lambda held: held.instance and held.instance.phase is phase)
+        ).instance
+
+    async def run(self, record):
+        self.channel.send(Prepare("7", record, SPEC))
+        epoch = record.last_epoch + 1
+        runner = Placement(self.peer.name, (await self.reaches(Phase.READY)).ticket, epoch)
+        record = replace(record, version=record.version + 1, runner=runner, epoch=epoch, last_epoch=epoch)
+        self.channel.send(News("7", record, Stamp(record.version, "term", "seal")))
+        return record
+
+
+class Controller:
+    def __init__(self):
+        self.address = ""
+        self.first_message = None
+        self.answers_beats = True
+        self.visitors = asyncio.Queue()
+
+    async def serve(self, request):
+        async with accept(request, FromHost, SMALL_FRAME_BYTES) as channel:
+            async for message in channel:
+                if isinstance(message, Hello):
+                    visitor = Visitor(channel, message)
+                    channel.send(self.first_message or Welcome(5, (self.address,), ()))
+                    self.visitors.put_nowait(visitor)
+                elif not isinstance(message, Beat):
+                    visitor.heard.put_nowait(message)
+                elif self.answers_beats:
+                    channel.send(message)
+        return channel.response
+
+
+class Pool:
+    def __init__(self, path, stack):
+        self.path, self.stack = path, stack
+        self.keys = found_pool(path / "broker", "broker", "north", NodeFile("127.0.0.1:7700")).pool_keys()
+        self.agents = {}
+
+    def enrol(self, role, name):
+        identity = Identity(role, name, "north", f"lab-{name}")
+        certificate = certify(self.keys, identity, public_key_of(node_key(self.path / name)), None)
+        settings = NodeFile("127.0.0.1:0", host=HostSettings(1, 1, 2 * GIB, 20 * GIB))
+        return complete(self.path / name, settings, self.keys.authority, Enrolled(identity, certificate, ()))
+
+    async def controller(self, name="site"):
+        controller, app = Controller(), web.Application()
+        app.router.add_get("/host", controller.serve)
+        tls = server_context(self.enrol(Role.SITE, name).credentials)
+        controller.address = (
+            f"127.0.0.1:{await self.stack.enter_async_context(serve(app, '127.0.0.1:0', tls))}"
+        )
+        return controller
+
+    async def start(self, name, controller):
+        folder = self.enrol(Role.HOST, name)
+        if not folder.data.exists():
+            folder.data.mkdir()
+            known = Known(controllers=(controller.address,))
+            (folder.data / "known.json").write_bytes(msgspec.json.encode(known))
+        self.agents[name] = asyncio.create_task(server.run(folder))
+        self.stack.push_async_callback(self.stop, name)
+        return await controller.visitors.get()
+
+    async def stop(self, name):
+        if agent := self.agents.pop(name, None):
+            agent.cancel()
+            await asyncio.wait([agent])
+            assert agent.cancelled(), agent.result()
+
+
+@pytest.fixture
+async def pool(tmp_path):
+    async with AsyncExitStack() as stack:
+        yield Pool(tmp_path, stack)
+
+
+async def saved_on(runner, holder, source_dials=True):
+    record = await runner.run(QUEUED)
+    proposal = (await runner.says(Holding, lambda held: held.instance.proposal)).instance.proposal
+    target = holder.peer if source_dials else replace(holder.peer, address=None)
+    for end in (runner, holder):
+        end.channel.send(Transfer("7", "t", proposal.checkpoint, runner.peer, target, proposal.size, 1 << 20))
+    await holder.says(Holding, lambda held: proposal.checkpoint in held.copies)
+    return replace(record, version=record.version + 1, saved=Saved(proposal.checkpoint, proposal.size, 0.0))
+
+
+@pytest.mark.parametrize("source_dials", [True, False])
+async def test_a_job_resumes_from_the_copy_of_a_holder_that_has_restarted(pool, source_dials):
+    site = await pool.controller()
+    runner, holder = await pool.start("a", site), await pool.start("b", site)
+    record = await saved_on(runner, holder, source_dials)
+    await pool.stop("b")
+    returned = await pool.start("b", site)
+    assert returned.hello.run != holder.hello.run
+    assert [held.copies for held in returned.hello.holdings] == [(record.checkpoint,)]
+    await returned.run(record)
+    tail = b""
+    while not tail:
+        returned.channel.send(AskTail("7", "q", 2, Stream.STDOUT, 0))
+        tail = (await returned.says(Tail)).data
+    assert tail == b"kept\n"
+
+
+async def test_a_copy_that_rotted_while_the_agent_was_away_is_not_vouched_for(pool):
+    site = await pool.controller()
+    await saved_on(await pool.start("a", site), await pool.start("b", site))
+    await pool.stop("b")
+    for file in (pool.path / "b/data/copies").glob("*/**/*"):
+        if file.is_file():
+            file.write_bytes(bytes(byte ^ 1 for byte in file.read_bytes()))
+    assert (await pool.start("b", site)).hello.holdings == ()
+
+
+@pytest.mark.parametrize("how", ["reclaim", "shutdown"])
+async def test_a_stopped_job_is_reported_lost(pool, how):
+    host = await pool.start("a", await pool.controller())
+    await host.run(QUEUED)
+    await host.says(Holding, lambda held: held.instance.proposal)
+    if how == "reclaim":
+        owner.reclaim(pool.path / "a")
+    else:
+        await pool.stop("a")
+    assert (await host.reaches(Phase.ENDED)).ending.outcome.cause is Cause.LOST
+    await pool.stop("a")
+    assert list((pool.path / "a/data/work").iterdir()) == []
+
+
+async def test_a_peer_is_let_in_only_for_an_order_that_names_it(pool, monkeypatch):
+    monkeypatch.setattr(peers, "ORDER_WAIT_SECONDS", 0.2)
+    site = await pool.controller()
+    runner, holder = await pool.start("a", site), await pool.start("b", site)
+    checkpoint = replace((await saved_on(runner, holder)).checkpoint, number=2)
+    holder.channel.send(Transfer("7", "next", checkpoint, runner.peer, holder.peer, 1, 1))
+    async with client_session(client_context(pool.enrol(Role.HOST, "c").credentials)) as bystander:
+        for transfer in ("next", "unordered"):
+            with pytest.raises(aiohttp.WSServerHandshakeError, match="403"):
+                await bystander.ws_connect(
+                    f"https://{holder.peer.address}{peers.COPY_PATH}?job=7&id={transfer}",
+                    server_hostname=tls_name(Role.HOST, "b"),
+                )
+
+
+async def test_a_host_follows_a_redirection_and_keeps_its_job(pool):
+    first, second = await pool.controller(), await pool.controller("standby")
+    host = await pool.start("a", first)
+    record = await host.run(QUEUED)
+    await host.reaches(Phase.RUNNING)
+    host.channel.send(TurnAway("Another controller has the campus.", second.address))
+    hello = (await second.visitors.get()).hello
+    assert (hello.run, hello.generation, hello.stamp.sequence) == (host.hello.run, 5, record.version)
+    assert [held.instance.phase for held in hello.holdings] == [Phase.RUNNING]
+
+
+async def test_a_silent_controller_is_left_and_an_outdated_one_is_not_obeyed(pool):
+    site = await pool.controller()
+    site.answers_beats = False
+    await pool.start("a", site)
+    site.first_message = Welcome(4, (), ())
+    (await site.visitors.get()).channel.send(Prepare("7", QUEUED, SPEC))
+    hello = (await site.visitors.get()).hello
+    assert (hello.generation, hello.holdings) == (5, ())

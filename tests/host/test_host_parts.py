@@ -1,0 +1,117 @@
+"""The agent's small parts, each alone."""
+
+import asyncio
+import threading
+
+import pytest
+
+from tidepool.host import owner, pipe
+from tidepool.host.memory import Memory
+from tidepool.host.output import Spool
+from tidepool.host.tasks import in_thread
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.host_messages import MAX_TAIL_BYTES, Welcome
+from tidepool.model.job import Head, Output, SegmentReceipt, Stamp, Stream
+
+
+class FlakyVault:
+    def __init__(self, failures=()):
+        self.failures = list(failures)
+        self.received = b""
+
+    async def upload_output(self, job, epoch, stream, before, file, start, end, *, uploaded):
+        if self.failures:
+            raise TidepoolError(self.failures.pop(), "no")
+        self.received += file.read_bytes()[start:end]
+        return [SegmentReceipt(stream, before, Head(before.length + end - start, "digest"), "seal")]
+
+
+def append(spool, content):
+    with spool.path(Stream.STDOUT).open("ab") as file:
+        file.write(content)
+    return spool.positions()
+
+
+async def test_output_goes_up_once_and_receipts_start_at_the_committed_head(tmp_path, monkeypatch):
+    monkeypatch.setattr("tidepool.host.output.RETRY_SECONDS", 0)
+    start, vault = Output(Head(100, "earlier")), FlakyVault([Code.UNAVAILABLE] * 3)
+    spool = Spool("7", tmp_path, start, vault)
+    first, _ = await spool.upload(1, append(spool, b"one"), start)
+    _, both = await spool.upload(1, append(spool, b"two"), start)
+    _, latest = await spool.upload(1, spool.positions(), first)
+    assert vault.received == b"onetwo"
+    assert [receipt.after.length for receipt in both] == [103, 106]
+    assert latest == both[1:]
+    assert spool.tail(Stream.STDOUT, 103) == (103, b"two")
+
+
+async def test_uploaded_output_frees_its_disk_but_keeps_a_tail(tmp_path):
+    spool = Spool("7", tmp_path, Output(), FlakyVault())
+    await spool.upload(1, append(spool, b"x" * (4 << 20)), Output())
+    assert spool.path(Stream.STDOUT).stat().st_blocks * 512 < 1 << 20
+    assert spool.tail(Stream.STDOUT, 0) == ((4 << 20) - MAX_TAIL_BYTES, b"x" * MAX_TAIL_BYTES)
+
+
+async def test_output_over_quota_is_not_retried(tmp_path):
+    spool = Spool("7", tmp_path, Output(), FlakyVault([Code.OVER_QUOTA]))
+    with pytest.raises(TidepoolError):
+        await spool.upload(1, append(spool, b"one"), Output())
+
+
+async def test_a_reclaim_reaches_a_running_agent_and_waits_for_a_stopped_one(tmp_path):
+    wishes = asyncio.Queue()
+    assert not owner.reclaim(tmp_path)
+    with owner.obeying(tmp_path, wishes.put_nowait):
+        assert await wishes.get() is False
+        assert owner.lend(tmp_path)
+        assert await wishes.get() is True
+    assert not owner.lend(tmp_path)
+
+
+async def test_the_highest_stamp_and_generation_outlast_the_agent(tmp_path):
+    memory = Memory(tmp_path / "known.json")
+    writer = asyncio.create_task(memory.keep_written())
+    await asyncio.sleep(0)
+    assert memory.accept(Welcome(5, ("site:1",), ("broker:1",)))
+    memory.witness(Stamp(9, "term", "seal"))
+    memory.witness(Stamp(8, "term", "seal"))
+    writer.cancel()
+    await asyncio.wait([writer])
+    restarted = Memory(tmp_path / "known.json")
+    assert not restarted.accept(Welcome(4, ("stale:1",), ()))
+    assert (restarted.known.stamp.sequence, restarted.known.controllers) == (9, ("site:1",))
+
+
+async def test_a_cancelled_caller_waits_for_its_thread():
+    release = threading.Event()
+    task = asyncio.create_task(in_thread(release.wait))
+    for _ in range(3):
+        await asyncio.sleep(0.01)
+        task.cancel()
+    assert not task.done()
+    release.set()
+    await asyncio.wait([task])
+    assert task.cancelled()
+
+
+async def test_the_pacer_keeps_to_a_rate_that_changes(monkeypatch):
+    class Clock:
+        now = 0.0
+
+        def monotonic(self):
+            return self.now
+
+        async def sleep(self, seconds):
+            self.now += seconds + 0.001
+
+    clock = Clock()
+    monkeypatch.setattr(pipe, "time", clock)
+    monkeypatch.setattr(pipe, "asyncio", clock)
+    pacer = pipe.Pacer(1000)
+    for _ in range(101):
+        await pacer.admit(100)
+    assert clock.now == pytest.approx(10, abs=0.1)
+    pacer.rate = 100
+    for _ in range(10):
+        await pacer.admit(100)
+    assert clock.now == pytest.approx(20, abs=0.1)
