@@ -128,7 +128,7 @@ class Peers:
         current = self._sessions.get((order.job, order.id)) is session
         if current:
             del self._sessions[order.job, order.id]
-        if not session.sending and order.checkpoint in self._shelf.store.versions(order.job):
+        if not session.sending and self._shelf.will_keep(order.job, order.checkpoint):
             copy = self._shelf.describe(order.job, order.checkpoint, used_before)
             self._tell(TransferEnded(order.job, order.id, None, copy))
         elif current:

@@ -58,8 +58,9 @@ class Save(ExitStack):
 
         try:
             async with place.reading:
-                self._taken = await in_thread(capture), positions
-        except (NoRoom, BadCopy) as error:
+                with self._shelf.noticing_damage(place.job):
+                    self._taken = await in_thread(capture), positions
+        except (NoRoom, NoCopy, BadCopy) as error:
             log.warning("Job %s: no checkpoint was taken: %s", place.job, error)
 
     def discard(self) -> None:

@@ -36,6 +36,9 @@ class Shelf:
         self._is_held = is_held
         self._clearing: dict[JobId, asyncio.Task[None]] = {}
 
+    def will_keep(self, job: JobId, checkpoint: Checkpoint) -> bool:
+        return job not in self._clearing and checkpoint in self.store.versions(job)
+
     def describe(self, job: JobId, checkpoint: Checkpoint, used_before: int) -> Copy:
         used = self.store.used(job)
         return Copy(checkpoint, used, max(used - used_before, 0))

@@ -131,7 +131,9 @@ class Worker:
         return sandbox
 
     async def _show_due(self, order: effects.SetDue) -> None:
-        await in_thread(self._services.shelf.store.warm, order.job, order.base)
+        shelf = self._services.shelf
+        with shelf.noticing_damage(order.job):
+            await in_thread(shelf.store.warm, order.job, order.base)
         if self._sandbox and self._due:
             self._sandbox.set_due(True)
 
