@@ -1,0 +1,232 @@
+"""A scenario file: a fleet, its jobs, and what goes wrong. docs/drills.md describes every key.
+
+Times count from the start of the run, which is midnight. A range is a list of one value, or of the two ends
+of a uniform draw.
+"""
+
+import tomllib
+from enum import StrEnum
+from pathlib import Path
+from typing import Annotated, Literal, TypeAlias
+
+from msgspec import Meta, Struct, field, structs
+
+from tidepool.config.fields import Count, Duration, Name, Rate, Size
+from tidepool.config.fleet_file import CampusEntry, Fleet, LabEntry
+from tidepool.config.reader import BadValue, read_toml
+from tidepool.model.errors import Code, TidepoolError
+
+DAY = 86400.0
+MB = 1 << 20
+
+_RANGE = Meta(min_length=1, max_length=2)
+Share: TypeAlias = Annotated[float, Meta(ge=0, le=1)]
+Natural: TypeAlias = Annotated[int, Meta(ge=0)]
+
+
+class Action(StrEnum):
+    KILL = "kill"  # its processes die, and their connections are reset
+    POWER_OFF = "power_off"  # they die in silence
+    PAUSE = "pause"
+    CUT_OFF = "cut_off"  # the nodes reach each other, and nothing else
+    RECLAIM = "reclaim"
+    WIPE = "wipe"  # a kill that also erases the node's data
+    START = "start"  # ends every fault that the nodes are under
+
+
+class Group(StrEnum):
+    """What a fault can aim at, besides a node, a lab or a campus by name."""
+
+    HOSTS = "hosts"
+    ANY_LAB = "any-lab"
+    BIGGEST_LAB = "biggest-lab"
+    BROKERS = "brokers"
+    CONTROLLERS = "controllers"
+    SERVERS = "servers"
+    # Only the running pool knows who these are.
+    LEADER = "leader"
+    RUNNER = "runner"
+    HOLDERS = "holders"
+
+
+class Fault(Struct, frozen=True):
+    at: Duration
+    action: Action
+    target: str
+    lasts: Duration | None = None  # for good, if left out
+    every: Duration | None = None
+    jitter: Duration = 0.0  # each time comes up to this much later
+    count: Count | None = None  # hits only so many of the target's nodes, drawn at random
+    job: Natural = 0  # whose runner or holders, counting jobs in the order of their submission
+
+    def __post_init__(self) -> None:
+        if self.every == 0:
+            raise BadValue(("every",), "`every` must be longer than 0s.")
+
+
+class ClassChanges(Struct, frozen=True):
+    """Every day, from `first` to `last`, a share of the labs lose a share of their hosts."""
+
+    first: Duration
+    last: Duration
+    every: Duration
+    labs: Share
+    hosts: Share
+
+    def __post_init__(self) -> None:
+        if self.every == 0:
+            raise BadValue(("every",), "`every` must be longer than 0s.")
+
+
+class Churn(Struct, frozen=True):
+    """`stay`, `away` and `pause_every` are one host's means, of exponential draws."""
+
+    stay: Duration | None = None
+    away: Duration = 3600.0
+    action: Action = Action.POWER_OFF
+    pause_every: Duration | None = None
+    pause: Duration = 40.0
+    classes: ClassChanges | None = None
+
+
+class JobClass(Struct, frozen=True):
+    """The standard job, unless `command` names another program."""
+
+    name: Name
+    length: Annotated[tuple[Duration, ...], _RANGE]  # undisturbed
+    share: Annotated[float, Meta(gt=0)] = 1.0  # of the mix
+    count: Count | None = None  # if given, the class is no part of the mix: so many are submitted at `at`
+    at: Duration = 0.0
+    array: Annotated[tuple[Count, ...], _RANGE] = (1,)
+    memory: Size = 2048 * MB
+    disk: Size = 6144 * MB
+    labels: tuple[Name, ...] = ()
+    checkpoint_every: Duration | None = None
+    # The standard job. In t seconds it changes working_set * (1 - exp(-t / change_time)) bytes.
+    state: Annotated[tuple[Size, ...], _RANGE] = (32 * MB,)
+    working_set: Size = 2 * MB
+    change_time: Duration = 60.0
+    input_size: Size = 0  # shared by an array
+    result_size: Size = 4096
+    step: Duration = 0.25  # between safe points
+    # Another program. Paths count from the scenario file's folder.
+    command: tuple[str, ...] = ()
+    inputs: tuple[str, ...] = ()
+    check: tuple[str, ...] = ()  # run among the inputs and results, reading stdout; exits 0 if they are right
+
+    def __post_init__(self) -> None:
+        if bool(self.command) != bool(self.check):
+            raise BadValue((), "`command` and `check` go together, so that every answer is checked.")
+        if not self.command and self.working_set > min(self.state):
+            raise BadValue((), "`working_set` is a part of `state`, so it cannot be larger.")
+        if 0 in (self.step, self.change_time):
+            raise BadValue((), "`step` and `change_time` must be longer than 0s.")
+
+
+class Load(Struct, frozen=True):
+    """How much of the mix is submitted."""
+
+    running: Natural = 0  # jobs to keep unfinished
+    backlog: Count | None = None  # instead, so many more than the pool has slots
+    total: Count | None = None  # stop after so many
+    users: Count = 1
+    skew: Annotated[float, Meta(ge=0)] = 0.0  # the nth user submits in proportion to 1 / n ** skew
+
+
+class Node(Struct, frozen=True):
+    name: str
+    role: Literal["broker", "site", "host"]
+    campus: str
+    lab: str | None = None
+
+
+class Scenario(Struct, frozen=True):
+    description: str = ""
+    extends: str | None = None  # a file whose top-level keys this one replaces, and whose faults it adds to
+    duration: Duration = 60.0  # of submissions and new faults
+    drain: Duration = 120.0  # how much longer the jobs then have to finish
+    brokers: Literal[1, 3] = 1
+    caps: bool = True  # whether the fleet's link rates are enforced
+    lab_link: Rate | None = None  # replaces every lab's link
+    disk_rate: Rate = 200 * MB  # only a simulation can impose it
+    campuses: tuple[CampusEntry, ...] = field(default=(), name="campus")
+    load: Load = Load()
+    jobs: tuple[JobClass, ...] = field(default=(), name="job")
+    churn: Churn = Churn()
+    faults: tuple[Fault, ...] = field(default=(), name="fault")
+
+    @property
+    def fleet(self) -> Fleet:
+        return Fleet(self.campuses)
+
+    @property
+    def labs(self) -> list[LabEntry]:
+        return [lab for campus in self.campuses for lab in campus.labs]
+
+    @property
+    def unfinished_jobs(self) -> int:
+        """How many of the mix to keep in the pool."""
+        if self.load.backlog is None:
+            return self.load.running
+        return sum(lab.hosts * lab.slots for lab in self.labs) + self.load.backlog
+
+    def nodes(self) -> list[Node]:
+        """Named as in a local pool."""
+        nodes = [
+            Node(f"broker{index + 1}", "broker", self.campuses[index % len(self.campuses)].name)
+            for index in range(self.brokers)
+        ]
+        for campus in self.campuses:
+            nodes.append(Node(f"{campus.name}-site", "site", campus.name))
+            for lab in campus.labs:
+                names = (f"{lab.name}-host{number + 1}" for number in range(lab.hosts))
+                nodes += [Node(name, "host", campus.name, lab.name) for name in names]
+        return nodes
+
+
+def read_scenario(path: Path) -> Scenario:
+    scenario = _read_with_bases(path.resolve(), ())
+    if scenario.lab_link:
+        campuses = tuple(_with_lab_link(campus, scenario.lab_link) for campus in scenario.campuses)
+        scenario = structs.replace(scenario, campuses=campuses)
+    if problem := _problem_with(scenario):
+        raise TidepoolError(Code.INVALID, f"{path}: {problem}")
+    return scenario
+
+
+def _read_with_bases(path: Path, extended_by: tuple[Path, ...]) -> Scenario:
+    if path in extended_by:
+        raise TidepoolError(Code.INVALID, f"{path} extends itself. Remove one `extends`.")
+    own = read_toml(path, Scenario)
+    jobs = (
+        structs.replace(job, inputs=tuple(str(path.parent / each) for each in job.inputs)) for job in own.jobs
+    )
+    own = structs.replace(own, jobs=tuple(jobs))
+    if own.extends is None:
+        return own
+    base = _read_with_bases((path.parent / own.extends).resolve(), (*extended_by, path))
+    keys = tomllib.loads(path.read_text("utf-8-sig"))
+    given = {each.name: getattr(own, each.name) for each in structs.fields(own) if each.encode_name in keys}
+    return structs.replace(base, **given | {"faults": base.faults + own.faults})
+
+
+def _with_lab_link(campus: CampusEntry, link: int) -> CampusEntry:
+    return structs.replace(campus, labs=tuple(structs.replace(lab, link=link) for lab in campus.labs))
+
+
+def _problem_with(scenario: Scenario) -> str | None:
+    if not scenario.labs:
+        return "there is no fleet. Add [[campus]] and [[campus.lab]] tables."
+    if not scenario.jobs:
+        return "there are no jobs. Add a [[job]] table."
+    if any(job.count is None for job in scenario.jobs) != bool(scenario.unfinished_jobs):
+        return "a [[job]] without `count` needs `running` or `backlog` under [load], and the other way round."
+    names = [each.name for each in (*scenario.campuses, *scenario.labs)]
+    names += [node.name for node in scenario.nodes()] + list(Group)
+    known = set(names)
+    if len(known) < len(names):
+        return f"the name {next(name for name in names if names.count(name) > 1)} is taken. Choose another."
+    for fault in scenario.faults:
+        if fault.target not in known:
+            return f"no target is called {fault.target}. Name a node, a lab, a campus or: {', '.join(Group)}."
+    return None
