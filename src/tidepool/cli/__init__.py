@@ -15,16 +15,19 @@ EXIT_FAILED = 1
 EXIT_OVERLOADED = 3
 
 # Each section of the help, with the modules that define its commands under the same names.
-SECTIONS = {
+SECTIONS: dict[str, dict[str, tuple[str, ...]]] = {
     "Running jobs": {
         "submit": ("submit",),
         "inspect": ("status", "history"),
-        "overview": ("hosts", "pool", "users"),
         "follow": ("logs", "wait", "fetch"),
         "control": ("cancel", "hold", "release", "rerun", "remove"),
+        "overview": ("hosts", "pool"),
     },
     "Trying it on one machine": {"local": ("demo", "local")},
-    "Running a pool": {"deploy": ("init", "token", "fleet", "revoke", "broker", "site", "host")},
+    "Running a pool": {
+        "deploy": ("init", "token", "fleet", "revoke", "broker", "site", "host"),
+        "overview": ("users",),
+    },
     "Your shell": {"completion": ("completion",)},
 }
 MODULES = {
@@ -32,15 +35,33 @@ MODULES = {
 }
 
 
+def _load(name: str) -> click.Command:
+    command: click.Command = getattr(import_module(f"tidepool.cli.{MODULES[name]}"), name)
+    return command
+
+
 class LazyGroup(click.Group):
     def list_commands(self, ctx: click.Context) -> list[str]:
         return list(MODULES)
 
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
-        if cmd_name not in MODULES:
-            return None
-        command: click.Command = getattr(import_module(f"tidepool.cli.{MODULES[cmd_name]}"), cmd_name)
-        return command
+        return _load(cmd_name) if cmd_name in MODULES else None
+
+    def resolve_command(
+        self, ctx: click.Context, args: list[str]
+    ) -> tuple[str | None, click.Command | None, list[str]]:
+        if args[0] not in MODULES and not ctx.resilient_parsing:
+            from difflib import get_close_matches
+
+            for close in get_close_matches(args[0], MODULES, n=1):
+                ctx.fail(f"No such command {args[0]!r}. Did you mean {close!r}?")
+        return super().resolve_command(ctx, args)
+
+    def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
+        for title, section in SECTIONS.items():
+            commands = [_load(name) for names in section.values() for name in names]
+            with formatter.section(title):
+                formatter.write_dl([(f"{each.name:<10}", each.get_short_help_str(100)) for each in commands])
 
     def invoke(self, ctx: click.Context) -> object:
         try:

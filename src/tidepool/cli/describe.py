@@ -17,8 +17,9 @@ def tally(counts: Mapping[State, int]) -> str:
 
 def headline(view: JobView) -> str:
     """One line that says how it stands, and why."""
-    state = view.state if view.counts is None else tally(view.counts)
-    return f"{view.id}: {state}" + (f": {view.reason}" if view.reason and view.reason != state else "")
+    if view.counts is not None:
+        return f"{view.id}: {view.reason}"
+    return f"{view.id}: {view.state}" + (f": {view.reason}" if view.reason else "")
 
 
 def details(view: JobView) -> str:
@@ -27,8 +28,7 @@ def details(view: JobView) -> str:
         [
             ("Array" if is_array else "Job", f"{view.id}  {view.name}".rstrip()),
             ("State", view.state),
-            ("Why", view.reason),
-            ("Jobs", tally(view.counts or {})),
+            ("Jobs" if is_array else "Why", view.reason),
             *([] if is_array else _progress(view)),
             ("Needs", _needs(view)),
             ("Submitted", _moment(view.submitted_at)),
@@ -57,7 +57,7 @@ def _progress(view: JobView) -> list[tuple[str, object]]:
         ("Saved", _saved(view)),
         ("Copies", ", ".join(f"{each.host} (lab {each.lab})" for each in view.holders)),
         ("At risk", f"{format_duration(view.at_risk_seconds)} of work" if view.at_risk_seconds else None),
-        ("Warning", view.warning),
+        ("Warning", None if view.warning == view.reason else view.warning),
         ("Output", f"{format_size(view.output_bytes)} committed"),
         ("Results", format_size(view.results.size) if view.results else None),
         ("Retries", f"{view.retries_used} used" if view.retries_used else None),

@@ -13,7 +13,7 @@ from tidepool.model.units import parse_duration, parse_size
 COMPLETIONS = 200
 
 
-class Parsed(click.ParamType):
+class Parsed(click.ParamType[object]):
     def __init__(self, name: str, parse: Callable[[str], object]) -> None:
         self.name = name
         self._parse = parse

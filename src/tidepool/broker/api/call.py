@@ -39,4 +39,4 @@ class Call:
         account = core.accounts.authenticate(self.token)
         if self.needs_admin or self.as_user is not None:
             account.require_admin()
-        return account.name if self.as_user is None else core.reports.user(self.as_user).name
+        return account.name if self.as_user is None else core.accounts.get(self.as_user).name
