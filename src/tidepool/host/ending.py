@@ -44,5 +44,5 @@ def _judge(outcome: Outcome, missing: tuple[str, ...]) -> Outcome:
     """A job that failed anyway keeps its own cause."""
     if missing and outcome.cause is Cause.EXITED and outcome.exit_code == 0:
         names = ", ".join(repr(name[:200]) for name in missing[:NAMED_RESULTS])
-        return Outcome(Cause.MISSING_RESULT, 0, f"the job made no result that matches {names}")
+        return Outcome(Cause.MISSING_RESULT, 0, f"nothing matches {names}")
     return outcome

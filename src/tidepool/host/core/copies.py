@@ -5,12 +5,19 @@ while the saved checkpoint is missing here, and its space counts as free.
 """
 
 from math import inf
+from typing import NamedTuple
 
 from tidepool.host.core.effects import CancelTransfer, DropCopy, Effect, VerifyCopy
 from tidepool.host.core.events import Copy
 from tidepool.model.host_messages import Transfer
 from tidepool.model.ids import HostName, JobId
 from tidepool.model.job import FINAL_STATES, Checkpoint, JobRecord
+
+
+class DiskUse(NamedTuple):
+    kept: int = 0
+    evictable: int = 0
+    arriving: int = 0  # set aside for copies on their way
 
 
 class Copies:
@@ -63,15 +70,14 @@ class Copies:
         for checkpoint in list(self.kept):
             self.drop(checkpoint)
 
-    def disk(self) -> tuple[int, int, int]:
-        """Bytes that must stay, bytes that could be evicted, and bytes set aside for copies on their way."""
+    def disk(self) -> DiskUse:
         stored = 0
         for index, copy in enumerate(self.kept.values()):
             stored += copy.added if index else copy.size
         arriving = sum(order.size for order in self.transfers.values() if order.target.name == self._host)
         if self.base and len(self.kept) == 1 and not self.transfers:
-            return 0, stored, 0
-        return stored, 0, arriving
+            return DiskUse(evictable=stored)
+        return DiskUse(kept=stored, arriving=arriving)
 
 
 def _age(checkpoint: Checkpoint) -> tuple[int, int]:

@@ -9,6 +9,7 @@ from math import inf
 from typing import assert_never
 
 from tidepool.host.core import events
+from tidepool.host.core.capacity import Capacity, is_worth_telling
 from tidepool.host.core.effects import Effect, MakeCandidate, ReceiveCopy, SendCopy, SetRate
 from tidepool.host.core.events import Copy, Event, JobEvent
 from tidepool.host.core.instance import Instance, can_start
@@ -31,11 +32,9 @@ from tidepool.model.host_messages import (
 )
 from tidepool.model.ids import HostName, JobId, RunId, Ticket
 from tidepool.model.job import Cause, Checkpoint, Outcome, Stamp
-from tidepool.model.spec import Resources
 
 SCRUB_EVERY_SECONDS = 6 * 3600.0
 SCRUB_PAUSE_SECONDS = 60.0  # between two jobs' copies, or while the host is busy
-DISK_NEWS_FRACTION = 20
 RECLAIMED = "its owner has reclaimed the host"
 SHUTTING_DOWN = "the host's agent is shutting down"
 
@@ -61,23 +60,22 @@ class HostCore:
         self.offer = offer
         self._effects: list[Effect] = []
         self._shares: dict[JobId, Share] = {}
-        self._instances: dict[JobId, Instance] = {}
+        self._capacity = Capacity(offer)
         self._sequence = self._tickets = 0
         self._not_lending = self._unfit = ""
-        self._kept_bytes = self._evictable_bytes = self._arriving_bytes = 0
         self._scrub_at = inf
         for job, copy in copies:
             share = self._share(job)
             self._keep(share, copy, now)
-            self._count(share)
+            self._capacity.count(share)
             share.must_report = False
-        self._vitals = self._new_vitals(self._room())
+        self._vitals = self._new_vitals(self._capacity.room())
 
     @property
     def next_wake(self) -> float:
         """When `Wake` is next wanted; infinity if never."""
         moment = self._scrub_at
-        for instance in self._instances.values():
+        for instance in self._capacity.instances.values():
             moment = min(moment, instance.wake_at)
         return moment
 
@@ -89,19 +87,19 @@ class HostCore:
     @property
     def instance_bytes(self) -> int:
         """The disk that is set aside for working directories. The rest of the offer is the store's."""
-        return sum(instance.needs.disk for instance in self._instances.values() if instance.has_directory)
+        return self._capacity.instance_bytes
 
     def has_any_of(self, job: JobId) -> bool:
         return job in self._shares
 
     def ticket_of(self, job: JobId, epoch: int) -> Ticket | None:
         """The ticket that is that epoch's runner. A trial shows nothing."""
-        instance = self._instances.get(job)
+        instance = self._capacity.instances.get(job)
         return instance.ticket if instance and instance.is_runner and instance.epoch == epoch else None
 
     def hello(self, port: int, generation: int, stamp: Stamp | None, now: float) -> Hello:
         """The first message of a new connection. Reports returned from now on must follow it."""
-        self._vitals = self._new_vitals(self._room())
+        self._vitals = self._new_vitals(self._capacity.room())
         holdings = tuple(
             self._holding(share, now)
             for share in self._shares.values()
@@ -194,7 +192,7 @@ class HostCore:
         overtaken = record.checkpoint != order.record.checkpoint or record.needs != order.record.needs
         if share.instance or overtaken or not can_start(record):
             return
-        self._count(share)
+        self._capacity.count(share)
         self._tickets += 1
         share.instance = instance = Instance(f"{self.run}-{self._tickets}", order, self._effects)
         if refusal := self._refuse(share, instance):
@@ -204,12 +202,11 @@ class HostCore:
             self._effects.append(MakeCandidate(order.job, instance.ticket, order))
 
     def _refuse(self, share: Share, candidate: Instance) -> Outcome | None:
-        room = self._room()
         if reason := self._not_lending or self._unfit:
             return Outcome(Cause.NO_ROOM, detail=reason)
-        if candidate.needs.disk > room.free.disk - self._arriving_bytes:
+        if candidate.needs.disk > self._capacity.spare_bytes:
             return Outcome(Cause.NO_ROOM, detail="the host's lent disk is full")
-        if candidate.has_slot and not room.fits(candidate.needs):
+        if candidate.has_slot and not self._capacity.room().fits(candidate.needs):
             return Outcome(Cause.NO_ROOM, detail="the host has no free slot of that size")
         if candidate.origin and candidate.origin not in share.copies.kept:
             return Outcome(Cause.BAD_COPY, detail="the host has no copy of the saved checkpoint")
@@ -235,7 +232,7 @@ class HostCore:
             return TransferFault.BROKEN
         if sending:
             return None if order.checkpoint in share.copies.kept else TransferFault.BAD_SOURCE
-        fits = order.size <= self._room().free.disk - self._arriving_bytes
+        fits = order.size <= self._capacity.spare_bytes
         return None if fits and not self._not_lending else TransferFault.FULL
 
     def _end_transfer(self, share: Share, ended: events.TransferEnded, now: float) -> None:
@@ -271,7 +268,7 @@ class HostCore:
             self._not_lending = "" if event.lending else RECLAIMED
         if not self._not_lending:
             return
-        for instance in self._instances.values():
+        for instance in self._capacity.instances.values():
             # A reclaim signals nothing, so an end from before it is real, and its upload may go on.
             if instance.phase is not Phase.FINISHING or self._not_lending == SHUTTING_DOWN:
                 instance.abandon(Outcome(Cause.LOST, detail=self._not_lending), now)
@@ -289,11 +286,10 @@ class HostCore:
         """Do what has become possible, and report what has changed."""
         for share in touched:
             share.advance(now)
-            self._count(share)
-        room = self._room()
-        if self._evictable_bytes:
-            # Each instance's snapshot may need as much again as its directory.
-            self._evict(room.free.disk - self._arriving_bytes - self.instance_bytes)
+            self._capacity.count(share)
+        if self._capacity.must_evict:
+            self._evict()
+        room = self._capacity.room()
         if self._is_news(room):
             self._vitals = self._new_vitals(room)
             self._effects.append(self._vitals)
@@ -304,51 +300,18 @@ class HostCore:
             if share.is_empty:
                 self._shares.pop(share.job, None)
 
-    def _evict(self, spare_bytes: int) -> None:
-        if self._evictable_bytes <= spare_bytes:
-            return
+    def _evict(self) -> None:
         for share in list(self._shares.values()):
-            if self._evictable_bytes > spare_bytes and share.copies.base and share.disk[1]:
+            if share.copies.base and share.disk.evictable and self._capacity.must_evict:
                 share.copies.drop(share.copies.base)
-                self._count(share)
+                self._capacity.count(share)
                 if share.is_empty:
                     del self._shares[share.job]
-
-    def _count(self, share: Share) -> None:
-        """Bring the host's totals up to date with one job's part of them."""
-        before, after = share.disk, share.copies.disk()
-        share.disk = after
-        self._kept_bytes += after[0] - before[0]
-        self._evictable_bytes += after[1] - before[1]
-        self._arriving_bytes += after[2] - before[2]
-        if share.instance:
-            self._instances[share.job] = share.instance
-        else:
-            self._instances.pop(share.job, None)
-
-    def _room(self) -> Room:
-        total = self.offer.total
-        slots, memory, disk, cores = (
-            self.offer.slots,
-            total.memory,
-            total.disk - self._kept_bytes,
-            total.cores,
-        )
-        for instance in self._instances.values():
-            needs = instance.needs
-            if instance.has_directory:
-                disk -= needs.disk
-            if instance.has_slot:
-                slots, memory, cores = slots - 1, memory - needs.memory, cores - needs.cores
-        return Room(slots, Resources(memory, max(disk, 0), cores))
 
     def _is_news(self, room: Room) -> bool:
         told = self._vitals
         return (
-            room.slots != told.room.slots
-            or room.free.memory != told.room.free.memory
-            or room.free.cores != told.room.free.cores
-            or abs(room.free.disk - told.room.free.disk) * DISK_NEWS_FRACTION > told.room.free.disk
+            is_worth_telling(room, told.room)
             or told.fit == bool(self._unfit)
             or told.reason != (self._not_lending or self._unfit)
         )
@@ -369,4 +332,4 @@ class HostCore:
         return self._shares[job]
 
     def _with_instances(self) -> list[Share]:
-        return [self._shares[job] for job in self._instances]
+        return [self._shares[job] for job in self._capacity.instances]

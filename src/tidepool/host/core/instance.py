@@ -182,7 +182,7 @@ class Instance:
         limit = record.time_limit
         if limit is not None and self._has_come(self._started_at + limit - record.ran_seconds, now):
             self._effects.append(Kill(self.job, self.ticket))
-            self._finish(Outcome(Cause.TIME_LIMIT, detail=f"it reached its time limit of {limit:g} s"), now)
+            self._finish(Outcome(Cause.TIME_LIMIT), now)
         elif not self._due_shown and self._can_capture(now):
             self._due_shown = self._has_come(self._wanted_at(), now)
             if self._due_shown:

@@ -1,6 +1,6 @@
 """All that a host has of one job: the latest record that it has seen, at most one instance, and copies."""
 
-from tidepool.host.core.copies import Copies
+from tidepool.host.core.copies import Copies, DiskUse
 from tidepool.host.core.effects import Effect
 from tidepool.host.core.instance import Instance
 from tidepool.model.ids import HostName, JobId
@@ -14,7 +14,7 @@ class Share:
         self.instance: Instance | None = None
         self.copies = Copies(host, job, effects)
         self.must_report = False
-        self.disk = (0, 0, 0)  # what `Copies.disk` said when the host last added it up
+        self.disk = DiskUse()  # as it was last counted
         self._reported_instance: object = None
 
     @property

@@ -1,0 +1,63 @@
+"""What is left of a host's offer, as running totals, so that an event is cheap however much is held."""
+
+from tidepool.host.core.instance import Instance
+from tidepool.host.core.share import Share
+from tidepool.model.fleet import Offer, Room
+from tidepool.model.ids import JobId
+from tidepool.model.spec import Resources
+
+DISK_NEWS_FRACTION = 20
+
+
+class Capacity:
+    def __init__(self, offer: Offer) -> None:
+        self.instances: dict[JobId, Instance] = {}
+        self._offer = offer
+        self._kept_bytes = self._evictable_bytes = self._arriving_bytes = 0
+
+    @property
+    def instance_bytes(self) -> int:
+        return sum(instance.needs.disk for instance in self.instances.values() if instance.has_directory)
+
+    @property
+    def spare_bytes(self) -> int:
+        """The free disk, less what is set aside for copies on their way."""
+        return self._offer.total.disk - self._kept_bytes - self._arriving_bytes - self.instance_bytes
+
+    @property
+    def must_evict(self) -> bool:
+        """Bases also give way to each instance's snapshot, which may be as large as its directory."""
+        return self._evictable_bytes > 0 and self._evictable_bytes > self.spare_bytes - self.instance_bytes
+
+    def count(self, share: Share) -> None:
+        """Bring the totals up to date with one job's part of them."""
+        before, after = share.disk, share.copies.disk()
+        share.disk = after
+        self._kept_bytes += after.kept - before.kept
+        self._evictable_bytes += after.evictable - before.evictable
+        self._arriving_bytes += after.arriving - before.arriving
+        if share.instance:
+            self.instances[share.job] = share.instance
+        else:
+            self.instances.pop(share.job, None)
+
+    def room(self) -> Room:
+        """As it is reported. The controller allows for the transfers that it has ordered."""
+        slots, total = self._offer.slots, self._offer.total
+        memory, disk, cores = total.memory, total.disk - self._kept_bytes, total.cores
+        for instance in self.instances.values():
+            needs = instance.needs
+            if instance.has_directory:
+                disk -= needs.disk
+            if instance.has_slot:
+                slots, memory, cores = slots - 1, memory - needs.memory, cores - needs.cores
+        return Room(slots, Resources(memory, max(disk, 0), cores))
+
+
+def is_worth_telling(room: Room, told: Room) -> bool:
+    return (
+        room.slots != told.slots
+        or room.free.memory != told.free.memory
+        or room.free.cores != told.free.cores
+        or abs(room.free.disk - told.free.disk) * DISK_NEWS_FRACTION > told.free.disk
+    )
