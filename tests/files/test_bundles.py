@@ -21,10 +21,7 @@ def picture(root):
     seen, inodes = {}, {}
     for path in sorted(root.rglob("*")):
         status = path.lstat()
-        if path.is_symlink():
-            content = os.readlink(path)
-        else:
-            content = path.read_bytes() if path.is_file() else None
+        content = os.readlink(path) if path.is_symlink() else path.is_file() and path.read_bytes()
         first_name = inodes.setdefault(status.st_ino, path.relative_to(root))
         seen[path.relative_to(root)] = (status.st_mode, status.st_mtime_ns, content, first_name)
     return seen

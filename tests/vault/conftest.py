@@ -1,0 +1,206 @@
+"""Real vaults on loopback with real TLS, in one process, around one real core that any of them may lead."""
+
+import asyncio
+import shutil
+from contextlib import AsyncExitStack, closing
+
+import pytest
+from aiohttp import web
+
+from tidepool.broker.api.errors import errors_as_json
+from tidepool.broker.core import BrokerCore, Settings
+from tidepool.broker.notary import Notary
+from tidepool.broker.vault.routes import routes
+from tidepool.broker.vault.service import Vault
+from tidepool.client.config import ClientConfig
+from tidepool.client.transport import Transport
+from tidepool.host.vault import VaultClient
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.fleet import HostInfo, HostState, Offer, Room
+from tidepool.model.job import Cause, Ending, Head, Outcome, Output, Stream
+from tidepool.model.site_messages import Change, Claim, Directory, End, FromCampus, Load, SiteHello, ToCampus
+from tidepool.model.spec import GIB, JobSpec, Resources
+from tidepool.model.views import Member, Role, SubmitRequest, UserRequest
+from tidepool.net.http import client_session, serve
+from tidepool.net.identity import Identity
+from tidepool.net.tls import Credentials, client_context, server_context
+from tidepool.node.authority import Authority, new_authority, new_key, public_key_of
+
+CAMPUS = "north"
+HOSTS = ("h1", "h2")
+TOKENS = {"ada": "a" * 43, "bob": "b" * 43}
+
+
+class Vaults:
+    def __init__(self, path):
+        self.path = path
+        self.pem, key = new_authority("test")
+        self.authority = Authority(self.pem, key)
+        self.notary = Notary(bytes(32))
+        self.core = BrokerCore([], "term", self.notary, Settings(), now=0, wall=0)
+        self.now = 0
+        self.leader = "b1"
+        self.members = {}
+        self.running = {}
+        self.awake = {}
+        self.puts = 0
+        self._stacks = {}
+        self._sessions = AsyncExitStack()
+        self._open_campus()
+
+    def _open_campus(self):
+        for user, token in TOKENS.items():
+            self.core.accounts.set_user(UserRequest(user))
+            self.core.accounts.add_token(user, token)
+        self.core.members.add(Member("site", Role.SITE, CAMPUS, address="127.0.0.1:1"))
+        for host in HOSTS:
+            self.core.members.add(Member(host, Role.HOST, CAMPUS, "lab"))
+        self._link = self.core.sites.connect("site", SiteHello("127.0.0.1:1", None))
+        self.pass_time(10)
+        orders = [message for batch in self.core.drain() for _, message in batch.messages]
+        self._generation = [order.generation for order in orders if isinstance(order, ToCampus)][-1]
+        size = Resources(64 * GIB, 64 * GIB, 64)
+        offer, room = Offer(9, size, "x86_64"), Room(9, size)
+        lines = tuple(
+            HostInfo(host, CAMPUS, "lab", HostState.READY, offer=offer, room=room) for host in HOSTS
+        )
+        self._report(Directory(lines), Load(100, 0, 0, {}))
+
+    def _report(self, *items):
+        self.core.sites.receive(self._link, FromCampus(CAMPUS, self._generation, items))
+        self.core.drain()
+
+    def pass_time(self, seconds):
+        self.now += seconds
+        self.core.set_time(self.now, self.now)
+        self.core.tick()
+
+    def record(self, job):
+        return self.core.storage.record(job)
+
+    def run_job(self, **spec):
+        """Ada submits it, and h1 runs it as epoch 1."""
+        job = self.core.admission.submit("ada", SubmitRequest(JobSpec(("true",), **spec))).id
+        self.core.drain()
+        self.give(job, "h1")
+        return job
+
+    def give(self, job, host):
+        record = self.record(job)
+        self._report(Change(job, record.version, Claim(host, f"t{record.version}", None, False, 0, "")))
+        assert self.record(job).runner.host == host
+
+    def end(self, job, receipts=(), results=None):
+        output = Output(receipts[-1].after if receipts else Head())
+        ending, record = Ending(Outcome(Cause.EXITED, 0), output, tuple(receipts), results), self.record(job)
+        self._report(Change(job, record.version, End(record.epoch, ending, 1)))
+        assert self.record(job).state == "succeeded"
+
+    def credentials(self, role, name):
+        files = Credentials(*(self.path / f"{name}.{part}" for part in ("ca", "pem", "key")))
+        key, identity = new_key(), Identity(role, name, CAMPUS, "lab" if role is Role.HOST else "")
+        files.authority.write_text(self.pem)
+        files.certificate.write_text(self.authority.issue(identity, public_key_of(key), ["127.0.0.1"]))
+        files.key.write_text(key)
+        return files
+
+    def session(self, role, name):
+        session = client_session(client_context(self.credentials(role, name)))
+        self._sessions.push_async_callback(session.close)
+        return session
+
+    async def start(self, *names):
+        for name in names:
+            await self._start(name)
+
+    async def _start(self, name):
+        async def call(use):
+            if self.leader != name:
+                raise TidepoolError(Code.UNAVAILABLE, "Not the leader.")
+            return use(self.core)
+
+        @web.middleware
+        async def unless_paused(request, handler):
+            await self.awake[name].wait()
+            self.puts += request.method == "PUT" and "/peer/" not in request.path
+            return await handler(request)
+
+        vault = self.running[name] = Vault(
+            directory=self.path / name,
+            name=name,
+            notary=self.notary,
+            call=call,
+            brokers=lambda: self.members,
+            session=self.session(Role.BROKER, name),
+        )
+        self.awake[name] = asyncio.Event()
+        self.awake[name].set()
+        app = web.Application(middlewares=[errors_as_json, unless_paused])
+        app.add_routes(routes(vault))
+        stack = self._stacks[name] = AsyncExitStack()
+        stack.push_async_callback(vault.replicas.close)
+        tls = server_context(self.credentials(Role.BROKER, name), members_only=False)
+        self.members[name] = f"127.0.0.1:{await stack.enter_async_context(serve(app, '127.0.0.1:0', tls))}"
+
+    async def stop(self, name, *, wipe=False):
+        self.awake[name].set()
+        await self._stacks.pop(name).aclose()
+        del self.running[name]
+        self.members[name] = "127.0.0.1:0"  # its old port may now be another test's
+        if wipe:
+            shutil.rmtree(self.path / name)
+
+    async def catch_up(self):
+        """Until no running broker lacks what another has."""
+        while True:
+            for vault in self.running.values():
+                await vault.catch_up.round(vault.replicas)
+            if not any(name in self.running for vault in self.running.values() for name in vault.lagging()):
+                return
+
+    async def collect(self):
+        for vault in self.running.values():
+            await vault.collector.round()
+
+    def host(self, name="h1", via=None, patience=30):
+        def brokers():
+            return [self.members[broker] for broker in via or self.members]
+
+        return VaultClient(self.session(Role.HOST, name), brokers, patience)
+
+    async def as_user(self, act, *arguments, user="ada", **options):
+        config = ClientConfig(
+            tuple(self.members[name] for name in self.running), TOKENS.get(user, user), self.pem
+        )
+        with closing(Transport(config)) as transport:
+            return await asyncio.to_thread(act, transport, *arguments, **options)
+
+    async def print(self, host, job, content, before=None, epoch=1):
+        spool = self.path / "spool"
+        spool.write_bytes(content)
+        return await host.upload_output(job, epoch, Stream.STDOUT, before or Head(), spool, 0, len(content))
+
+    async def read(self, broker, job, head, offset=0):
+        return b"".join([piece async for piece in self.running[broker].read_output("ada", job, head, offset)])
+
+    def blobs(self, broker):
+        return {file.name: file for file in (self.path / broker).glob("users/*/*/*/" + "[0-9a-f]" * 64)}
+
+    async def close(self):
+        for name in list(self.running):
+            await self.stop(name)
+        await self._sessions.aclose()
+
+
+@pytest.fixture
+async def one(tmp_path):
+    vaults = Vaults(tmp_path)
+    await vaults.start("b1")
+    yield vaults
+    await vaults.close()
+
+
+@pytest.fixture
+async def three(one):
+    await one.start("b2", "b3")
+    return one

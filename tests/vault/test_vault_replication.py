@@ -1,0 +1,175 @@
+"""Three vaults, of which some are dead, paused, wiped, rotten or new."""
+
+import random
+import shutil
+
+import pytest
+
+from tidepool.broker.vault.upkeep import scrub
+from tidepool.client.vault import fetch_results, upload_inputs
+from tidepool.files.results import pack_results
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.job import Head
+
+
+def rot(file, at=-1):
+    content = bytearray(file.read_bytes())
+    content[at] ^= 1
+    file.write_bytes(content)
+
+
+def holders(vaults, digest):
+    return {name for name in vaults.members if digest in vaults.blobs(name)}
+
+
+async def test_a_receipt_means_a_majority_has_the_segment(three):
+    await three.stop("b3")
+    job = three.run_job()
+    [receipt] = await three.print(three.host(via=["b2"]), job, b"hello")
+    assert holders(three, receipt.after.digest) == {"b1", "b2"}
+    assert three.notary.made_segment(job, receipt)
+
+
+async def test_a_minority_gives_no_receipt(three, tmp_path):
+    job, host = three.run_job(), three.host(via=["b1"], patience=0)
+    await three.stop("b2")
+    await three.stop("b3")
+    (tmp_path / "job").mkdir()
+    for upload in (
+        three.print(host, job, b"x"),
+        host.upload_results(job, 1, pack_results(tmp_path / "job").packed),
+    ):
+        with pytest.raises(TidepoolError, match="Too few brokers") as refusal:
+            await upload
+        assert refusal.value.code is Code.UNAVAILABLE
+
+
+async def test_results_that_one_broker_took_alone_are_sent_again_after_growth(one, tmp_path):
+    (tmp_path / "job").mkdir()
+    (tmp_path / "job/answer").write_text("42")
+    job, host, packed = one.run_job(), one.host(via=["b1"]), pack_results(tmp_path / "job").packed
+    await host.upload_results(job, 1, packed)
+    await one.start("b2", "b3")
+    one.end(job, results=await host.upload_results(job, 1, packed))
+    await one.stop("b1", wipe=True)
+    one.leader = "b2"
+    await one.as_user(fetch_results, job, packed.bundle, tmp_path / "out")
+    assert (tmp_path / "out/answer").read_text() == "42"
+
+
+async def test_a_host_moves_on_from_a_paused_leader(three, tmp_path):
+    job, host = three.run_job(), three.host()
+    host._favourite = three.members["b1"]
+    [first] = await three.print(host, job, b"one ")
+    three.awake["b1"].clear()
+    three.leader = "b3"
+    [second] = await three.print(host, job, b"two", first.after)
+    assert holders(three, second.after.digest) == {"b2", "b3"}
+    assert await three.read("b2", job, second.after) == b"one two"
+    (tmp_path / "job").mkdir()
+    assert await host.upload_results(job, 1, pack_results(tmp_path / "job").packed)
+
+
+@pytest.mark.parametrize("where", [0, -1], ids=["header", "content"])
+async def test_a_rotten_copy_is_never_served_and_is_replaced(three, where):
+    job = three.run_job()
+    [receipt] = await three.print(three.host(), job, b"precious")
+    await three.catch_up()
+    good = three.blobs("b3")[receipt.after.digest].read_bytes()
+    for name in ("b1", "b2"):
+        rot(three.blobs(name)[receipt.after.digest], where)
+    assert await three.read("b1", job, receipt.after) == b"precious"
+    assert three.blobs("b1")[receipt.after.digest].read_bytes() == good
+
+
+async def test_scrubbing_repairs_what_nobody_reads(three):
+    [receipt] = await three.print(three.host(), three.run_job(), b"precious")
+    await three.catch_up()
+    file = three.blobs("b2")[receipt.after.digest]
+    good = file.read_bytes()
+    rot(file)
+    await scrub(three.running["b2"].replicas, rest_factor=0)
+    assert file.read_bytes() == good
+
+
+async def test_loss_of_every_copy_is_an_error_and_not_short_output(one):
+    job = one.run_job()
+    [receipt] = await one.print(one.host(), job, b"precious")
+    rot(one.blobs("b1")[receipt.after.digest])
+    with pytest.raises(TidepoolError, match="No broker has an intact copy"):
+        await one.read("b1", job, receipt.after)
+
+
+async def test_an_empty_disk_says_unavailable_while_the_copies_are_away(three):
+    job = three.run_job()
+    [receipt] = await three.print(three.host(), job, b"precious")
+    for name in ("b1", "b2", "b3"):
+        await three.stop(name, wipe=name == "b1")
+    await three.start("b1")
+    with pytest.raises(TidepoolError) as refusal:
+        await three.read("b1", job, receipt.after)
+    assert refusal.value.code is Code.UNAVAILABLE
+
+
+async def test_a_pool_grows_to_three_and_replaces_its_first_broker(one, tmp_path):
+    (tmp_path / "input").write_text("given")
+    job = one.run_job(inputs=await one.as_user(upload_inputs, [("input", tmp_path / "input")]))
+    await one.print(one.host(), job, b"early")
+    everything = set(one.blobs("b1"))
+    await one.start("b2", "b3")
+    assert one.running["b1"].lagging() == ["b2", "b3"]
+    await one.catch_up()
+    await one.stop("b1", wipe=True)
+    del one.members["b1"]
+    await one.start("b4")
+    await one.catch_up()
+    assert [set(one.blobs(name)) for name in ("b2", "b3", "b4")] == [everything] * 3
+
+
+async def test_a_write_that_a_running_broker_missed_is_made_up(three):
+    await three.catch_up()
+    disk = three.running["b3"].replicas.disk
+    disk.reserve = 1 << 60
+    [receipt] = await three.print(three.host(via=["b1"]), three.run_job(), b"late")
+    while not three.running["b1"].lagging():
+        await three.running["b1"].catch_up.round(three.running["b1"].replicas)
+    disk.reserve = 0
+    await three.catch_up()
+    assert holders(three, receipt.after.digest) == {"b1", "b2", "b3"}
+
+
+@pytest.mark.parametrize("seed", range(4))
+async def test_no_receipted_byte_is_lost_while_one_broker_at_a_time_fails(three, seed):
+    chance, job, host = random.Random(seed), three.run_job(), three.host()
+    head, printed = Head(), b""
+
+    async def print_and_read_back():
+        nonlocal head, printed
+        more = chance.randbytes(chance.randint(1, 2000))
+        [receipt] = await three.print(host, job, more, head)
+        head, printed = receipt.after, printed + more
+        offset = chance.choice([0, chance.randrange(len(printed))])
+        assert await three.read(chance.choice(sorted(three.running)), job, head, offset) == printed[offset:]
+
+    for _ in range(5):
+        victim, fault = chance.choice(sorted(three.members)), chance.choice(["down", "empty", "old", "rot"])
+        disk, backup = three.path / victim, three.path / "backup"
+        shutil.copytree(disk, backup, ignore=shutil.ignore_patterns(".writing-*"))
+        await print_and_read_back()
+        await three.stop(victim, wipe=fault in ("empty", "old"))
+        three.leader = chance.choice(sorted(three.running))
+        if fault == "old":
+            backup.rename(disk)
+        if fault == "rot":
+            for file in three.blobs(victim).values():
+                rot(file, chance.choice([0, -1]))
+        shutil.rmtree(backup, ignore_errors=True)
+        await print_and_read_back()
+        await three.start(victim)
+        await print_and_read_back()
+        await three.collect()
+        await scrub(three.running[victim].replicas, rest_factor=0)
+        await three.catch_up()
+    for name in ("b1", "b2"):
+        await three.stop(name)
+    assert await three.read("b3", job, head) == printed
