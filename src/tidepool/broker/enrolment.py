@@ -1,5 +1,7 @@
 """How nodes become members: the first broker by founding the pool, and every other with a join token."""
 
+from collections.abc import Callable, Mapping
+
 import msgspec
 from aiohttp import web
 
@@ -31,7 +33,9 @@ def seed_new_pool(core: BrokerCore, folder: Folder) -> None:
     core.accounts.add_token(ADMIN, folder.pool_keys().admin_token)
 
 
-def enrolment_routes(leadership: Leadership, folder: Folder) -> list[web.RouteDef]:
+def enrolment_routes(
+    leadership: Leadership, folder: Folder, known_brokers: Callable[[], Mapping[str, Address]] = dict
+) -> list[web.RouteDef]:
     keys = folder.pool_keys()
 
     async def enrol(request: web.Request) -> web.Response:
@@ -50,6 +54,8 @@ def enrolment_routes(leadership: Leadership, folder: Folder) -> list[web.RouteDe
 
     async def servers(request: web.Request) -> web.Response:
         campus = require_member(request, *Role).campus
+        if not leadership.leading:  # the asker may never have heard of the broker that does
+            return json_response(Servers(tuple(known_brokers().values()), ()))
         return json_response(await leadership.call(lambda core: _servers(core, campus)))
 
     return [web.post(ENROL_PATH, enrol), web.get(SERVERS_PATH, servers)]

@@ -144,6 +144,10 @@ def broker_join(
 
     A broker uses PORT and the two ports after it. TOKEN may be - for standard input.
     """
+    from tidepool.broker.replication.process import NEEDS_ETCD, has_etcd
+
+    if not has_etcd():  # once it is enrolled, the others count on it
+        raise TidepoolError(Code.UNFIT_MACHINE, NEEDS_ETCD)
 
     _join(
         Role.BROKER,

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import msgspec
 
+from tidepool.broker.replication.process import NEEDS_ETCD, has_etcd
 from tidepool.client import Client, ClientConfig
 from tidepool.client.deployment import admin_config, init_pool, join_pool
 from tidepool.durable import make_directory, write_file
@@ -27,6 +28,8 @@ def bring_up(path: Path, plan: Plan) -> LocalPool:
     """Returns once every host is ready. If that fails, what it started is stopped again."""
     plan.check()
     _require_sandbox()
+    if plan.brokers > 1 and not has_etcd():
+        raise TidepoolError(Code.UNFIT_MACHINE, NEEDS_ETCD)
     earlier = _record_plan(path, plan)
     pool = LocalPool(path, plan)
     stopped = [node for node in pool.nodes if pool.process(node) is None]

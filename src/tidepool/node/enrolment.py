@@ -28,4 +28,4 @@ class Enrolled(Struct, frozen=True):
 
 class Servers(Struct, frozen=True):
     brokers: tuple[Address, ...]
-    controllers: tuple[Address, ...]  # those on the asking host's campus first
+    controllers: tuple[Address, ...]  # the asker's campus first; only the leader knows any

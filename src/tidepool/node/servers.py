@@ -1,4 +1,4 @@
-"""How a host that knows no live controller finds one."""
+"""How a node finds the pool's servers when those that it knew have changed."""
 
 import random
 from collections.abc import Sequence
@@ -14,17 +14,26 @@ _DEADLINE = aiohttp.ClientTimeout(total=5)
 
 
 async def ask_for_servers(session: aiohttp.ClientSession, brokers: Sequence[Address]) -> Servers | None:
-    """Tries each broker once. None if none can say."""
-    for broker in random.sample(brokers, len(brokers)):
-        try:
-            async with session.get(
-                f"https://{broker}{SERVERS_PATH}",
-                server_hostname=tls_name(Role.BROKER),
-                timeout=_DEADLINE,
-                raise_for_status=True,
-                headers={"Connection": "close"},  # a broker should not hold a socket for every host
-            ) as response:
-                return msgspec.json.decode(await response.read(), type=Servers)
-        except (OSError, aiohttp.ClientError, msgspec.DecodeError):
-            continue
-    return None
+    """Asks these brokers, and those that they name, until one names controllers. None if none answers."""
+    to_ask = random.sample(brokers, len(brokers))
+    servers = None
+    for broker in to_ask:
+        servers = await _ask(session, broker) or servers
+        if servers and servers.controllers:
+            break
+        to_ask.extend(named for named in (servers.brokers if servers else ()) if named not in to_ask)
+    return servers
+
+
+async def _ask(session: aiohttp.ClientSession, broker: Address) -> Servers | None:
+    try:
+        async with session.get(
+            f"https://{broker}{SERVERS_PATH}",
+            server_hostname=tls_name(Role.BROKER),
+            timeout=_DEADLINE,
+            raise_for_status=True,
+            headers={"Connection": "close"},  # a broker should not hold a socket for every host
+        ) as response:
+            return msgspec.json.decode(await response.read(), type=Servers)
+    except (OSError, aiohttp.ClientError, msgspec.DecodeError):
+        return None
