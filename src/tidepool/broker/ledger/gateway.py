@@ -1,4 +1,4 @@
-"""A thin client for etcd's JSON gateway, where bytes are base64, integers are strings and zeros are omitted."""
+"""A thin client for etcd's JSON gateway: bytes are base64, integers are strings and zeros are omitted."""
 
 import asyncio
 import time

@@ -56,7 +56,7 @@ def decide(rests: Mapping[Address, Rest], without: Collection[str]) -> Found | W
     empty = sorted(name for seat, name in seats.items() if seat not in disks)
     if best.opened and len(empty) > 1:
         return Wait(
-            f"The disks of {' and '.join(empty)} are empty, so the latest writes may be lost. Put one of them "
+            f"The disks of {' and '.join(empty)} are empty, so the latest writes may be lost. Put one "
             f"back, or to go on from what is left run {_override(empty)}."
         )
     return Found(founder, best.generation + 1, seats)

@@ -112,10 +112,12 @@ class Keeper:
                     break
             await asyncio.sleep(STEP_SECONDS)
         self._storage.may_vote()
-        while me in await _members_or(cluster, [me]):
-            with suppress(Unanswered):
-                return await cluster.promote(me)
-            await asyncio.sleep(STEP_SECONDS)
+        while me in await _members_or(cluster, [me]):  # it is listed as a learner
+            try:
+                await cluster.promote(me)
+                break
+            except Unanswered:
+                await asyncio.sleep(STEP_SECONDS)
 
     async def _try_cold_start(self) -> None:
         if not self._peers.standing.rest:

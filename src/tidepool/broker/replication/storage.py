@@ -116,7 +116,7 @@ class Storage:
         return None
 
     async def _read_member_alone(self) -> Salvage | None:
-        """Runs it as a cluster of one, with keys that nobody else trusts, so that it can reach no old peer."""
+        """Runs it as a cluster of one, with keys that nobody else trusts, so it can reach no old peer."""
         credentials = make_credentials(self.directory / "salvage-keys", secrets.token_bytes(32), _LOOPBACK)
         clients, peers = _free_addresses()
         settings = {

@@ -1,4 +1,4 @@
-"""The cluster's housekeeping. Only the broker whose member leads etcd does it, so steps come one at a time."""
+"""The cluster's housekeeping. Only the broker whose member leads etcd does it, one step at a time."""
 
 import asyncio
 import logging
@@ -52,6 +52,9 @@ class Upkeep:
             for seat in view.disk.seats:
                 if not view.member_at(seat):
                     await self._own.clear_seat(seat, view)
+                    log.info(
+                        "%s gave up its seat, so a cold start will not wait for it", view.disk.seats[seat]
+                    )
         elif len(view.voters) >= min(2, len(view.disk.seats)):
             await self._own.open()
 
