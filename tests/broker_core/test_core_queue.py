@@ -1,0 +1,188 @@
+"""Admission, fair share, the choice of campus, and what status says of a wait."""
+
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from tests.broker_core.harness import OFFER, Pool, refused
+from tidepool.model import site_messages as site
+from tidepool.model.errors import Code
+from tidepool.model.fleet import HostState
+from tidepool.model.spec import GIB, Bundle, JobSpec, Resources
+from tidepool.model.views import SubmitRequest, UserRequest
+
+NORTH = [f"north-{lab}{number}" for lab in "abc" for number in "12"]
+SOUTH = [name.replace("north", "south") for name in NORTH]
+WIDE = replace(OFFER, slots=500, total=Resources(1000 * GIB, 9000 * GIB, 500))
+
+
+@pytest.fixture
+def pool():
+    return Pool()
+
+
+def test_a_key_gives_the_same_job_across_a_restart_even_when_the_queue_is_full():
+    pool = Pool(max_queued=2)
+    job = pool.submit(key="k")
+    assert pool.submit("bob", key="k") != job
+    pool.restart()
+    assert pool.submit(key="k") == job
+    refused(Code.CONFLICT, pool.submit, key="k", name="different")
+
+
+def test_overload_is_refused_with_a_reason_and_leaves_room_for_others():
+    pool = Pool(max_queued=10, max_queued_per_user=8)
+    array = pool.submit(array=8)
+    pool.core.control.hold("ada", array)
+    assert "limit is 8" in refused(Code.OVERLOADED, pool.submit)
+    pool.submit("bob", array=2)
+    assert "limit is 10" in refused(Code.OVERLOADED, pool.submit, "bob")
+    assert pool.flush() == []
+
+
+@pytest.mark.parametrize(
+    ("spec", "limit"),
+    [
+        ({"memory": 9 * GIB}, "more than 8"),
+        ({"cores": 5}, "more than 4"),
+        ({"labels": ("gpu",)}, "label gpu"),
+        ({"architecture": "arm64"}, "architecture arm64"),
+        ({"runtime": "vm"}, "runtime vm"),
+    ],
+)
+def test_more_than_any_host_offers_is_refused_even_while_the_hosts_are_off(pool, spec, limit):
+    pool.restart()
+    assert limit in refused(Code.INVALID, pool.submit, **spec)
+
+
+@pytest.mark.parametrize(
+    "spec",
+    [
+        {"command": ()},
+        {"command": ("a\0",)},
+        {"array": 0},
+        {"array": 10**7},
+        {"memory": 0},
+        {"cores": 0},
+        {"cores": 1 << 70},
+        {"retries": -1},
+        {"time_limit": float("nan")},
+        {"checkpoint_every": 0},
+        {"results": ("../x",)},
+        {"results": ("/x",)},
+        {"env": {"A=": ""}},
+        {"env": {"TIDEPOOL_JOB": "1"}},
+        {"checkpoint_signal": "SIGKILL"},
+        {"name": "\x1b[2J"},
+        {"name": "\ud800"},
+        {"inputs": Bundle("../x", 1)},
+    ],
+)
+def test_a_bad_spec_changes_nothing(pool, spec):
+    request = SubmitRequest(replace(JobSpec(("work",)), **spec))
+    refused(Code.INVALID, pool.core.admission.submit, "ada", request)
+    assert pool.flush() == []
+
+
+def test_an_array_is_one_record_until_its_jobs_start(pool):
+    keys = set(pool.ledger)
+    array = pool.submit(array=1_000_000)
+    assert set(pool.ledger) - keys == {"counter/submission", f"submission/{array}"}
+    assert pool.open("north", 2) == [f"{array}.0", f"{array}.1"]
+
+
+def test_a_newcomer_behind_a_long_queue_gets_the_next_slot(pool):
+    pool.submit(array=100_000)
+    pool.open("north", 5)
+    job = pool.submit("bob")
+    assert pool.open("north", 1) == [job]
+
+
+def test_slots_follow_shares(pool):
+    pool.core.accounts.set_user(UserRequest("bob", shares=3))
+    pool.report("north", *NORTH, offer=WIDE)
+    pool.submit(array=1000)
+    pool.submit("bob", array=1000)
+    assert Counter(pool.record(job).user for job in pool.open("north", 100)) == {"ada": 25, "bob": 75}
+
+
+def test_users_take_turns_at_a_single_slot(pool):
+    pool.submit(array=9)
+    pool.submit("bob", array=9)
+    turns = []
+    for _ in range(4):
+        [job] = pool.open("north", 1)
+        turns.append(pool.record(job).user)
+        pool.claim(job, "north-a1")
+        pool.end(job)
+    assert turns == ["ada", "bob", "ada", "bob"]
+
+
+def test_a_job_that_fits_nowhere_blocks_nothing_and_starts_when_its_host_returns(pool):
+    rare = replace(OFFER, labels=("gpu",))
+    pool.report("north", "north-a1", offer=rare, state=HostState.AWAY)
+    picky, plain = pool.submit(labels=("gpu",), array=5), pool.submit()
+    assert pool.open("north", 5) == [plain]
+    assert "1 away, 11 unsuitable" in pool.status(picky).reason
+    pool.report("north", "north-a1", offer=rare)
+    assert pool.dispatched() == [f"{picky}.0"], "one suitable slot takes one job"
+
+
+def test_a_load_that_has_not_seen_the_dispatches_opens_nothing_more(pool):
+    pool.submit(array=9)
+    assert len(pool.open("north", 3)) == 3
+    pool.say("north", site.Load(3, 0, 0, {}), site.Load(2, 1, 0, {}))
+    assert pool.dispatched() == []
+
+
+def test_jobs_go_to_the_least_busy_campus_unless_its_links_are_full(pool):
+    pool.open("north", 2)
+    pool.open("south", 6)
+    assert pool.record(pool.submit()).campus == "south"
+    pool.open("south", 5, link_use={"south": 1.0})
+    assert pool.record(pool.submit()).campus == "north"
+
+
+def test_waiting_restores_get_first_refusal_of_every_opening_but_cannot_block_for_ever(pool):
+    array = pool.submit(array=9)
+    pool.open("south", 0, restores=1)
+    assert pool.open("north", 1) == []
+    assert "behind 1 restore" in pool.status(array).reason
+    pool.wait(3)
+    assert pool.dispatched() == []
+    assert pool.open("north", 2) == []
+    pool.wait(3)
+    assert len(pool.dispatched()) == 1, "only the opening that stood free all along"
+    assert len(pool.open("south", 0)) == 1
+
+
+def test_a_job_that_is_handed_back_keeps_its_turn_and_does_not_bounce(pool):
+    array = pool.submit(array=9)
+    [job] = pool.open("north", 1)
+    assert not pool.change(job, site.HandBack())
+    assert pool.open("north", 1) == []
+    pool.wait(1)
+    assert pool.dispatched() == [job] == [f"{array}.0"]
+
+
+def test_the_reason_for_a_wait_follows_its_cause(pool):
+    pool.report("north", *NORTH, slots=0)
+    pool.report("south", *SOUTH, state=HostState.RECLAIMED)
+    job = pool.submit()
+    assert pool.status(job).reason == "waiting for a free slot (12 hosts: 6 busy, 6 reclaimed)"
+    pool.report("north", *NORTH, state=HostState.AWAY)
+    assert pool.status(job).reason == "waiting for a suitable host (12 hosts: 6 away, 6 reclaimed)"
+    pool.disconnect("north")
+    pool.disconnect("south")
+    assert pool.status(job).reason.startswith("waiting for a site controller")
+
+
+def test_status_says_how_much_work_is_at_risk(pool):
+    job = pool.running()
+    pool.wait(600)
+    assert "nothing is saved" in pool.status(job).reason
+    assert pool.status(job).at_risk_seconds == 600
+    pool.save(job)
+    pool.wait(5)
+    assert (pool.status(job).warning, pool.status(job).at_risk_seconds) == ("", 5)
