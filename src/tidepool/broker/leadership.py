@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import secrets
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -21,6 +22,7 @@ T = TypeVar("T")
 
 RETAKE_SECONDS = 0.2
 CHECK_SECONDS = 0.25
+TAIL_SECONDS = 1.5
 
 log = logging.getLogger(__name__)
 
@@ -69,9 +71,14 @@ class Leadership:
 
     async def tail(self, user: UserName, job: JobId, stream: Stream, after: int) -> Tail | None:
         """What the job's runner has written past `after`. None if it has no runner that answers."""
-        reign = self.reign()
-        record = await reign.call(lambda core: core.storage.for_owner(user, job))
-        return await reign.tails.ask(record, stream, after)
+        reign, question = self.reign(), secrets.token_hex(8)
+        answer = reign.tails[question] = asyncio.get_running_loop().create_future()
+        try:
+            if await reign.call(lambda core: core.sites.ask_tail(user, job, question, stream, after)):
+                await asyncio.wait([answer], timeout=TAIL_SECONDS)
+            return answer.result() if answer.done() else None
+        finally:
+            del reign.tails[question]
 
     async def run(self, ledger: Ledger) -> NoReturn:
         while True:

@@ -9,10 +9,10 @@ from typing import Any, NoReturn, TypeVar
 
 from tidepool.broker.core import Batch, BrokerCore, LinkId
 from tidepool.broker.ledger.interface import WRITE_BYTES, WRITE_RECORDS, Term, TermLost
-from tidepool.broker.tails import Tails
 from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.host_messages import Tail
 from tidepool.model.ids import JobId, submission_of
-from tidepool.model.site_messages import ToCampus, ToSite
+from tidepool.model.site_messages import ToSite
 from tidepool.net.channel import Channel
 
 T = TypeVar("T")
@@ -24,7 +24,7 @@ MAX_WAITING_CALLS = 20_000
 class Reign:
     def __init__(self, core: BrokerCore, term: Term) -> None:
         self.links: dict[LinkId, Channel[Any, ToSite]] = {}
-        self.tails = Tails()
+        self.tails: dict[str, asyncio.Future[Tail]] = {}  # by the id of the question
         self.over = False
         self._core = core
         self._term = term
@@ -123,11 +123,12 @@ class Reign:
         for link, message in batch.messages:
             if channel := self.links.get(link):
                 channel.send(message)
-                if isinstance(message, ToCampus):
-                    self.tails.note_route(channel, message)
         for link in batch.closes:
             if channel := self.links.get(link):
                 channel.close("the broker has closed this link")
+        for tail in batch.tails:
+            if (asker := self.tails.get(tail.id)) and not asker.done():
+                asker.set_result(tail)
         for job in batch.changed:
             for changed in self._watchers.get(job, ()):
                 changed.set()

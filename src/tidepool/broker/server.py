@@ -82,7 +82,7 @@ class Broker:
     def _application(self) -> web.Application:
         app = web.Application(middlewares=[errors_as_json, self._pass_to_leader])
         app.add_routes(api_routes(self._leadership, self._vault))
-        app.add_routes(enrolment_routes(self._leadership, self._folder))
+        app.add_routes(enrolment_routes(self._leadership, self._folder, self._peers.brokers))
         app.add_routes(vault_routes(self._vault))
         app.router.add_get(STATUS_PATH, self._status)
         app.router.add_get(sites.PATH, partial(sites.serve_site, self._leadership))

@@ -70,7 +70,7 @@ class _Link:
                 self._reign.links[self._id] = self._channel
                 log.info("Controller %s has connected", self._channel.peer.name)
             case FromCampus() if self._id is not None:
-                core.sites.receive(self._id, self._reign.tails.take_answers(message))
+                core.sites.receive(self._id, message)
             case Beat() if self._id is not None:
                 pass
             case _:

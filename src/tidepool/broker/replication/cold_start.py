@@ -35,7 +35,9 @@ class Wait(Struct, frozen=True):
     reason: str
 
 
-def decide(rests: Mapping[Address, Rest], without: Collection[str]) -> Found | Wait:
+def decide(
+    rests: Mapping[Address, Rest], answering: Collection[Address], without: Collection[str]
+) -> Found | Wait:
     """`rests` must all have held at one moment. `without` names brokers that are not to be waited for."""
     disks = {address: rest.disk for address, rest in rests.items() if rest.disk}
     if not disks:
@@ -48,11 +50,13 @@ def decide(rests: Mapping[Address, Rest], without: Collection[str]) -> Found | W
     founder = max(disks, key=progress)
     best = disks[founder]
     seats = {seat: name for seat, name in best.seats.items() if name not in without or seat == founder}
-    if absent := sorted(name for seat, name in seats.items() if seat not in rests):
+    if absent := sorted(name for seat, name in seats.items() if seat not in rests and seat not in answering):
         return Wait(
             f"The ledger has no quorum, and waits for {' and '.join(absent)}, whose disk may hold the latest "
             f"writes. If that disk is gone for good, run {_override(absent)}."
         )
+    if busy := sorted(name for seat, name in seats.items() if seat not in rests):
+        return Wait(f"The ledger has no quorum. Waiting to compare disks with {' and '.join(busy)}.")
     empty = sorted(name for seat, name in seats.items() if seat not in disks)
     if best.opened and len(empty) > 1:
         return Wait(

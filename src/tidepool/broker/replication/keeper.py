@@ -128,7 +128,7 @@ class Keeper:
         reports = await self._peers.survey()
         rests = self._rests(reports)
         self._peers.seats = tuple(seat for rest in rests.values() if rest.disk for seat in rest.disk.seats)
-        match decide(rests, self._given_up(reports)):
+        match decide(rests, reports.keys(), self._given_up(reports)):
             case Wait(reason):
                 self._say(reason)
             case Found(founder) as plan if founder == self._me:

@@ -1,6 +1,7 @@
 """An etcd process as a child of the broker, with certificates that only brokers can make."""
 
 import asyncio
+import logging
 import os
 import shutil
 import socket
@@ -40,6 +41,9 @@ SETTINGS = {
     "LOGGER": "zap",
     "LOG_LEVEL": "error",
 }
+_CHATTER = (b"environment variable", b"grpc: ")  # printed whatever the log level
+
+log = logging.getLogger(__name__)
 
 
 class MemberStopped(Exception):
@@ -109,8 +113,9 @@ async def running_etcd(
         *("setpriv", "--pdeathsig", "KILL", "etcd"),
         env={"PATH": os.environ["PATH"], **{f"ETCD_{name}": value for name, value in variables.items()}},
         stdin=asyncio.subprocess.DEVNULL,
+        stderr=asyncio.subprocess.PIPE,
     )
-    exited = asyncio.create_task(process.wait())
+    exited = asyncio.create_task(_log_until_exit(process))
     scope, inside = asyncio.timeout(None), True
     exited.add_done_callback(lambda _: scope.reschedule(0) if inside else None)
     try:
@@ -125,6 +130,14 @@ async def running_etcd(
         with suppress(ProcessLookupError):
             process.kill()  # it will never run as this member again, so there is nothing to tidy
         await exited
+
+
+async def _log_until_exit(process: asyncio.subprocess.Process) -> None:
+    assert process.stderr is not None
+    async for line in process.stderr:
+        if not any(chatter in line for chatter in _CHATTER):
+            log.warning("etcd: %s", line.decode(errors="replace").rstrip())
+    await process.wait()
 
 
 def _tls_settings(credentials: Credentials) -> dict[str, str]:

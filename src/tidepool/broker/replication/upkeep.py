@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import time
+from collections import Counter
 from contextlib import suppress
 from typing import Any, NoReturn
 
@@ -30,7 +31,7 @@ class Upkeep:
     def __init__(self, own: Cluster, peers: Peers) -> None:
         self._own = own
         self._peers = peers
-        self._idle_learner_rounds = 0
+        self._idle_rounds: Counter[int] = Counter()
 
     async def run(self) -> NoReturn:
         space_tended_at = time.monotonic()
@@ -49,12 +50,10 @@ class Upkeep:
             log.info("Removing the member at %s from the ledger's cluster", member.broker)
             await self._own.remove(member)
         elif view.disk.opened:
-            for seat in view.disk.seats:
-                if not view.member_at(seat):
+            for seat, name in view.disk.seats.items():
+                if not view.member_at(seat) and (self._peers.is_dead(seat) or self._is_revoked(name)):
                     await self._own.clear_seat(seat, view)
-                    log.info(
-                        "%s gave up its seat, so a cold start will not wait for it", view.disk.seats[seat]
-                    )
+                    log.info("%s gave up its seat, so a cold start will not wait for it", name)
         elif len(view.voters) >= min(2, len(view.disk.seats)):
             await self._own.open()
 
@@ -85,20 +84,26 @@ class Upkeep:
     def _to_remove(self, view: View) -> Member | None:
         """A dead voter could never vote again, and without it a cold start need not wait for its disk."""
         for member in view.members:
-            seated = view.disk.seats.get(member.broker)
-            revoked = view.disk.opened and seated is not None and seated not in self._peers.brokers()
             if member.learner:
-                report = self._peers.reports.get(member.broker)
-                idle = not (report and report.standing.running)
-                self._idle_learner_rounds = self._idle_learner_rounds + 1 if idle else 0
-                if self._idle_learner_rounds > IDLE_LEARNER_ROUNDS:  # it keeps every other learner out
-                    self._idle_learner_rounds = 0
+                if self._is_abandoned(member):
                     return member
-            elif (revoked and len(view.voters) > 1) or (
-                len(view.voters) > 2 and self._peers.is_dead(member.broker)
-            ):
+            elif len(view.voters) > 2 and self._peers.is_dead(member.broker):
                 return member
+            elif view.disk.opened and len(view.voters) > 1:
+                name = view.disk.seats.get(member.broker)
+                if name and self._is_revoked(name):
+                    return member
         return None
+
+    def _is_abandoned(self, learner: Member) -> bool:
+        """One that nobody runs would keep every other learner out."""
+        report = self._peers.reports.get(learner.broker)
+        if not (report and report.standing.running):
+            self._idle_rounds[learner.id] += 1
+        return self._idle_rounds[learner.id] > IDLE_LEARNER_ROUNDS
+
+    def _is_revoked(self, name: str) -> bool:
+        return name not in self._peers.brokers()
 
 
 def _is_wasteful(status: Status) -> bool:
