@@ -7,17 +7,17 @@ import asyncio
 import logging
 import random
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
+from enum import IntEnum
 from typing import Protocol
 
 import aiohttp
 
 from tidepool.host.memory import Memory
+from tidepool.host.pulse import Pulse
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.host_messages import (
-    BUSY_BEAT_SECONDS,
-    IDLE_BEAT_SECONDS,
     SILENCE_SECONDS,
     Beat,
     FromHost,
@@ -34,11 +34,15 @@ from tidepool.node.servers import ask_for_servers
 
 log = logging.getLogger(__name__)
 
-WELCOME_SECONDS = 10.0
 FAREWELL_SECONDS = 1.0
 NEEDS_PERSON_SECONDS = 30.0
 ASK_BROKERS_EVERY_SECONDS = 5.0
-OWN_PAUSE_SECONDS = 0.25  # a timer that is this late shows that the silence was ours
+
+
+class Reception(IntEnum):
+    NONE = 0
+    TURNED_AWAY = 1
+    SERVED = 2
 
 
 class Host(Protocol):
@@ -48,52 +52,6 @@ class Host(Protocol):
     def hello(self) -> Hello: ...
 
     def obey(self, order: JobOrder) -> None: ...
-
-
-class Pulse:
-    """Sends the beats of one connection, and ends it when one goes unanswered."""
-
-    def __init__(self, channel: Channel[ToHost, FromHost], is_busy: Callable[[], bool]) -> None:
-        self._channel = channel
-        self._is_busy = is_busy
-        self._loop = asyncio.get_running_loop()
-        self._next_beat: asyncio.TimerHandle | None = None
-        self._deadline: asyncio.TimerHandle | None = None
-        self._idling = False
-        self._expect(WELCOME_SECONDS)
-
-    def beat(self) -> None:
-        if self._next_beat:
-            self._next_beat.cancel()
-        self._idling = not self._is_busy()
-        interval = IDLE_BEAT_SECONDS if self._idling else BUSY_BEAT_SECONDS
-        self._channel.send(Beat(interval))
-        self._next_beat = self._loop.call_later(interval, self.beat)
-        if self._deadline is None:
-            self._expect(SILENCE_SECONDS)
-
-    def keep_up(self) -> None:
-        if self._idling and self._is_busy():
-            self.beat()
-
-    def heard(self) -> None:
-        if self._deadline:
-            self._deadline.cancel()
-            self._deadline = None
-
-    def stop(self) -> None:
-        self.heard()
-        if self._next_beat:
-            self._next_beat.cancel()
-
-    def _expect(self, seconds: float) -> None:
-        self._deadline = self._loop.call_later(seconds, self._expire, time.monotonic() + seconds)
-
-    def _expire(self, due: float) -> None:
-        if time.monotonic() - due > OWN_PAUSE_SECONDS:
-            self._expect(SILENCE_SECONDS / 2)  # the answer may be waiting in the socket
-        else:
-            self._channel.abort("it went silent")
 
 
 class Link:
@@ -133,35 +91,40 @@ class Link:
 
     async def keep_connected(self) -> None:
         while not self._closing:
-            if not await self._try_each():
+            best = await self._try_each()
+            # A controller that turns the host away is likely to know better soon, which spares the brokers.
+            if best is Reception.NONE or (
+                best is Reception.TURNED_AWAY and self._alone_for() > SILENCE_SECONDS
+            ):
                 await self._ask_brokers()
             # Quick while a failover is likely, and then slow enough for thousands to come back at once.
             await asyncio.sleep(random.uniform(0.1, 1.0) * min(0.3 + self._alone_for() / 10, 4.0))
 
-    async def _try_each(self) -> bool:
-        """Returns whether any controller has served the host."""
+    async def _try_each(self) -> Reception:
         known = self._memory.known.controllers
-        waiting = list(dict.fromkeys([*self._suggested, *random.sample(known, len(known))]))
+        waiting = [*self._suggested, *random.sample(known, len(known))]
         waiting.sort(key=lambda address: address == self._latest)  # the one just lost is the least likely
-        tried = set()
+        best = Reception.NONE
+        tried: set[Address] = set()
         while waiting and not self._closing:
             address = waiting.pop(0)
             if address in tried:
                 continue
             tried.add(address)
-            alone_since = self._alone_since
-            refusal = await self._visit(address)
-            if refusal and refusal.needs_person:
-                await asyncio.sleep(NEEDS_PERSON_SECONDS)
-            if self._alone_since != alone_since and not (refusal and refusal.try_instead):
-                return True
-            if refusal and refusal.try_instead:
-                waiting.insert(0, refusal.try_instead)
-        return False
+            reception, parting = await self._visit(address)
+            self._complain(address, parting.reason, logging.ERROR if parting.needs_person else logging.INFO)
+            best = max(best, reception)
+            if parting.needs_person:
+                await asyncio.sleep(min(1.0 + self._alone_for(), NEEDS_PERSON_SECONDS))
+            if parting.try_instead:
+                waiting.insert(0, parting.try_instead)
+            elif reception is Reception.SERVED:
+                break
+        return best
 
     async def _ask_brokers(self) -> None:
         knows_any = self._suggested or self._memory.known.controllers
-        if knows_any and (time.monotonic() < self._ask_brokers_at or self._alone_for() < SILENCE_SECONDS):
+        if knows_any and time.monotonic() < self._ask_brokers_at:
             return
         self._ask_brokers_at = time.monotonic() + ASK_BROKERS_EVERY_SECONDS
         brokers = list({*self.brokers(), *self._first_brokers})
@@ -175,45 +138,45 @@ class Link:
         else:
             self._complain("the brokers", "none answers", logging.INFO)
 
-    async def _visit(self, address: Address) -> TurnAway | None:
-        name = tls_name(Role.SITE)
+    async def _visit(self, address: Address) -> tuple[Reception, TurnAway]:
+        """Returns when the connection is over, with how far it got and why it ended."""
+        site, patience = tls_name(Role.SITE), self._patience()
         try:
-            async with connect(
-                self._http, address, "/host", name, ToHost, timeout=self._patience()
-            ) as channel:
-                refusal = await self._converse(address, channel)
+            async with connect(self._http, address, "/host", site, ToHost, timeout=patience) as channel:
+                return await self._converse(address, channel)
         except TidepoolError as error:
-            refusal = TurnAway(error.message, needs_person=error.code is Code.UNKNOWN_FORMAT)
+            return Reception.NONE, TurnAway(error.message, needs_person=error.code is Code.UNKNOWN_FORMAT)
         finally:
             self._idle.set()
-        if refusal:
-            self._complain(address, refusal.reason, logging.ERROR if refusal.needs_person else logging.INFO)
-        return refusal
 
-    async def _converse(self, address: Address, channel: Channel[ToHost, FromHost]) -> TurnAway | None:
+    async def _converse(
+        self, address: Address, channel: Channel[ToHost, FromHost]
+    ) -> tuple[Reception, TurnAway]:
         self._idle.clear()
         channel.send(self._host.hello())
         self._channel = channel
         self._pulse = pulse = Pulse(channel, lambda: self._host.is_busy)
-        welcomed = False
+        reception = Reception.TURNED_AWAY
         try:
             async for message in channel:
-                if isinstance(message, TurnAway):
-                    return message
-                if welcomed:
-                    pulse.heard()
-                    if not isinstance(message, Beat | Welcome):
-                        self._host.obey(message)
-                if isinstance(message, Welcome):
-                    if not self._memory.accept(message):
-                        return self._outdated(message)
-                    welcomed = True
-                    self._settle_with(address, pulse)
-            return TurnAway(channel.reason)
+                match message:
+                    case TurnAway():
+                        return reception, message
+                    case Welcome():
+                        if not self._memory.accept(message):
+                            return reception, self._outdated(message)
+                        if reception is not Reception.SERVED:
+                            reception = Reception.SERVED
+                            self._settle_with(address, pulse)
+                    case _ if reception is Reception.SERVED:
+                        pulse.heard()
+                        if not isinstance(message, Beat):
+                            self._host.obey(message)
+            return reception, TurnAway(channel.reason)
         finally:
             pulse.stop()
             self._channel = self._pulse = None
-            if welcomed:
+            if reception is Reception.SERVED:
                 self._alone_since = time.monotonic()
 
     def _settle_with(self, address: Address, pulse: Pulse) -> None:

@@ -1,0 +1,64 @@
+"""Heartbeats, on timers of their own so that no work delays them."""
+
+import asyncio
+import time
+from collections.abc import Callable
+
+from tidepool.model.host_messages import (
+    BUSY_BEAT_SECONDS,
+    IDLE_BEAT_SECONDS,
+    SILENCE_SECONDS,
+    Beat,
+    FromHost,
+    ToHost,
+)
+from tidepool.net.channel import Channel
+
+WELCOME_SECONDS = 10.0
+OWN_PAUSE_SECONDS = 0.25  # a timer that is this late shows that the silence was ours
+
+
+class Pulse:
+    """Sends the beats of one connection, and ends it when one goes unanswered."""
+
+    def __init__(self, channel: Channel[ToHost, FromHost], is_busy: Callable[[], bool]) -> None:
+        self._channel = channel
+        self._is_busy = is_busy
+        self._loop = asyncio.get_running_loop()
+        self._next_beat: asyncio.TimerHandle | None = None
+        self._deadline: asyncio.TimerHandle | None = None
+        self._idling = False
+        self._expect(WELCOME_SECONDS)
+
+    def beat(self) -> None:
+        if self._next_beat:
+            self._next_beat.cancel()
+        self._idling = not self._is_busy()
+        interval = IDLE_BEAT_SECONDS if self._idling else BUSY_BEAT_SECONDS
+        self._channel.send(Beat(interval))
+        self._next_beat = self._loop.call_later(interval, self.beat)
+        if self._deadline is None:
+            self._expect(SILENCE_SECONDS)
+
+    def keep_up(self) -> None:
+        if self._idling and self._is_busy():
+            self.beat()
+
+    def heard(self) -> None:
+        if self._deadline:
+            self._deadline.cancel()
+            self._deadline = None
+
+    def stop(self) -> None:
+        self.heard()
+        if self._next_beat:
+            self._next_beat.cancel()
+
+    def _expect(self, seconds: float) -> None:
+        self._deadline = self._loop.call_later(seconds, self._expire, time.monotonic() + seconds)
+
+    def _expire(self, due: float) -> None:
+        if time.monotonic() - due > OWN_PAUSE_SECONDS:
+            self._expect(SILENCE_SECONDS / 2)  # the answer may be waiting in the socket
+        else:
+            self._channel.abort("it went silent")
