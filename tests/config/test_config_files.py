@@ -52,6 +52,7 @@ def test_a_fleet_file_reads_the_same_from_any_system(tmp_path, encoding, newline
         ('name = "physics"', "hosts = 3", 18, "`name` is missing"),
         ('name = "south"', "name = south", 15, 'key = "text"'),
         ('name = "south"', "name = \u201csouth\u201d", 15, "straight quotes"),
+        ("share = 0.25", "share =\u00a00.25", 16, "invisible character"),
         ("share = 0.25", "share = 25", 16, "<= 1"),
         ("share = 0.25", 'share = "half"', 16, "expected a number, not text"),
         ('"gpu"', '"big gpu"', 9, "not a valid name"),
@@ -70,6 +71,9 @@ def test_a_mistake_is_refused_with_its_line_and_a_remedy(right, wrong, line, adv
 
 def test_a_file_that_is_missing_or_not_text_is_refused(tmp_path):
     with pytest.raises(TidepoolError, match="Cannot read"):
+        read_fleet(tmp_path / "fleet.toml")
+    (tmp_path / "fleet.toml").touch()
+    with pytest.raises(TidepoolError, match=r"begins `\[\[campus\]\]`"):
         read_fleet(tmp_path / "fleet.toml")
     (tmp_path / "fleet.toml").write_text(FLEET, "utf-16")
     with pytest.raises(TidepoolError, match="Save the file as UTF-8"):

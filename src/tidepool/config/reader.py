@@ -83,7 +83,7 @@ def _read(value: Any, kind: inspect.Type, place: Place) -> Any:
             return _read(value, inner, place)
         case inspect.UnionType(types=(inner, inspect.NoneType())), _:
             return _read(value, inner, place)
-        case inspect.CollectionType(item_type=inspect.StructType()), dict():
+        case _, dict() if _holds_tables(kind):
             raise BadValue(place, f"there may be several of `{_key(place)}`, so use [[double brackets]].")
         case inspect.CollectionType(item_type=inner), list():
             return [_read(item, inner, (*place, index)) for index, item in enumerate(value)]
@@ -103,7 +103,8 @@ def _read_struct(table: dict[str, Any], kind: inspect.StructType, place: Place) 
             raise BadValue((*place, key), f"unknown key `{key[:60]}`. {advice}")
     for key, field in fields.items():
         if field.required and key not in table:
-            raise BadValue(place, f"`{key}` is missing. Add a line that begins `{key} =`.")
+            opening = f"[[{key}]]" if _holds_tables(field.type) else f"{key} ="
+            raise BadValue(place, f"`{key}` is missing. Add a line that begins `{opening}`.")
     values = {key: _read(value, fields[key].type, (*place, key)) for key, value in table.items()}
     try:
         return msgspec.convert(values, kind.cls)
@@ -114,6 +115,10 @@ def _read_struct(table: dict[str, Any], kind: inspect.StructType, place: Place) 
         inside = [key or int(index) for key, index in re.findall(r"\.(\w+)|\[(\d+)\]", path)]
         subject = f"`{_key(tuple(inside))}`: " if inside else ""
         raise BadValue((*place, *inside), subject + _in_plain_words(problem)) from None
+
+
+def _holds_tables(kind: inspect.Type) -> bool:
+    return isinstance(kind, inspect.CollectionType) and isinstance(kind.item_type, inspect.StructType)
 
 
 def _in_plain_words(problem: str) -> str:
@@ -135,6 +140,8 @@ def _syntax_problem(text: str, error: Exception) -> str:
         advice = "Give each key only once."
     elif re.search("[\u2018\u2019\u201c\u201d]", line):
         advice = 'Use straight quotes (").'
+    elif not line.replace("\t", " ").isprintable():
+        advice = "It has an invisible character, perhaps from pasting. Type the line again."
     elif "\\" in line:
         advice = "Put text that has backslashes in 'single quotes'."
     else:

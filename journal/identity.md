@@ -1,0 +1,39 @@
+# Who is at the other end
+
+## The problem
+Hosts are desktops: their addresses change, their clocks may be a month off, a lab of them is installed from one image,
+and whoever sits at one may have root on it. They also serve TLS to each other, so each has a server certificate from
+the pool's authority. P1 counts labs, so a host must not choose its own.
+
+## What a dialler checks
+| Option | Outcome |
+|---|---|
+| That the pool's authority signed it | Any host could pose as a broker and collect users' tokens. |
+| The address, as on the web | A new lease would need a new certificate, and the next holder of an address would be trusted with a checkpoint. |
+| The subject, after the handshake | An HTTP client has sent its request by then, and a forgotten check passes. |
+| **A made-up DNS name for the role, and one for the node** | Chosen. TLS checks it before a byte is sent, and a dialler that forgets to name one fails against every host and controller. |
+
+The node's name is hashed into its DNS name, because DNS ignores case and `Desk_1` and `desk_1` are two hosts. The choice
+leans on the HTTP library keeping connections apart by server name, so a test asks for a second name over an open connection.
+
+## Joining
+The plan was a token with a hash of the authority's certificate. That needs one unverified connection to fetch the
+certificate, and so a second kind of TLS context. The token carries the certificate itself: it is about 700 characters in
+place of about 150, which matters little to something that is pasted. One token serves a whole lab, and fixes the lab.
+
+The node writes its key before it asks, and the ledger binds the name to that key. So a join whose answer was lost can
+be repeated, and a second machine cannot take the name. Certificates never expire, since expiry would hand safety to the
+clocks and add a renewal that can fail. The price is that revocation is by name, and a revoked name is spent.
+
+## Wrong guesses
+- *Any broker that a node knew at its join will lead it to the rest.* Only the leader told. The first test that stopped a
+  pool and started it with three brokers hung: the controller knew one broker, and another had won the election. Now
+  every broker names the others.
+- *A local pool needs a free port for each node.* Asking the kernel for one races with other pools, and a stopped pool
+  loses its ports. Each pool now draws a loopback range and one port from about a billion pairs, which also gives each node
+  an IP that a firewall or a link cap can match.
+- *A forked agent costs 4 MB,* as an idle listener with the same imports did. With 400 real agents it is 13.5 MB each,
+  against 27 MB for that listener started by itself.
+
+Handshakes cost a controller 3.3 ms each with Python 3.11 and OpenSSL 3.0. With Python 3.13 and OpenSSL 3.6 they cost
+1.0 ms, and 0.8 ms without session tickets, so servers send none.
