@@ -18,8 +18,8 @@ leans on the HTTP library keeping connections apart by server name, so a test as
 
 ## Joining
 The plan was a token with a hash of the authority's certificate. That needs one unverified connection to fetch the
-certificate, and so a second kind of TLS context. The token carries the certificate itself: it is about 700 characters in
-place of about 150, which matters little to something that is pasted. One token serves a whole lab, and fixes the lab.
+certificate, and so a second kind of TLS context. The token carries the certificate itself: it is about 670 characters
+long, which matters little to something that is pasted. One token serves a whole lab, and fixes the lab.
 
 The node writes its key before it asks, and the ledger binds the name to that key. So a join whose answer was lost can
 be repeated, and a second machine cannot take the name. Certificates never expire, since expiry would hand safety to the

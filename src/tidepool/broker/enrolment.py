@@ -34,7 +34,7 @@ def seed_new_pool(core: BrokerCore, folder: Folder) -> None:
 
 
 def enrolment_routes(
-    leadership: Leadership, folder: Folder, known_brokers: Callable[[], Mapping[str, Address]] = dict
+    leadership: Leadership, folder: Folder, known_brokers: Callable[[], Mapping[str, Address]]
 ) -> list[web.RouteDef]:
     keys = folder.pool_keys()
 
