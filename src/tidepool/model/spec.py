@@ -24,7 +24,7 @@ class Resources(Struct, frozen=True):
         return self.memory <= other.memory and self.disk <= other.disk and self.cores <= other.cores
 
 
-class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True, gc=False):
     command: tuple[str, ...]
     name: str = ""
     inputs: Bundle | None = None

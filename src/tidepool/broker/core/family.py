@@ -3,6 +3,8 @@
 import bisect
 from collections.abc import Iterable, Sequence
 
+from msgspec import Struct
+
 from tidepool.broker.core.directory import Demand
 from tidepool.broker.core.schema import Submission
 from tidepool.model.ids import JobId
@@ -42,18 +44,29 @@ def raised(
     return larger, time_limit and max(time_limit, limits.time_limit or 0)
 
 
-class Family:
-    __slots__ = ("_cursor", "counts", "number", "records", "removed", "stored_bytes", "submission", "tasks")
+class Family(Struct, eq=False, gc=False):
+    """Hidden from the cycle collector, whose pass over a million of them would stall the broker."""
 
-    def __init__(self, number: int, submission: Submission) -> None:
-        self.number = number
-        self.submission = submission
-        self.tasks = _tasks_of(submission)
-        self.records: dict[int, JobRecord | None] = {}  # None for a removed task
-        self.counts: dict[JobState, int] = {}  # the rest included
-        self.removed = 0
-        self.stored_bytes = 0  # of output and results
-        self._cursor = 0  # every task before this position has a record
+    number: int
+    submission: Submission
+    tasks: Sequence[int]
+    records: dict[int, JobRecord | None] = {}  # None for a removed task
+    recorded: dict[JobState, int] = {}  # how many of those are in each state
+    removed: int = 0
+    stored_bytes: int = 0  # of output and results
+    cursor: int = 0  # every task before this position has a record
+
+    @classmethod
+    def of(cls, number: int, submission: Submission) -> "Family":
+        return cls(number, submission, _tasks_of(submission))
+
+    @property
+    def counts(self) -> dict[JobState, int]:
+        """Of all its jobs, for each state that any is in."""
+        counts = {state: count for state, count in self.recorded.items() if count}
+        if self.rest_count:
+            counts[self.submission.rest] = counts.get(self.submission.rest, 0) + self.rest_count
+        return counts
 
     @property
     def is_array(self) -> bool:
@@ -80,9 +93,9 @@ class Family:
         return position < len(self.tasks) and self.tasks[position] == task
 
     def next_of_rest(self) -> int:
-        while self.tasks[self._cursor] in self.records:
-            self._cursor += 1
-        return self.tasks[self._cursor]
+        while self.tasks[self.cursor] in self.records:
+            self.cursor += 1
+        return self.tasks[self.cursor]
 
     def state_of(self, task: int) -> JobState | None:
         if task not in self.records:

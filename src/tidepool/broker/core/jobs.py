@@ -115,7 +115,7 @@ class Jobs:
         return "." in job and family.state_of(task_of(job)) is None
 
     def add(self, submission: Submission) -> Family:
-        family = Family(self._outbox.issue(SUBMISSION_COUNTER), submission)
+        family = Family.of(self._outbox.issue(SUBMISSION_COUNTER), submission)
         self._admit(family)
         self._count_rest(family, +1)
         self._outbox.put(Table.SUBMISSION.key(str(family.number)), submission)
@@ -182,7 +182,7 @@ class Jobs:
 
     def _load(self, snapshot: Snapshot) -> None:
         for name, submission in snapshot.rows(Table.SUBMISSION, Submission):
-            self._admit(Family(int(name), submission))
+            self._admit(Family.of(int(name), submission))
         orphans = []
         for job, value in sorted(snapshot.raw(Table.JOB).items()):
             family = self.families.get(submission_of(job))
@@ -225,12 +225,13 @@ class Jobs:
             family.removed += 1
 
     def _count_rest(self, family: Family, change: int) -> None:
-        if family.rest_count:
-            self._count_state(family, family.submission.rest, change * family.rest_count)
+        if count := family.rest_count:
+            self._count_state(family, family.submission.rest, change * count)
             if family.submission.rest is JobState.QUEUED:
                 self._line_up(family, family.demand(family.rest_limits[0]), REST, change)
 
     def _count_record(self, family: Family, task: int, record: JobRecord, change: int) -> None:
+        family.recorded[record.state] = family.recorded.get(record.state, 0) + change
         self._count_state(family, record.state, change)
         self._count_bytes(family, change * stored_bytes(record))
         if campus := looked_after_by(record):
@@ -244,9 +245,6 @@ class Jobs:
             self._line_up(family, family.demand(record.needs), task, change)
 
     def _count_state(self, family: Family, state: JobState, change: int) -> None:
-        family.counts[state] = family.counts.get(state, 0) + change
-        if not family.counts[state]:
-            del family.counts[state]
         self.portfolios[family.submission.user].counts[state] += change
         self.counts[state] += change
 

@@ -98,6 +98,10 @@ class Members:
         """May be repeated with the same key, and may then change the address. A name is never given twice."""
         _check_lab(member.role, member.lab)
         known = self._members.get(member.name)
+        if known and known.revoked:
+            raise TidepoolError(
+                Code.CONFLICT, f"{member.name} was revoked. Join under another name, in a new folder."
+            )
         if known and replace(known, address=member.address) != member:
             raise TidepoolError(
                 Code.CONFLICT, f"Another machine has enrolled as {member.name}. Join under another name."

@@ -89,7 +89,7 @@ class Sweep(Struct, frozen=True):
     limits: ReleaseRequest = ReleaseRequest()
 
 
-class Submission(Struct, frozen=True, omit_defaults=True):
+class Submission(Struct, frozen=True, omit_defaults=True, gc=False):
     """One job or one array. It stands for all of its jobs that have no record of their own yet."""
 
     user: UserName

@@ -43,8 +43,8 @@ class Viewer:
     def array(self, family: Family) -> JobView:
         submission = family.submission
         needs, time_limit = family.rest_limits
-        state = next(each for each in _PRECEDENCE if each in family.counts)
-        counts = {each: family.counts[each] for each in JobState if each in family.counts}
+        counts = {each: count for each in JobState if (count := family.counts.get(each))}
+        state = next(each for each in _PRECEDENCE if each in counts)
         reason = ", ".join(f"{count:,} {each}" for each, count in counts.items())
         if family.rest_count and submission.rest is JobState.QUEUED:
             reason += f"; {self._why_queued(family, needs)}"
