@@ -131,6 +131,7 @@ class Vaults:
             notary=self.notary,
             call=call,
             brokers=lambda: self.members,
+            replicated=lambda: len(self.members) >= 3,
             session=self.session(Role.BROKER, name),
         )
         self.awake[name] = asyncio.Event()

@@ -126,11 +126,12 @@ async def test_a_pool_grows_to_three_and_replaces_its_first_broker(one, tmp_path
     assert [set(one.blobs(name)) for name in ("b2", "b3", "b4")] == [everything] * 3
 
 
-async def test_a_write_that_a_running_broker_missed_is_made_up(three):
+@pytest.mark.parametrize("through", ["b1", "b3"])
+async def test_a_write_that_a_running_broker_missed_is_made_up(three, through):
     await three.catch_up()
     disk = three.running["b3"].replicas.disk
     disk.reserve = 1 << 60
-    [receipt] = await three.print(three.host(via=["b1"]), three.run_job(), b"late")
+    [receipt] = await three.print(three.host(via=[through]), three.run_job(), b"late")
     while not three.running["b1"].lagging():
         await three.running["b1"].catch_up.round(three.running["b1"].replicas)
     disk.reserve = 0
@@ -173,3 +174,11 @@ async def test_no_receipted_byte_is_lost_while_one_broker_at_a_time_fails(three,
     for name in ("b1", "b2"):
         await three.stop(name)
     assert await three.read("b3", job, head) == printed
+
+
+async def test_a_second_broker_holds_nothing_up_until_the_ledger_is_replicated(one):
+    job = one.run_job()
+    await one.start("b2")
+    await one.stop("b2")
+    [receipt] = await one.print(one.host(via=["b1"], patience=0), job, b"x")
+    assert holders(one, receipt.after.digest) == {"b1"}

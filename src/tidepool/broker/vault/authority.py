@@ -21,9 +21,10 @@ Call: TypeAlias = Callable[[Callable[[BrokerCore], Answer]], Awaitable[Answer]]
 
 
 class Authority:
-    def __init__(self, call: Call, peers: Peers) -> None:
+    def __init__(self, call: Call, peers: Peers, replicated: Callable[[], bool]) -> None:
         self._call = call
         self._peers = peers
+        self._replicated = replicated
         self._leader = peers.me
 
     async def answer(self, question: Question) -> Answer:
@@ -34,7 +35,7 @@ class Authority:
             if error.code is Code.UNAVAILABLE:
                 raise
             return Answer(refusal=Problem(error.code, error.message))
-        return replace(answer, brokers=dict(self._peers.brokers()))
+        return replace(answer, brokers=self._voters())
 
     async def ask(self, question: Question) -> Answer:
         """Every broker is asked until one answers, so a new leader is found as soon as it leads."""
@@ -55,6 +56,11 @@ class Authority:
         answer = await self.ask(question)
         assert answer.grant is not None
         return answer.grant, answer.brokers
+
+    def _voters(self) -> Brokers:
+        """While the ledger is on the leader alone, waiting for a second broker would only add outages."""
+        brokers, me = self._peers.brokers(), self._peers.me
+        return dict(brokers) if self._replicated() or me not in brokers else {me: brokers[me]}
 
     async def _keep_asking(self, name: str, way: Callable[[], Awaitable[Answer]]) -> Answer:
         while True:

@@ -10,16 +10,13 @@ import random
 import secrets
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING
 
 from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.peers import Listing, Peer
+from tidepool.broker.vault.replicas import Replicas
 from tidepool.broker.vault.shelf import Shelf
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Digest
-
-if TYPE_CHECKING:
-    from tidepool.broker.vault.replicas import Replicas
 
 ROUNDS_BETWEEN_FULL_COMPARISONS = 600
 MAX_NOTED_SHELVES = 100_000
@@ -38,29 +35,30 @@ class _Standing:
 
 
 class CatchUp:
-    def __init__(self) -> None:
-        self.run_id = secrets.token_hex(8)
+    def __init__(self, me: str) -> None:
+        self._me = me
+        self.run_id = secrets.token_hex(8)  # a new one has every peer compare in full
         self._standings: dict[str, _Standing] = {}
 
     def missed(self, name: str, shelf: Shelf) -> None:
-        if standing := self._standings.get(name):
+        """A peer that has not been met yet needs no note, since it will be compared in full."""
+        if name == self._me:
+            self.run_id = secrets.token_hex(8)
+        elif standing := self._standings.get(name):
             standing.level = False
             standing.missed.add(shelf)
             if len(standing.missed) > MAX_NOTED_SHELVES:
                 self._standings[name] = _Standing()
-        else:
-            # A peer not yet met is compared in full anyway. If it is this broker, the others now will be.
-            self.run_id = secrets.token_hex(8)
 
     def is_level(self, name: str) -> bool:
         return name in self._standings and self._standings[name].level
 
-    async def round(self, replicas: "Replicas") -> None:
+    async def round(self, replicas: Replicas) -> None:
         peers = replicas.peers.current()
         self._standings = {peer.name: self._standings.get(peer.name) or _Standing() for peer in peers}
         await asyncio.gather(*(self._level(replicas, peer, self._standings[peer.name]) for peer in peers))
 
-    async def _level(self, replicas: "Replicas", peer: Peer, standing: _Standing) -> None:
+    async def _level(self, replicas: Replicas, peer: Peer, standing: _Standing) -> None:
         missed: set[Shelf] = set()
         try:
             run = await peer.post("run", None, str)
@@ -106,7 +104,7 @@ def _listings(disk: Disk, shelves: Iterable[Shelf]) -> Iterator[Listing]:
         yield listing
 
 
-async def _push(replicas: "Replicas", peer: Peer, shelves: Iterable[Shelf]) -> None:
+async def _push(replicas: Replicas, peer: Peer, shelves: Iterable[Shelf]) -> None:
     listings = _listings(replicas.disk, shelves)
     while listing := await replicas.off_loop(lambda: next(listings, None)):
         lacking = await peer.post("compare", listing, list[list[Digest]])
@@ -122,7 +120,7 @@ async def _push(replicas: "Replicas", peer: Peer, shelves: Iterable[Shelf]) -> N
                     raise failure
 
 
-async def _push_one(replicas: "Replicas", peer: Peer, shelf: Shelf, digest: Digest) -> None:
+async def _push_one(replicas: Replicas, peer: Peer, shelf: Shelf, digest: Digest) -> None:
     try:
         blob = await replicas.read(shelf, digest)
     except TidepoolError as error:

@@ -63,16 +63,13 @@ class Replicas:
             raise TidepoolError(Code.UNAVAILABLE, f"A broker's disk failed: {error.strerror}.") from error
 
     async def write(self, shelf: Shelf, digest: Digest, blob: bytes, brokers: Brokers) -> None:
-        """Returns once a majority has synced the blob. The others go on without being waited for."""
-        sends = {peer.name: self._send(peer, shelf, digest, blob) for peer in self.peers.among(brokers)}
-        if self.peers.me in brokers:
-            sends[self.peers.me] = self.off_loop(self.disk.put, shelf, digest, blob)
-        tasks = [asyncio.create_task(self._noting_a_miss(name, shelf, send)) for name, send in sends.items()]
-        self._writes.update(tasks)
-        for task in tasks:
-            task.add_done_callback(self._writes.discard)
+        """Returns once a majority of `brokers` has synced the blob. The other writes go on meanwhile."""
+        everyone = self.peers.among({**self.peers.brokers(), **brokers})
+        sends = {peer.name: self._send(peer, shelf, digest, blob) for peer in everyone}
+        sends[self.peers.me] = self.off_loop(self.disk.put, shelf, digest, blob)
+        tasks = {name: self._start(name, shelf, send) for name, send in sends.items()}
         synced, troubles = 0, []
-        for outcome in asyncio.as_completed(tasks):
+        for outcome in asyncio.as_completed([tasks[name] for name in brokers]):
             if trouble := await outcome:
                 troubles.append(trouble)
             else:
@@ -156,6 +153,12 @@ class Replicas:
             raise too_slow from None
         finally:
             self._backlog[peer.name] -= charge
+
+    def _start(self, name: str, shelf: Shelf, write: Coroutine[Any, Any, None]) -> asyncio.Task[str]:
+        task = asyncio.create_task(self._noting_a_miss(name, shelf, write))
+        self._writes.add(task)
+        task.add_done_callback(self._writes.discard)
+        return task
 
     async def _noting_a_miss(self, name: str, shelf: Shelf, write: Coroutine[Any, Any, None]) -> str:
         """What went wrong, if anything."""

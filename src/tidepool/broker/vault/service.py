@@ -45,12 +45,16 @@ class Vault:
         call: Call,
         brokers: Callable[[], Mapping[str, Address]],
         session: aiohttp.ClientSession,
+        replicated: Callable[[], bool] = lambda: True,
     ) -> None:
-        """`call` is `Leadership.call`. `brokers` gives every current broker by name, this one included."""
+        """`call` is `Leadership.call`. `brokers` gives every current broker by name, this one included.
+
+        `replicated` says whether the ledger is spread over them, or still on this broker alone.
+        """
         self._notary = notary
         self.peers = Peers(name, brokers, session)
-        self.authority = Authority(call, self.peers)
-        self.catch_up = CatchUp()
+        self.authority = Authority(call, self.peers, replicated)
+        self.catch_up = CatchUp(name)
         self.replicas = Replicas(Disk(directory), self.peers, self.catch_up.missed)
         self._contents = Contents(self.replicas)
         self.collector = Collector(self.replicas, self._contents, self.authority)
