@@ -40,6 +40,8 @@ def decide(
 ) -> Found | Wait:
     """`rests` must all have held at one moment. `without` names brokers that are not to be waited for."""
     disks = {address: rest.disk for address, rest in rests.items() if rest.disk}
+    if not disks and any(address not in rests for address in answering):
+        return Wait("The ledger has no quorum. Waiting to compare disks with the other brokers.")
     if not disks:
         return Wait("No broker that answers has the ledger on its disk. Start the other brokers.")
 

@@ -80,12 +80,14 @@ class Keeper:
         return await self._try_cold_start()
 
     async def _join_if_welcome(self, cluster: Cluster, view: View | None) -> None:
-        if view and (self._peers.enrolled if view.disk.opened else self._me in view.disk.seats):
-            await self._join(cluster, view)
-        elif self._peers.enrolled:
+        if view is None or not (view.disk.opened or self._me in view.disk.seats):
             self._say("Waiting for the other brokers to open the ledger.")
-        else:
+        elif view.disk.opened and not self._peers.enrolled:
             self._say("This broker has been revoked. Stop it.")
+        elif any(member.learner and member.broker != self._me for member in view.members):
+            self._say("Waiting for another broker to catch up with the ledger, as only one can at a time.")
+        else:
+            await self._join(cluster, view)
 
     async def _join(self, cluster: Cluster, view: View) -> NoReturn:
         if former := view.member_at(self._me):
@@ -94,7 +96,7 @@ class Keeper:
         self._stand(Standing(running=True, generation=view.disk.generation))
         try:
             members = await cluster.add_learner(self._me)
-        except Unanswered:  # most likely another learner, as there can be only one at a time
+        except Unanswered:  # most likely another learner was quicker
             self._stand(Standing())
             raise
         names = ",".join(f"{_member_name(member.broker)}={member.peer_urls[0]}" for member in members)

@@ -1,0 +1,190 @@
+"""Real brokers are killed, paused, wiped and put back from old copies. Nothing acknowledged may be lost."""
+
+import threading
+
+import pytest
+
+from tidepool.broker.recovery import recover, start_without
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.spec import JobSpec
+
+
+def assert_refuses(pool, name, words):
+    with pool.client(name, patience=0) as client, pytest.raises(TidepoolError, match=words) as refusal:
+        client.submit(JobSpec(("true",)))
+    assert refusal.value.code is Code.UNAVAILABLE
+
+
+def submit_during(pool, fault):
+    stop = threading.Event()
+
+    def keep_submitting():
+        while not stop.is_set():
+            pool.submit(5)
+
+    load = threading.Thread(target=keep_submitting)
+    load.start()
+    try:
+        fault()
+    finally:
+        stop.set()
+        load.join()
+
+
+def test_a_lone_broker_keeps_what_it_acknowledged_through_kills(brokers):
+    pool = brokers(1)
+
+    def kill_twice():
+        for _ in range(2):
+            pool.wait_for_more_jobs()
+            pool.pool.kill("broker1")
+            pool.pool.start("broker1")
+
+    submit_during(pool, kill_twice)
+    pool.check_nothing_is_lost()
+
+
+def test_a_lone_broker_on_an_old_disk_halts_until_it_is_recovered(brokers):
+    pool = brokers(1, hosts=1)  # a controller is given stamps only for a campus that has hosts
+    pool.submit(3)
+    old = pool.photograph("broker1")
+    pool.pool.kill("broker1")
+    pool.pool.start("broker1")  # a new term, which the controller hears of and the old copy lacks
+    log = pool.folder("broker1").path / "node.log"
+    pool.eventually(lambda: log.read_text().count("has connected") >= 2)
+    with pool.client() as client:
+        lost = client.submit(JobSpec(("true",)))
+    pool.pool.kill("broker1")
+    pool.restore("broker1", old)
+    pool.pool.start("broker1")
+
+    pool.wait_until_it_says("broker1", "lost writes")
+    assert_refuses(pool, "broker1", "broker recover")
+    pool.eventually(lambda: "lost writes" in log.read_text())
+    recover(pool.folder("broker1"))
+    pool.submit(3)
+    pool.check_nothing_is_lost()
+    assert lost not in pool.acknowledged.values()
+
+
+def test_a_pool_grows_under_load_and_its_first_broker_is_then_not_special(brokers):
+    pool = brokers(1)
+    pool.submit(20)
+    before_growing = pool.photograph("broker1")
+    pool.grow(2)
+    pool.submit(5, "broker2")
+    submit_during(pool, lambda: pool.grow(3))
+    pool.pool.kill("broker1")
+    pool.submit(5)
+
+    pool.restore("broker1", before_growing)
+    pool.pool.start("broker1")
+    pool.eventually(lambda: (pool.folder("broker1").data / "ledger" / "etcd").exists())
+    pool.wait_until_ready()
+    pool.check_nothing_is_lost("broker1")
+
+
+def test_the_leader_is_killed_and_paused_under_load(brokers):
+    pool = brokers(3)
+
+    def faults():
+        for fault, repair in ((pool.pool.kill, pool.pool.start), (pool.pool.pause, pool.pool.resume)):
+            leader = pool.leader()
+            fault(leader)
+            pool.wait_for_more_jobs()
+            repair(leader)
+            pool.wait_until_ready()
+            pool.wait_for_more_jobs()
+
+    submit_during(pool, faults)
+    for name in pool.names:
+        pool.check_nothing_is_lost(name)
+
+
+@pytest.mark.parametrize("disk", ["old", "wiped"])
+def test_a_bad_disk_and_a_lagging_one_never_make_a_quorum(brokers, disk):
+    """Left to itself, etcd forms a quorum of these two and loses all 100 writes."""
+    pool = brokers(3)
+    old = pool.photograph("broker2")
+    pool.pool.pause("broker3")
+    pool.submit(100, "broker1", "broker2")
+    pool.pool.kill(*pool.names)
+    if disk == "old":
+        pool.restore("broker2", old)
+    else:
+        pool.pool.wipe("broker2")
+
+    pool.pool.start("broker2", "broker3")
+    pool.wait_until_it_says("broker3", "waits for broker1, ")
+    assert_refuses(pool, "broker3", "--without broker1")
+    pool.pool.start("broker1")
+    pool.wait_until_ready()
+    pool.check_nothing_is_lost()
+
+
+def test_the_pool_returns_by_itself_after_losing_power_under_load_with_one_disk_wiped(brokers):
+    pool = brokers(3)
+
+    def power_cut():
+        pool.eventually(lambda: len(pool.acknowledged) > 50)
+        leader = pool.leader()
+        pool.pool.kill(*pool.names)
+        pool.pool.wipe(leader)
+        pool.pool.start(*pool.names)
+
+    submit_during(pool, power_cut)
+    pool.wait_until_ready()
+    pool.check_nothing_is_lost()
+
+
+def test_two_empty_disks_need_an_administrators_word(brokers):
+    pool = brokers(3)
+    pool.submit(10)
+    pool.pool.kill(*pool.names)
+    pool.pool.wipe("broker1", "broker2")
+    pool.pool.start(*pool.names)
+    pool.wait_until_it_says("broker3", "The disks of broker1 and broker2 are empty")
+    start_without(pool.folder("broker3"), ["broker1", "broker2"])
+    pool.wait_until_ready()
+
+
+def test_a_broker_that_is_gone_for_good_is_given_up_and_replaced(brokers):
+    pool = brokers(3)
+    pool.submit(10)
+    pool.pool.kill(*pool.names)
+    pool.pool.start("broker2", "broker3")
+    pool.wait_until_it_says("broker2", "waits for broker1, ")
+    with pytest.raises(TidepoolError, match="not one of this pool's brokers"):
+        start_without(pool.folder("broker2"), ["broker9"])
+    start_without(pool.folder("broker2"), ["broker1"])
+    with pool.client() as client:
+        client.admin.revoke_member("broker1")
+
+    pool.grow(4)
+    pool.names.remove("broker1")
+    pool.wait_until_ready()
+    pool.pool.kill("broker2")
+    pool.submit(10)
+    pool.check_nothing_is_lost("broker4")
+
+
+def test_a_revoked_leader_stands_down(brokers):
+    pool = brokers(3)
+    revoked = pool.leader()
+    with pool.client() as client:
+        client.admin.revoke_member(revoked)
+    pool.wait_until_it_says(revoked, "revoked")
+    pool.names.remove(revoked)
+    pool.submit(5)
+    pool.check_nothing_is_lost()
+
+
+def test_a_dead_broker_is_not_waited_for_when_a_second_restarts(brokers):
+    pool = brokers(3)
+    pool.pool.kill("broker1")
+    logs = [pool.folder(name).path / "node.log" for name in pool.names]
+    pool.eventually(lambda: any("gave up its seat" in log.read_text() for log in logs))
+    pool.submit(10)
+    pool.pool.kill("broker2")
+    pool.pool.start("broker2")
+    pool.check_nothing_is_lost()
