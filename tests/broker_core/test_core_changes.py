@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from tests.broker_core.harness import NOTARY, Pool
+from tests.broker_core.harness import NOTARY, OFFER, Pool
 from tidepool.model import site_messages as site
 from tidepool.model.host_messages import AskTail, Holding, Tail
 from tidepool.model.job import Cause, Checkpoint, Ending, Head, JobState, Outcome, Output, Stream
@@ -137,6 +137,14 @@ def test_a_held_job_keeps_its_campus_only_to_have_its_copies_repaired(pool, job)
     pool.core.control.release("ada", job)
     assert pool.record(job).state is JobState.RESTORING
     assert pool.change(job, site.HandBack())
+
+
+def test_text_from_a_host_cannot_make_a_write_that_the_ledger_would_refuse(pool, job):
+    huge = "x" * 2_000_000
+    assert pool.claim(job, "north-a2", ticket=huge)
+    pool.report("north", "north-a2", offer=replace(OFFER, labels=(huge,)))
+    assert not pool.end(job, code=1, outcome=Outcome(Cause.EXITED, 1, huge))
+    assert max(map(len, pool.ledger.values())) < 10_000
 
 
 def test_a_note_cannot_end_a_job_or_be_repeated(pool, job):

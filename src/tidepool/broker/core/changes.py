@@ -11,6 +11,7 @@ from tidepool.broker.core.endings import Verdict
 from tidepool.broker.core.history import Histories
 from tidepool.broker.core.jobs import Jobs, looked_after_by
 from tidepool.broker.core.outbox import Outbox
+from tidepool.broker.core.schema import is_oversized
 from tidepool.broker.core.settings import Clock
 from tidepool.broker.core.storage import Storage
 from tidepool.broker.notary import Notary
@@ -78,6 +79,8 @@ class Changes:
         try:
             _check_standing(old, campus, change)
             new = self._decide(old, family.submission.spec, action)
+            if is_oversized(new):
+                raise RefusedError("the record would be too large")
         except RefusedError as refusal:
             self._outbox.send(campus, JobNews(old, answers=change.version, refusal=str(refusal)))
             return

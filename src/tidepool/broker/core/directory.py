@@ -12,7 +12,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from tidepool.broker.core.outbox import Outbox
-from tidepool.broker.core.schema import Snapshot, Table
+from tidepool.broker.core.schema import Snapshot, Table, is_oversized
 from tidepool.model.fleet import HostInfo, HostState, Offer, Room
 from tidepool.model.ids import CampusName, HostName, LabName
 from tidepool.model.spec import JobSpec, Resources
@@ -113,13 +113,15 @@ class Directory:
         return line
 
     def report(self, campus: CampusName, line: HostInfo) -> HostInfo | None:
-        """Takes in a controller's line, and returns it as corrected, or None if it is not that campus's."""
+        """Takes in a controller's line, and returns it as corrected, or None if it is refused."""
         known = self.lines.get(line.name)
         if known is None or known.campus != campus or HostState.REVOKED in (known.state, line.state):
             return None
         if (line.campus, line.lab) != (campus, known.lab) or line.offer is None:
             line = replace(line, campus=campus, lab=known.lab, offer=line.offer or known.offer)
-        if line.offer != known.offer:
+        if line.offer and line.offer != known.offer:
+            if is_oversized(line.offer):
+                return None
             self._outbox.boundary()
             self._outbox.put(Table.OFFER.key(line.name), line.offer)
         self._set(line)

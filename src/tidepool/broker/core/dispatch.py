@@ -73,17 +73,16 @@ class Dispatcher:
 
     def take_load(self, campus: CampusName, load: Load) -> None:
         intake = self.intakes[campus]
-        more_restores = load.waiting_restores > intake.load.waiting_restores
         intake.load = load
         intake.link_strain = _link_strain(campus, load)
         while len(intake.unseen) > max(0, intake.dispatched - load.jobs_seen):
             intake.unseen.popleft()
         intake.ripening = min(intake.ripening, intake.openings)
         intake.ripe = min(intake.ripe, intake.openings)
-        if more_restores and self._ripens_at is None:
-            self._begin_period(keep_ripened=False)
-        elif not self.waiting_restores:
+        if not self.waiting_restores:
             self._ripens_at = None
+        elif self._ripens_at is None:
+            self._begin_period(keep_ripened=False)
         self.wake()
 
     def handed_back(self, campus: CampusName, demand: Demand) -> None:

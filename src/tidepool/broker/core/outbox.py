@@ -130,8 +130,8 @@ class Outbox:
             stamp.sequence,
             f"The broker has stopped, because its ledger has lost writes: a node showed it write "
             f"{stamp.sequence} of term {stamp.term}, which the ledger lacks. It may be on an old or restored "
-            "disk. Put the newest ledger back, or accept the loss: stop the brokers and run "
-            "`tidepool broker recover`.",
+            "disk. Put the newest ledger back, or accept the loss by running `tidepool broker recover DIR` "
+            "on a broker.",
         )
         self.put(Table.HALT.key(ONLY), self.halt)
         self._post.clear()

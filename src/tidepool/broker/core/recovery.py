@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from tidepool.broker.core import transitions
 from tidepool.broker.core.jobs import SUBMISSION_COUNTER
-from tidepool.broker.core.schema import ONLY, Floors, Halt, Snapshot, Table
+from tidepool.broker.core.schema import MAX_REPORTED_BYTES, ONLY, Floors, Halt, Snapshot, Table
 from tidepool.broker.core.storage import UPLOAD_COUNTER
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job import FINAL_STATES, JobRecord, JobState
@@ -20,7 +20,7 @@ from tidepool.model.job import FINAL_STATES, JobRecord, JobState
 SEQUENCES_PER_ERA = 10**12
 NUMBERS_PER_ERA = 10**9
 EPOCHS_PER_ERA = 10**6
-RECORDS_PER_BATCH = 100  # a record takes at most 10 KiB
+RECORDS_PER_BATCH = (900 << 10) // MAX_REPORTED_BYTES
 REASON = "the ledger was recovered after losing writes"
 
 

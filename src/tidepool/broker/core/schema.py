@@ -17,6 +17,7 @@ from tidepool.model.views import ReleaseRequest
 
 T = TypeVar("T")
 
+MAX_REPORTED_BYTES = 32 << 10  # of a job record or an offer, which hold text from hosts
 FORMAT_KEY = "format"
 ONLY = "pool"  # the name of the row in a table that has just one
 
@@ -101,6 +102,11 @@ class Submission(Struct, frozen=True, omit_defaults=True, gc=False):
     rest: JobState = JobState.QUEUED  # of the jobs without a record
     limits: ReleaseRequest | None = None  # that those were released with
     sweep: Sweep | None = None  # begun on its records, which may take many batches
+
+
+def is_oversized(row: Struct) -> bool:
+    """A write that the ledger cannot take would depose every leader that tried it."""
+    return len(msgspec.msgpack.encode(row)) > MAX_REPORTED_BYTES
 
 
 class Snapshot:
