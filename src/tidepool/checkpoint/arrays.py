@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import importlib
 import os
+from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
@@ -30,10 +31,9 @@ __all__ = ["BLOCK", "BLOCK_PAGES", "PAGE", "Array", "np"]
 PAGE = 4096  # the unit of comparing, storing and sending
 BLOCK_PAGES = 16
 BLOCK = PAGE * BLOCK_PAGES  # the unit of hashing
-MAX_THREADS = 4
+_ITEMS_PER_THREAD = 8  # fewer do not pay for starting it
 
 Item = TypeVar("Item")
-Result = TypeVar("Result")
 
 
 def to_masks(flags: Array) -> Array:
@@ -45,6 +45,12 @@ def to_flags(masks: Array) -> Array:
     """Each 16-bit mask to a row of sixteen flags."""
     octets = np.ascontiguousarray(masks, "<u2").view(np.uint8)
     return np.unpackbits(octets, bitorder="little").view(bool).reshape(-1, BLOCK_PAGES)
+
+
+def block_pages(blocks: Array) -> Array:
+    """For each block of a file or group of the heap, the numbers of its sixteen pages."""
+    pages: Array = blocks[:, None] * BLOCK_PAGES + np.arange(BLOCK_PAGES, dtype=blocks.dtype)
+    return pages
 
 
 def equal_runs(values: Array) -> Iterator[tuple[int, int]]:
@@ -77,10 +83,30 @@ def find(haystack: Array, needles: Array, order: Array | None = None) -> Array:
     return np.where(haystack[found] == needles, found, -1)
 
 
-def in_parallel(work: Callable[[Item], Result], items: Sequence[Item]) -> list[Result]:
-    """Results in order. Even after an error, no call is still running when this returns."""
-    threads = min(MAX_THREADS, len(os.sched_getaffinity(0)), len(items) // 2)
-    if threads < 2:
-        return [work(item) for item in items]
-    with ThreadPoolExecutor(threads, "checkpoint") as pool:
-        return list(pool.map(work, items))
+def in_parallel(work: Callable[[Item], object], items: Sequence[Item], max_threads: int) -> None:
+    """Even after an error, no call is still running when this returns.
+
+    Handing over the interpreter's lock is dear, so `work` should be a few long calls that release it.
+    """
+    pending = deque(items)
+
+    def drain() -> None:
+        try:
+            while True:
+                try:
+                    item = pending.popleft()
+                except IndexError:
+                    return
+                work(item)
+        finally:
+            pending.clear()
+
+    helpers = min(max_threads, len(os.sched_getaffinity(0)), len(items) // _ITEMS_PER_THREAD) - 1
+    if helpers < 1:
+        drain()
+        return
+    with ThreadPoolExecutor(helpers, "checkpoint") as pool:
+        helping = [pool.submit(drain) for _ in range(helpers)]
+        drain()
+        for helper in helping:
+            helper.result()

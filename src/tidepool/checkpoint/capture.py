@@ -21,6 +21,8 @@ from tidepool.checkpoint.arrays import (
     BLOCK_PAGES,
     PAGE,
     Array,
+    batches,
+    block_pages,
     consecutive_runs,
     find,
     in_parallel,
@@ -36,9 +38,10 @@ from tidepool.checkpoint.manifest import (
     Kind,
     place_keys,
 )
-from tidepool.checkpoint.version import Draft, Reader, Table
+from tidepool.checkpoint.version import Draft, Reader, Table, gets_new_home
 
-CHUNK_BLOCKS = 32  # compared at a time, by one thread
+CHUNK_BLOCKS = 30  # compared at a time by one thread
+_THREADS = 2
 _CHUNK_PAGES = CHUNK_BLOCKS * BLOCK_PAGES
 _KINDS = {
     stat.S_IFDIR: Kind.DIRECTORY,
@@ -51,7 +54,7 @@ _ZEROS = bytes(PAGE)
 
 def warm_up() -> None:
     """Imports numpy, which takes ten times as long as a small pause."""
-    np.zeros(1).any()
+    np.unique(np.zeros(1))
 
 
 class Base:
@@ -172,7 +175,9 @@ class Scan:
         blocks = self._inherit(owners, formers, positions)
         given = np.arange(BLOCK_PAGES) < page_counts[:, None]
         blocks.table.slots[~given] = 0
-        self._compare(blocks.table, pages, given)
+        differs = np.empty(len(pages), bool)
+        self._compare(blocks.table.slots[given], pages, differs)
+        self._keep(blocks.table, pages, given, differs)
         self.blocks.append(blocks)
 
     def _compare_large_file(self, descriptor: int, index: int, former: int, size: int) -> None:
@@ -183,16 +188,30 @@ class Scan:
             former = self.base.nearest_in_size(size)
         positions = self._data_positions(descriptor, size)
         blocks = self._inherit(np.full(len(positions), index), np.full(len(positions), former), positions)
-        every_page = np.ones((CHUNK_BLOCKS, BLOCK_PAGES), bool)
+        differs = np.ones((len(positions), BLOCK_PAGES), bool)
 
         def compare_chunk(start: int) -> None:
             rows = slice(start, start + CHUNK_BLOCKS)
-            pages = _read_blocks(descriptor, size, positions[rows], self._buffer("new"))
-            table = Table(blocks.table.slots[rows], blocks.table.homes[rows])
-            self._compare(table, pages, every_page[: len(table.homes)])
+            pages = _read_runs(descriptor, size, positions[rows], BLOCK, self._buffer("new"))
+            self._compare(blocks.table.slots[rows].reshape(-1), pages, differs[rows].reshape(-1))
 
-        in_parallel(compare_chunk, range(0, len(positions), CHUNK_BLOCKS))
+        chunks = np.unique(np.flatnonzero(blocks.sources >= 0) // CHUNK_BLOCKS) * CHUNK_BLOCKS
+        in_parallel(compare_chunk, chunks.tolist(), _THREADS)
+        self._copy_out(descriptor, size, blocks, differs)
         self.blocks.append(blocks)
+
+    def _copy_out(self, descriptor: int, size: int, blocks: Blocks, differs: Array) -> None:
+        """Reads the changed pages again, which is cheaper than having the comparing threads keep them."""
+        counts = differs.sum(axis=1, dtype=np.int8)
+        changed = np.flatnonzero(counts)
+        for rows in batches(changed, counts[changed], 2 * _CHUNK_PAGES, 2 * _CHUNK_PAGES):
+            table, flags = blocks.table.take(rows), differs[rows]
+            present = flags | (table.slots != 0)
+            given = flags | present & gets_new_home(table.homes, present.sum(axis=1), counts[rows])[:, None]
+            places = block_pages(blocks.positions[rows].astype(np.int64))[given]
+            pages = _read_runs(descriptor, size, places, PAGE, self._buffer("out", len(places)))
+            self._keep(table, pages, given, flags[given])
+            blocks.table.put(rows, table)
 
     def _data_positions(self, descriptor: int, size: int) -> Array:
         """The blocks that are not wholly in a hole."""
@@ -226,41 +245,48 @@ class Scan:
         sources = find(reader.manifest.places, place_keys(formers, positions))
         return Blocks(owners, positions, sources, reader.table.take(sources))
 
-    def _compare(self, table: Table, pages: Array, given: Array) -> None:
-        """Updates `table`, which comes from the base, to describe `pages`."""
-        slots = table.slots[given]
-        words = pages.view(np.uint64)
-        if slots.any():
-            former = self.draft.file.read(slots, self._buffer("former"))
-            differs = (words != former.view(np.uint64)).any(axis=1)
-        else:
-            differs = np.ones(len(slots), bool)
-        # Zeros are never taken for unchanged, since a page that the disk has lost reads as zeros too.
-        zeros = (words[:, 0] | words[:, PAGE // 16] | words[:, -1]) == 0
-        if zeros.any():
-            zeros[zeros] = ~words[zeros].any(axis=1)
-            slots[zeros] = 0
-            table.slots[given] = slots
-            differs &= ~zeros
-        if differs.any():
-            changed = np.zeros_like(given)
-            changed[given] = differs
+    def _compare(self, slots: Array, pages: Array, differs: Array) -> None:
+        """Sets `differs` for the pages that are not what `slots` hold."""
+        former = self.draft.file.read(slots, self._buffer("former", len(slots)))
+        (pages.view(np.uint64) != former.view(np.uint64)).any(axis=1, out=differs)
+        # Stored zeros are never taken for unchanged, since a page that the disk has lost reads as zeros too.
+        differs |= _are_zeros(former, among=slots != 0)
+
+    def _keep(self, table: Table, pages: Array, given: Array, differs: Array) -> None:
+        """Updates `table`, which comes from the base, to describe `pages`, which are those in `given`."""
+        zeros = _are_zeros(pages, among=differs)
+        table.slots[given] *= ~zeros
+        changed = np.zeros_like(given)
+        changed[given] = differs & ~zeros
+        if changed.any():
             self.draft.store(table, pages, given, changed)
 
-    def _buffer(self, use: str) -> Array:
+    def _buffer(self, use: str, pages: int = 0) -> Array:
+        """Each thread reuses its own, because touching new memory costs as much as comparing it."""
         buffers: dict[str, Array] = vars(self._buffers)
-        if use not in buffers:
-            buffers[use] = np.empty((_CHUNK_PAGES, PAGE), np.uint8)
+        if use not in buffers or len(buffers[use]) < pages:
+            buffers[use] = np.empty((max(pages + BLOCK_PAGES, _CHUNK_PAGES), PAGE), np.uint8)
         return buffers[use]
 
 
-def _read_blocks(descriptor: int, size: int, positions: Array, buffer: Array) -> Array:
+def _are_zeros(pages: Array, among: Array) -> Array:
+    words = pages.view(np.uint64)
+    zeros: Array = among & (words[:, 0] == 0)
+    if zeros.any():
+        zeros &= (words[:, PAGE // 16] | words[:, -1]) == 0
+        zeros[zeros] = ~words[zeros].any(axis=1)
+    return zeros
+
+
+def _read_runs(descriptor: int, size: int, places: Array, unit: int, buffer: Array) -> Array:
+    """Reads the units at those places in a file, as pages. What lies past its end is zeros."""
     content = buffer.reshape(-1)
-    for start, stop in consecutive_runs(positions):
-        offset = int(positions[start]) * BLOCK
-        part = content[start * BLOCK : stop * BLOCK]
-        length = os.preadv(descriptor, [part.data], offset)
-        if length != min(len(part), size - offset):
-            raise OSError("A file changed while it was being read")
-        part[length:] = 0
-    return buffer[: len(positions) * BLOCK_PAGES]
+    view, starts = content.data, places.tolist()
+    for start, stop in consecutive_runs(places):
+        offset, wanted = starts[start] * unit, (stop - start) * unit
+        length = os.preadv(descriptor, [view[start * unit : stop * unit]], offset)
+        if length < wanted:
+            if length != max(size - offset, 0):
+                raise OSError("A file changed while it was being read")
+            content[start * unit + length : stop * unit] = 0
+    return buffer[: len(places) * unit // PAGE]

@@ -9,13 +9,14 @@ from contextlib import ExitStack, closing
 from functools import partial
 from pathlib import Path
 
-from tidepool.checkpoint.arrays import BLOCK_PAGES, PAGE, Array, consecutive_runs, in_parallel, np
+from tidepool.checkpoint.arrays import PAGE, Array, block_pages, consecutive_runs, in_parallel, np
 from tidepool.checkpoint.heap import write_all
 from tidepool.checkpoint.manifest import Entry, Kind
 from tidepool.checkpoint.tree import Cursor, remove_tree
 from tidepool.checkpoint.version import READ_PAGES, Reader
 from tidepool.model.errors import Code, TidepoolError
 
+_THREADS = 2  # one hashes while the other writes; the kernel lets only one write to a file at a time
 _CREATE = os.O_WRONLY | os.O_CREAT | os.O_EXCL | os.O_NOFOLLOW
 
 
@@ -90,15 +91,14 @@ class _Builder:
             else:
                 os.ftruncate(descriptor, entry.size)
                 batches = self._reader.batches(np.arange(first, self._next_row))
-                in_parallel(partial(self._write_rows, descriptor, entry.size), batches)
+                in_parallel(partial(self._write_rows, descriptor, entry.size), batches, _THREADS)
             self._set_metadata(entry, descriptor)
         finally:
             os.close(descriptor)
 
     def _write_rows(self, descriptor: int, size: int, rows: Array) -> None:
         pages = self._reader.read(rows)
-        first_pages = self._manifest.positions[rows].astype(np.int64) * BLOCK_PAGES
-        places = (first_pages[:, None] + np.arange(BLOCK_PAGES))[self._manifest.present(rows)]
+        places = block_pages(self._manifest.positions[rows].astype(np.int64))[self._manifest.present(rows)]
         for start, stop in consecutive_runs(places):
             offset = int(places[start]) * PAGE
             write_all(descriptor, pages[start:stop].reshape(-1).data[: size - offset], offset)

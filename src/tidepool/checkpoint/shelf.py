@@ -16,7 +16,7 @@ from enum import Enum
 from pathlib import Path
 
 from tidepool import durable
-from tidepool.checkpoint.arrays import Array, find, np
+from tidepool.checkpoint.arrays import Array, block_pages, find, np
 from tidepool.checkpoint.errors import BadCopy, NoCopy
 from tidepool.checkpoint.heap import Claim, Heap
 from tidepool.checkpoint.manifest import Manifest
@@ -26,7 +26,6 @@ from tidepool.checkpoint.version import (
     Draft,
     Reader,
     Table,
-    home_slots,
     read_record,
     record_bytes,
     write_record,
@@ -243,7 +242,7 @@ class Shelf:
 
 def _moves(table: Table) -> tuple[Array, Array]:
     """The slots that are away from home, in order, and a distinct home slot for each."""
-    homes = home_slots(table.homes)
+    homes = block_pages(table.homes)
     away = (table.slots != homes) & (table.slots != 0) & (table.homes != 0)[:, None]
     targets, first = np.unique(homes[away], return_index=True)
     sources, first = np.unique(table.slots[away][first], return_index=True)

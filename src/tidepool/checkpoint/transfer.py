@@ -137,7 +137,10 @@ async def _conversation(
     except TransferError:
         raise
     except (TidepoolError, OSError) as error:  # which include ConnectionError and TimeoutError
-        faults = {NoRoom: TransferFault.FULL, source_is_to_blame: TransferFault.BAD_SOURCE}
+        faults: dict[type, TransferFault] = {
+            NoRoom: TransferFault.FULL,
+            source_is_to_blame: TransferFault.BAD_SOURCE,
+        }
         fault = next((its for kind, its in faults.items() if isinstance(error, kind)), TransferFault.BROKEN)
         reason = str(error)[:1000] or "The other end fell silent or went away."
         with suppress(OSError):

@@ -14,13 +14,13 @@ import msgspec
 from blake3 import blake3
 
 from tidepool import durable
-from tidepool.checkpoint.arrays import BLOCK_PAGES, PAGE, Array, batches, in_parallel, np
+from tidepool.checkpoint.arrays import BLOCK_PAGES, PAGE, Array, batches, block_pages, np
 from tidepool.checkpoint.errors import BadCopy
 from tidepool.checkpoint.heap import Claim, Heap
 from tidepool.checkpoint.manifest import DIGEST_BYTES, Manifest
 from tidepool.checkpoint.room import Reservation, Room
 
-READ_PAGES = 512  # at a time, by one thread
+READ_PAGES = 256  # at a time, by one thread
 _REWRITE_PAGES = BLOCK_PAGES // 2  # from here on, writing a block anew is no dearer than folding it later
 _ALLOCATE_GROUPS = 1024  # at a time; it costs no disk
 
@@ -114,7 +114,8 @@ class Reader(Lease):
         return list(batches(rows, self.manifest.page_counts[rows], READ_PAGES, READ_PAGES))
 
     def verify(self) -> None:
-        in_parallel(lambda rows: len(self.read(rows)), self.batches(np.arange(len(self.manifest))))
+        for rows in self.batches(np.arange(len(self.manifest))):
+            self.read(rows)
 
 
 class Draft(Lease):
@@ -155,7 +156,7 @@ class Draft(Lease):
             table.slots[loose] = self._take_loose_slots(int(loose.sum()))
         if len(groups):
             table.homes[rehomed] = groups
-            table.slots[at_home] = home_slots(groups)[present[rehomed]]
+            table.slots[at_home] = block_pages(groups)[present[rehomed]]
         chosen = written[given]
         self.file.write(table.slots[written], pages if chosen.all() else pages[chosen])
 
@@ -168,7 +169,7 @@ class Draft(Lease):
 
     def _take_loose_slots(self, count: int) -> Array:
         if len(self._loose_slots) < count:
-            more = home_slots(self._take_groups(max(count // BLOCK_PAGES + 1, 64)))
+            more = block_pages(self._take_groups(max(count // BLOCK_PAGES + 1, 64)))
             self._loose_slots = np.concatenate([self._loose_slots, more.reshape(-1)])
         slots, self._loose_slots = self._loose_slots[:count], self._loose_slots[count:]
         return slots
@@ -178,8 +179,3 @@ def gets_new_home(homes: Array, present_pages: Array, changed_pages: Array) -> A
     outgrown = (homes == 0) & (present_pages >= _REWRITE_PAGES) & (changed_pages > 0)
     rehomed: Array = (changed_pages >= _REWRITE_PAGES) | outgrown
     return rehomed
-
-
-def home_slots(groups: Array) -> Array:
-    slots: Array = groups[:, None] * BLOCK_PAGES + np.arange(BLOCK_PAGES, dtype=groups.dtype)
-    return slots
