@@ -1,0 +1,79 @@
+"""python -m drills.simulator SCENARIO.toml"""
+
+import gc
+import json
+import tomllib
+from pathlib import Path
+from typing import Any, TypeVar
+
+import click
+import msgspec
+
+from drills.scenario import read_scenario
+from drills.simulator.costs import Costs
+from drills.simulator.figures import HOUR, play
+from drills.simulator.pool import Pool
+from tidepool.config.fleet_file import read_fleet
+from tidepool.model.errors import TidepoolError
+from tidepool.model.units import parse_duration
+from tidepool.policy.tuning import Tuning
+
+FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
+Settings = TypeVar("Settings", Tuning, Costs)
+
+
+@click.command()
+@click.argument("scenario_file", type=FILE)
+@click.option("--seed", default=1)
+@click.option("--fleet", type=FILE, help="A fleet file to use in place of the scenario's campuses.")
+@click.option("--running", type=int, help="How many jobs to keep in the pool.")
+@click.option("--duration", help="Of submissions and faults, such as 1d.")
+@click.option("--drain/--no-drain", default=True, help="Whether to go on until the jobs have finished.")
+@click.option("--tune", multiple=True, metavar="KEY=VALUE", help="Change one of the controllers' figures.")
+@click.option("--cost", multiple=True, metavar="KEY=VALUE", help="Change how long a desktop takes.")
+@click.option("--out", type=click.Path(path_type=Path), help="Write every figure there, hour by hour too.")
+def main(
+    scenario_file: Path,
+    seed: int,
+    fleet: Path | None,
+    running: int | None,
+    duration: str | None,
+    drain: bool,
+    tune: tuple[str, ...],
+    cost: tuple[str, ...],
+    out: Path | None,
+) -> None:
+    """Simulate a scenario with Tidepool's own cores, and print its figures."""
+    replace = msgspec.structs.replace
+    try:
+        scenario = read_scenario(scenario_file)
+        if fleet:
+            scenario = replace(scenario, campuses=read_fleet(fleet).campuses, faults=())
+        if running:
+            scenario = replace(scenario, load=replace(scenario.load, running=running, backlog=None))
+        if duration:
+            scenario = replace(scenario, duration=parse_duration(duration))
+        pool = Pool(scenario, seed, _with(Tuning, tune), _with(Costs, cost))
+    except (TidepoolError, msgspec.ValidationError, tomllib.TOMLDecodeError) as error:
+        raise click.ClickException(str(error)) from None
+    gc.freeze()
+    gc.set_threshold(200_000)
+    found = play(pool, scenario, drain=drain, each_hour=lambda now: click.echo(f"{now / HOUR:g} h", err=True))
+    if out:
+        out.write_text(json.dumps(found))
+    del found["hours"]
+    click.echo(json.dumps(_rounded(found), indent=1))
+
+
+def _with(kind: type[Settings], changes: tuple[str, ...]) -> Settings:
+    return msgspec.convert(tomllib.loads("\n".join(changes)), kind)
+
+
+def _rounded(value: Any) -> Any:
+    if isinstance(value, dict):
+        return {key: _rounded(inner) for key, inner in value.items()}
+    return round(value, 3) if isinstance(value, float) else value
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,65 @@
+"""What became of each job's time, kept from outside whichever policy runs it."""
+
+from dataclasses import dataclass, field
+from enum import StrEnum
+
+from drills.trace import Batch, Task
+
+
+class Part(StrEnum):
+    PAUSES = "pauses"
+    REDONE = "redone work"
+    DETECTION = "detection"
+    SLOT = "waiting for a slot"
+    FETCHING = "fetching"
+    PREPARING = "preparing"
+    STRANDED = "stranded"
+    HOST_PAUSED = "host paused"
+    ENDS = "start and end"
+
+
+@dataclass(slots=True, eq=False)
+class Account:
+    batch: Batch
+    task: Task
+    submitted_at: float
+    eligible_at: float | None = None
+    finished_at: float | None = None
+    kept: float = 0.0  # seconds of work; brought up to date when a run stops or is cut short
+
+
+@dataclass(slots=True)
+class Restore:
+    cause: str  # of the outage, or "move"
+    outage_at: float
+    down_seconds: float
+    redone_seconds: float
+    stranded: bool
+
+
+@dataclass(slots=True)
+class Hour:
+    lost: dict[Part, float] = field(default_factory=lambda: dict.fromkeys(Part, 0.0))
+    job_seconds: float = 0.0
+    busy: dict[str, float] = field(default_factory=dict)  # by campus, in slot seconds
+    lent: dict[str, float] = field(default_factory=dict)
+    link_use: dict[str, float] = field(default_factory=dict)  # mean, over the budget
+
+
+class Accounts:
+    def __init__(self) -> None:
+        self.jobs: list[Account] = []
+        self.restores: list[Restore] = []
+        self.exposures: list[tuple[str, float, float]] = []  # cause, when, seconds until two labs again
+        self.hours: list[Hour] = []
+        self.saves = 0
+        self.kept_in_window = 0.0  # job seconds, up to the end of submissions
+
+    def hour(self, now: float) -> Hour:
+        index = int(now // 3600)
+        while len(self.hours) <= index:
+            self.hours.append(Hour())
+        return self.hours[index]
+
+    def lose(self, part: Part, seconds: float, now: float) -> None:
+        self.hour(now).lost[part] += seconds

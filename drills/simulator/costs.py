@@ -1,0 +1,31 @@
+"""How long a desktop takes over its work. docs/simulator.md says where each figure was measured."""
+
+from msgspec import Struct
+
+GB = 1 << 30
+
+
+class Costs(Struct, frozen=True, forbid_unknown_fields=True):
+    pause_floor: float = 0.004
+    pause_per_gb_of_state: float = 0.125
+    pause_per_gb_changed: float = 0.5
+    seal_floor: float = 0.02  # hashing, encoding, a sync and the output's upload
+    seal_per_gb_of_state: float = 0.2
+    transfer_floor: float = 0.03  # a handshake, and the receiver's sync
+    verify_per_gb_of_state: float = 0.2
+    start_floor: float = 0.08
+    agent_start: float = 1.0
+
+    def pause(self, state: float, changed: float) -> float:
+        return (
+            self.pause_floor + (self.pause_per_gb_of_state * state + self.pause_per_gb_changed * changed) / GB
+        )
+
+    def seal(self, state: float, changed: float, disk_rate: float) -> float:
+        return self.seal_floor + max(self.seal_per_gb_of_state * state / GB, changed / disk_rate)
+
+    def verify(self, state: float) -> float:
+        return self.transfer_floor + self.verify_per_gb_of_state * state / GB
+
+    def restore(self, state: float, disk_rate: float) -> float:
+        return self.start_floor + state / disk_rate

@@ -1,0 +1,147 @@
+"""Turns a simulation's accounts into the figures that are reported, whichever policy it ran."""
+
+from collections.abc import Callable, Iterable
+from math import ceil
+from operator import mul
+from typing import Any, Protocol
+
+from drills.scenario import Scenario
+from drills.simulator.accounts import Account, Accounts, Part
+from drills.simulator.wires import Wires
+
+HOUR = 3600.0
+LENGTH_CLASSES = ((0, 4), (4, 12), (12, 1000))  # in hours
+EVERYDAY_CAUSES = ("churn", "pause", "class-change", "move")
+
+
+class Simulation(Protocol):
+    accounts: Accounts
+    wires: Wires
+
+    @property
+    def unfinished(self) -> int: ...
+
+    def run(self, until: float) -> None:
+        """Carry on to that time, and bring every account's `kept` up to date."""
+
+
+def play(
+    simulation: Simulation, scenario: Scenario, *, drain: bool, each_hour: Callable[[float], object]
+) -> dict[str, Any]:
+    """Without `drain` the run stops with the submissions, and an unfinished job counts as far as it got."""
+    accounts, wires = simulation.accounts, simulation.wires
+    end = scenario.duration + (scenario.drain if drain else 0.0)
+    now, carried = 0.0, dict.fromkeys([*wires.labs, *wires.uplinks], 0.0)
+    while now < end and (now < scenario.duration or simulation.unfinished):
+        began, now = now, min((now // HOUR + 1) * HOUR, scenario.duration if now < scenario.duration else end)
+        simulation.run(now)
+        wires.read_meters(now)
+        for wire, before in carried.items():
+            accounts.hour(began).link_use[wire.name] = (wire.carried - before) / (now - began) / wire.budget
+            carried[wire] = wire.carried
+        if now == scenario.duration:
+            accounts.kept_in_window = sum(account.kept for account in accounts.jobs)
+        each_hour(now)
+    return figures(accounts, wires, scenario, now, drain)
+
+
+def figures(
+    accounts: Accounts, wires: Wires, scenario: Scenario, now: float, drained: bool
+) -> dict[str, Any]:
+    jobs = [
+        job for job in accounts.jobs if drained or (job.eligible_at is not None and job.eligible_at < now)
+    ]
+    weights = [job.task.length if drained else end_of(job, now) - (job.eligible_at or 0.0) for job in jobs]
+    shares = [lost_share(job, now, drained) for job in jobs]
+    finished = [
+        (job.task.length / HOUR, share)
+        for job, share in zip(jobs, shares, strict=True)
+        if drained or job.finished_at
+    ]
+    job_seconds = sum(hour.job_seconds for hour in accounts.hours)
+    window = accounts.hours[: ceil(scenario.duration / HOUR)]
+    kept_hours = sum(job.kept for job in accounts.jobs) / HOUR
+    return {
+        "jobs": len(jobs),
+        "unfinished": sum(job.finished_at is None for job in jobs),
+        "lost_percent": 100 * sum(map(mul, weights, shares)) / sum(weights),
+        "lost_percent_p99_by_hours": {
+            f"{low}-{high}": percentile((100 * share for hours, share in finished if low <= hours < high), 99)
+            for low, high in LENGTH_CLASSES
+        },
+        "lost_percent_by_part": {
+            part.value: 100 * sum(hour.lost[part] for hour in accounts.hours) / job_seconds for part in Part
+        },
+        "goodput_percent": 100 * accounts.kept_in_window / sum(sum(hour.lent.values()) for hour in window),
+        "uplink_mb_per_kept_hour": sum(wire.carried for wire in wires.uplinks[::2])
+        / 1e6
+        / max(kept_hours, 1e-9),
+        "saves": accounts.saves,
+        "restores": {
+            cause: restores_after(accounts, cause) for cause in sorted({r.cause for r in accounts.restores})
+        },
+        "balance": balance(accounts, scenario),
+        "worst_link_use": {
+            "labs": max(wire.worst for wire in wires.labs),
+            "uplinks": max(wire.worst for wire in wires.uplinks),
+        },
+        "hours": [
+            {
+                "lost_percent": {
+                    part.value: 100 * lost / hour.job_seconds for part, lost in hour.lost.items()
+                },
+                "lab_use": [hour.link_use.get(wire.name, 0.0) for wire in wires.labs],
+                "uplink_use": [hour.link_use.get(wire.name, 0.0) for wire in wires.uplinks],
+            }
+            for hour in window
+            if hour.job_seconds
+        ],
+    }
+
+
+def end_of(job: Account, now: float) -> float:
+    return now if job.finished_at is None else job.finished_at
+
+
+def lost_share(job: Account, now: float, drained: bool) -> float:
+    if job.eligible_at is None or (drained and job.finished_at is None):
+        return 1.0
+    return 1 - job.kept / (end_of(job, now) - job.eligible_at)
+
+
+def restores_after(accounts: Accounts, cause: str) -> dict[str, float | None]:
+    restores = [restore for restore in accounts.restores if restore.cause == cause]
+    found: dict[str, float | None] = {
+        "count": len(restores),
+        "stranded": sum(restore.stranded for restore in restores),
+        "down_seconds_p50": percentile((restore.down_seconds for restore in restores), 50),
+        "down_seconds_p99": percentile((restore.down_seconds for restore in restores), 99),
+        "redone_seconds_p50": percentile((restore.redone_seconds for restore in restores), 50),
+        "redone_seconds_p99": percentile((restore.redone_seconds for restore in restores), 99),
+    }
+    if cause not in EVERYDAY_CAUSES:
+        exposures = [seconds for why, _, seconds in accounts.exposures if why == cause]
+        found["outages"] = len({restore.outage_at for restore in restores})
+        found["two_labs_seconds_p95"] = percentile(exposures, 95)
+        found["two_labs_seconds_max"] = percentile(exposures, 100)
+    return found
+
+
+def balance(accounts: Accounts, scenario: Scenario) -> dict[str, dict[str, float]]:
+    """For each campus, over the hours after the first: its busy share, and its widest gap from the pool's."""
+    hours = [hour for hour in accounts.hours[1 : int(scenario.duration // HOUR)] if all(hour.lent.values())]
+    found = {}
+    for campus in scenario.campuses if hours else ():
+        own = [100 * hour.busy[campus.name] / hour.lent[campus.name] for hour in hours]
+        pool = [100 * sum(hour.busy.values()) / sum(hour.lent.values()) for hour in hours]
+        found[campus.name] = {
+            "least_busy_percent": min(own),
+            "mean_busy_percent": sum(own) / len(own),
+            "widest_gap_points": max(abs(a - b) for a, b in zip(own, pool, strict=True)),
+        }
+    return found
+
+
+def percentile(values: Iterable[float], rank: float) -> float | None:
+    ordered = sorted(values)
+    return ordered[max(0, ceil(rank / 100 * len(ordered)) - 1)] if ordered else None

@@ -1,0 +1,112 @@
+"""Watches the records that the broker commits, and books each job's time. It also checks rule 3 and P2."""
+
+from math import inf
+
+from drills.simulator.accounts import Account, Accounts, Part, Restore
+from drills.simulator.desktop import Desktop, Run
+from tidepool.model.job import JobRecord, JobState
+
+
+class Observer:
+    def __init__(self, accounts: Accounts, desktops: dict[str, Desktop], runs: dict[str, Run]) -> None:
+        self.records: dict[str, JobRecord] = {}  # of unfinished jobs that have left the queue
+        self.finished = 0
+        self.slot_free_since = 0.0
+        self._accounts = accounts
+        self._desktops = desktops
+        self._runs = runs
+        self._official: dict[str, Run] = {}
+        self._stranded_since: dict[str, float] = {}
+        self._stranded_seconds: dict[str, float] = {}
+        self._exposed: dict[str, tuple[str, float]] = {}
+        self._last_dispatch = 0.0
+
+    def take(self, record: JobRecord, account: Account, now: float) -> None:
+        old = self.records.get(record.id)
+        if account.finished_at is not None or (old and record.version <= old.version):
+            return
+        self.records[record.id] = record
+        if account.eligible_at is None:
+            account.eligible_at = min(
+                now, max(account.submitted_at, self._last_dispatch, self.slot_free_since)
+            )
+            self._last_dispatch = now
+        if record.state is JobState.STRANDED:
+            self._stranded_since.setdefault(record.id, now)
+        elif (since := self._stranded_since.pop(record.id, None)) is not None:
+            self._stranded_seconds[record.id] = self._stranded_seconds.get(record.id, 0.0) + now - since
+        if record.saved and old and record.saved != old.saved:
+            self._saved(record, now)
+        if record.runner and not (old and old.runner == record.runner):
+            self._took_over(record, self._runs[record.runner.ticket], now)
+        if record.id in self._exposed and (self._is_safe(record) or record.state is JobState.SUCCEEDED):
+            cause, since = self._exposed.pop(record.id)
+            self._accounts.exposures.append((cause, since, now - since))
+        if record.state is JobState.SUCCEEDED:
+            self._finished(record, account, now)
+        assert record.state not in (JobState.FAILED, JobState.HELD), record
+
+    def note_exposed(self, cause: str, now: float) -> None:
+        """After an outage: which jobs no longer have copies in two labs besides their runner?"""
+        for record in self.records.values():
+            if record.saved and not self._is_safe(record):
+                self._exposed.setdefault(record.id, (cause, now))
+
+    def book_running(self, now: float) -> None:
+        for run in self._official.values():
+            run.account.kept = run.work_at(now)
+            self._book_pauses(run, now)
+
+    def _is_safe(self, record: JobRecord) -> bool:
+        runner = record.trial or record.runner
+        if runner is None or not self._desktops[runner.host].connected:
+            return False
+        holders = (self._desktops[name] for name in record.holders if name != runner.host)
+        return len({holder.lab for holder in holders if holder.connected}) >= 2
+
+    def _saved(self, record: JobRecord, now: float) -> None:
+        self._accounts.saves += 1
+        holders = [self._desktops[name] for name in record.holders]
+        labs = {holder.lab for holder in holders if record.checkpoint in holder.disk.get(record.id, ())}
+        assert len(labs) >= 2, f"{record} is saved without copies in two labs"
+        self._book_pauses(self._official[record.id], now)
+
+    def _book_pauses(self, run: Run, now: float) -> None:
+        self._accounts.lose(Part.PAUSES, run.paused_seconds, now)
+        if run.stalled_seconds:
+            self._accounts.lose(Part.HOST_PAUSED, run.stalled_seconds, now)
+        run.paused_seconds = run.stalled_seconds = 0.0
+
+    def _took_over(self, record: JobRecord, run: Run, now: float) -> None:
+        assert run.origin == (float(record.saved.checkpoint.root) if record.saved else 0.0), record
+        accounts, old, started_at = self._accounts, self._official.get(record.id), min(run.started_at, now)
+        self._official[record.id] = run
+        if old is None:
+            accounts.lose(Part.ENDS, started_at - (run.account.eligible_at or 0.0), now)
+            return
+        self._book_pauses(old, now)
+        redone = old.work_at(now) - run.origin
+        down = left = max(0.0, started_at - old.stopped_at)
+        stranded = self._stranded_seconds.pop(record.id, 0.0)
+        for part, seconds in (
+            (Part.PREPARING, run.ready_at - run.asked_at),
+            (Part.DETECTION, old.noticed_at - old.stopped_at if old.noticed_at < inf else 0.0),
+            (Part.FETCHING, run.fetch_seconds),
+            (Part.STRANDED, stranded),
+            (Part.SLOT, inf),
+        ):
+            accounts.lose(part, min(seconds, left), now)
+            left -= min(seconds, left)
+        accounts.lose(Part.REDONE, redone, now)
+        accounts.restores.append(Restore(*old.stopped_by, down, redone, stranded > 0))
+        del self._runs[old.ticket]
+
+    def _finished(self, record: JobRecord, account: Account, now: float) -> None:
+        run = self._official.pop(record.id)
+        assert account.task.length - run.work_at(now) < 1e-3, f"{record} succeeded early"
+        self._book_pauses(run, now)
+        if run.since < inf:
+            self._accounts.lose(Part.ENDS, now - run.since - (account.task.length - run.work), now)
+        account.finished_at, account.kept = now, account.task.length
+        self.finished += 1
+        del self.records[record.id], self._runs[run.ticket]

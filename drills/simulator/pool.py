@@ -1,0 +1,178 @@
+"""Runs a scenario on the product's cores. Heartbeats are not sent: silence is noticed when it would be."""
+
+from random import Random
+from typing import cast
+
+from drills.scenario import Action, Scenario
+from drills.simulator.accounts import Account, Accounts
+from drills.simulator.clock import Clock
+from drills.simulator.costs import Costs
+from drills.simulator.desktop import Carriage, Desktop, Run
+from drills.simulator.observer import Observer
+from drills.simulator.servers import Servers
+from drills.simulator.wires import Wires
+from drills.trace import Arrivals, Outage, Outages, outages, timeline
+from tidepool.config.fleet_file import LabEntry
+from tidepool.host.core import events
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.fleet import Offer
+from tidepool.model.host_messages import (
+    BUSY_BEAT_SECONDS,
+    IDLE_BEAT_SECONDS,
+    SILENCE_SECONDS,
+    Holding,
+    JobOrder,
+    ShareInputs,
+    TransferFailed,
+    Vitals,
+)
+from tidepool.model.job import JobRecord
+from tidepool.model.spec import GIB, Resources
+from tidepool.policy.liveness import CHECK_SECONDS
+from tidepool.policy.tuning import Tuning
+from tidepool.site.fleet import Host
+
+SAMPLE_SECONDS = 10.0
+POWER_OFF_HOSTS = 20  # an outage of this many at once is followed up by itself
+
+
+class Pool:
+    def __init__(self, scenario: Scenario, seed: int, tuning: Tuning, costs: Costs) -> None:
+        self.clock = Clock()
+        self.wires = Wires(scenario)
+        self.costs = costs
+        self.disk_rate: float = scenario.disk_rate
+        self.accounts = Accounts()
+        self.accounts_by_job: dict[str, Account] = {}
+        self.runs: dict[str, Run] = {}
+        self.carriages: dict[str, Carriage] = {}
+        self._scenario = scenario
+        self._random = Random(seed)
+        self._arrivals = Arrivals(scenario, seed)
+        self._outages = Outages()
+        offers = {lab.name: _offer(lab) for lab in scenario.labs}
+        self._desktops = {
+            node.name: Desktop(node.name, node.campus, node.lab, offers[node.lab], self)
+            for node in scenario.nodes()
+            if node.lab
+        }
+        self._turns = dict.fromkeys(self._desktops, 0)  # voids what was planned for a host that has changed
+        self._observer = Observer(self.accounts, self._desktops, self.runs)
+        self._servers = Servers(scenario, tuning, seed, self.clock, self._deliver, self._committed)
+        self._servers.settle()
+        for desktop in self._desktops.values():
+            self._boot(desktop, 0)
+        for at, begins, outage in timeline(outages(scenario, seed)):
+            if not all(node in self._desktops for node in outage.nodes) or not outage.nodes:
+                raise TidepoolError(Code.INVALID, f"Only hosts fail in a simulation, and not {outage.cause}.")
+            self.clock.at(at, self._begin if begins else self._end, outage)
+        self.clock.after(0.0, self._sample)
+
+    @property
+    def unfinished(self) -> int:
+        return len(self.accounts.jobs) - self._observer.finished
+
+    def run(self, until: float) -> None:
+        self.clock.run(until, self._servers.settle)
+        self._observer.book_running(until)
+
+    def hear(self, desktop: Desktop, report: Holding | Vitals | TransferFailed) -> None:
+        self._servers.campuses[desktop.campus].host_said(self._host(desktop), report, self.clock.now)
+
+    def _host(self, desktop: Desktop) -> Host:
+        """As its controller knows it. The controller is about to be told something."""
+        self._servers.stirred[desktop.campus] = None
+        return cast(Host, self._servers.campuses[desktop.campus].host(desktop.name))
+
+    def _deliver(self, host: str, order: JobOrder) -> None:
+        desktop = self._desktops[host]
+        if desktop.connected and not isinstance(order, ShareInputs):
+            desktop.handle(cast(events.Order, order))
+
+    def _committed(self, record: JobRecord) -> None:
+        self._observer.take(record, self.accounts_by_job[record.id], self.clock.now)
+
+    def _sample(self) -> None:
+        now, hour = self.clock.now, self.accounts.hour(self.clock.now)
+        if now < self._scenario.duration:
+            for batch in self._arrivals.due(now, self.unfinished):
+                for job, task in zip(self._servers.submit(batch), batch.tasks, strict=True):
+                    self.accounts_by_job[job] = account = Account(batch, task, now)
+                    self.accounts.jobs.append(account)
+        hour.job_seconds += len(self._observer.records) * SAMPLE_SECONDS
+        free = 0
+        for name, campus in self._servers.campuses.items():
+            labs = campus.desk.fleet.home_labs
+            slots, idle = sum(lab.slots for lab in labs), sum(lab.free_slots for lab in labs)
+            hour.lent[name] = hour.lent.get(name, 0.0) + slots * SAMPLE_SECONDS
+            hour.busy[name] = hour.busy.get(name, 0.0) + (slots - idle) * SAMPLE_SECONDS
+            free += idle
+        if not free:
+            self._observer.slot_free_since = now + SAMPLE_SECONDS
+        self.clock.after(SAMPLE_SECONDS, self._sample)
+
+    def _begin(self, outage: Outage) -> None:
+        self._outages.begin(outage, outage.nodes)
+        self._apply(outage)
+        if len(outage.nodes) >= POWER_OFF_HOSTS:
+            self._observer.note_exposed(outage.cause, self.clock.now)
+
+    def _end(self, outage: Outage) -> None:
+        self._outages.end(outage)
+        self._apply(outage)
+
+    def _apply(self, outage: Outage) -> None:
+        for name in outage.nodes:
+            desktop, actions = self._desktops[name], self._outages.actions(name)
+            was_connected, was_busy = desktop.connected, desktop.core is not None and desktop.core.is_busy
+            runs = list(desktop.runs.values())
+            if actions - {Action.PAUSE}:
+                desktop.power_off(outage.cause)
+                if Action.WIPE in actions:
+                    desktop.disk.clear()
+            elif desktop.core is None:
+                self._turns[name] += 1
+                self.clock.after(
+                    self.costs.agent_start + desktop.verify_seconds, self._boot, desktop, self._turns[name]
+                )
+            elif actions and desktop.paused_at is None:
+                desktop.pause("pause")
+            elif not actions and desktop.paused_at is not None:
+                desktop.resume()
+                self._connect(desktop)
+            if was_connected and not desktop.connected:
+                self._lose_touch(desktop, runs, was_busy, reset=bool(actions & {Action.KILL, Action.WIPE}))
+
+    def _lose_touch(self, desktop: Desktop, runs: list[Run], was_busy: bool, *, reset: bool) -> None:
+        beat = BUSY_BEAT_SECONDS if was_busy else IDLE_BEAT_SECONDS
+        last_heard = self.clock.now - self._random.uniform(0, beat)
+        noticed_at = last_heard + beat + SILENCE_SECONDS + self._random.uniform(0, CHECK_SECONDS)
+        noticed_at = self.clock.now + 0.03 if reset else noticed_at
+        for run in runs:
+            run.noticed_at = noticed_at
+        self.clock.at(noticed_at, self._notice, desktop, None if reset else last_heard)
+
+    def _notice(self, desktop: Desktop, last_heard: float | None) -> None:
+        campus = self._servers.campuses[desktop.campus]
+        if desktop.connected:
+            return
+        if last_heard is None:
+            campus.host_died(self._host(desktop), self.clock.now)
+        else:
+            campus.host_silent(self._host(desktop), last_heard, self.clock.now)
+
+    def _boot(self, desktop: Desktop, turn: int) -> None:
+        if turn == self._turns[desktop.name] and not self._outages.on(desktop.name):
+            desktop.boot()
+            self._connect(desktop)
+
+    def _connect(self, desktop: Desktop) -> None:
+        assert desktop.core
+        now, desktop.connected = self.clock.now, True
+        hello = desktop.core.hello(1, 0, None, now)
+        self._servers.campuses[desktop.campus].host_joined(self._host(desktop), hello, desktop.name, now)
+
+
+def _offer(lab: LabEntry) -> Offer:
+    total = Resources(lab.memory or lab.slots * 2 * GIB, lab.disk or 50 * GIB, lab.cores or lab.slots)
+    return Offer(lab.slots, total, "x86_64", lab.labels)

@@ -1,0 +1,124 @@
+"""The product's broker core and a campus core for each campus, joined by links without delay."""
+
+from collections.abc import Callable
+from random import Random
+
+from drills.scenario import Scenario
+from drills.simulator.clock import Clock
+from drills.trace import Batch, users
+from tidepool.broker.core import BrokerCore, Settings
+from tidepool.broker.notary import SECRET_BYTES, Notary
+from tidepool.model.host_messages import JobOrder
+from tidepool.model.job import JobRecord
+from tidepool.model.site_messages import FromCampus, JobNews, SiteHello, ToCampus
+from tidepool.model.spec import Bundle, JobSpec
+from tidepool.model.views import Member, Role, SubmitRequest, UserRequest
+from tidepool.policy.tuning import Tuning
+from tidepool.site.campus import CampusCore
+
+TICK_SECONDS = 1.0
+
+
+class Servers:
+    def __init__(
+        self,
+        scenario: Scenario,
+        tuning: Tuning,
+        seed: int,
+        clock: Clock,
+        deliver: Callable[[str, JobOrder], object],
+        committed: Callable[[JobRecord], object],
+    ) -> None:
+        self._clock = clock
+        self._deliver = deliver
+        self._committed = committed
+        self._broker = broker = BrokerCore(
+            (), "term", Notary(bytes(SECRET_BYTES)), Settings(default_quota=1 << 60), now=0.0, wall=0.0
+        )
+        self.campuses = {
+            campus.name: CampusCore(campus.name, tuning, Random(f"{seed} {campus.name}"), 0.0)
+            for campus in scenario.campuses
+        }
+        self.stirred: dict[str, None] = {}
+        self._routes: dict[str, tuple[int, int]] = {}
+        self._wake_at = dict.fromkeys(self.campuses, float("inf"))
+        self._broker_stirred = True
+        self._submissions = 0
+        for user in users(scenario):
+            broker.accounts.set_user(UserRequest(user))
+        broker.members.apply_plans(scenario.fleet.plans)
+        nodes = scenario.nodes()
+        for node in nodes:
+            address = None if node.lab else f"{node.name}:1"
+            broker.members.add(Member(node.name, Role(node.role), node.campus, node.lab, node.name, address))
+        for node in nodes:
+            if node.role == "site":
+                broker.sites.connect(node.name, SiteHello(f"{node.name}:1", None))
+        self._tick()
+
+    def submit(self, batch: Batch) -> list[str]:
+        kind, size = batch.kind, len(batch.tasks)
+        self._submissions += 1
+        inputs = Bundle(f"{self._submissions:064x}", kind.input_size) if kind.input_size else None
+        if inputs:
+            storage = self._broker.storage
+            storage.finish_inputs(batch.user, inputs.digest, storage.open_inputs(batch.user, inputs))
+        spec = JobSpec(
+            ("job",),
+            inputs=inputs,
+            array=size,
+            memory=kind.memory,
+            disk=kind.disk,
+            labels=kind.labels,
+            checkpoint_every=kind.checkpoint_every,
+        )
+        self._broker_stirred = True
+        submitted = self._broker.admission.submit(batch.user, SubmitRequest(spec))
+        return [f"{submitted.id}.{task}" for task in range(size)]
+
+    def settle(self) -> None:
+        """Pass messages until nobody has more to say at this moment."""
+        now = self._clock.now
+        while self.stirred or self._broker_stirred:
+            while self.stirred:
+                self._drain_campus(self.stirred.popitem()[0], now)
+            if self._broker_stirred:
+                self._drain_broker(now)
+
+    def _drain_campus(self, name: str, now: float) -> None:
+        campus = self.campuses[name]
+        mail = campus.drain(now, now)
+        for host, order in mail.to_hosts:
+            self._deliver(host, order)
+        if mail.to_broker and name in self._routes:
+            link, generation = self._routes[name]
+            self._broker.set_time(now, now)
+            self._broker.sites.receive(link, FromCampus(name, generation, tuple(mail.to_broker)))
+            self._broker_stirred = True
+        if (wake_at := campus.next_wake) < self._wake_at[name]:
+            self._wake_at[name] = wake_at
+            self._clock.at(wake_at, self._wake, name, wake_at)
+
+    def _drain_broker(self, now: float) -> None:
+        self._broker_stirred = False
+        self._broker.set_time(now, now)
+        for batch in self._broker.drain():
+            for link, message in batch.messages:
+                if isinstance(message, ToCampus):
+                    self._routes[message.campus] = (link, message.generation)
+                    for item in message.items:
+                        if isinstance(item, JobNews):
+                            self._committed(item.record)
+                    self.campuses[message.campus].from_broker(message.items, message.stamp, now)
+                    self.stirred[message.campus] = None
+
+    def _wake(self, name: str, wanted_at: float) -> None:
+        if wanted_at == self._wake_at[name]:
+            self._wake_at[name] = float("inf")
+            self.stirred[name] = None
+
+    def _tick(self) -> None:
+        self._broker.set_time(self._clock.now, self._clock.now)
+        self._broker.tick()
+        self._broker_stirred = True
+        self._clock.after(TICK_SECONDS, self._tick)
