@@ -16,7 +16,7 @@ from aiohttp import web
 
 from tidepool.checkpoint.store import CopyStore
 from tidepool.checkpoint.tree import remove_tree
-from tidepool.host import owner
+from tidepool.host import footprint, owner
 from tidepool.host.agent import Agent
 from tidepool.host.core import HostCore, events
 from tidepool.host.memory import Memory
@@ -37,6 +37,7 @@ THREADS = 64  # made only when needed; so many that a paused job does not queue 
 
 async def run(folder: Folder) -> None:
     """Lends the host until it is cancelled."""
+    footprint.use_one_heap()
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(THREADS))
     offer, work, runtime = folder.host.offer, folder.data / "work", ProcessRuntime()
     memory = Memory(folder.data / "known.json")
@@ -51,6 +52,7 @@ async def run(folder: Folder) -> None:
         agent = Agent(core, store, runtime, memory, work, folder.brokers, http, group)
         agent.tell(events.Probed(problem))
         agent.spawn(_keep_probing(agent, runtime, work, problem))
+        agent.spawn(footprint.keep_trimmed())
         agent.spawn(memory.keep_written())
         await _serve(folder, agent)
 

@@ -17,7 +17,7 @@ from tidepool.host.tasks import in_thread, uninterrupted
 from tidepool.host.workplace import Workplace
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import task_of
-from tidepool.model.job import Cause, Outcome, Stream
+from tidepool.model.job import Cause, Checkpoint, Outcome, Stream
 
 log = logging.getLogger(__name__)
 
@@ -30,6 +30,7 @@ class Worker:
         self._services = place.services
         self._tasks: set[asyncio.Task[None]] = set()
         self._sandbox: Sandbox | None = None
+        self._killing: asyncio.Future[None] | None = None
         self._prepared = self._due = self._killed = False
         self._paused_at = 0.0
         self._may_go_on = asyncio.Event()
@@ -93,6 +94,8 @@ class Worker:
 
     async def _run(self, epoch: int) -> None:
         sandbox = await uninterrupted(self._start(epoch))
+        if self.place.order.record.saved is None:
+            self._begin(lambda: self._warm(None))  # its first safe point is taken without being due
         while not self._killed:
             event = await sandbox.next_event()
             if self._killed:
@@ -106,7 +109,7 @@ class Worker:
             await self._may_go_on.wait()
             if not self._killed:
                 await sandbox.resume()
-        await sandbox.kill()
+        await self._kill()
 
     async def _start(self, epoch: int) -> Sandbox:
         place, record = self.place, self.place.order.record
@@ -131,11 +134,14 @@ class Worker:
         return sandbox
 
     async def _show_due(self, order: effects.SetDue) -> None:
-        shelf = self._services.shelf
-        with shelf.noticing_damage(order.job):
-            await in_thread(shelf.store.warm, order.job, order.base)
+        await self._warm(order.base)
         if self._sandbox and self._due:
             self._sandbox.set_due(True)
+
+    async def _warm(self, base: Checkpoint | None) -> None:
+        shelf = self._services.shelf
+        with shelf.noticing_damage(self.place.job):
+            await in_thread(shelf.store.warm, self.place.job, base)
 
     async def _save(self, order: effects.Capture) -> None:
         assert self._sandbox is not None
@@ -160,7 +166,8 @@ class Worker:
 
     async def _kill(self) -> None:
         if self._sandbox:
-            await self._sandbox.kill()
+            self._killing = self._killing or asyncio.ensure_future(self._sandbox.kill())
+            await uninterrupted(self._killing)
 
     async def _remove(self) -> None:
         await uninterrupted(self._clear_away())
