@@ -32,12 +32,12 @@ def test_a_key_gives_the_same_job_across_a_restart_even_when_the_queue_is_full()
 
 
 def test_overload_is_refused_with_a_reason_and_leaves_room_for_others():
-    pool = Pool(max_queued=10, max_queued_per_user=8)
-    array = pool.submit(array=8)
+    pool = Pool(max_queued=100_000)
+    array = pool.submit(array=75_000)
     pool.core.control.hold("ada", array)
-    assert "limit is 8" in refused(Code.OVERLOADED, pool.submit)
-    pool.submit("bob", array=2)
-    assert "limit is 10" in refused(Code.OVERLOADED, pool.submit, "bob")
+    assert "limit is 75,000" in refused(Code.OVERLOADED, pool.submit)
+    pool.submit("bob", array=25_000)
+    assert "limit is 100,000" in refused(Code.OVERLOADED, pool.submit, "bob")
     assert pool.flush() == []
 
 

@@ -27,7 +27,8 @@ MAX_HISTORY = 500  # the latest instances of a job that are remembered
 
 DEFAULT_QUOTA_BYTES = 100 << 30
 DEFAULT_MAX_QUEUED = 2_000_000
-DEFAULT_MAX_QUEUED_PER_USER = 1_500_000
+USER_SHARE_OF_QUEUE = 0.75  # so that one user cannot shut the others out
+SMALL_QUEUE = 10_000  # one user may always queue this many, if the pool's limit allows
 MAX_KINDS_PER_USER = 1_000  # different sizes and labels among one user's queued jobs
 
 RUNTIMES = ("process", "vm")

@@ -2,19 +2,22 @@
 
 from dataclasses import dataclass
 
-from tidepool.model.limits import DEFAULT_MAX_QUEUED, DEFAULT_MAX_QUEUED_PER_USER, DEFAULT_QUOTA_BYTES
+from tidepool.model.limits import DEFAULT_MAX_QUEUED, DEFAULT_QUOTA_BYTES, SMALL_QUEUE, USER_SHARE_OF_QUEUE
 
 
 @dataclass(frozen=True)
 class Settings:
     max_queued: int = DEFAULT_MAX_QUEUED  # held jobs count too
-    max_queued_per_user: int = DEFAULT_MAX_QUEUED_PER_USER
     default_quota: int = DEFAULT_QUOTA_BYTES
     controller_grace_seconds: float = 2.0  # for the other controllers, once the first has connected
     homecoming_seconds: float = 30.0  # before a campus returns to its own controller
     restore_grace_seconds: float = 3.0  # for a waiting restore to take an opening
     hand_back_seconds: float = 1.0  # before a campus is offered a kind of job that it handed back
     inputs_pin_seconds: float = 3600.0  # for an upload to be named by a submission
+
+    @property
+    def max_queued_per_user(self) -> int:
+        return max(SMALL_QUEUE, int(self.max_queued * USER_SHARE_OF_QUEUE))
 
 
 @dataclass
