@@ -1,0 +1,27 @@
+import os
+
+import pytest
+
+from tests.checkpoint.copy_helpers import new_store
+
+
+@pytest.fixture(autouse=True)
+def quick_syncs(monkeypatch):
+    """Syncs only cost time here. The power-loss tests give them their meaning back."""
+    monkeypatch.setattr(os, "fsync", lambda descriptor: None)
+
+
+@pytest.fixture
+def work(tmp_path):
+    (tmp_path / "work").mkdir()
+    return tmp_path / "work"
+
+
+@pytest.fixture
+def runner(tmp_path):
+    return new_store(tmp_path / "runner")
+
+
+@pytest.fixture
+def holder(tmp_path):
+    return new_store(tmp_path / "holder")

@@ -1,0 +1,121 @@
+import asyncio
+import os
+import random
+import stat
+
+from tidepool.checkpoint import transfer
+from tidepool.checkpoint.store import CopyStore
+
+JOB = "7"
+PAGE = 4096
+MIB = 2**20
+
+
+def new_store(path, limit=2**40):
+    return CopyStore(path, limit)
+
+
+def noise(size, seed=0):
+    return random.Random(seed).randbytes(size)
+
+
+def write_at(path, offset, content):
+    with open(path, "r+b") as file:
+        file.seek(offset)
+        file.write(content)
+
+
+def flip(path, offset):
+    with open(path, "rb") as file:
+        file.seek(offset)
+        write_at(path, offset, bytes([file.read(1)[0] ^ 1]))
+
+
+def save(store, directory, number, base=None, epoch=1, extra=b""):
+    return store.seal(store.capture(JOB, directory, base), epoch, number, extra).checkpoint
+
+
+def describe(top):
+    """All that a restore must keep, read with none of the product's code."""
+    found, first_names = {}, {}
+    for path in [top, *sorted(top.rglob("*"))]:
+        status, name = path.lstat(), str(path.relative_to(top))
+        content = os.readlink(path) if path.is_symlink() else path.read_bytes() if path.is_file() else None
+        found[name] = (
+            status.st_mode,
+            status.st_mtime_ns,
+            content,
+            first_names.setdefault(status.st_ino, name),
+        )
+        assert not stat.S_ISSOCK(status.st_mode)
+    return found
+
+
+def restored(store, checkpoint, scratch):
+    directory = scratch / f"restored{len(os.listdir(scratch))}"
+    store.materialise(JOB, checkpoint, directory)
+    return directory
+
+
+class End:
+    """One end of a pipe in memory. It breaks after `budget` bytes, and `tamper` may rewrite what it sends."""
+
+    def __init__(self, inbox, outbox, budget=float("inf"), tamper=lambda message: message):
+        self.inbox, self.outbox, self.budget, self.tamper = inbox, outbox, budget, tamper
+        self.sent = []
+
+    async def send(self, message):
+        assert len(message) <= transfer.MAX_MESSAGE_BYTES
+        if self.bytes_sent + len(message) > self.budget:
+            self.close()
+            self.inbox.put_nowait(None)
+            raise ConnectionResetError
+        self.sent.append(message)
+        self.outbox.put_nowait(self.tamper(message))
+
+    async def receive(self):
+        message = await self.inbox.get()
+        if message is None:
+            self.inbox.put_nowait(None)
+            raise ConnectionResetError
+        return message
+
+    def close(self):
+        self.outbox.put_nowait(None)
+
+    @property
+    def bytes_sent(self):
+        return sum(map(len, self.sent))
+
+
+def pipe(**faults):
+    one, other = asyncio.Queue(), asyncio.Queue()
+    return End(one, other, **faults), End(other, one)
+
+
+def attempt(source, target, checkpoint, **faults):
+    """Returns the sender's end of the pipe, and the fault at each end or None."""
+
+    async def run(role, store, end):
+        try:
+            await role(store, JOB, checkpoint, end)
+        except transfer.TransferError as error:
+            return error.fault
+        finally:
+            end.close()
+
+    async def both():
+        near, far = pipe(**faults)
+        return near, *await asyncio.gather(
+            run(transfer.send, source, near), run(transfer.receive, target, far)
+        )
+
+    return asyncio.run(both())
+
+
+def push(source, target, checkpoint):
+    """Returns the bytes that the source sent."""
+    end, *faults = attempt(source, target, checkpoint)
+    assert faults == [None, None]
+    assert checkpoint in target.versions(JOB)
+    return end.bytes_sent
