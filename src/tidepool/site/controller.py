@@ -215,6 +215,7 @@ class ControllerCore:
             self._stamp = stamp
 
     def _take_roster(self, roster: Roster) -> None:
+        moved = (roster.controllers, roster.brokers) != (self._roster.controllers, self._roster.brokers)
         self._roster, self._orphaned_at = roster, None
         ours = {posting.campus for posting in roster.postings if posting.yours}
         for name in [name for name in self._campuses if name not in ours]:
@@ -223,6 +224,9 @@ class ControllerCore:
             for session in [session for session in self._sessions.values() if session.campus is campus]:
                 self._dismiss(session, self._redirect(name))
                 del self._sessions[session.host.name]
+        if moved:
+            for connection, session in self._open.items():
+                self._effects.append(ToConnection(connection, self._welcome(session.host.lab.campus)))
 
     def _redirect(self, campus: CampusName) -> TurnAway:
         elsewhere = (p.address for p in self._roster.postings if p.campus == campus and not p.yours)
@@ -241,7 +245,8 @@ class ControllerCore:
         return None
 
     def _welcome(self, campus: CampusName) -> Welcome:
-        return Welcome(self._generations[campus], self._roster.controllers, self._roster.brokers)
+        generation = next(posting.generation for posting in self._roster.postings if posting.campus == campus)
+        return Welcome(generation, self._roster.controllers, self._roster.brokers)
 
     def _dismiss(self, session: Session, farewell: TurnAway) -> None:
         if session.is_open:

@@ -16,6 +16,6 @@ class KnownBrokers:
         return tuple(dict.fromkeys((*self._learnt, *self._configured)))
 
     def learn(self, addresses: tuple[Address, ...]) -> None:
-        if addresses != self._learnt:
+        if addresses and addresses != self._learnt:
             self._learnt = addresses
             write_file(self._path, "\n".join(addresses).encode())

@@ -26,6 +26,7 @@ from tidepool.net.http import client_session, require_member, serve
 from tidepool.net.identity import Role, tls_name
 from tidepool.net.tls import client_context, server_context
 from tidepool.node.folder import Folder
+from tidepool.node.servers import ask_for_servers
 from tidepool.policy.tuning import Tuning
 from tidepool.site.controller import ControllerCore, Probe, ToConnection
 from tidepool.site.known_brokers import KnownBrokers
@@ -35,6 +36,7 @@ ABANDON_SECONDS = 600.0  # a host that lost power leaves its socket open for eve
 PROBE_SECONDS = 3.0
 REPROBE_SECONDS = 30.0
 REDIAL_SECONDS = 0.2
+ASK_SECONDS = 1.0
 MESSAGES_BEFORE_YIELD = 64
 
 log = logging.getLogger(__name__)
@@ -68,6 +70,7 @@ class Controller:
         """Carry out the core's effects, in one batch for all the events of a turn of the loop."""
         self._dial_new_brokers()
         self._tasks.create_task(self._beat())
+        self._tasks.create_task(self._ask_for_brokers())
         loop = asyncio.get_running_loop()
         while self._bug is None:
             self._stirred.clear()
@@ -163,6 +166,17 @@ class Controller:
             if self._leader:
                 self._leader.send(Beat(SITE_BEAT_SECONDS))
 
+    async def _ask_for_brokers(self) -> None:
+        """The leader may be a broker that joined while this controller was away."""
+        while True:
+            await self._leaderless.wait()
+            await asyncio.sleep(ASK_SECONDS)
+            if self._leader is None and (
+                servers := await ask_for_servers(self._session, self._known.addresses)
+            ):
+                self._known.learn(servers.brokers)
+                self._dial_new_brokers()
+
     def _dial_new_brokers(self) -> None:
         for address in self._known.addresses:
             if address not in self._dialling:
@@ -212,7 +226,8 @@ class Controller:
         except TimeoutError:
             channel.abort("it fell silent")
         finally:
-            log.warning("Lost broker %s: %s", channel.peer.name, channel.reason)
+            if channel.reason:
+                log.warning("Lost broker %s: %s", channel.peer.name, channel.reason)
             self._leader = None
             self._leaderless.set()
             self._core.broker_lost(time.monotonic())
