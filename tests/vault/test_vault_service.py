@@ -1,5 +1,6 @@
 """What one vault takes, gives, refuses and deletes."""
 
+import os
 import random
 from contextlib import contextmanager
 
@@ -255,3 +256,18 @@ def test_an_unknown_format_is_refused_with_nothing_touched(tmp_path):
     with refused(Code.UNKNOWN_FORMAT):
         Disk(tmp_path)
     assert [file.name for file in tmp_path.iterdir()] == ["format"]
+
+
+async def test_a_segment_and_every_directory_above_it_are_synced_before_its_receipt(one, monkeypatch):
+    synced, fsync = set(), os.fsync
+
+    def note(descriptor):
+        fsync(descriptor)
+        synced.add(os.fstat(descriptor).st_ino)
+
+    job = one.run_job()
+    (one.path / "b1/users/ada/jobs" / job).mkdir(parents=True)  # as a crash may leave it: made, not synced
+    monkeypatch.setattr(os, "fsync", note)
+    [receipt] = await one.print(one.host(), job, b"precious")
+    file = one.blobs("b1")[receipt.after.digest]
+    assert {path.stat().st_ino for path in (file, *file.parents[:4])} <= synced

@@ -1,0 +1,53 @@
+# The vault
+
+The options below were weighed by argument unless a figure is given. Figures are single runs on one busy 32-core
+machine, with all brokers on one disk.
+
+## Deleting without a race
+A collector decides that a file is unused, pauses, and deletes it after someone has uploaded it again and been
+acknowledged. Content addresses make this easy to hit, because the same bytes get the same name.
+
+- *Mark, delete, unmark* in the ledger was the first plan. Unmarking must wait for every broker to have deleted, so one
+  dead broker blocks a re-upload. Not waiting lets a paused broker delete the new copy.
+- *A grace period* makes safety depend on a clock.
+- *Never reuse a place* was chosen. Blobs sit under a job's id or an upload's number, and neither is issued twice. "This
+  shelf is gone" then stays true, and brokers delete whenever they like. A submission checks the upload's record and
+  refers to it in one step of the core, so the API needs no pin of its own.
+
+The price is that two uploads do not share a folder. Hard links from the user's last eight uploads win that back: after
+editing a script beside 8 MiB of data, only the index and the script are sent.
+
+## Naming a blob by its header
+A hash of the compressed bytes would tie names to zstd's version, and make a client compress everything just to learn that
+the vault has it. A hash of the content would make a reader verify a whole chain of output before its first byte. The name
+is the hash of a header that holds the content's hash and the previous head, which avoids both.
+
+It also removes the spool. Packing only hashes, and a wanted part is read again, so a host needs no second copy of the
+results on a disk that it has already filled.
+
+| Inputs, to three brokers in one process | Pack | First upload | Repeated | Unpack |
+|---|---|---|---|---|
+| 50,000 files of 1 kB | 2.1 s | 4.3 s | 2.4 s | 4.3 s |
+| One sparse file of 8 GiB, 64 MiB of it data | 0.07 s | 1.8 s | 0.07 s | 0.3 s |
+| 1 GiB of random bytes | 0.65 s | 22 s | 0.5 s | 2.3 s |
+
+The tail of a chain of 5,000 segments took 3 ms to read, and all of it 0.6 s. Through a broker with an empty disk it took
+39 s, since each segment is fetched and synced in turn. That lasts only until it has caught up, so it was left.
+
+## No log of its own
+The ledger already says which blobs matter, and a blob proves itself. So the vault needs no order of writes and no terms,
+only copies. Brokers push rather than pull, because the writer is the one that knows of a missed write, and the same
+comparison then fills a new or wiped broker.
+
+A wrong guess: that a majority of the enrolled brokers is always the right quorum. A pool passes through two brokers on
+its way to three, with its ledger still on the first. A second that had enrolled but not started would have stopped every
+save. Until the ledger is replicated, the leader's disk alone counts.
+
+## Leaving a paused broker
+A deadline short enough to get past a paused broker would cut off 4 MiB on a thin uplink. Sending to a second broker after
+a delay would multiply the traffic just when the link is full. So a host lets the request run, pings that broker, and moves
+only if the ping fails and another broker answers. That took 1.7 s.
+
+On a real pool of three brokers, with a job saving every second, the leader was paused, killed and paused again. Two more
+saves had been committed 2.0, 2.0 and 3.3 s later, and the job's output was exact. The killed broker was wiped, and had
+its 600 MB back about 4 s after its vault restarted.
