@@ -1,0 +1,42 @@
+# Whose job starts next, and where
+
+## The problem
+A few users submit most of the jobs, and nothing running is evicted. So the next free slot is the only thing to be fair
+with. A newcomer behind 100,000 jobs should get one of the next ten, and a job that fits nowhere must block nothing.
+
+## Whose turn
+These were weighed by argument. Only the last was built.
+
+| Option | Outcome |
+|---|---|
+| First come, first served | The newcomer waits for 100,000 starts. |
+| Users in rotation | Equal starts are not equal slots: jobs of 30 hours end up with 15 times the slots of jobs of 2. |
+| Past use, decaying | Needs a clock, a half-life and durable state, and is hard to explain in `status`. |
+| **Fewest slots now for their shares, then served longest ago** | Follows from the job records, so a new leader has nothing to recover but the order among equals. |
+
+In the tests the newcomer gets the very next slot, shares of 1 and 3 split 100 slots 25 to 75, and two users take turns
+at a single slot.
+
+Each user has a line for each kind of job (size, architecture, runtime, labels), and an array takes one place in it. A kind
+that fits no free host is remembered for each campus until a host changes in its favour. With 150 users and 1,000,000 jobs
+waiting, filling one opening took 0.2 ms, and filling 10,000 at once took 41 to 58 µs each, messages included (the core
+alone, on a busy shared machine).
+
+## Which campus
+The one with the smallest share of its slots spoken for. Link use beyond 70% of the budget counts against a campus, and
+a full link weighs as much as a full campus. That threshold is a guess that has not been tuned.
+
+A campus's openings do not say what they suit. Going by them alone, an array that one host suits would take them all and
+be handed back. So a job is dispatched only against a place on a host that fits it, and a campus that hands one back is
+not offered that kind for a second.
+
+## Restores first
+| Option | Outcome |
+|---|---|
+| Dispatch nothing while any restore waits | One restore that can use none of the free hosts stops the pool. |
+| The same, for a few seconds | After that, every freed slot is a race that the queue wins, since the broker hears first. |
+| **The queue gets only openings that stood free for 3 s** | Each slot is offered to the restores first. While one is stuck, a start is 3 to 6 s late. |
+
+## What it does not do
+A slot counts the same whatever its size, and past use is forgotten. No room is kept back for a large job, so on hosts
+with several slots a stream of small jobs can keep it waiting.
