@@ -221,7 +221,7 @@ def _problem_with(scenario: Scenario) -> str | None:
         return "there are no jobs. Add a [[job]] table."
     if any(job.count is None for job in scenario.jobs) != bool(scenario.unfinished_jobs):
         return "a [[job]] without `count` needs `running` or `backlog` under [load], and the other way round."
-    names = [each.name for each in (*scenario.campuses, *scenario.labs)]
+    names = [campus.name for campus in scenario.campuses] + [lab.name for lab in scenario.labs]
     names += [node.name for node in scenario.nodes()] + list(Group)
     known = set(names)
     if len(known) < len(names):

@@ -85,6 +85,14 @@ class Outages:
     def actions(self, node: str) -> set[Action]:
         return {outage.action for outage in self.on(node)}
 
+    def islands(self) -> set[frozenset[str]]:
+        """The groups of nodes that are cut off."""
+        return {
+            frozenset(node for node in nodes if outage in self.on(node))
+            for outage, nodes in self._hit.items()
+            if outage.action is Action.CUT_OFF
+        }
+
 
 class Arrivals:
     """Says what to submit. The batches and their order depend on the seed alone; the pool sets the pace."""

@@ -1,0 +1,290 @@
+"""The figures of a run, worked out from its record alone: python -m drills.figures DIR."""
+
+import bisect
+import heapq
+import itertools
+import math
+import sys
+from collections import defaultdict
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import TypeVar
+
+from msgspec import Struct
+
+from drills import record
+from drills.record import Event, Json
+from drills.scenario import Action
+from tidepool.model.units import format_size
+
+E = TypeVar("E")
+LINK_WINDOW_SECONDS = 10
+_IN_FLIGHT_SECONDS = 0.25  # a save this soon after a server's fault may have passed that server before it
+_FATAL = (Action.KILL, Action.POWER_OFF, Action.WIPE, Action.RECLAIM)
+
+
+class Spread(Struct, frozen=True):
+    count: int
+    median: float
+    p99: float
+    worst: float
+
+
+class Stall(Struct, frozen=True):
+    """Seconds from a server's fault. None if it never happened."""
+
+    fault: str
+    submission: float | None
+    save: float | None
+
+
+class Figures(Struct, frozen=True):
+    jobs: int
+    withdrawn: int
+    problems: list[str]  # the run passes only if there are none
+    lost_time: float  # the mean, by job hours
+    lost_time_by_job: Spread | None
+    goodput: float
+    uplink_bytes_a_job_hour: float | None
+    saves: int
+    restores: int
+    unprovoked_restores: int  # of instances whose host was under no fault
+    stranded: int
+    running_again: dict[str, Spread]  # by the fault that ended the instance
+    stalls: list[Stall]
+    peak_link_use: dict[str, float]  # by campus or lab, as a share of its budget
+
+
+@dataclass
+class _Job:
+    length: float
+    submitted: float
+    started: float = math.inf
+    ended: float = math.inf  # when a follower saw it
+    eligible: float = math.inf
+    withdrawn: bool = False
+    answer: record.Answer | None = None
+    views: list[Json] = field(default_factory=list)
+    instances: list[Json] = field(default_factory=list)  # without the trials that came to nothing
+
+    @property
+    def is_right(self) -> bool:
+        return self.answer is not None and not self.answer.problem
+
+    @property
+    def lost(self) -> float:
+        return 1 - self.length / (self.ended - self.eligible) if self.is_right else 1.0
+
+    def worked_by(self, cutoff: float) -> float:
+        if not self.answer or self.answer.problem:
+            return 0.0
+        if self.answer.worked is not None:
+            return self.answer.worked
+        return self.length * min(1, max(0, (cutoff - self.started) / (self.ended - self.started)))
+
+
+def figures_of(events: list[Event]) -> Figures:
+    (begin,) = _only(record.Begin, events)
+    everyone = _jobs(events)
+    _mark_eligible(list(everyone.values()), _only(record.Lent, events))
+    jobs = {name: job for name, job in everyone.items() if not job.withdrawn}
+    hours = sum(job.length for job in jobs.values())
+    kept = sum(job.length for job in jobs.values() if job.is_right)
+    cutoff = min(begin.at + begin.duration, events[-1].at)
+    links = _only(record.Links, events)
+    campuses = {node.campus for node in begin.nodes}
+    crossed = sum(links[-1].bytes[name][0] - links[0].bytes[name][0] for name in campuses) if links else 0
+    delays = _running_again(list(jobs.values()), _only(record.Fault, events))
+    return Figures(
+        jobs=len(jobs),
+        withdrawn=len(everyone) - len(jobs),
+        problems=_problems(jobs, events),
+        lost_time=sum(job.length * job.lost for job in jobs.values()) / hours if hours else 1.0,
+        lost_time_by_job=_spread([job.lost for job in jobs.values()]) if jobs else None,
+        goodput=sum(job.worked_by(cutoff) for job in jobs.values()) / _lent_seconds(events, cutoff),
+        uplink_bytes_a_job_hour=crossed / kept * 3600 if links and kept else None,
+        saves=sum(max((view["saved_checkpoint"] for view in job.views), default=0) for job in jobs.values()),
+        restores=sum(map(len, delays.values())),
+        unprovoked_restores=len(delays.get("", ())),
+        stranded=sum(_times_stranded(job) for job in jobs.values()),
+        running_again={fault: _spread(seconds) for fault, seconds in sorted(delays.items()) if fault},
+        stalls=_stalls(begin, events),
+        peak_link_use=_peak_link_use(begin, links),
+    )
+
+
+def describe(events: list[Event], figures: Figures) -> str:
+    (begin,) = _only(record.Begin, events)
+    hosts = sum(node.role == "host" for node in begin.nodes)
+    rows = [
+        (
+            "Run",
+            f"{begin.scenario}, seed {begin.seed}, real, {hosts} hosts, {events[-1].at - begin.at:.0f} s",
+        ),
+        ("Network", begin.network),
+        ("Jobs", f"{figures.jobs}, with {figures.saves} saves; {figures.withdrawn} more withdrawn unstarted"),
+        ("Lost time", f"{figures.lost_time:.2%}"),
+    ]
+    if tail := figures.lost_time_by_job:
+        rows.append(("  by job", f"median {tail.median:.2%}, p99 {tail.p99:.2%}, worst {tail.worst:.2%}"))
+    rows.append(("Goodput", f"{figures.goodput:.1%} of lent slot time"))
+    if figures.uplink_bytes_a_job_hour is not None:
+        rows.append(("Uplinks", f"{format_size(figures.uplink_bytes_a_job_hour)} a kept job hour"))
+    if peaks := sorted(figures.peak_link_use.items(), key=lambda item: -item[1])[:4]:
+        rows.append(
+            ("Peak links", ", ".join(f"{name} {use:.0%}" for name, use in peaks) + " of budget in 10 s")
+        )
+    unprovoked = f"{figures.unprovoked_restores} with no fault on the runner"
+    rows.append(("Restores", f"{figures.restores}, {unprovoked}; {figures.stranded} stranded"))
+    for fault, each in figures.running_again.items():
+        times = f"median {each.median:.2f} s, p99 {each.p99:.2f} s, worst {each.worst:.2f} s"
+        rows.append(("Running again", f"after {fault}: {each.count} jobs, {times}"))
+    for stall in figures.stalls:
+        times = f"a submission took {_seconds(stall.submission)}, the next save {_seconds(stall.save)}"
+        rows.append(("Stall", f"after {stall.fault}: {times}"))
+    rows += [("WRONG", problem) for problem in figures.problems[:20]]
+    verdict = f"{len(figures.problems)} problems" if figures.problems else "every answer was right"
+    return "\n".join(f"{label:<15}{text}" for label, text in [*rows, ("Verdict", verdict)])
+
+
+def _only(kind: type[E], events: list[Event]) -> list[E]:
+    return [event for event in events if isinstance(event, kind)]
+
+
+def _jobs(events: list[Event]) -> dict[str, _Job]:
+    jobs: dict[str, _Job] = {}
+    for event in events:
+        match event:
+            case record.Submit(id=str()):
+                jobs |= {
+                    id: _Job(task.length, event.at) for id, task in zip(event.jobs, event.tasks, strict=True)
+                }
+            case record.Status():
+                job = jobs[event.job]
+                job.views.append(event.view)
+                job.submitted = min(job.submitted, event.view["submitted_at"])
+                job.started = min(job.started, event.view["started_at"] or math.inf)
+            case record.Output(final=True):
+                jobs[event.job].ended = min(jobs[event.job].ended, event.at)
+            case record.History():
+                jobs[event.job].instances = [each for each in event.instances if not each["on_trial"]]
+            case record.Withdraw():
+                jobs[event.job].withdrawn = True
+            case record.Answer():
+                jobs[event.job].answer = event
+    return jobs
+
+
+def _mark_eligible(jobs: list[_Job], lent: list[record.Lent]) -> None:
+    """A job is eligible once it starts, or is next in line while a slot is free. The line is in the order in
+    which the jobs did start."""
+    moments = {time for job in jobs for time in (job.submitted, job.started, job.ended) if time < math.inf}
+    arriving = sorted(enumerate(jobs), key=lambda pair: -pair[1].submitted)
+    line: list[tuple[float, int]] = []
+    claims: list[float] = []  # when each eligible job gives up its slot
+    for now in sorted(moments | {change.at for change in lent}):
+        slots = lent[max(0, bisect.bisect_right(lent, now, key=lambda change: change.at) - 1)].slots
+        while arriving and arriving[-1][1].submitted <= now:
+            index, job = arriving.pop()
+            heapq.heappush(line, (job.started, index))
+        while claims and claims[0] <= now:
+            heapq.heappop(claims)
+        while line and (line[0][0] <= now or len(claims) < slots):
+            job = jobs[heapq.heappop(line)[1]]
+            job.eligible = now
+            heapq.heappush(claims, job.ended)
+
+
+def _problems(jobs: dict[str, _Job], events: list[Event]) -> list[str]:
+    problems = [f"{crash.node} ended by itself, with {crash.code}" for crash in _only(record.Crash, events)]
+    for name, job in jobs.items():
+        if job.answer is None:
+            last = job.views[-1] if job.views else {"state": "unseen", "reason": ""}
+            problems.append(f"{name} was not done in time. It was {last['state']}: {last['reason']}")
+        elif job.answer.problem:
+            problems.append(f"{name}: {job.answer.problem}")
+    submissions = _only(record.Submit, events)
+    unanswered = {each.key for each in submissions} - {each.key for each in submissions if each.id}
+    problems += [f"submission {key} was never acknowledged" for key in sorted(unanswered)]
+    if not isinstance(events[-1], record.End):
+        problems.append("the run was cut short")
+    return problems if jobs else [*problems, "no job was acknowledged"]
+
+
+def _lent_seconds(events: list[Event], cutoff: float) -> float:
+    changes = [change for change in _only(record.Lent, events) if change.at <= cutoff]
+    ends = [change.at for change in changes[1:]] + [cutoff]
+    return (
+        sum(change.slots * (end - change.at) for change, end in zip(changes, ends, strict=True)) or math.inf
+    )
+
+
+def _times_stranded(job: _Job) -> int:
+    return [state for state, _ in itertools.groupby(view["state"] for view in job.views)].count("stranded")
+
+
+def _running_again(jobs: list[_Job], faults: list[record.Fault]) -> dict[str, list[float]]:
+    """By fault, the seconds until each job that it moved ran again. Restores with no fault are under ""."""
+    by_host: defaultdict[str, list[record.Fault]] = defaultdict(list)
+    for fault in faults:
+        for node in fault.nodes if fault.begins and fault.action is not Action.START else ():
+            by_host[node].append(fault)
+    delays: defaultdict[str, list[float]] = defaultdict(list)
+    for job in jobs:
+        for lost, following in itertools.pairwise(job.instances):
+            own_word = job.answer.starts.get(following["epoch"]) if job.answer else None
+            again: float = own_word or following["started_at"]
+            hits = [each for each in by_host[lost["host"]] if lost["started_at"] <= each.at <= again]
+            if blamed := [each for each in hits if each.action in _FATAL][:1] or hits[-1:]:
+                delays[_name(blamed[0])].append(again - blamed[0].at)
+            else:
+                delays[""].append(again - (lost["ended_at"] or again))
+    return delays
+
+
+def _stalls(begin: record.Begin, events: list[Event]) -> list[Stall]:
+    nodes = {node.name: node for node in begin.nodes}
+    views = [status.view for status in _only(record.Status, events) if status.view["saved_at"]]
+    stalls = []
+    for fault in _only(record.Fault, events):
+        servers = [nodes[name] for name in fault.nodes if nodes[name].role != "host"]
+        if not servers or not fault.begins or fault.action is Action.START:
+            continue
+        only_sites = all(server.role == "site" for server in servers)
+        campuses = {node.campus for node in (servers if only_sites else begin.nodes)}
+        saves = (view["saved_at"] - fault.at for view in views if view["campus"] in campuses)
+        probes = (probe.at - fault.at for probe in _only(record.Probe, events) if probe.fault_at >= fault.at)
+        save = min((delay for delay in saves if delay > _IN_FLIGHT_SECONDS), default=None)
+        stalls.append(
+            Stall(f"{_name(fault)} at {fault.at - begin.at:.0f} s", min(probes, default=None), save)
+        )
+    return stalls
+
+
+def _peak_link_use(begin: record.Begin, samples: list[record.Links]) -> dict[str, float]:
+    peaks = dict.fromkeys(begin.budgets, 0.0) if samples else {}
+    for first, last in zip(samples, samples[LINK_WINDOW_SECONDS:], strict=False):
+        seconds = max(last.at - first.at, LINK_WINDOW_SECONDS)
+        for name, budget in begin.budgets.items():
+            carried = max(last.bytes[name][way] - first.bytes[name][way] for way in (0, 1))
+            peaks[name] = max(peaks[name], carried / seconds / budget)
+    return peaks
+
+
+def _name(fault: record.Fault) -> str:
+    return f"{fault.action} of {fault.cause}" if fault.cause != "churn" else f"{fault.action} by churn"
+
+
+def _spread(values: list[float]) -> Spread:
+    ordered = sorted(values)
+    median, p99 = (ordered[math.ceil(share * len(ordered)) - 1] for share in (0.5, 0.99))
+    return Spread(len(ordered), median, p99, ordered[-1])
+
+
+def _seconds(value: float | None) -> str:
+    return "for ever" if value is None else f"{value:.2f} s"
+
+
+if __name__ == "__main__":
+    recorded = record.read_record(Path(sys.argv[1]))
+    print(describe(recorded, figures_of(recorded)))

@@ -1,0 +1,1 @@
+"""Programs that drills submit."""

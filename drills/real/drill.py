@@ -1,0 +1,253 @@
+"""One run: brings a pool up, plays the trace against it, records what happens, and takes it down."""
+
+import asyncio
+import itertools
+import logging
+import signal
+import time
+from collections import Counter
+from collections.abc import Awaitable, Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, TypeVar
+
+import aiohttp
+
+from drills import trace
+from drills.real.api import Api, DrillError
+from drills.real.network import Loopback, Namespaces, Network, may_make_namespaces
+from drills.real.pool import Pool
+from drills.real.researcher import Researchers
+from drills.record import Begin, Crash, End, Fault, Hook, Lent, Links, Probe, Recorder
+from drills.scenario import Action, Group, Scenario
+
+T = TypeVar("T")
+log = logging.getLogger(__name__)
+
+_READY_SECONDS = 180.0
+_TICK_SECONDS = 0.1
+_PROGRESS_SECONDS = 15
+_LAST_LOOK_SECONDS = 10.0
+
+
+@dataclass(frozen=True)
+class Setting:
+    name: str
+    scenario: Scenario
+    seed: int
+    command: list[str]  # runs `tidepool`
+    folder: Path
+    keep_data: bool = False
+    hook: Hook | None = None
+
+
+def run_drill(setting: Setting) -> None:
+    """Leaves the record in the setting's folder."""
+    network = Namespaces(setting.scenario) if may_make_namespaces() else Loopback(setting.scenario)
+    log.info("Network: %s.", network.description)
+    with closing(network), network.at(None), ThreadPoolExecutor(1) as thread:
+        pool = Pool(setting.scenario, network, setting.command, setting.folder)
+        try:
+            with closing(Recorder(setting.folder, setting.hook)) as record:
+                asyncio.run(_Drill(setting, network, pool, thread, record).run())
+        finally:
+            thread.submit(pool.stop, setting.keep_data).result()
+
+
+class _Drill:
+    def __init__(
+        self, setting: Setting, network: Network, pool: Pool, thread: ThreadPoolExecutor, record: Recorder
+    ) -> None:
+        self._setting = setting
+        self._scenario = setting.scenario
+        self._network = network
+        self._pool = pool
+        self._thread = thread
+        self._record = record
+        self._brokers = {name: pool.address(name) for name in pool.with_role("broker")}
+        self._outages = trace.Outages()
+        self._zero = 0.0
+
+    async def run(self) -> None:
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, signal.raise_signal, signal.SIGINT)
+        async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
+            await self._on_pool(self._pool.found)
+            admin = Api(session, self._pool.admin_file, list(self._brokers.values()))
+            await self._bring_up(admin)
+            files = await self._on_pool(self._pool.add_users, trace.users(self._scenario))
+            apis = {user: Api(session, file, list(self._brokers.values())) for user, file in files.items()}
+            cutoff = self._begin() + self._scenario.duration
+            people = Researchers(self._setting.command, apis, self._record, self._setting.folder, cutoff)
+            await self._play(admin, people)
+            with suppress(TimeoutError):
+                async with asyncio.timeout(_LAST_LOOK_SECONDS):
+                    await asyncio.gather(*(people.note_history(job) for job in people.jobs if not job.judged))
+            self._note_links()
+            await self._note_crashes()
+            self._record.write(End())
+
+    async def _bring_up(self, admin: Api) -> None:
+        async def is_ready(broker: str) -> bool:
+            return bool((await admin.about(self._brokers[broker])).get("ready"))
+
+        async def hosts_are_ready() -> bool:
+            ready = sum(host["state"] == "ready" for host in await admin.pages("/v1/hosts", "hosts"))
+            return ready == len(self._pool.with_role("host"))
+
+        for index, broker in enumerate(self._brokers):
+            if index:
+                await self._on_pool(self._pool.enrol, [broker])
+            await self._wait_for(broker, is_ready, broker)
+        await self._on_pool(self._pool.apply_fleet)
+        log.info("Enrolling %d hosts.", len(self._pool.with_role("host")))
+        await self._on_pool(self._pool.enrol, self._pool.with_role("site", "host"))
+        await self._wait_for("every host", hosts_are_ready)
+        if any(lab.closes is not None for lab in self._scenario.labs):
+            await self._on_pool(self._pool.apply_fleet)
+
+    async def _wait_for(self, who: str, is_ready: Callable[..., Awaitable[bool]], *arguments: str) -> None:
+        logs = self._setting.folder / "logs"
+        try:
+            async with asyncio.timeout(_READY_SECONDS):
+                while not await is_ready(*arguments):
+                    if crashed := await self._on_pool(self._pool.crashes):
+                        raise DrillError(f"{min(crashed)} ended before the pool was ready. See {logs}.")
+                    await asyncio.sleep(0.2)
+        except TimeoutError:
+            raise DrillError(f"Gave up waiting for {who} to be ready. See {logs}.") from None
+
+    def _begin(self) -> float:
+        budgets: dict[str, float] = {}
+        for campus in self._scenario.campuses:
+            budgets[campus.name] = campus.uplink * campus.share
+            budgets |= {lab.name: lab.link * campus.share for lab in campus.labs}
+        setting, nodes = self._setting, self._pool.entries()
+        begin = Begin(
+            setting.name, setting.seed, self._scenario.duration, self._network.description, nodes, budgets
+        )
+        self._zero = time.monotonic()
+        self._record.write(begin)
+        self._note_lent()
+        return begin.at
+
+    async def _play(self, admin: Api, people: Researchers) -> None:
+        edges = trace.timeline(trace.outages(self._scenario, self._setting.seed))
+        moments = [(at, list(same)) for at, same in itertools.groupby(edges, lambda edge: edge[0])]
+        async with asyncio.TaskGroup() as group:
+            probes: list[asyncio.Task[None]] = []
+
+            async def play(same: list[tuple[float, bool, trace.Outage]]) -> None:
+                if (at := await self._inject(same, admin, people)) is not None:
+                    probes.append(group.create_task(self._probe(admin, at)))
+
+            async def play_rest() -> None:
+                for at, same in moments:
+                    await asyncio.sleep(at - self._now())
+                    await play(same)
+
+            if moments and moments[0][0] == 0:  # these describe the pool that the first jobs find
+                await play(moments.pop(0)[1])
+            endless = list(map(group.create_task, (play_rest(), self._watch(people), self._watch_nodes())))
+            with suppress(TimeoutError):
+                async with asyncio.timeout(self._scenario.duration + self._scenario.drain - self._now()):
+                    await self._work(people)
+            for task in endless + probes:
+                task.cancel()
+
+    async def _work(self, people: Researchers) -> None:
+        arrivals = trace.Arrivals(self._scenario, self._setting.seed)
+        keys = (f"batch{number}" for number in itertools.count())
+        async with asyncio.TaskGroup() as group:
+            while self._now() < self._scenario.duration and not (
+                arrivals.exhausted and not people.unfinished
+            ):
+                for batch in arrivals.due(self._now(), people.unfinished):
+                    people.unfinished += len(batch.tasks)
+                    group.create_task(people.see_through(next(keys), batch))
+                await asyncio.sleep(_TICK_SECONDS)
+            if self._scenario.load.backlog:
+                await people.withdraw_backlog()
+
+    async def _inject(
+        self, edges: list[tuple[float, bool, trace.Outage]], admin: Api, people: Researchers
+    ) -> float | None:
+        """Returns the time, if a server's fault has begun."""
+        changed: list[str] = []
+        server_fault_at = None
+        for _, begins, outage in edges:
+            if begins:
+                nodes = await self._victims(outage, admin, people)
+                self._outages.begin(outage, nodes)
+            else:
+                nodes = self._outages.end(outage)
+            event = Fault(begins, outage.action, outage.cause, nodes)
+            self._record.write(event)
+            changed += nodes
+            if begins and outage.cause not in ("churn", "class-change"):
+                log.info("%4.0f s  %s of %s (%d nodes)", self._now(), outage.action, outage.cause, len(nodes))
+            if (
+                begins
+                and outage.action is not Action.START
+                and not all(self._pool.nodes[n].lab for n in nodes)
+            ):
+                server_fault_at = event.at
+        self._note_lent()
+        await self._on_pool(self._pool.impose, self._outages, changed)
+        return server_fault_at
+
+    async def _victims(self, outage: trace.Outage, admin: Api, people: Researchers) -> tuple[str, ...]:
+        """Nobody, if there is no such leader, runner or holder at this moment."""
+        if outage.cause not in trace.FOUND_AT_RUN_TIME:
+            return outage.nodes
+        if outage.cause == Group.LEADER:
+            sound = [name for name in self._brokers if not self._outages.on(name)]
+            answers = await asyncio.gather(*(admin.about(self._brokers[name]) for name in sound))
+            return tuple(name for name, about in zip(sound, answers, strict=True) if about.get("leader"))
+        if outage.job >= len(people.jobs) or people.jobs[outage.job].is_over:
+            return ()
+        view = people.jobs[outage.job].view
+        if outage.cause == Group.RUNNER:
+            return (view["host"],) if view.get("host") else ()
+        return tuple(holder["host"] for holder in view.get("holders", ()))
+
+    async def _probe(self, admin: Api, fault_at: float) -> None:
+        spec = {"command": ["true"], "name": "probe", "memory": 64 << 20, "disk": 64 << 20}
+        job = (await admin.post("/v1/jobs", {"spec": spec, "key": f"probe{fault_at}"}))["id"]
+        self._record.write(Probe(fault_at, job))
+        await admin.post(f"/v1/jobs/{job}/cancel", {})
+
+    async def _watch(self, people: Researchers) -> None:
+        for second in itertools.count(1):
+            self._note_links()
+            await asyncio.sleep(second - self._now())
+            if second % _PROGRESS_SECONDS == 0:
+                states = Counter(job.view.get("state", "queued") for job in people.jobs)
+                log.info(
+                    "%4d s  %s", second, ", ".join(f"{n} {state}" for state, n in sorted(states.items()))
+                )
+
+    async def _watch_nodes(self) -> None:
+        while True:
+            await asyncio.sleep(1)
+            await self._note_crashes()
+
+    async def _note_crashes(self) -> None:
+        for node, code in (await self._on_pool(self._pool.crashes)).items():
+            log.error("%4.0f s  %s ended by itself, with %d", self._now(), node, code)
+            self._record.write(Crash(node, code))
+
+    def _note_links(self) -> None:
+        if counters := self._network.counters():
+            self._record.write(Links(counters))
+
+    def _note_lent(self) -> None:
+        sound = (node for node in self._pool.nodes if not self._outages.on(node))
+        self._record.write(Lent(sum(map(self._pool.slots, sound))))
+
+    def _now(self) -> float:
+        return time.monotonic() - self._zero
+
+    async def _on_pool(self, method: Callable[..., T], *arguments: Any) -> T:
+        return await asyncio.get_running_loop().run_in_executor(self._thread, method, *arguments)

@@ -1,0 +1,236 @@
+"""A pool's folders and processes, made by the commands of a real deployment.
+
+Its methods block. Call them from one thread that lasts as long as the pool, because nodes die with it.
+"""
+
+import os
+import shutil
+import subprocess
+import time
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from drills.real.api import DrillError
+from drills.real.network import Network
+from drills.real.processes import NodeProcess
+from drills.record import NodeEntry
+from drills.scenario import DAY, MB, Action, Node, Scenario
+from drills.trace import Outages
+from tidepool.config.fleet_file import LabEntry
+
+T = TypeVar("T")
+R = TypeVar("R")
+_COMMAND_SECONDS = 180
+_SLOT_MEMORY, _SLOT_DISK, _DISK_FOR_COPIES = 2048 * MB, 6144 * MB, 24576 * MB
+
+
+class Pool:
+    def __init__(self, scenario: Scenario, network: Network, command: list[str], folder: Path) -> None:
+        self.command = command
+        self.nodes = {node.name: node for node in scenario.nodes()}
+        self.admin_file = folder / "nodes" / "broker1" / "admin.toml"
+        self._scenario = scenario
+        self._network = network
+        self._folder = folder
+        self._labs = {lab.name: lab for lab in scenario.labs}
+        self._processes: dict[str, NodeProcess] = {}
+        self._dying: dict[str, NodeProcess] = {}
+        self._unpowered: set[str] = set()  # frozen for want of a network that can silence them
+        self._reclaimed: set[str] = set()
+        for part in ("nodes", "logs", "users"):
+            (folder / part).mkdir()
+
+    def address(self, node: str) -> str:
+        return f"{self._network.ips[node]}:{self._network.port}"
+
+    def with_role(self, *roles: str) -> list[str]:
+        return [node.name for node in self.nodes.values() if node.role in roles]
+
+    def entries(self) -> list[NodeEntry]:
+        return [
+            NodeEntry(
+                n.name, n.role, n.campus, n.lab, self.slots(n.name), self.address(n.name), self._dir(n.name)
+            )
+            for n in self.nodes.values()
+        ]
+
+    def slots(self, node: str) -> int:
+        lab = self.nodes[node].lab
+        return self._labs[lab].slots if lab else 0
+
+    def found(self) -> None:
+        first = self.nodes["broker1"]
+        self._run(first.name, "init", self._dir(first.name), "--campus", first.campus, *self._identity(first))
+        self._start(first.name)
+
+    def enrol(self, names: list[str]) -> None:
+        nodes = [self.nodes[name] for name in names]
+        grants = list(dict.fromkeys(map(_grant, nodes)))
+        tokens = dict(
+            zip(grants, _at_once(lambda grant: self._run(None, "token", *grant), grants), strict=True)
+        )
+        _at_once(lambda node: self._join(node, tokens[_grant(node)].strip()), nodes)
+        for name in names:
+            self._start(name)
+
+    def add_users(self, users: list[str]) -> dict[str, Path]:
+        """Returns their client files."""
+        files = {user: self._folder / "users" / f"{user}.toml" for user in users}
+        _at_once(lambda user: files[user].write_text(self._run(None, "token", "user", user)), users)
+        return files
+
+    def apply_fleet(self) -> None:
+        """Closing times are shifted, so that now is the scenario's midnight."""
+        campuses = [
+            {
+                "name": campus.name,
+                "uplink": f"{campus.uplink}B/s",
+                "host_link": f"{campus.host_link}B/s",
+                "share": campus.share,
+                "lab": [_lab_table(lab) for lab in campus.labs],
+            }
+            for campus in self._scenario.campuses
+        ]
+        file = self._folder / "fleet.toml"
+        file.write_bytes(msgspec.toml.encode({"campus": campuses}))
+        self._run(None, "fleet", "apply", str(file))
+
+    def impose(self, outages: Outages, changed: Iterable[str]) -> None:
+        """Puts the nodes into the state that the faults now in force call for."""
+        under = {name: outages.actions(name) for name in self.nodes}
+        silent = {name for name, actions in under.items() if Action.POWER_OFF in actions}
+        self._network.isolate(silent, outages.islands())
+        wanted = {name: under[name] for name in changed}
+        self._obey_owners(wanted)
+        for name, actions in wanted.items():
+            self._impose_on(name, actions)
+        for name, actions in wanted.items():
+            if Action.WIPE in actions:
+                self._erase_data(name)
+
+    def crashes(self) -> dict[str, int]:
+        """The exit codes of the nodes that have ended by themselves since the last call."""
+        codes = {name: code for name, each in self._processes.items() if (code := each.exit_code) is not None}
+        for name in codes:
+            del self._processes[name]
+        return codes
+
+    def stop(self, keep_data: bool) -> None:
+        for name in list(self._processes):
+            self._kill(name)
+        for name in self.nodes:
+            self._wait_until_gone(name)
+        if not keep_data:
+            for part in ("nodes", "users"):
+                _remove(self._folder / part)
+
+    def _impose_on(self, name: str, actions: set[Action]) -> None:
+        killing, freezing = {Action.KILL, Action.WIPE}, {Action.PAUSE}
+        if self._network.isolates:
+            killing.add(Action.POWER_OFF)
+        else:
+            freezing |= {Action.POWER_OFF, Action.CUT_OFF}
+            if Action.POWER_OFF in actions:
+                self._unpowered.add(name)
+            elif name in self._unpowered:
+                self._unpowered.remove(name)
+                self._kill(name)
+        if actions & killing:
+            self._kill(name)
+        elif actions & freezing:
+            if name in self._processes:
+                self._processes[name].freeze()
+        elif name in self._processes:
+            self._processes[name].thaw()
+        else:
+            self._start(name)
+
+    def _obey_owners(self, wanted: dict[str, set[Action]]) -> None:
+        hosts = [
+            name
+            for name, actions in wanted.items()
+            if self.nodes[name].role == "host" and (Action.RECLAIM in actions) != (name in self._reclaimed)
+        ]
+        self._reclaimed ^= set(hosts)
+        verbs = {host: "reclaim" if host in self._reclaimed else "lend" for host in hosts}
+        _at_once(lambda host: self._run(host, "host", verbs[host], self._dir(host)), hosts)
+
+    def _start(self, name: str) -> None:
+        self._wait_until_gone(name)
+        command = [*self.command, self.nodes[name].role, "run", self._dir(name)]
+        with self._network.at(name):
+            self._processes[name] = NodeProcess(command, self._folder / "logs" / f"{name}.log")
+
+    def _kill(self, name: str) -> None:
+        if process := self._processes.pop(name, None):
+            process.kill()
+            self._dying[name] = process
+
+    def _wait_until_gone(self, name: str) -> None:
+        if process := self._dying.pop(name, None):
+            process.wait_until_gone()
+
+    def _erase_data(self, name: str) -> None:
+        self._wait_until_gone(name)
+        _remove(Path(self._dir(name)) / "data")
+
+    def _join(self, node: Node, token: str) -> None:
+        lent = _lending(self._labs[node.lab]) if node.lab else []
+        self._run(node.name, node.role, "join", self._dir(node.name), token, *self._identity(node), *lent)
+
+    def _identity(self, node: Node) -> list[str]:
+        return ["--name", node.name, "--listen", self.address(node.name)]
+
+    def _dir(self, name: str) -> str:
+        return str(self._folder / "nodes" / name)
+
+    def _run(self, node: str | None, *arguments: str) -> str:
+        """Runs a command on that node, or with None as the administrator."""
+        with self._network.at(node):
+            done = subprocess.run(
+                [*self.command, *arguments],
+                env=os.environ | {"TIDEPOOL_CONFIG": str(self.admin_file)},
+                stdin=subprocess.DEVNULL,
+                capture_output=True,
+                text=True,
+                timeout=_COMMAND_SECONDS,
+            )
+        if done.returncode:
+            raise DrillError(f"`tidepool {' '.join(arguments[:3])}` failed: {done.stderr.strip()}")
+        return done.stdout
+
+
+def _at_once(work: Callable[[T], R], items: list[T]) -> list[R]:
+    with ThreadPoolExecutor(min(16, len(os.sched_getaffinity(0)))) as threads:
+        return list(threads.map(work, items))
+
+
+def _grant(node: Node) -> tuple[str, ...]:
+    return (node.role, "--campus", node.campus, *(("--lab", node.lab) if node.lab else ()))
+
+
+def _lending(lab: LabEntry) -> list[str]:
+    return [
+        f"--slots={lab.slots}",
+        f"--cores={lab.cores or lab.slots}",
+        f"--memory={lab.memory or lab.slots * _SLOT_MEMORY}B",
+        f"--disk={lab.disk or lab.slots * _SLOT_DISK + _DISK_FOR_COPIES}B",
+        *(f"--label={label}" for label in lab.labels),
+    ]
+
+
+def _lab_table(lab: LabEntry) -> dict[str, str]:
+    table = {"name": lab.name, "link": f"{lab.link}B/s"}
+    if lab.closes is not None:
+        table["closes"] = time.strftime("%H:%M:%S", time.gmtime((time.time() + lab.closes) % DAY))
+    return table
+
+
+def _remove(folder: Path) -> None:
+    if folder.exists():
+        subprocess.run(["chmod", "-R", "u+rwX", folder], check=True)  # a job may have locked its own folders
+        shutil.rmtree(folder)

@@ -1,0 +1,84 @@
+"""One node's process, with everything that it has started."""
+
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+
+_DYING_SECONDS = 30.0
+
+
+class NodeProcess:
+    """It dies with the thread that made it, so even a runner that is killed leaves nothing behind."""
+
+    def __init__(self, command: list[str], log: Path) -> None:
+        with log.open("ab") as file:
+            self._process = subprocess.Popen(
+                ["setpriv", "--pdeathsig", "KILL", *command],
+                stdin=subprocess.DEVNULL,
+                stdout=file,
+                stderr=file,
+                start_new_session=True,
+                env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},  # or numpy starts a thread a core
+            )
+        self._frozen: list[int] = []
+        self._killed: list[int] = []
+
+    @property
+    def exit_code(self) -> int | None:
+        return self._process.poll()
+
+    def freeze(self) -> None:
+        """A job that its agent has stopped for a capture is left out, so that `thaw` does not wake it."""
+        if self._frozen or self.exit_code is not None:
+            return
+        for pid in _tree(self._process.pid):
+            if _state(pid) != "T":
+                _send(pid, signal.SIGSTOP)
+                self._frozen.append(pid)
+
+    def thaw(self) -> None:
+        while self._frozen:
+            _send(self._frozen.pop(), signal.SIGCONT)
+
+    def kill(self) -> None:
+        """The node goes first, so that it never sees a job die."""
+        if self.exit_code is None:
+            self.freeze()
+            self._killed = list(_tree(self._process.pid))
+            for pid in self._killed:
+                _send(pid, signal.SIGKILL)
+
+    def wait_until_gone(self) -> None:
+        self._process.wait(_DYING_SECONDS)
+        deadline = time.monotonic() + _DYING_SECONDS
+        while any(_state(pid) not in "ZX" for pid in self._killed) and time.monotonic() < deadline:
+            time.sleep(0.01)
+
+
+def _tree(root: int) -> Iterator[int]:
+    """Lists a process's children only after yielding it, so that one that was stopped can add none."""
+    yield root
+    with suppress(FileNotFoundError, ProcessLookupError):
+        for thread in os.listdir(f"/proc/{root}/task"):
+            for child in _read(f"/proc/{root}/task/{thread}/children").split():
+                yield from _tree(int(child))
+
+
+def _state(pid: int) -> str:
+    return _read(f"/proc/{pid}/stat").rpartition(") ")[2][:1] or "X"
+
+
+def _read(path: str) -> str:
+    try:
+        return Path(path).read_text("latin-1")
+    except (FileNotFoundError, ProcessLookupError):
+        return ""
+
+
+def _send(pid: int, number: int) -> None:
+    with suppress(ProcessLookupError):
+        os.kill(pid, number)

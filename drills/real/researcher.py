@@ -1,0 +1,205 @@
+"""What one user does with one submission: submit it, watch it, follow its output, fetch and check."""
+
+import asyncio
+import base64
+import json
+import os
+import tempfile
+import time
+import zlib
+from dataclasses import dataclass, field
+from pathlib import Path
+from random import Random
+
+from drills.jobs import standard
+from drills.real.answers import WrongAnswer, check_program, check_standard
+from drills.real.api import Api, DrillError
+from drills.record import Answer, History, Json, Output, Recorder, Status, Submit, Withdraw
+from drills.trace import Batch, Task
+
+OVER = ("succeeded", "failed", "cancelled")
+_SAMPLE_SECONDS = 0.25
+_JOB_SAMPLES_A_SECOND = 500  # over the whole run, so that watching does not become the load
+_FOLLOW_SECONDS = 5
+_OVERLOADED_EXIT_CODE = 3
+
+
+@dataclass
+class Job:
+    id: str
+    batch: Batch
+    task: Task
+    api: Api
+    view: Json = field(default_factory=dict)
+    withdrawn: bool = False
+    judged: bool = False
+
+    @property
+    def is_over(self) -> bool:
+        return self.view.get("state") in OVER
+
+
+class Researchers:
+    def __init__(
+        self, command: list[str], apis: dict[str, Api], record: Recorder, folder: Path, cutoff: float
+    ) -> None:
+        self.jobs: list[Job] = []
+        self.unfinished = 0
+        self._command = command
+        self._apis = apis
+        self._record = record
+        self._folder = folder
+        self._cutoff = cutoff
+        self._commands = asyncio.Semaphore(8)
+
+    async def see_through(self, key: str, batch: Batch) -> None:
+        """The caller has added the batch's jobs to `unfinished`."""
+        api = self._apis[batch.user]
+        name, ids = await self._submit(key, batch, api)
+        jobs = {id: Job(id, batch, task, api) for id, task in zip(ids, batch.tasks, strict=True)}
+        self.jobs += jobs.values()
+        unfollowed = dict(jobs)
+        async with asyncio.TaskGroup() as followers:
+            while not all(job.is_over for job in jobs.values()):
+                sent = time.time()
+                path = f"/v1/jobs/{name}"
+                views = await api.pages(f"{path}/tasks", "jobs") if len(jobs) > 1 else [await api.get(path)]
+                for view in views:
+                    if not jobs[view["id"]].is_over:
+                        self._note(jobs[view["id"]], sent, view)
+                for job in [
+                    job for job in unfollowed.values() if job.view.get("state", "queued") != "queued"
+                ]:
+                    followers.create_task(self._follow(unfollowed.pop(job.id)))
+                await asyncio.sleep(max(_SAMPLE_SECONDS, self.unfinished / _JOB_SAMPLES_A_SECOND))
+            for job in unfollowed.values():
+                followers.create_task(self._follow(job))
+
+    async def withdraw_backlog(self) -> None:
+        waiting = [job for job in self.jobs if job.view.get("started_at") is None and not job.is_over]
+        for job in waiting:
+            job.withdrawn = True
+            self._record.write(Withdraw(job.id))
+        await asyncio.gather(*(job.api.post(f"/v1/jobs/{job.id}/cancel", {}) for job in waiting))
+
+    async def note_history(self, job: Job) -> list[Json]:
+        instances: list[Json] = (await job.api.get(f"/v1/jobs/{job.id}/history"))["instances"]
+        self._record.write(History(job.id, instances))
+        return instances
+
+    async def _submit(self, key: str, batch: Batch, api: Api) -> tuple[str, list[str]]:
+        with tempfile.TemporaryDirectory() as scratch:
+            arguments = await asyncio.to_thread(_submit_arguments, key, batch, Path(scratch))
+            while True:
+                sent = time.time()
+                code, printed, error = await self._tidepool(api, "submit", *arguments)
+                name, count = printed.strip() if code == 0 else None, len(batch.tasks)
+                ids = [] if not name else [name] if count == 1 else [f"{name}.{n}" for n in range(count)]
+                self._record.write(
+                    Submit(sent, batch.user, key, batch.kind.name, batch.tasks, name, ids, error)
+                )
+                if name:
+                    return name, ids
+                if code != _OVERLOADED_EXIT_CODE and "No broker" not in error:
+                    raise DrillError(f"A job of class {batch.kind.name} was refused: {error}")
+                await asyncio.sleep(1)
+
+    def _note(self, job: Job, sent: float, view: Json) -> None:
+        ticking = {"at_risk_seconds": None, "warning": None}
+        was_over = job.is_over
+        if view | ticking != job.view | ticking:
+            self._record.write(Status(sent, job.id, view))
+        job.view = view
+        self.unfinished -= job.is_over - was_over
+
+    async def _follow(self, job: Job) -> None:
+        followed = b""
+        while True:
+            sent = time.time()
+            part = await job.api.get(f"/v1/jobs/{job.id}/output", offset=len(followed), wait=_FOLLOW_SECONDS)
+            data = base64.b64decode(part["data"])
+            if data or part["final"]:
+                self._record.write(Output(sent, job.id, len(followed), data, part["length"], part["final"]))
+            followed += data
+            if part["final"] and len(followed) >= part["length"]:
+                break
+        self._note(job, time.time(), await job.api.get(f"/v1/jobs/{job.id}"))
+        instances = await self.note_history(job)
+        if not job.withdrawn:
+            try:
+                self._record.write(await self._judge(job, followed, instances))
+            except WrongAnswer as wrong:
+                self._record.write(Answer(job.id, str(wrong)))
+        job.judged = True
+
+    async def _judge(self, job: Job, followed: bytes, instances: list[Json]) -> Answer:
+        folder = self._folder / "jobs" / job.id
+        folder.mkdir(parents=True)
+        for stream in ("stdout", "stderr"):
+            (folder / stream).write_bytes(await _whole_output(job, stream))
+        if job.view["state"] != "succeeded":
+            raise WrongAnswer(f"it ended as {job.view['state']}: {job.view['reason']}")
+        if (folder / "stdout").read_bytes() != followed:
+            raise WrongAnswer("its output is not what a follower was shown")
+        code, _, error = await self._tidepool(job.api, "fetch", job.id, str(folder / "results"))
+        if code:
+            raise WrongAnswer(f"its results cannot be fetched: {error}")
+        kind = job.batch.kind
+        if kind.command:
+            return await asyncio.to_thread(check_program, job.id, kind, folder)
+        return await asyncio.to_thread(
+            check_standard, job.id, kind, job.task, folder, instances, self._cutoff
+        )
+
+    async def _tidepool(self, api: Api, *arguments: str) -> tuple[int, str, str]:
+        async with self._commands:
+            process = await asyncio.create_subprocess_exec(
+                *self._command,
+                *arguments,
+                env=os.environ | {"TIDEPOOL_CONFIG": str(api.client_file)},
+                stdout=asyncio.subprocess.PIPE,
+                stderr=asyncio.subprocess.PIPE,
+            )
+            try:
+                printed, error = await process.communicate()
+            finally:
+                if process.returncode is None:
+                    process.kill()
+            return await process.wait(), printed.decode(), error.decode().strip()
+
+
+async def _whole_output(job: Job, stream: str) -> bytes:
+    output = b""
+    while True:
+        part = await job.api.get(f"/v1/jobs/{job.id}/output", stream=stream, offset=len(output))
+        output += base64.b64decode(part["data"])
+        if len(output) >= part["length"]:
+            return output
+
+
+def _submit_arguments(key: str, batch: Batch, scratch: Path) -> list[str]:
+    kind = batch.kind
+    flags = [f"--key={key}", f"--name={kind.name}", f"--memory={kind.memory}B", f"--disk={kind.disk}B"]
+    flags += [f"--label={label}" for label in kind.labels]
+    if len(batch.tasks) > 1:
+        flags.append(f"--array={len(batch.tasks)}")
+    if kind.checkpoint_every:
+        flags.append(f"--checkpoint-every={kind.checkpoint_every:f}s")
+    if kind.command:
+        return [*flags, *(f"--input={path}" for path in kind.inputs), "--", *kind.command]
+    content = Random(key).randbytes(kind.input_size)
+    (scratch / standard.INPUT).write_bytes(content)
+    plan = {
+        "tasks": [(task.length, task.state) for task in batch.tasks],
+        "step": kind.step,
+        "working_set": kind.working_set,
+        "change_time": kind.change_time,
+        "input_checksum": zlib.crc32(content),
+        "result_size": kind.result_size,
+    }
+    flags += [
+        f"--input={standard.__file__}",
+        f"--input={scratch / standard.INPUT}",
+        f"--result={standard.RESULT}",
+    ]
+    return [*flags, "--", "python3", "-S", "standard.py", json.dumps(plan)]

@@ -1,0 +1,173 @@
+"""A run's record: one JSON object a line, in the order of `at`. docs/drills.md describes it.
+
+Times are Unix times. What the pool said is kept as it came, so that a checker depends on no type of ours.
+"""
+
+import time
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
+from typing import Any, TypeAlias
+
+import msgspec
+from msgspec import Struct, field
+
+from drills.scenario import Action
+from drills.trace import Task
+
+RECORD_FILE = "record.jsonl"
+Json: TypeAlias = dict[str, Any]
+
+
+class NodeEntry(Struct, frozen=True):
+    name: str
+    role: str
+    campus: str
+    lab: str | None
+    slots: int
+    address: str
+    dir: str
+
+
+class Entry(Struct, frozen=True, kw_only=True, tag_field="event", tag=str.lower):
+    at: float = field(default_factory=time.time)
+
+
+class Begin(Entry, frozen=True):
+    """The pool is ready. The scenario's times count from here."""
+
+    scenario: str
+    seed: int
+    duration: float
+    network: str  # in words, what is enforced
+    nodes: list[NodeEntry]
+    budgets: dict[str, float]  # by campus or lab, the bytes a second that the pool may use each way
+
+
+class Submit(Entry, frozen=True):
+    """One attempt. It is repeated with the same key until `id` is given."""
+
+    sent: float
+    user: str
+    key: str
+    kind: str
+    tasks: tuple[Task, ...]
+    id: str | None
+    jobs: list[str]
+    error: str
+
+
+class Status(Entry, frozen=True):
+    """Written when it differs from the job's last one."""
+
+    sent: float
+    job: str
+    view: Json
+
+
+class Output(Entry, frozen=True):
+    sent: float
+    job: str
+    offset: int
+    data: bytes  # of stdout
+    length: int
+    final: bool
+
+
+class History(Entry, frozen=True):
+    job: str
+    instances: list[Json]
+
+
+class Withdraw(Entry, frozen=True):
+    """The runner is about to cancel a job of the backlog that has not started."""
+
+    job: str
+
+
+class Answer(Entry, frozen=True):
+    job: str
+    problem: str  # empty if the job succeeded, and its output and results are right
+    starts: dict[int, float] = {}  # by epoch, when the job says that it was running
+    worked: float | None = None  # seconds of kept work that it did within the scenario's duration
+
+
+class Fault(Entry, frozen=True):
+    """Written just before a fault begins, and just before it ends."""
+
+    begins: bool
+    action: Action
+    cause: str
+    nodes: tuple[str, ...]
+
+
+class Lent(Entry, frozen=True):
+    slots: int  # on hosts that are under no fault
+
+
+class Probe(Entry, frozen=True):
+    """A submission that was sent as a server's fault began has been acknowledged."""
+
+    fault_at: float
+    id: str
+
+
+class Links(Entry, frozen=True):
+    bytes: dict[str, tuple[int, int]]  # by campus or lab, all that has gone out and come in
+
+
+class Crash(Entry, frozen=True):
+    """A node ended by itself."""
+
+    node: str
+    code: int
+
+
+class End(Entry, frozen=True):
+    """The jobs are over or out of time. The nodes are still there."""
+
+
+Event: TypeAlias = (
+    Begin
+    | Submit
+    | Status
+    | Output
+    | History
+    | Withdraw
+    | Answer
+    | Fault
+    | Lent
+    | Probe
+    | Links
+    | Crash
+    | End
+)
+Hook: TypeAlias = Callable[[Event], None]
+
+
+class Recorder:
+    """`hook` sees every event in order, on a thread of its own. What it raises, `close` raises."""
+
+    def __init__(self, folder: Path, hook: Hook | None = None) -> None:
+        self._file = (folder / RECORD_FILE).open("wb", buffering=0)
+        self._hook = hook
+        self._thread = ThreadPoolExecutor(1)
+        self._failure: BaseException | None = None
+
+    def write(self, event: Event) -> None:
+        self._file.write(msgspec.json.encode(event) + b"\n")
+        if self._hook:
+            self._thread.submit(self._hook, event).add_done_callback(self._note_failure)
+
+    def close(self) -> None:
+        self._thread.shutdown()
+        self._file.close()
+        if self._failure:
+            raise self._failure
+
+    def _note_failure(self, call: Future[None]) -> None:
+        self._failure = self._failure or call.exception()
+
+
+def read_record(folder: Path) -> list[Event]:
+    return msgspec.json.Decoder(Event).decode_lines((folder / RECORD_FILE).read_bytes())
