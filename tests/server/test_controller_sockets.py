@@ -1,0 +1,64 @@
+"""A real broker, with the test in its controller's place."""
+
+from contextlib import asynccontextmanager
+
+import pytest
+
+from tidepool.model.errors import TidepoolError
+from tidepool.model.host_messages import Beat
+from tidepool.model.site_messages import FromCampus, Roster, SiteHello, ToSite
+from tidepool.net.channel import connect
+from tidepool.net.http import client_session
+from tidepool.net.identity import Role, tls_name
+from tidepool.net.tls import client_context
+
+SITE = "campus1-site"
+HELLO = SiteHello("127.0.0.1:1", None)
+
+
+@pytest.fixture
+def pool(brokers):
+    pool = brokers(1)
+    pool.pool.kill(SITE)
+    return pool
+
+
+@asynccontextmanager
+async def dial(pool, name=SITE):
+    address = pool.folder("broker1").address
+    async with (
+        client_session(client_context(pool.folder(name).credentials)) as session,
+        connect(session, address, "/site", tls_name(Role.BROKER), ToSite) as channel,
+    ):
+        yield channel
+
+
+async def test_a_controller_gets_the_roster_and_beats_until_it_falls_silent(pool):
+    async with dial(pool) as channel:
+        channel.send(HELLO)
+        assert {type(message) async for message in channel} == {Roster, Beat}
+
+
+async def test_bad_messages_end_only_their_own_connection(pool):
+    for messages, reason in [
+        ([{"type": "Nonsense"}], "malformed"),
+        ([FromCampus("campus1", 1, ())], "one hello"),
+        ([HELLO, HELLO], "one hello"),
+    ]:
+        async with dial(pool) as channel:
+            for message in messages:
+                channel.send(message)
+            async for _ in channel:
+                pass
+            assert reason in channel.reason
+    pool.submit(1)
+    assert (pool.folder("broker1").path / "node.log").read_text().count("Leading in term") == 1
+
+
+async def test_only_a_current_controller_is_let_in(pool):
+    with pool.client() as client:
+        client.admin.revoke_member(SITE)
+    for name in (SITE, "broker1"):
+        with pytest.raises(TidepoolError, match="status 403"):
+            async with dial(pool, name):
+                pass

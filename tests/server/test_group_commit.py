@@ -1,0 +1,139 @@
+"""The leader on a ledger whose every answer the test lets through by hand."""
+
+import asyncio
+from contextlib import asynccontextmanager
+
+import pytest
+
+from tidepool.broker.core import BrokerCore
+from tidepool.broker.leadership import Leadership
+from tidepool.broker.ledger.interface import TermLost
+from tidepool.broker.notary import Notary
+from tidepool.broker.tasks import until
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.spec import JobSpec
+from tidepool.model.views import SubmitRequest, UserRequest
+
+
+class GatedLedger:
+    def __init__(self):
+        self.records, self.writes, self.terms = {}, 0, 0
+        self.open = asyncio.Event()
+        self.open.set()
+        self.lost = False
+
+    async def vacancy(self):
+        pass
+
+    async def take(self):
+        self.terms += 1
+        self.id, self.lost = f"term{self.terms}", False
+        return self
+
+    async def confirm(self):
+        await self.open.wait()
+        if self.lost:
+            raise TermLost("another term has begun")
+
+    async def write(self, writes):
+        await self.confirm()
+        self.writes += 1
+        self.records = {key: value for key, value in (self.records | writes).items() if value is not None}
+
+    async def pages(self):
+        yield sorted(self.records.items())
+
+    async def hold(self):
+        await asyncio.Event().wait()
+
+
+class NoNotes:
+    def wants_recovery(self):
+        return False
+
+
+def build(records, term):
+    core = BrokerCore(records, term, Notary(bytes(32)), now=0, wall=0)
+    core.accounts.set_user(UserRequest("ann"))
+    return core
+
+
+def submit(core):
+    return core.admission.submit("ann", SubmitRequest(JobSpec(("true",)))).id
+
+
+def listed(core):
+    return [job.id for job in core.reports.jobs("ann", limit=1000).jobs]
+
+
+@asynccontextmanager
+async def leading():
+    leadership, ledger = Leadership(build, NoNotes()), GatedLedger()
+    running = asyncio.create_task(leadership.run(ledger))
+    await until(lambda: leadership.leading)
+    await leadership.call(listed)
+    try:
+        yield leadership, ledger
+    finally:
+        running.cancel()
+        await asyncio.wait([running])
+
+
+async def begin(work):
+    task = asyncio.ensure_future(work)
+    for _ in range(20):
+        await asyncio.sleep(0)
+    return task
+
+
+@pytest.mark.parametrize("use", [submit, listed, lambda core: core.reports.status("ann", "99")])
+async def test_no_answer_read_or_refusal_leaves_a_deposed_leader(use):
+    async with leading() as (leadership, ledger):
+        ledger.open.clear()
+        answer = await begin(leadership.call(use))
+        assert not answer.done()
+        ledger.lost = True
+        ledger.open.set()
+        with pytest.raises(TidepoolError) as error:
+            await answer
+        assert error.value.code is Code.UNAVAILABLE
+        await until(lambda: ledger.terms == 2 and leadership.leading)
+        assert await leadership.call(listed) == []
+
+
+async def test_calls_that_arrive_during_a_write_share_the_next():
+    async with leading() as (leadership, ledger):
+        ledger.open.clear()
+        before = ledger.writes
+        answers = [await begin(leadership.call(submit)) for _ in range(50)]
+        ledger.open.set()
+        assert len(set(await asyncio.gather(*answers))) == 50
+        assert ledger.writes - before == 2
+
+
+async def test_nothing_of_a_call_that_hit_a_bug_is_committed():
+    def half_done(core):
+        submit(core)
+        raise KeyError
+
+    async with leading() as (leadership, ledger):
+        kept = await leadership.call(submit)
+        with pytest.raises(KeyError):
+            await leadership.call(half_done)
+        await until(lambda: ledger.terms == 2 and leadership.leading)
+        assert await leadership.call(listed) == [kept]
+
+
+async def test_a_watcher_of_a_task_is_woken_by_a_change_to_its_array():
+    async with leading() as (leadership, _):
+        request = SubmitRequest(JobSpec(("true",), array=5))
+        array = await leadership.call(lambda core: core.admission.submit("ann", request).id)
+        task = f"{array}.3"
+
+        def is_over(core):
+            return core.reports.status("ann", task).is_over
+
+        assert await leadership.watch(task, is_over, bool, 0.01) is False
+        watcher = await begin(leadership.watch(task, is_over, bool, 3600))
+        await leadership.call(lambda core: core.control.cancel("ann", array))
+        assert await watcher is True

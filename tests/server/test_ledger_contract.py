@@ -1,0 +1,218 @@
+"""What both back ends must do, and then what only etcd can get wrong."""
+
+import asyncio
+import random
+import sqlite3
+from contextlib import asynccontextmanager, closing, suppress
+
+import aiohttp
+import pytest
+
+from tidepool.broker.ledger.etcd import EtcdLedger
+from tidepool.broker.ledger.gateway import Gateway, Unanswered, put
+from tidepool.broker.ledger.interface import PAGE_RECORDS, TermLost, read_all, split_writes
+from tidepool.broker.ledger.sqlite import SqliteLedger
+from tidepool.broker.replication.cluster import Cluster
+from tidepool.broker.replication.cold_start import Found
+from tidepool.broker.replication.process import (
+    client_endpoint,
+    listening,
+    make_credentials,
+    peer_url,
+    running_etcd,
+)
+from tidepool.broker.replication.storage import Storage
+from tidepool.broker.replication.upkeep import Upkeep
+from tidepool.config.node_file import NodeFile
+from tidepool.local.plan import new_plan, regular_fleet
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.net.http import client_session
+from tidepool.net.tls import client_context
+from tidepool.node.create import found_pool
+
+
+def free_address():
+    return new_plan(regular_fleet(1, 0)).nodes()[0].settings.listen
+
+
+@asynccontextmanager
+async def one_member(path, address=None, secret=b"s" * 32, **settings):
+    address = address or free_address()
+    credentials = make_credentials(path / "keys", secret, address.partition(":")[0])
+    place = {"NAME": "one", "INITIAL_CLUSTER": f"one={peer_url(address)}", **listening(address, address)}
+    async with (
+        client_session(client_context(credentials)) as session,
+        running_etcd(Storage(path).etcd, credentials, place | settings),
+    ):
+        cluster = Cluster(Gateway(session, lambda: [client_endpoint(address)]))
+        while True:
+            with suppress(Unanswered):
+                await cluster.found(Found(address, 1, {address: "one"}), [])
+                break
+        await cluster.open()
+        yield cluster
+
+
+def ledger_on(gateway, address="me:1"):
+    return EtcdLedger(gateway, address, lambda _: None)
+
+
+@asynccontextmanager
+async def open_sqlite(path):
+    with closing(SqliteLedger(path / "ledger.sqlite")) as ledger:
+        yield ledger
+
+
+@asynccontextmanager
+async def open_etcd(path):
+    async with one_member(path) as cluster:
+        yield ledger_on(cluster.gateway)
+
+
+both = pytest.mark.parametrize("open_ledger", [open_sqlite, open_etcd])
+
+
+@both
+async def test_the_next_term_reads_what_the_last_one_left(open_ledger, tmp_path):
+    async with open_ledger(tmp_path) as ledger:
+        term = await ledger.take()
+        assert await read_all(term) == []
+        await term.write({"b": b"1", "a": b"", "gone": b"2", "é/\U0001f30a": b"\0\xff"})
+        await term.write({"b": b"3", "gone": None, "never there": None})
+        await term.confirm()
+        later = await ledger.take()
+        assert later.id != term.id
+        assert await read_all(later) == [("a", b""), ("b", b"3"), ("é/\U0001f30a", b"\0\xff")]
+
+
+@both
+async def test_an_ended_term_can_do_nothing(open_ledger, tmp_path):
+    async with open_ledger(tmp_path) as ledger:
+        ended = await ledger.take()
+        await ended.write({"kept": b"1"})
+        current = await ledger.take()
+        for step in (
+            ended.write({"kept": None, "new": b"2"}),
+            ended.confirm(),
+            read_all(ended),
+            ended.hold(),
+        ):
+            with pytest.raises(TermLost):
+                await step
+        assert await read_all(current) == [("kept", b"1")]
+
+
+@both
+async def test_many_records_and_large_ones_come_back_in_order(open_ledger, tmp_path):
+    chance = random.Random(1)
+    records = [(f"{number:05}", chance.randbytes(40)) for number in range(2 * PAGE_RECORDS + 1)]
+    records += [(f"large{number:02}", chance.randbytes(500 << 10)) for number in range(24)]
+    async with open_ledger(tmp_path) as ledger:
+        term = await ledger.take()
+        for writes in split_writes(records):
+            await term.write(writes)
+        assert await read_all(term) == records
+
+
+def test_an_unknown_format_is_refused_untouched(tmp_path):
+    path = Storage(tmp_path).sqlite
+    with closing(sqlite3.connect(path)) as database:
+        database.execute("PRAGMA user_version = 99")
+    (path.parent / "format").write_text("99")
+    before = path.read_bytes()
+    for opening in (lambda: SqliteLedger(path), lambda: Storage(tmp_path)):
+        with pytest.raises(TidepoolError) as refusal:
+            opening()
+        assert refusal.value.code is Code.UNKNOWN_FORMAT
+    assert path.read_bytes() == before
+
+
+class LosesFirstAnswers:
+    """Sends every transaction twice, as a hedged request may, and can send them all again later."""
+
+    def __init__(self, gateway):
+        self.pages = gateway.pages
+        self.sent = []
+        self._gateway = gateway
+
+    async def transact(self, *arguments, **options):
+        self.sent.append((arguments, options))
+        await self._gateway.transact(*arguments, **options)
+        return await self._gateway.transact(*arguments, **options)
+
+
+async def test_a_write_that_is_repeated_or_arrives_late_is_applied_once(tmp_path):
+    async with one_member(tmp_path) as cluster:
+        lossy = LosesFirstAnswers(cluster.gateway)
+        term = await ledger_on(lossy).take()
+        await term.write({"key": b"old"})
+        await term.write({"key": b"new"})
+        for arguments, options in reversed(lossy.sent):
+            await cluster.gateway.transact(*arguments, **options)
+        assert await read_all(term) == [("key", b"new")]
+
+
+async def test_of_two_that_saw_one_vacancy_only_the_first_takes_it(tmp_path):
+    async with one_member(tmp_path) as cluster:
+        first, second = ledger_on(cluster.gateway, "first:1"), ledger_on(cluster.gateway, "second:1")
+        await first.vacancy()
+        await second.vacancy()
+        term = await first.take()
+        with pytest.raises(TermLost):
+            await second.take()
+        await term.confirm()
+
+
+async def test_a_member_that_never_answers_is_passed_over(tmp_path):
+    address, held = free_address(), []
+    paused = await asyncio.start_server(lambda _, writer: held.append(writer), "127.0.0.1", 0)
+    async with one_member(tmp_path, address) as cluster:
+        endpoints = [f"127.0.0.1:{paused.sockets[0].getsockname()[1]}", client_endpoint(address)]
+        term = await ledger_on(Gateway(cluster.gateway._session, lambda: endpoints)).take()
+        await term.confirm()
+    assert held
+    for writer in held:
+        writer.close()
+    paused.close()
+
+
+async def test_a_killed_members_disk_shows_its_last_write_unaided(tmp_path):
+    async with one_member(tmp_path) as cluster:
+        term = await ledger_on(cluster.gateway).take()
+        for number in range(20):
+            await term.write({"last": b"%d" % number})
+    salvage = await Storage(tmp_path).salvage({})
+    assert salvage.records == [("last", b"19")]
+    assert await Storage(tmp_path).salvage({}) == salvage
+
+
+async def test_a_ruined_disk_counts_as_empty(tmp_path):
+    async with one_member(tmp_path):
+        pass
+    for log in Storage(tmp_path).etcd.rglob("*.wal"):
+        log.write_bytes(random.Random(1).randbytes(4096))
+    assert await Storage(tmp_path).salvage({}) is None
+
+
+async def test_the_pools_own_certificates_do_not_open_etcd(tmp_path):
+    address = free_address()
+    folder = found_pool(tmp_path / "broker", "broker", "campus", NodeFile(address))
+    async with one_member(tmp_path, address, folder.pool_keys().secret):
+        member = client_context(folder.credentials)
+        member.load_verify_locations(tmp_path / "keys" / "ca.pem")
+        async with client_session(member) as session:
+            for url in (f"https://{client_endpoint(address)}", peer_url(address)):
+                with pytest.raises(aiohttp.ClientConnectionError):
+                    await session.get(f"{url}/version")
+
+
+async def test_a_ledger_that_reached_its_quota_takes_writes_again(tmp_path):
+    async with one_member(tmp_path, QUOTA_BACKEND_BYTES=str(2 << 20)) as cluster:
+        write = {"success": [put(b"record/key", bytes(100 << 10))]}
+        with pytest.raises(Unanswered, match="space exceeded"):
+            while True:
+                await cluster.gateway.ask_once("kv/txn", write, object)
+        await Upkeep(cluster, peers=None).tend_space()
+        term = await ledger_on(cluster.gateway).take()
+        await term.write({"key": b"fits"})
+        assert await read_all(term) == [("key", b"fits")]
