@@ -51,6 +51,7 @@ def ask_properly(client, name, job="1", **headers):
     route, secret = ROUTES[name], "s" * 32
     bodies = {
         routes.SUBMIT: {"spec": {"command": ["true"]}},
+        routes.SUBMIT_BATCH: {"submissions": []},
         routes.SET_USER: {"name": "mallory", "admin": True},
         routes.ADD_TOKEN: {"secret": secret},
         routes.REVOKE_JOIN_TOKEN: {"secret": secret},
@@ -111,6 +112,16 @@ def test_one_key_gives_one_job_however_many_ask_at_once(ada, new_user):
         ids = set(threads.map(lambda _: ada.submit(SPEC, key="once"), range(32)))
     assert [view.id for view in ada.jobs()] == list(ids)
     assert new_user().submit(SPEC, key="once") not in ids
+
+
+def test_many_submissions_are_each_decided_and_can_be_repeated(ada):
+    specs = [JobSpec(("echo", str(n), "x" * (100_000 if n < 12 else 0))) for n in range(130)]
+    specs[20] = JobSpec(())
+    outcomes = ada.submit_many(specs, key="sweep")
+    assert outcomes.pop(20).code is Code.INVALID
+    assert ada.spec(outcomes[-1]) == specs[-1]
+    assert [each for each in ada.submit_many(specs, key="sweep") if isinstance(each, str)] == outcomes
+    assert [view.id for view in ada.jobs()] == outcomes[::-1]
 
 
 def test_pages_cover_every_job_once(ada):

@@ -130,12 +130,13 @@ def test_following_outlasts_patience_and_gives_each_byte_once(broker, client_of)
         (200, {"data": "YWI=", "length": 2, "final": False}),
         HANG_UP,
         UNAVAILABLE,
+        (429, {"code": "overloaded", "message": "Too many requests."}),
         (200, {"data": "", "length": 2, "final": False}),
         (200, {"data": "Yw==", "length": 4, "final": True}),
         (200, {"data": "ZA==", "length": 4, "final": True}),
     )
     assert b"".join(client_of(server, patience=0).logs("7", follow=True)) == b"abcd"
-    assert [path.split("offset=")[1][0] for _, path, _ in server.seen] == list("022223")
+    assert [path.split("offset=")[1][0] for _, path, _ in server.seen] == list("0222223")
 
 
 def test_waiting_through_an_outage_ends_at_its_timeout(broker, client_of):

@@ -3,6 +3,8 @@
 A command reports a user's error by raising TidepoolError, which `main` prints and turns into an exit code.
 """
 
+import atexit
+import gc
 import sys
 from importlib import import_module
 
@@ -79,3 +81,4 @@ def main() -> None:
 
     TIDEPOOL_CONFIG names your client file (default: ~/.config/tidepool/client.toml).
     """
+    atexit.register(gc.freeze)  # skips the last collection, which is a tenth of a short command's time

@@ -31,7 +31,7 @@ def logs(job: str, follow: bool, stderr: bool, live: bool) -> None:
 
     Output is committed with each saved checkpoint, and at the end. For an array, prints each job's in turn.
     """
-    client = connect()
+    client = connect(endless=follow)
     stream = Stream.STDERR if stderr else Stream.STDOUT
     for view in _jobs_of(client, client.status(job)):
         if view.id != job:
@@ -40,15 +40,8 @@ def logs(job: str, follow: bool, stderr: bool, live: bool) -> None:
             note(f"==> {view.id} <==")
         if follow and live:
             _follow_live(client, view.id, stream)
-            continue
-        length, last = 0, b"\n"
-        for last in client.logs(view.id, stream, follow=follow):
-            click.echo(last, nl=False)
-            length += len(last)
-        if live and (tail := client.tail(view.id, stream, offset=length).data):
-            click.echo((b"" if last.endswith(b"\n") else b"\n") + _marked(tail), nl=False)
-        elif not (length or follow or live) and view.state is JobState.RUNNING and sys.stderr.isatty():
-            note("Nothing is committed yet. --live shows what the running instance has written.")
+        else:
+            _print_output(client, view, stream, follow=follow, live=live)
 
 
 @click.command()
@@ -125,6 +118,18 @@ def _trouble(view: JobView) -> str:
     return f"{view.id} has {states}; `tidepool status {view.id}` says why. Still waiting."
 
 
+def _print_output(client: Client, view: JobView, stream: Stream, *, follow: bool, live: bool) -> None:
+    length, ends_a_line = 0, True
+    for data in client.logs(view.id, stream, follow=follow):
+        click.echo(data, nl=False)
+        length, ends_a_line = length + len(data), data.endswith(b"\n")
+    if live:
+        if tail := client.tail(view.id, stream, offset=length).data:
+            click.echo((b"" if ends_a_line else b"\n") + _marked(tail), nl=False)
+    elif not (length or follow) and view.state is JobState.RUNNING and sys.stderr.isatty():
+        note("Nothing is committed yet. --live shows what the running instance has written.")
+
+
 def _follow_live(client: Client, job: str, stream: Stream) -> None:
     """Uncommitted lines go to stderr, so that stdout still gets each committed byte once."""
     committed = shown = epoch = 0
@@ -136,12 +141,7 @@ def _follow_live(client: Client, job: str, stream: Stream) -> None:
             continue
         if part.final:
             return
-        try:
-            tail = client.tail(job, stream, offset=max(shown, committed))
-        except TidepoolError as error:
-            if error.code is not Code.UNAVAILABLE:
-                raise
-            continue
+        tail = client.tail(job, stream, offset=max(shown, committed))
         if tail.epoch != epoch:
             epoch, shown = tail.epoch, 0
         elif tail.data:

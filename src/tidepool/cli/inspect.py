@@ -41,7 +41,7 @@ def status(
     """Show where a job is, what is saved and why it waits, or list your jobs."""
     if tasks and job is None:
         raise click.UsageError("--tasks needs an array's id.")
-    client = connect(user)
+    client = connect(user, endless=watch)
     limit = None if everything else limit or (None if as_json else ROWS)
     while True:
         view = None if job is None else client.status(job)

@@ -7,6 +7,7 @@ import click
 
 from tidepool.cli.text import note
 from tidepool.client import Client
+from tidepool.client.transport import FOREVER, PATIENCE_SECONDS
 from tidepool.model.errors import TidepoolError
 from tidepool.model.units import parse_duration, parse_size
 
@@ -32,9 +33,10 @@ json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON."
 user_option = click.option("--user", metavar="NAME", help="Act on that user's jobs (administrators only).")
 
 
-def connect(as_user: str | None = None) -> Client:
-    """A client that is closed when the command ends."""
-    return click.get_current_context().with_resource(Client(on_outage=note, as_user=as_user))
+def connect(as_user: str | None = None, *, endless: bool = False) -> Client:
+    """A client that is closed when the command ends. An endless one outlasts any outage."""
+    client = Client(patience=FOREVER if endless else PATIENCE_SECONDS, on_outage=note, as_user=as_user)
+    return click.get_current_context().with_resource(client)
 
 
 def complete_job(ctx: click.Context, param: click.Parameter, typed: str) -> list[str]:

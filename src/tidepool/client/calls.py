@@ -1,6 +1,7 @@
 """Typed calls to the routes of `model.routes`."""
 
 import re
+from collections.abc import Iterable, Iterator
 from urllib.parse import urlencode
 
 import msgspec
@@ -9,7 +10,8 @@ from tidepool.client.transport import Transport
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JOB_ID_PATTERN, UserName
 from tidepool.model.limits import check_name
-from tidepool.model.routes import ACT_AS_HEADER, MAX_BODY_BYTES, A, Q, Route
+from tidepool.model.routes import ACT_AS_HEADER, MAX_BATCH, MAX_BODY_BYTES, A, BatchRequest, Q, Route
+from tidepool.model.views import Request, SubmitRequest
 
 
 class Caller:
@@ -25,13 +27,12 @@ class Caller:
     ) -> A:
         """`subject` is the job or the name in the route's path."""
         path, body = _path(route.path, subject), None
-        try:
-            if route.has_body:
-                body = msgspec.json.encode(request)
-            elif query := {k: v for k, v in msgspec.to_builtins(request).items() if v is not None}:
-                path += "?" + urlencode(query)
-        except UnicodeEncodeError as error:
-            raise TidepoolError(Code.INVALID, f"{error.object[:80]!r} is not valid UTF-8.") from None
+        if route.has_body:
+            body = _encode(request)
+        elif query := {
+            key: value for key, value in msgspec.structs.asdict(request).items() if value is not None
+        }:
+            path += "?" + urlencode(query, errors="replace")
         if body and len(body) > MAX_BODY_BYTES:
             raise TidepoolError(Code.TOO_LARGE, f"A request may be at most {MAX_BODY_BYTES:,} bytes.")
         wait = getattr(request, "wait", 0.0)
@@ -45,6 +46,28 @@ class Caller:
                 Code.UNKNOWN_FORMAT,
                 f"The broker's answer makes no sense to this Tidepool ({error}). Install the pool's version.",
             ) from None
+
+
+def batches(requests: Iterable[SubmitRequest]) -> Iterator[BatchRequest]:
+    """As many at a time as the limits on a request allow."""
+    batch: list[SubmitRequest] = []
+    size = 0
+    for request in requests:
+        length = len(_encode(request))
+        if batch and (len(batch) == MAX_BATCH or size + length > MAX_BODY_BYTES // 2):
+            yield BatchRequest(tuple(batch))
+            batch, size = [], 0
+        batch.append(request)
+        size += length
+    if batch:
+        yield BatchRequest(tuple(batch))
+
+
+def _encode(request: Request) -> bytes:
+    try:
+        return msgspec.json.encode(request)
+    except UnicodeEncodeError as error:
+        raise TidepoolError(Code.INVALID, f"{error.object[:80]!r} is not valid UTF-8.") from None
 
 
 def _path(template: str, subject: str) -> str:

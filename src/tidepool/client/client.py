@@ -2,14 +2,14 @@
 
 import os
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Self, TypeAlias
 
 from msgspec import structs
 
 from tidepool.client.admin import Admin
-from tidepool.client.calls import Caller
+from tidepool.client.calls import Caller, batches
 from tidepool.client.config import ClientConfig
 from tidepool.client.inputs import input_sources
 from tidepool.client.transport import FOREVER, PATIENCE_SECONDS, Transport
@@ -97,6 +97,22 @@ class Client:
             return self._call(routes.SUBMIT, SubmitRequest(spec, key)).id
         except TidepoolError as error:
             raise _with_key(error, key) from None
+
+    def submit_many(self, specs: Iterable[JobSpec], *, key: str | None = None) -> list[JobId | TidepoolError]:
+        """Each spec's id or its refusal, in order. Far quicker than `submit` in a loop.
+
+        The spec at index N gets the key KEY-N, so the same call with the same key gives the same jobs.
+        """
+        key = _new_key() if key is None else key
+        requests = [SubmitRequest(spec, f"{key}-{index}") for index, spec in enumerate(specs)]
+        outcomes: list[JobId | TidepoolError] = []
+        try:
+            for batch in batches(requests):
+                for each in self._call(routes.SUBMIT_BATCH, batch).outcomes:
+                    outcomes.append(each if isinstance(each, str) else TidepoolError(each.code, each.message))
+        except TidepoolError as error:  # raising it would lose the ids so far
+            outcomes += [_with_key(error, key)] * (len(requests) - len(outcomes))
+        return outcomes
 
     def upload(self, inputs: Sequence[Path | str], *, progress: Progress = _ignore) -> Bundle:
         """Each path lands under its base name. `.` or a trailing slash means a folder's contents."""

@@ -89,7 +89,8 @@ class Transport:
         """Repeat the request until a broker decides it, and raise its error as a TidepoolError.
 
         `wait` is how long a healthy broker may stay silent over it, beyond the usual. When patience runs out
-        the error is `unavailable`, and the request may or may not have taken effect.
+        the error is `unavailable`, and the request may or may not have taken effect. A read also waits out
+        an overload.
         """
         patience = self._patience if patience is None else patience
         all_headers = {**self._authorization, **(headers or {})}
@@ -99,7 +100,7 @@ class Transport:
             try:
                 return self._attempt(method, path, body, all_headers, deadline, wait)
             except TidepoolError as error:
-                if error.code is not Code.UNAVAILABLE:
+                if error.code is not Code.UNAVAILABLE and (error.code, method) != (Code.OVERLOADED, "GET"):
                     raise
                 trouble = error.message
             except (OSError, http.client.HTTPException) as error:

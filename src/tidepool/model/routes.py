@@ -12,6 +12,7 @@ from tidepool.model.fleet import CampusPlan
 from tidepool.model.ids import CampusName, HostName, JobId
 from tidepool.model.job import JobState, Stream
 from tidepool.model.limits import MAX_PAGE
+from tidepool.model.problem import Problem
 from tidepool.model.spec import JobSpec
 from tidepool.model.views import (
     Affected,
@@ -33,6 +34,7 @@ from tidepool.model.views import (
 
 MAX_BODY_BYTES = 1 << 20
 MAX_WAIT_SECONDS = 30
+MAX_BATCH = 100
 ACT_AS_HEADER = "Tidepool-User"  # lets an administrator see and control that user's jobs
 
 Wait: TypeAlias = Annotated[float, Meta(ge=0, le=MAX_WAIT_SECONDS)]
@@ -43,6 +45,16 @@ Secret: TypeAlias = Annotated[str, Meta(min_length=22, max_length=200)]
 
 class Nothing(Request, frozen=True):
     pass
+
+
+class BatchRequest(Request, frozen=True):
+    submissions: Annotated[tuple[SubmitRequest, ...], Meta(max_length=MAX_BATCH)]
+
+
+class BatchAnswer(Struct, frozen=True):
+    """For each submission in order, its id or why it was refused."""
+
+    outcomes: tuple[JobId | Problem, ...]
 
 
 class JobsQuery(Request, frozen=True):
@@ -136,6 +148,7 @@ _JOB = "/v1/jobs/{job}"
 _TOKENS = "/v1/users/{name}/tokens"
 
 SUBMIT = Route("POST", "/v1/jobs", SubmitRequest, Submitted, "Submit a job or an array")
+SUBMIT_BATCH = Route("POST", "/v1/batches", BatchRequest, BatchAnswer, "Submit several, each on its merits")
 JOBS = Route("GET", "/v1/jobs", JobsQuery, JobPage, "List your jobs and arrays, newest first")
 STATUS = Route("GET", _JOB, StatusQuery, JobView, "Show a job, or sum up an array")
 SPEC = Route("GET", f"{_JOB}/spec", Nothing, JobSpec, "Show what was submitted")

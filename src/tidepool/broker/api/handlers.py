@@ -8,9 +8,12 @@ from tidepool.broker.api.call import Call
 from tidepool.broker.core import BrokerCore
 from tidepool.model import routes
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.ids import UserName
+from tidepool.model.ids import JobId, UserName
+from tidepool.model.problem import Problem
 from tidepool.model.routes import (
     A,
+    BatchAnswer,
+    BatchRequest,
     LiveTail,
     Members,
     Nothing,
@@ -77,6 +80,16 @@ def _one_job(core: BrokerCore, user: UserName, job: str) -> JobView:
     return view
 
 
+def _submit_batch(core: BrokerCore, user: UserName, _subject: str, request: BatchRequest) -> BatchAnswer:
+    outcomes: list[JobId | Problem] = []
+    for submission in request.submissions:
+        try:
+            outcomes.append(core.admission.submit(user, submission).id)
+        except TidepoolError as error:
+            outcomes.append(Problem(error.code, error.message))
+    return BatchAnswer(tuple(outcomes))
+
+
 def _set_user(core: BrokerCore, _user: UserName, _subject: str, request: UserRequest) -> UserView:
     core.accounts.set_user(request)
     return core.reports.user(request.name)
@@ -110,6 +123,7 @@ _serve(routes.STATUS, _status)
 _serve(routes.OUTPUT, _output)
 _serve(routes.TAIL, _tail)
 _step(routes.SUBMIT, lambda core, user, _, request: core.admission.submit(user, request))
+_step(routes.SUBMIT_BATCH, _submit_batch)
 _step(routes.RERUN, lambda core, user, job, request: core.admission.rerun(user, job, request))
 _step(routes.CANCEL, lambda core, user, job, _: core.control.cancel(user, job))
 _step(routes.HOLD, lambda core, user, job, _: core.control.hold(user, job))

@@ -1,0 +1,71 @@
+"""The commands as a researcher uses them, on a real pool."""
+
+import json
+from functools import partial
+
+import pytest
+
+from tidepool.client import Client
+
+SAFE_POINT = "printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD"
+
+
+@pytest.fixture
+def run(tidepool, pool, tmp_path):
+    return partial(tidepool, config=pool.client_file, cwd=tmp_path)
+
+
+def test_a_job_file_goes_in_and_exact_output_and_results_come_back(run, tmp_path):
+    for name in ("my project/données/a", "my project/more/b", "elsewhere/c"):
+        (tmp_path / name).parent.mkdir(parents=True)
+        (tmp_path / name).write_text(name[-1])
+    (tmp_path / "my project/job.toml").write_text(
+        'inputs = ["données", "more/"]\n'
+        "command = ['sh', '-c', '''cat données/a b c > sum; printf '\\377\\033[0m\\r'; "
+        "head -c 9000000 /dev/zero; echo oops >&2''']"
+    )
+    job = run("submit", "my project/job.toml", "-i", "elsewhere/").stdout.strip()
+    run("wait", job)
+    assert run("logs", job, text=False).stdout == b"\xff\x1b[0m\r" + bytes(9_000_000)
+    assert run("logs", job, "-f", "--stderr").stdout == "oops\n"
+    assert "exited with code 0" in run("history", job).stdout
+
+    (tmp_path / "sum").write_text("mine")
+    assert run("fetch", job, check=False).returncode == 1
+    assert (tmp_path / "sum").read_text() == "mine"
+    run("fetch", job, "--overwrite")
+    assert (tmp_path / "sum").read_text() == "abc"
+
+
+def test_a_sweep_is_summed_up_fetched_and_has_its_failures_run_again(run, tmp_path):
+    script = "echo $TIDEPOOL_TASK | tee number; exit $((TIDEPOOL_TASK % 2))"
+    array = run("submit", "--array", 4, "--", "sh", "-c", script).stdout.strip()
+    assert run("logs", array, "-f").stdout == "0\n1\n2\n3\n"
+    waited = run("wait", array, "--json", check=False)
+    assert (waited.returncode, json.loads(waited.stdout)["counts"]) == (1, {"succeeded": 2, "failed": 2})
+    assert f"{array}.3" in run("status", array).stdout
+    assert len(json.loads(run("history", array, "--json").stdout)) == 4
+    run("fetch", array, "out")
+    assert (tmp_path / f"out/{array}.2/number").read_text() == "2\n"
+    assert run("logs", "-f", run("rerun", array).stdout.strip()).stdout == "1\n3\n"
+
+
+def test_live_output_is_marked_and_kept_apart_from_what_is_committed(run, pool):
+    script = (
+        f"echo saved; until [ -e $TIDEPOOL_DUE ]; do sleep .05; done; {SAFE_POINT}; echo risky; sleep 999"
+    )
+    job = run("submit", "--checkpoint-every", "1s", "--", "sh", "-c", script).stdout.strip()
+    with Client(pool.client_file) as client:
+        assert next(client.logs(job, follow=True)) == b"saved\n"
+        while not client.tail(job, offset=6).data:
+            pass
+        holders = client.status(job).holders
+    assert run("logs", job, "--live").stdout == "saved\n[not committed] risky\n"
+    assert run("logs", job).stdout == "saved\n"
+    status = run("status", job).stdout
+    assert "checkpoint 1" in status
+    assert holders and all(f"{each.host} (lab {each.lab})" in status for each in holders)
+    assert "1 running" in run("pool").stdout
+    assert "1/1" in run("hosts").stdout
+    run("cancel", job)
+    assert run("logs", job, "-f", "--live").stdout == "saved\n"
