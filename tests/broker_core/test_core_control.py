@@ -159,6 +159,18 @@ def test_inputs_are_dropped_only_when_nothing_refers_to_them_and_stay_dropped(po
     assert storage.used("ada") == 0
 
 
+def test_after_a_restart_used_inputs_go_with_their_job_and_unused_ones_wait_for_theirs(pool):
+    upload(pool)
+    upload(pool, "bob")
+    job = pool.submit(inputs=BUNDLE)
+    pool.restart()
+    pool.wait(1)
+    pool.core.control.cancel("ada", job)
+    pool.core.control.remove("ada", job)
+    assert pool.core.storage.used("ada") == 0
+    assert pool.submit("bob", inputs=BUNDLE)
+
+
 def test_a_host_reads_and_writes_only_for_jobs_that_it_was_given(pool):
     upload(pool)
     job, storage = pool.running(inputs=BUNDLE), pool.core.storage

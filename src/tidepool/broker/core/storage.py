@@ -51,7 +51,8 @@ class Storage:
             user, _, digest = name.partition("/")
             self._inputs[user, digest] = inputs
             self._input_bytes[user] += inputs.bundle.size
-            self._pin(user, digest)
+            if not jobs.portfolios[user].inputs[digest]:
+                self._pin(user, digest)
 
     def used(self, user: UserName) -> int:
         return self._jobs.portfolios[user].stored_bytes + self._input_bytes[user]
