@@ -1,0 +1,1 @@
+"""Benchmarks of single parts. Each is run as `python -m drills.bench.NAME`."""
