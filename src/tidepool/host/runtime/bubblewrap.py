@@ -5,7 +5,8 @@ import os
 from importlib.resources import files
 from pathlib import Path
 
-from tidepool.host.runtime.folders import hand_over, remove_tree
+from tidepool.checkpoint.tree import remove_tree
+from tidepool.host.runtime.folders import hand_over
 from tidepool.host.runtime.interface import Launch
 
 PYTHON = "/usr/bin/python3"

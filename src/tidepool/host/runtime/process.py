@@ -8,8 +8,8 @@ from collections.abc import Awaitable, Callable
 from contextlib import AbstractAsyncContextManager, nullcontext
 from pathlib import Path
 
+from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.runtime import bubblewrap
-from tidepool.host.runtime.folders import remove_tree
 from tidepool.host.runtime.interface import Launch, Sandbox
 from tidepool.host.runtime.sandbox import ProcessSandbox
 from tidepool.model.errors import Code, TidepoolError

@@ -6,9 +6,9 @@ import time
 from contextlib import suppress
 
 from tidepool import process_tree
+from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.runtime import bubblewrap, usage
 from tidepool.host.runtime.channels import Channels
-from tidepool.host.runtime.folders import remove_tree
 from tidepool.host.runtime.interface import Launch, OutputPositions, SafePoint
 from tidepool.host.runtime.run import Run
 from tidepool.model.job import Cause, Outcome
