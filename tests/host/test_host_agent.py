@@ -10,8 +10,12 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from tidepool.config.node_file import HostSettings, NodeFile
+from tidepool.files.results import pack_results
 from tidepool.host import owner, peers, server
 from tidepool.host.memory import Known
+from tidepool.host.runtime.process import ProcessRuntime
+from tidepool.host.vault import VaultClient
+from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import Peer
 from tidepool.model.host_messages import (
     AskTail,
@@ -22,9 +26,11 @@ from tidepool.model.host_messages import (
     News,
     Phase,
     Prepare,
+    ShareInputs,
     Tail,
     Transfer,
     TurnAway,
+    Vitals,
     Welcome,
 )
 from tidepool.model.job import Cause, JobRecord, JobState, Placement, Saved, Stamp, Stream
@@ -228,3 +234,44 @@ async def test_a_silent_controller_is_left_and_an_outdated_one_is_not_obeyed(poo
     (await site.visitors.get()).channel.send(Prepare("7", QUEUED, SPEC))
     hello = (await site.visitors.get()).hello
     assert (hello.generation, hello.holdings) == (5, ())
+
+
+async def test_inputs_come_from_a_nearby_host_that_was_told_to_share_them(pool, monkeypatch):
+    (pool.path / "inputs").mkdir()
+    (pool.path / "inputs/data").write_text("given")
+    packed, from_vault = pack_results(pool.path / "inputs").packed, []
+
+    async def vault(self, method, path, body=None):
+        from_vault.append(path)
+        return packed.blob(path.rpartition("/")[2])
+
+    monkeypatch.setattr(VaultClient, "_request", vault)
+    site, spec = await pool.controller(), replace(SPEC, inputs=packed.bundle)
+    first, invited, uninvited = [await pool.start(name, site) for name in "abc"]
+
+    async def vault_requests(host, nearby):
+        from_vault.clear()
+        host.channel.send(Prepare("7", QUEUED, spec, nearby))
+        ticket = (await host.reaches(Phase.READY)).ticket
+        assert (pool.path / host.peer.name / "data/work" / ticket / "state/data").read_text() == "given"
+        return len(from_vault)
+
+    everything = await vault_requests(first, ())
+    first.channel.send(ShareInputs("7", packed.bundle.digest, "b"))
+    assert await vault_requests(invited, (first.peer,)) == 0
+    assert await vault_requests(uninvited, (first.peer,)) == everything > 0
+
+
+async def test_a_host_whose_sandbox_fails_names_the_fix_and_tries_again(pool, monkeypatch):
+    mended = asyncio.Event()
+
+    async def probe(self, folder):
+        if not mended.is_set():
+            raise TidepoolError(Code.UNFIT_MACHINE, "Install bubblewrap.")
+
+    monkeypatch.setattr(ProcessRuntime, "probe", probe)
+    monkeypatch.setattr(server, "PROBE_AGAIN_SECONDS", 0.05)
+    host = await pool.start("a", await pool.controller())
+    assert (host.hello.vitals.fit, host.hello.vitals.reason) == (False, "Install bubblewrap.")
+    mended.set()
+    assert (await host.says(Vitals)).fit

@@ -3,6 +3,7 @@
 import asyncio
 import threading
 
+import aiohttp
 import pytest
 
 from tidepool.host import owner, pipe
@@ -115,3 +116,28 @@ async def test_the_pacer_keeps_to_a_rate_that_changes(monkeypatch):
     for _ in range(10):
         await pacer.admit(100)
     assert clock.now == pytest.approx(20, abs=0.1)
+
+
+class VanishedPeer:
+    """Sends one message, and then neither reads nor writes."""
+
+    def __init__(self):
+        self.frames = asyncio.Queue()
+        self.frames.put_nowait(aiohttp.WSMessage(aiohttp.WSMsgType.BINARY, b"last words", None))
+        self.receive = self.frames.get
+
+    async def send_bytes(self, message):
+        await asyncio.Future()
+
+    async def close(self):
+        pass
+
+
+async def test_a_pipe_to_a_vanished_peer_fails_after_giving_what_arrived(monkeypatch):
+    monkeypatch.setattr(pipe, "STALL_SECONDS", 0.05)
+    async with pipe.open_pipe(VanishedPeer(), pipe.Pacer(1000)) as stalled:
+        with pytest.raises(ConnectionError):
+            await stalled.send(b"anyone?")
+        assert await stalled.receive() == b"last words"
+        with pytest.raises(ConnectionError):
+            await stalled.receive()

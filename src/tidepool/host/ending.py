@@ -1,6 +1,7 @@
 """Uploads what a job leaves when it ends: the rest of its output, and its results."""
 
 import asyncio
+import logging
 
 from tidepool.files.pack import Packed
 from tidepool.files.results import pack_results
@@ -10,6 +11,8 @@ from tidepool.host.tasks import in_thread
 from tidepool.host.workplace import Workplace
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job import Cause, Ending, Outcome, Output, ResultsReceipt
+
+log = logging.getLogger(__name__)
 
 QUOTA_RETRY_SECONDS = 30.0
 NAMED_RESULTS = 10
@@ -36,7 +39,8 @@ async def _upload_results(place: Workplace, epoch: int, packed: Packed, output: 
         except TidepoolError as error:
             if error.code is not Code.OVER_QUOTA:
                 raise
-            services.tell(events.ResultsRefused(place.job, place.ticket, error.message))
+            log.info("Job %s: %s", place.job, error)
+            services.tell(events.ResultsRefused(place.job, place.ticket, "its results do not fit"))
         await asyncio.sleep(QUOTA_RETRY_SECONDS)
 
 
