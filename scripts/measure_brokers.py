@@ -1,4 +1,4 @@
-"""Measures real brokers on loopback: python scripts/measure_brokers.py rates|faults [--brokers N] [--jobs N]
+"""Measures real brokers on loopback: python scripts/measure_brokers.py rates|failover|faults|storms
 
 Every run ends by checking that each acknowledged submission is there exactly once.
 """
@@ -6,6 +6,8 @@ Every run ends by checking that each acknowledged submission is there exactly on
 import argparse
 import itertools
 import multiprocessing
+import random
+import shutil
 import statistics
 import tempfile
 import time
@@ -24,6 +26,7 @@ from tidepool.model.views import Role
 
 Answer = tuple[float, float, str]  # when it was asked, when it was answered, and the job's id
 TRIALS = 5
+STORMS = 15
 
 
 def submit_until(config: Path, stop: Path, pause: float) -> list[Answer]:
@@ -61,6 +64,15 @@ class Bench:
         self.acknowledged += [job for _, _, job in answers]
         return answers
 
+    def rates(self) -> None:
+        with Client(self.pool.client_file) as client:
+            started = time.monotonic()
+            for _ in range(1000):
+                client.me()
+        print(f"1 client, reading only: {1000 / (time.monotonic() - started):.0f} a second")
+        for clients in (1, 32):
+            self.rate(clients)
+
     def rate(self, clients: int) -> None:
         answers = self.under_load(clients, lambda: time.sleep(4))
         waits = statistics.quantiles((end - start for start, end, _ in answers), n=100)
@@ -91,13 +103,41 @@ class Bench:
     def one_that_leads(self, leads: bool) -> str:
         return next(b.name for b in self.brokers if self.pool.broker_state(b).leader == leads)
 
-    def faults(self) -> None:
+    def failover(self) -> None:
         pool, spell = self.pool, self.for_a_while
         self.outages("leader killed", lambda: spell(pool.kill, pool.start, 6, self.one_that_leads(True)))
         self.outages("leader paused", lambda: spell(pool.pause, pool.resume, 6, self.one_that_leads(True)))
+
+    def faults(self) -> None:
+        pool, spell = self.pool, self.for_a_while
         self.outages("follower killed", lambda: spell(pool.kill, pool.start, 3, self.one_that_leads(False)))
         self.outages("all killed and started", lambda: spell(pool.kill, pool.start, 0, *self.names))
         self.outages("all paused for 40 s", lambda: spell(pool.pause, pool.resume, 40, *self.names), 1)
+
+    def storms(self, chance: random.Random) -> None:
+        self.outages("storms", lambda: self.storm(chance), STORMS)
+
+    def storm(self, chance: random.Random) -> None:
+        """Faults that land in the middle of each other's recovery. One of them spoils a disk."""
+        pool, victim = self.pool, chance.choice(self.brokers)
+        data, old = pool.folder(victim) / "data", pool.path / f"old-{victim.name}"
+        if not old.exists():  # it is kept for several storms, and so may be generations old
+            pool.pause(victim.name)
+            shutil.copytree(data, old)
+            pool.resume(victim.name)
+        spoiled_at = chance.randrange(5)
+        for step in range(5):
+            names = chance.sample(self.names, chance.randint(1, len(self.names)))
+            if step == spoiled_at:
+                pool.kill(victim.name, *names)
+                pool.wipe(victim.name)
+                if chance.random() < 0.5:
+                    shutil.copytree(old, data)
+                pool.start(victim.name, *names)
+            else:
+                fault, repair = chance.choice([(pool.kill, pool.start), (pool.pause, pool.resume)])
+                self.for_a_while(fault, repair, chance.uniform(0, 3), *names)
+            time.sleep(chance.uniform(0, 4))
 
     def check(self) -> None:
         with Client(self.pool.client_file) as client:
@@ -108,9 +148,10 @@ class Bench:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("what", choices=["rates", "faults"])
+    parser.add_argument("what", choices=["rates", "failover", "faults", "storms"])
     parser.add_argument("--brokers", type=int, default=3)
     parser.add_argument("--jobs", type=int, default=0, help="to put in the ledger first")
+    parser.add_argument("--seed", type=int, default=0, help="of the storms")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="tidepool-") as folder:
         plan = replace(new_plan(regular_fleet(campuses=1, labs=0)), brokers=options.brokers)
@@ -118,11 +159,15 @@ def main() -> None:
         try:
             while len(bench.acknowledged) < options.jobs:
                 bench.under_load(32, lambda: time.sleep(2))
-            if options.what == "rates":
-                for clients in (1, 32):
-                    bench.rate(clients)
-            else:
-                bench.faults()
+            match options.what:
+                case "rates":
+                    bench.rates()
+                case "failover":
+                    bench.failover()
+                case "faults":
+                    bench.faults()
+                case "storms":
+                    bench.storms(random.Random(options.seed))
             bench.check()
         finally:
             bench.pool.down()

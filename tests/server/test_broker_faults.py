@@ -179,6 +179,17 @@ def test_a_revoked_leader_stands_down(brokers):
     pool.check_nothing_is_lost()
 
 
+def test_a_revoked_first_broker_hands_the_ledger_to_the_second(brokers):
+    pool = brokers(2)
+    pool.submit(10)
+    with pool.client() as client:
+        client.admin.revoke_member("broker1")
+    pool.wait_until_it_says("broker1", "revoked")
+    pool.pool.kill("broker1")
+    pool.submit(5, "broker2")
+    pool.check_nothing_is_lost("broker2")
+
+
 def test_a_dead_broker_is_not_waited_for_when_a_second_restarts(brokers):
     pool = brokers(3)
     pool.pool.kill("broker1")

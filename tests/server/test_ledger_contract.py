@@ -23,6 +23,7 @@ from tidepool.broker.replication.process import (
 )
 from tidepool.broker.replication.storage import Storage
 from tidepool.broker.replication.upkeep import Upkeep
+from tidepool.broker.tasks import first_of
 from tidepool.config.node_file import NodeFile
 from tidepool.local.plan import new_plan, regular_fleet
 from tidepool.model.errors import Code, TidepoolError
@@ -184,6 +185,32 @@ async def test_a_killed_members_disk_shows_its_last_write_unaided(tmp_path):
     salvage = await Storage(tmp_path).salvage({})
     assert salvage.records == [("last", b"19")]
     assert await Storage(tmp_path).salvage({}) == salvage
+
+
+async def test_both_disks_of_a_majority_show_the_last_write_unaided(tmp_path):
+    """Without its seal, the write is on both disks, but neither knows that it was committed."""
+    addresses = {"one": free_address(), "two": free_address()}
+    cluster = ",".join(f"{name}={peer_url(address)}" for name, address in addresses.items())
+    members = [
+        one_member(tmp_path / name, address, NAME=name, INITIAL_CLUSTER=cluster)
+        for name, address in addresses.items()
+    ]
+    first = asyncio.Future()
+
+    async def run(member):
+        async with member as running:
+            if member is members[0]:
+                first.set_result(running)
+            await asyncio.Event().wait()
+
+    async def write():
+        term = await ledger_on((await first).gateway).take()
+        for number in range(20):
+            await term.write({"last": b"%d" % number})
+
+    await first_of(*map(run, members), write())
+    for name in addresses:
+        assert (await Storage(tmp_path / name).salvage({})).records == [("last", b"19")]
 
 
 async def test_a_ruined_disk_counts_as_empty(tmp_path):

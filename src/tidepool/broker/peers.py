@@ -15,6 +15,7 @@ from tidepool.durable import write_file
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
 from tidepool.model.ids import Address
+from tidepool.net.addresses import checked_address
 from tidepool.net.http import require_member
 from tidepool.net.identity import Role, tls_name
 from tidepool.node.folder import Folder
@@ -49,6 +50,7 @@ class Standing(Struct, frozen=True):
 
 class Report(Struct, frozen=True):
     wire: int
+    address: Address
     roster: Roster
     leading: bool
     standing: Standing
@@ -69,6 +71,7 @@ class Peers:
         self.leading = False
         self.reports: dict[Address, Report] = {}  # of the others that answered when last asked
         self.seats: tuple[Address, ...] = ()  # more to ask, which a disk names and the roster may not
+        self._callers: set[Address] = set()  # likewise: a revoked broker may have a ledger to hand over
         self._folder = folder
         self._session = session
         self._refusals: Counter[Address] = Counter()
@@ -80,7 +83,7 @@ class Peers:
         return self.roster.brokers or {**known, self._folder.name: self._folder.address}
 
     def others(self) -> list[Address]:
-        return sorted({*self.brokers().values(), *self.seats} - {self._folder.address})
+        return sorted({*self.brokers().values(), *self.seats, *self._callers} - {self._folder.address})
 
     @property
     def enrolled(self) -> bool:
@@ -92,7 +95,9 @@ class Peers:
     def announce(self, brokers: dict[str, Address]) -> None:
         """For the leader, with what the ledger says."""
         if brokers != self.roster.brokers:
-            self._adopt(Roster(self.roster.version + 1, brokers, len(brokers) >= REPLICATED_FROM))
+            # Only etcd can carry the ledger off a first broker that has been revoked.
+            replicated = len(brokers) >= REPLICATED_FROM or self._folder.name not in brokers
+            self._adopt(Roster(self.roster.version + 1, brokers, replicated))
 
     async def run(self) -> NoReturn:
         while True:
@@ -108,7 +113,9 @@ class Peers:
 
     async def answer(self, request: web.Request) -> web.Response:
         require_member(request, Role.BROKER)
-        self._adopt(_decode(await request.read()).roster)
+        caller = _decode(await request.read())
+        self._callers.add(checked_address(caller.address))
+        self._adopt(caller.roster)
         return json_response(self._report())
 
     async def _ask(self, address: Address) -> Report | None:
@@ -122,6 +129,7 @@ class Peers:
             ) as response:
                 report = _decode(await response.read())
         except (OSError, aiohttp.ClientError, TidepoolError) as error:
+            self._callers.discard(address)
             self._misses[address] += 1
             if isinstance(getattr(error, "os_error", None), ConnectionRefusedError):
                 self._refusals[address] += 1
@@ -131,7 +139,7 @@ class Peers:
         return report
 
     def _report(self) -> Report:
-        return Report(Format.WIRE.version, self.roster, self.leading, self.standing)
+        return Report(Format.WIRE.version, self._folder.address, self.roster, self.leading, self.standing)
 
     def _adopt(self, heard: Roster) -> None:
         newest = max(self.roster, heard, key=lambda roster: (roster.version, sorted(roster.brokers)))

@@ -57,7 +57,10 @@ def recover(folder: Folder) -> str:
 def start_without(folder: Folder, names: Iterable[str]) -> str:
     """Lets a cold start go on without those brokers' disks. Returns what to tell the administrator."""
     names = sorted(set(names))
-    brokers = read_roster(folder).brokers
+    roster = read_roster(folder)
+    brokers = roster.brokers
+    if not roster.replicated:
+        raise TidepoolError(Code.INVALID, "This pool's ledger is on one broker, and waits for no other.")
     if unknown := [name for name in names if name not in brokers]:
         raise TidepoolError(
             Code.NOT_FOUND,

@@ -66,6 +66,7 @@ class Broker:
             notary=self._notary,
             call=self._leadership.call,
             brokers=self._peers.brokers,
+            replicated=lambda: self._peers.roster.replicated,
             session=session,
         )
 
@@ -107,6 +108,7 @@ class Broker:
                 "leader": leading,
                 "ready": led and in_place and not problem,
                 "state": problem or role,
+                "lagging_vaults": self._vault.lagging(),
             }
         )
 
@@ -158,13 +160,13 @@ class Broker:
         if not has_etcd():
             log.error("%s Until then, this broker alone keeps the ledger.", NEEDS_ETCD)
             await until(has_etcd)
-        await until(
-            lambda: (
-                len(self._peers.reports) == len(self._peers.others())
-                or any(report.standing.generation for report in self._peers.reports.values())
-            )
-        )
+        await until(self._others_are_up)
         log.info("Moving the ledger from SQLite to etcd")
+
+    def _others_are_up(self) -> bool:
+        reports = self._peers.reports
+        absent = set(self._peers.brokers().values()) - {self._folder.address, *reports}
+        return not absent or any(report.standing.generation for report in reports.values())
 
     async def _lead_while_enrolled(self, ledger: EtcdLedger) -> NoReturn:
         while True:

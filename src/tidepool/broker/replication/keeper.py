@@ -124,7 +124,7 @@ class Keeper:
     async def _try_cold_start(self) -> None:
         if not self._peers.standing.rest:
             names = {address: name for name, address in self._peers.brokers().items()}
-            self._salvage = await self._storage.salvage(names)
+            self._salvage = await self._storage.salvage(names | {self._me: self._folder.name})
             disk = self._salvage.disk if self._salvage else None
             self._stand(Standing(rest=Rest(secrets.token_hex(8), disk)))
         reports = await self._peers.survey()
