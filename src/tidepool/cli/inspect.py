@@ -76,8 +76,9 @@ def history(job: str, as_json: bool, user: str | None) -> None:
 def _summary(client: Client, view: JobView) -> str:
     notable: list[JobView] = []
     for state in NOTABLE:
-        if (view.counts or {}).get(state) and (room := ROWS_UNDER_AN_ARRAY - len(notable)):
-            notable += islice(client.tasks(view.id, state=state, page=room), room)
+        # Asking for more than there are would search the whole array.
+        if wanted := min((view.counts or {}).get(state, 0), ROWS_UNDER_AN_ARRAY - len(notable)):
+            notable += islice(client.tasks(view.id, state=state, page=wanted), wanted)
     if not notable:
         return details(view)
     return f"{details(view)}\n\n{job_table(notable)}\nFor every job: tidepool status {view.id} --tasks --all"
