@@ -15,7 +15,6 @@ from tidepool.host.runtime.process import ProcessRuntime
 from tidepool.local.plan import Node, Plan
 from tidepool.local.pool import PLAN_FILE, LocalPool
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.fleet import HostState
 from tidepool.model.views import Role
 from tidepool.node.create import write_settings
 from tidepool.node.folder import Folder, Layout
@@ -100,14 +99,15 @@ def _start_campuses(pool: LocalPool, admin: Client) -> None:
     if not all(_has_joined(pool, node) for node in nodes):
         admin.admin.apply_fleet(pool.plan.fleet.plans)
         _join(pool, admin, nodes)
-    pool.launch(nodes)
-    pool.wait_until_listening([node for node in nodes if node.role is Role.SITE])
+    sites, hosts = ([node for node in nodes if node.role is role] for role in (Role.SITE, Role.HOST))
+    pool.launch(sites + hosts)
+    pool.wait_until_listening(sites)
 
-    def out_of_touch(hosts: list[Node]) -> list[Node]:
+    def out_of_touch(awaited: list[Node]) -> list[Node]:
         in_touch = {host.name for host in admin.hosts() if host.state.in_touch}
-        return [host for host in hosts if host.name not in in_touch]
+        return [host for host in awaited if host.name not in in_touch]
 
-    pool.wait_for([node for node in nodes if node.role is Role.HOST], out_of_touch, HostState.READY)
+    pool.wait_for(hosts, out_of_touch, "ready")
 
 
 def _unrevoked(nodes: list[Node], admin: Client) -> list[Node]:

@@ -122,9 +122,9 @@ class LocalPool:
                 remove_tree(Layout(self.folder(node)).data)
 
     def down(self) -> None:
-        """Controllers go first, so that nobody tries to restore the jobs of the hosts that follow."""
-        for roles in ([Role.SITE], [Role.HOST, Role.BROKER]):
-            processes.stop(self._processes(self.with_role(*roles)), _GRACE_SECONDS)
+        """Controllers are told first, so that nobody tries to restore the jobs of the hosts that follow."""
+        nodes = self.with_role(Role.SITE) + self.with_role(Role.HOST, Role.BROKER)
+        processes.stop(self._processes(nodes), _GRACE_SECONDS + len(nodes) / 100)
 
     def launch(self, nodes: Sequence[Node]) -> None:
         launch(self.path / "launch.lock", [self.folder(node) for node in nodes if not self.process(node)])

@@ -1,9 +1,12 @@
 """Serving an aiohttp application, and dialling one, as a member of the pool."""
 
+import asyncio
 import os
+import socket
 import ssl
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
+from typing import Any
 
 import aiohttp
 from aiohttp import web
@@ -11,32 +14,53 @@ from aiohttp import web
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address
 from tidepool.net.addresses import split_address
+from tidepool.net.doorway import MAX_WAITING, Doorway
 from tidepool.net.identity import Identity, Role, identity_in
 
 CONNECT_SECONDS = 10.0
 READ_SECONDS = 60.0
-_BACKLOG = 4096  # a whole campus may dial at once
 _SHUTDOWN_SECONDS = 0.2  # every request can be repeated, so little is gained by waiting for one
 
 
 @asynccontextmanager
 async def serve(app: web.Application, listen: Address, tls: ssl.SSLContext) -> AsyncIterator[int]:
     """Serves `app` until the block ends. Yields the port, which the system picks if `listen` has port 0."""
-    host, port = split_address(listen)
     runner = web.AppRunner(app, access_log=None, shutdown_timeout=_SHUTDOWN_SECONDS, auto_decompress=False)
     await runner.setup()
+    assert runner.server is not None
     try:
-        try:
-            await web.TCPSite(runner, host, port, ssl_context=tls, backlog=_BACKLOG).start()
-        except OSError as error:
-            raise TidepoolError(
-                Code.UNFIT_MACHINE,
-                f"Cannot listen on {listen}: {os.strerror(error.errno or 0)}. Free that address, or change "
-                "`listen` in node.toml.",
-            ) from error
-        yield int(runner.addresses[0][1])
+        with _listener(listen) as listener:
+            doorway = asyncio.create_task(Doorway(listener, tls, runner.server).run())
+            doorway.add_done_callback(_stop_owner_on_failure())
+            try:
+                yield listener.getsockname()[1]
+            finally:
+                doorway.cancel()
+                await asyncio.wait([doorway])
+                if not doorway.cancelled():
+                    doorway.result()
     finally:
         await runner.cleanup()
+
+
+def _stop_owner_on_failure() -> Callable[[asyncio.Task[Any]], object]:
+    """As a TaskGroup would, but without wrapping the block's own errors in a group."""
+    owner = asyncio.current_task()
+    assert owner is not None
+    return lambda task: task.cancelled() or owner.cancel()
+
+
+def _listener(listen: Address) -> socket.socket:
+    host, port = split_address(listen)
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    try:
+        return socket.create_server((host, port), family=family, backlog=MAX_WAITING)
+    except OSError as error:
+        raise TidepoolError(
+            Code.UNFIT_MACHINE,
+            f"Cannot listen on {listen}: {os.strerror(error.errno or 0)}. Free that address, or change "
+            "`listen` in node.toml.",
+        ) from error
 
 
 def client_session(tls: ssl.SSLContext, source_ip: str | None = None) -> aiohttp.ClientSession:

@@ -1,0 +1,38 @@
+import asyncio
+import socket
+import ssl
+from contextlib import ExitStack
+
+import pytest
+from aiohttp import web
+
+from tidepool.model.errors import TidepoolError
+from tidepool.net.doorway import Doorway
+from tidepool.net.http import serve
+
+TLS = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+
+
+async def test_the_newest_diallers_go_first_and_those_who_left_get_no_handshake(monkeypatch):
+    greeted = asyncio.Queue()
+
+    async def shake_hands(_, connection, **options):
+        with connection:
+            greeted.put_nowait(connection.getpeername())
+
+    monkeypatch.setattr(asyncio.get_running_loop(), "connect_accepted_socket", shake_hands)
+    with socket.create_server(("127.0.0.1", 0)) as listener, ExitStack() as stack:
+        crowd = [stack.enter_context(socket.create_connection(listener.getsockname())) for _ in range(40)]
+        for dialler in crowd[1::2]:
+            dialler.close()
+        patient = [dialler.getsockname() for dialler in crowd[::2]]
+        doorway = asyncio.create_task(Doorway(listener, TLS, asyncio.Protocol).run())
+        stack.callback(doorway.cancel)
+        assert [await greeted.get() for _ in patient] == patient[::-1]
+
+
+async def test_a_port_that_is_taken_is_named_with_the_remedy():
+    async with serve(web.Application(), "127.0.0.1:0", TLS) as port:
+        with pytest.raises(TidepoolError, match=f"Cannot listen on 127.0.0.1:{port}: Address already in use"):
+            async with serve(web.Application(), f"127.0.0.1:{port}", TLS):
+                pass
