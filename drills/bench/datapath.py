@@ -30,7 +30,7 @@ from tidepool.model.job import Checkpoint
 JOB = "1"
 PAGE = 4096
 MIB = 2**20
-REPEATS = 5
+REPEATS = 7  # of the pause, whose median is shown; the other steps run once
 SMALL_FILES = 50_000
 
 # A pattern writes the first version, yields, and then changes it into the second.
@@ -191,11 +191,8 @@ def _measure_store(top: Path, runner: CopyStore, holder: CopyStore, base: Checkp
     watch.lap("Push")
     holder.drop(JOB, base)
     watch.lap("Fold")
-    for _ in range(REPEATS):
-        shutil.rmtree(top / "restored", ignore_errors=True)
-        watch.start()
-        holder.materialise(JOB, checkpoint, top / "restored")
-        watch.lap("Restore")
+    holder.materialise(JOB, checkpoint, top / "restored")
+    watch.lap("Restore")
     _run("diff", "-r", work, top / "restored")
     peak_kib = int(re.findall(r"VmHWM:\s*(\d+)", Path("/proc/self/status").read_text())[0])
     times = {f"{step} ms": f"{statistics.median(laps) * 1000:,.0f}" for step, laps in watch.seconds.items()}
@@ -203,6 +200,9 @@ def _measure_store(top: Path, runner: CopyStore, holder: CopyStore, base: Checkp
 
 
 def _measure_tools(top: Path) -> dict[str, str]:
+    started = time.perf_counter()
+    _run("cp", "-a", top / "work", top / "copied")
+    copy_seconds = time.perf_counter() - started
     for version in ("old", "work"):
         _run("tar", "--sort=name", "-C", top / version, "-cf", top / f"{version}.tar", ".")
     _run("zstd", "-1", "--patch-from", top / "old.tar", top / "work.tar", "-o", top / "patch")
@@ -217,7 +217,11 @@ def _measure_tools(top: Path) -> dict[str, str]:
     )
     report = _run("rsync", *options, f"{top}/work/", top / "old")
     rsync_bytes = sum(map(int, re.findall(r"Total bytes (?:sent|received): (\d+)", report)))
-    return {"rsync MB": _megabytes(rsync_bytes), "zstd MB": _megabytes((top / "patch").stat().st_size)}
+    return {
+        "cp ms": f"{copy_seconds * 1000:,.0f}",
+        "rsync MB": _megabytes(rsync_bytes),
+        "zstd MB": _megabytes((top / "patch").stat().st_size),
+    }
 
 
 def measure(pattern: Pattern, size: int, top: Path, with_tools: bool) -> dict[str, str]:

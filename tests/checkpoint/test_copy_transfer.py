@@ -97,6 +97,13 @@ def test_a_delta_costs_about_what_changed_and_is_relayed_as_it_is(
     assert describe(restored(relayed, sealed.checkpoint, tmp_path)) == describe(work)
 
 
+def test_shifted_data_is_found_in_a_base_too_large_to_index_whole(runner, holder, work, first, monkeypatch):
+    monkeypatch.setattr(codec, "_MAX_ANCHORS", 40)
+    push(runner, holder, first)
+    splice(work / "state", 0, MIB + 3, b"")
+    assert push(runner, holder, save(runner, work, 2, first)) < 6000
+
+
 def test_numbers_that_drift_are_shuffled(runner, holder, work):
     rng = random.Random(0)
     values = [1 + rng.random() for _ in range(MIB // 8)]

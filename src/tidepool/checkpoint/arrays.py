@@ -55,15 +55,17 @@ def block_pages(blocks: Array) -> Array:
 
 def equal_runs(values: Array) -> Iterator[tuple[int, int]]:
     """The start and stop of each run of equal values."""
-    if not len(values):
-        return iter(())
-    edges = (values[1:] != values[:-1]).nonzero()[0] + 1
-    return pairwise([0, *edges.tolist(), len(values)])
+    return _runs(len(values), values[1:] != values[:-1])
 
 
 def consecutive_runs(values: Array) -> Iterator[tuple[int, int]]:
     """The start and stop of each run of values that rise by one."""
-    return equal_runs(values - np.arange(len(values)))
+    return _runs(len(values), values[1:] != values[:-1] + 1)
+
+
+def _runs(length: int, breaks: Array) -> Iterator[tuple[int, int]]:
+    edges = (breaks.nonzero()[0] + 1).tolist()
+    return pairwise([0, *edges, length] if length else [])
 
 
 def batches(rows: Array, pages: Array, about_pages: int, max_rows: int) -> Iterator[Array]:

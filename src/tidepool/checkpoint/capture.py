@@ -11,7 +11,7 @@ import os
 import stat
 import threading
 from bisect import bisect_left
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -74,6 +74,7 @@ class Base:
             if entry.size > BLOCK:
                 large.append((entry.size, -entry.mtime_ns, index))
         self._large = sorted(large)
+        self.buffers: list[Array] = []
 
     def child(self, parent: int, name: bytes) -> int:
         return self._children.get((parent, name), -1)
@@ -85,8 +86,11 @@ class Base:
         return min(near, key=lambda file: abs(file[0] - size))[2] if near else -1
 
     def preload(self) -> None:
-        """Brings the pages into the cache, so that the pause does not wait for the disk."""
-        buffer = np.empty((2 * _CHUNK_PAGES, PAGE), np.uint8)
+        """Brings the pages into the cache, so that the pause waits neither for the disk nor for memory."""
+        size = min(_CHUNK_PAGES, int(self.reader.manifest.page_counts.sum()))
+        if size == _CHUNK_PAGES:
+            self.buffers = [np.ones((size, PAGE), np.uint8) for _ in range(2 * _THREADS)]
+        buffer = np.empty((size, PAGE), np.uint8)
         for rows in self.reader.batches(np.arange(len(self.reader.manifest))):
             slots = self.reader.table.slots[rows]
             self.reader.file.read(slots[slots != 0], buffer)
@@ -204,12 +208,12 @@ class Scan:
         """Reads the changed pages again, which is cheaper than having the comparing threads keep them."""
         counts = differs.sum(axis=1, dtype=np.int8)
         changed = np.flatnonzero(counts)
-        for rows in batches(changed, counts[changed], 2 * _CHUNK_PAGES, 2 * _CHUNK_PAGES):
+        for rows in batches(changed, counts[changed], _CHUNK_PAGES - BLOCK_PAGES, _CHUNK_PAGES):
             table, flags = blocks.table.take(rows), differs[rows]
             present = flags | (table.slots != 0)
             given = flags | present & gets_new_home(table.homes, present.sum(axis=1), counts[rows])[:, None]
             places = block_pages(blocks.positions[rows].astype(np.int64))[given]
-            pages = _read_runs(descriptor, size, places, PAGE, self._buffer("out", len(places)))
+            pages = _read_runs(descriptor, size, places, PAGE, self._buffer("new", len(places)))
             self._keep(table, pages, given, flags[given])
             blocks.table.put(rows, table)
 
@@ -264,6 +268,9 @@ class Scan:
     def _buffer(self, use: str, pages: int = 0) -> Array:
         """Each thread reuses its own, because touching new memory costs as much as comparing it."""
         buffers: dict[str, Array] = vars(self._buffers)
+        if use not in buffers and self.base:
+            with suppress(IndexError):
+                buffers[use] = self.base.buffers.pop()
         if use not in buffers or len(buffers[use]) < pages:
             buffers[use] = np.empty((max(pages + BLOCK_PAGES, _CHUNK_PAGES), PAGE), np.uint8)
         return buffers[use]

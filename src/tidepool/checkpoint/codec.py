@@ -20,6 +20,7 @@ FRAME_PAGES = 256
 _SAMPLE_STRIDE = 17  # shares no factor with the strides that arrays tend to have
 _WORD = 8
 _ANCHOR_BYTES = 32
+_MAX_ANCHORS = 2**18  # beyond that, only every nth page has one, and probes are n pages long
 _PROBES = 4  # in each frame
 _GOOD_RATIO = 32  # a frame that shrinks this much is not searched for shifted data
 
@@ -117,33 +118,38 @@ class DeltaEncoder:
 
         Any stretch of moved data that is a page long covers the start of one of the base's pages.
         """
-        anchors, anchor_rows = self._anchors
+        anchors, anchor_rows, stride = self._anchors
         content = pages.reshape(-1)
         near: list[int] = []
         for page in sorted({len(pages) * (2 * probe + 1) // (2 * _PROBES) for probe in range(_PROBES)}):
-            stretch = content[page * PAGE : (page + 1) * PAGE + _ANCHOR_BYTES - 1]
+            stretch = content[page * PAGE : (page + stride) * PAGE + _ANCHOR_BYTES - 1]
             windows = np.lib.stride_tricks.sliding_window_view(stretch, _ANCHOR_BYTES)
-            hits = find(anchors, _fingerprints(windows))
+            hits = find(anchors, np.sort(_fingerprints(windows)))
             if (hits >= 0).any():
                 row = int(anchor_rows[hits[hits >= 0][0]])
-                near += range(row - page // BLOCK_PAGES - 1, row + (len(pages) - page) // BLOCK_PAGES + 2)
+                near += range(
+                    row - (page + stride) // BLOCK_PAGES - 1, row + (len(pages) - page) // BLOCK_PAGES + 2
+                )
         if near:
             near += sources.tolist() if len(sources) * BLOCK_PAGES > len(pages) else []
         valid = [row for row in dict.fromkeys(near) if 0 <= row < len(self._base.manifest)]
         return np.array(sorted(valid[:MAX_REFERENCE_ROWS]), np.int64)
 
     @cached_property
-    def _anchors(self) -> tuple[Array, Array]:
-        """The sorted fingerprints of the starts of the base's replaced pages, and their rows."""
+    def _anchors(self) -> tuple[Array, Array, int]:
+        """Sorted fingerprints of the starts of the base's replaced pages, their rows, and their stride."""
         manifest = self._base.manifest
         replaced = np.flatnonzero(self._new.manifest.rows_named(manifest.names) < 0)
-        parts = [
-            _fingerprints(self._base.read(rows)[:, :_ANCHOR_BYTES]) for rows in self._base.batches(replaced)
-        ]
-        fingerprints = np.concatenate([np.zeros(0, np.uint64), *parts])
-        anchors, first, counts = np.unique(fingerprints, return_index=True, return_counts=True)
-        rows = np.repeat(replaced, manifest.page_counts[replaced])[first]
-        return anchors[counts == 1], rows[counts == 1]  # a common one says nothing about place
+        stride = int(manifest.page_counts[replaced].sum()) // _MAX_ANCHORS + 1
+        fingerprints, owners = [np.zeros(0, np.uint64)], [np.zeros(0, np.int64)]
+        for rows in self._base.batches(replaced):
+            fingerprints.append(_fingerprints(self._base.read(rows)[::stride, :_ANCHOR_BYTES]))
+            owners.append(np.repeat(rows, manifest.page_counts[rows])[::stride].copy())
+        anchors, first, counts = np.unique(
+            np.concatenate(fingerprints), return_index=True, return_counts=True
+        )
+        unique = counts == 1  # a common one says nothing about place
+        return anchors[unique], np.concatenate(owners)[first[unique]], stride
 
 
 def _fingerprints(windows: Array) -> Array:

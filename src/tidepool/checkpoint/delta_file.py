@@ -24,7 +24,7 @@ _CHECKSUM_BYTES = 16
 
 
 class DeltaWriter:
-    """Lives as long as its draft does, and leaves nothing behind unless it is finished."""
+    """Lives as long as its draft does, and leaves nothing behind unless its version is committed."""
 
     def __init__(self, draft: Draft, path: Path) -> None:
         self._draft = draft
@@ -56,6 +56,8 @@ class DeltaWriter:
         with suppress(OSError):  # a full disk fails the last flush
             self._file.close()
         self._temporary.unlink(missing_ok=True)
+        if not self._path.with_suffix(".version").exists():
+            self._path.unlink(missing_ok=True)
 
 
 def read_offer(file: BinaryIO) -> Offer | None:
