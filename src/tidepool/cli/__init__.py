@@ -81,4 +81,4 @@ def main() -> None:
 
     TIDEPOOL_CONFIG names your client file (default: ~/.config/tidepool/client.toml).
     """
-    atexit.register(gc.freeze)  # skips the last collection, which is a tenth of a short command's time
+    atexit.register(gc.freeze)  # skips the last collection, which a short command would only wait for
