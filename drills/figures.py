@@ -1,25 +1,21 @@
-"""The figures of a run, worked out from its record alone: python -m drills.figures DIR."""
+"""The figures of a run, worked out from its record alone."""
 
 import bisect
 import heapq
 import itertools
 import math
-import sys
 from collections import defaultdict
 from dataclasses import dataclass, field
-from pathlib import Path
-from typing import TypeVar
 
 from msgspec import Struct
 
 from drills import record
-from drills.record import Event, Json
+from drills.record import Event, Json, only
 from drills.scenario import Action
-from tidepool.model.units import format_size
 
-E = TypeVar("E")
 LINK_WINDOW_SECONDS = 10
 _IN_FLIGHT_SECONDS = 0.25  # a save this soon after a server's fault may have passed that server before it
+_LEAST_IDLE_SHARE = 0.05
 _FATAL = (Action.KILL, Action.POWER_OFF, Action.WIPE, Action.RECLAIM)
 
 
@@ -53,6 +49,7 @@ class Figures(Struct, frozen=True):
     running_again: dict[str, Spread]  # by the fault that ended the instance
     stalls: list[Stall]
     peak_link_use: dict[str, float]  # by campus or lab, as a share of its budget
+    saturated_seconds: float  # for which the machine had next to no idle CPU
 
 
 @dataclass
@@ -84,17 +81,17 @@ class _Job:
 
 
 def figures_of(events: list[Event]) -> Figures:
-    (begin,) = _only(record.Begin, events)
+    (begin,) = only(record.Begin, events)
     everyone = _jobs(events)
-    _mark_eligible(list(everyone.values()), _only(record.Lent, events))
+    _mark_eligible(list(everyone.values()), only(record.Lent, events))
     jobs = {name: job for name, job in everyone.items() if not job.withdrawn}
     hours = sum(job.length for job in jobs.values())
     kept = sum(job.length for job in jobs.values() if job.is_right)
     cutoff = min(begin.at + begin.duration, events[-1].at)
-    links = _only(record.Links, events)
+    links = only(record.Links, events)
     campuses = {node.campus for node in begin.nodes}
     crossed = sum(links[-1].bytes[name][0] - links[0].bytes[name][0] for name in campuses) if links else 0
-    delays = _running_again(list(jobs.values()), _only(record.Fault, events))
+    delays = _running_again(list(jobs.values()), only(record.Fault, events))
     return Figures(
         jobs=len(jobs),
         withdrawn=len(everyone) - len(jobs),
@@ -110,45 +107,8 @@ def figures_of(events: list[Event]) -> Figures:
         running_again={fault: _spread(seconds) for fault, seconds in sorted(delays.items()) if fault},
         stalls=_stalls(begin, events),
         peak_link_use=_peak_link_use(begin, links),
+        saturated_seconds=_saturated_seconds(only(record.Cores, events)),
     )
-
-
-def describe(events: list[Event], figures: Figures) -> str:
-    (begin,) = _only(record.Begin, events)
-    hosts = sum(node.role == "host" for node in begin.nodes)
-    rows = [
-        (
-            "Run",
-            f"{begin.scenario}, seed {begin.seed}, real, {hosts} hosts, {events[-1].at - begin.at:.0f} s",
-        ),
-        ("Network", begin.network),
-        ("Jobs", f"{figures.jobs}, with {figures.saves} saves; {figures.withdrawn} more withdrawn unstarted"),
-        ("Lost time", f"{figures.lost_time:.2%}"),
-    ]
-    if tail := figures.lost_time_by_job:
-        rows.append(("  by job", f"median {tail.median:.2%}, p99 {tail.p99:.2%}, worst {tail.worst:.2%}"))
-    rows.append(("Goodput", f"{figures.goodput:.1%} of lent slot time"))
-    if figures.uplink_bytes_a_job_hour is not None:
-        rows.append(("Uplinks", f"{format_size(figures.uplink_bytes_a_job_hour)} a kept job hour"))
-    if peaks := sorted(figures.peak_link_use.items(), key=lambda item: -item[1])[:4]:
-        rows.append(
-            ("Peak links", ", ".join(f"{name} {use:.0%}" for name, use in peaks) + " of budget in 10 s")
-        )
-    unprovoked = f"{figures.unprovoked_restores} with no fault on the runner"
-    rows.append(("Restores", f"{figures.restores}, {unprovoked}; {figures.stranded} stranded"))
-    for fault, each in figures.running_again.items():
-        times = f"median {each.median:.2f} s, p99 {each.p99:.2f} s, worst {each.worst:.2f} s"
-        rows.append(("Running again", f"after {fault}: {each.count} jobs, {times}"))
-    for stall in figures.stalls:
-        times = f"a submission took {_seconds(stall.submission)}, the next save {_seconds(stall.save)}"
-        rows.append(("Stall", f"after {stall.fault}: {times}"))
-    rows += [("WRONG", problem) for problem in figures.problems[:20]]
-    verdict = f"{len(figures.problems)} problems" if figures.problems else "every answer was right"
-    return "\n".join(f"{label:<15}{text}" for label, text in [*rows, ("Verdict", verdict)])
-
-
-def _only(kind: type[E], events: list[Event]) -> list[E]:
-    return [event for event in events if isinstance(event, kind)]
 
 
 def _jobs(events: list[Event]) -> dict[str, _Job]:
@@ -163,7 +123,8 @@ def _jobs(events: list[Event]) -> dict[str, _Job]:
                 job = jobs[event.job]
                 job.views.append(event.view)
                 job.submitted = min(job.submitted, event.view["submitted_at"])
-                job.started = min(job.started, event.view["started_at"] or math.inf)
+                if event.view["started_at"] is not None:
+                    job.started = min(job.started, event.view["started_at"])
             case record.Output(final=True):
                 jobs[event.job].ended = min(jobs[event.job].ended, event.at)
             case record.History():
@@ -196,14 +157,14 @@ def _mark_eligible(jobs: list[_Job], lent: list[record.Lent]) -> None:
 
 
 def _problems(jobs: dict[str, _Job], events: list[Event]) -> list[str]:
-    problems = [f"{crash.node} ended by itself, with {crash.code}" for crash in _only(record.Crash, events)]
+    problems = [f"{crash.node} ended by itself, with {crash.code}" for crash in only(record.Crash, events)]
     for name, job in jobs.items():
         if job.answer is None:
             last = job.views[-1] if job.views else {"state": "unseen", "reason": ""}
             problems.append(f"{name} was not done in time. It was {last['state']}: {last['reason']}")
         elif job.answer.problem:
             problems.append(f"{name}: {job.answer.problem}")
-    submissions = _only(record.Submit, events)
+    submissions = only(record.Submit, events)
     unanswered = {each.key for each in submissions} - {each.key for each in submissions if each.id}
     problems += [f"submission {key} was never acknowledged" for key in sorted(unanswered)]
     if not isinstance(events[-1], record.End):
@@ -212,7 +173,7 @@ def _problems(jobs: dict[str, _Job], events: list[Event]) -> list[str]:
 
 
 def _lent_seconds(events: list[Event], cutoff: float) -> float:
-    changes = [change for change in _only(record.Lent, events) if change.at <= cutoff]
+    changes = [change for change in only(record.Lent, events) if change.at <= cutoff]
     ends = [change.at for change in changes[1:]] + [cutoff]
     return (
         sum(change.slots * (end - change.at) for change, end in zip(changes, ends, strict=True)) or math.inf
@@ -244,16 +205,16 @@ def _running_again(jobs: list[_Job], faults: list[record.Fault]) -> dict[str, li
 
 def _stalls(begin: record.Begin, events: list[Event]) -> list[Stall]:
     nodes = {node.name: node for node in begin.nodes}
-    views = [status.view for status in _only(record.Status, events) if status.view["saved_at"]]
+    views = [status.view for status in only(record.Status, events) if status.view["saved_at"]]
     stalls = []
-    for fault in _only(record.Fault, events):
+    for fault in only(record.Fault, events):
         servers = [nodes[name] for name in fault.nodes if nodes[name].role != "host"]
         if not servers or not fault.begins or fault.action is Action.START:
             continue
         only_sites = all(server.role == "site" for server in servers)
         campuses = {node.campus for node in (servers if only_sites else begin.nodes)}
         saves = (view["saved_at"] - fault.at for view in views if view["campus"] in campuses)
-        probes = (probe.at - fault.at for probe in _only(record.Probe, events) if probe.fault_at >= fault.at)
+        probes = (probe.at - fault.at for probe in only(record.Probe, events) if probe.fault_at >= fault.at)
         save = min((delay for delay in saves if delay > _IN_FLIGHT_SECONDS), default=None)
         stalls.append(
             Stall(f"{_name(fault)} at {fault.at - begin.at:.0f} s", min(probes, default=None), save)
@@ -271,6 +232,11 @@ def _peak_link_use(begin: record.Begin, samples: list[record.Links]) -> dict[str
     return peaks
 
 
+def _saturated_seconds(samples: list[record.Cores]) -> float:
+    pairs = itertools.pairwise(samples)
+    return sum(b.at - a.at for a, b in pairs if b.idle - a.idle < _LEAST_IDLE_SHARE * (b.total - a.total))
+
+
 def _name(fault: record.Fault) -> str:
     return f"{fault.action} of {fault.cause}" if fault.cause != "churn" else f"{fault.action} by churn"
 
@@ -279,12 +245,3 @@ def _spread(values: list[float]) -> Spread:
     ordered = sorted(values)
     median, p99 = (ordered[math.ceil(share * len(ordered)) - 1] for share in (0.5, 0.99))
     return Spread(len(ordered), median, p99, ordered[-1])
-
-
-def _seconds(value: float | None) -> str:
-    return "for ever" if value is None else f"{value:.2f} s"
-
-
-if __name__ == "__main__":
-    recorded = record.read_record(Path(sys.argv[1]))
-    print(describe(recorded, figures_of(recorded)))

@@ -7,7 +7,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
-from typing import Any, TypeAlias
+from typing import Any, TypeAlias, TypeVar
 
 import msgspec
 from msgspec import Struct, field
@@ -16,6 +16,7 @@ from drills.scenario import Action
 from drills.trace import Task
 
 RECORD_FILE = "record.jsonl"
+E = TypeVar("E")
 Json: TypeAlias = dict[str, Any]
 
 
@@ -116,6 +117,13 @@ class Links(Entry, frozen=True):
     bytes: dict[str, tuple[int, int]]  # by campus or lab, all that has gone out and come in
 
 
+class Cores(Entry, frozen=True):
+    """The whole machine's clock ticks so far. Jobs run on idle CPU, so a busy machine inflates lost time."""
+
+    idle: int
+    total: int
+
+
 class Crash(Entry, frozen=True):
     """A node ended by itself."""
 
@@ -139,6 +147,7 @@ Event: TypeAlias = (
     | Lent
     | Probe
     | Links
+    | Cores
     | Crash
     | End
 )
@@ -171,3 +180,7 @@ class Recorder:
 
 def read_record(folder: Path) -> list[Event]:
     return msgspec.json.Decoder(Event).decode_lines((folder / RECORD_FILE).read_bytes())
+
+
+def only(kind: type[E], events: list[Event]) -> list[E]:
+    return [event for event in events if isinstance(event, kind)]

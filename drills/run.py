@@ -11,10 +11,11 @@ from pathlib import Path
 import click
 import msgspec
 
-from drills.figures import describe, figures_of
+from drills.figures import figures_of
 from drills.real.api import DrillError
 from drills.real.drill import Setting, run_drill
 from drills.record import read_record
+from drills.report import describe
 from drills.scenario import Scenario, read_scenario
 from tidepool.model.errors import TidepoolError
 

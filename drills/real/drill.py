@@ -20,7 +20,7 @@ from drills.real.api import Api, DrillError
 from drills.real.network import Loopback, Namespaces, Network, may_make_namespaces
 from drills.real.pool import Pool
 from drills.real.researcher import Researchers
-from drills.record import Begin, Crash, End, Fault, Hook, Lent, Links, Probe, Recorder
+from drills.record import Begin, Cores, Crash, End, Fault, Hook, Lent, Links, Probe, Recorder
 from drills.scenario import Action, Group, Scenario
 
 T = TypeVar("T")
@@ -84,7 +84,7 @@ class _Drill:
             with suppress(TimeoutError):
                 async with asyncio.timeout(_LAST_LOOK_SECONDS):
                     await asyncio.gather(*(people.note_history(job) for job in people.jobs if not job.judged))
-            self._note_links()
+            self._note_counters()
             await self._note_crashes()
             self._record.write(End())
 
@@ -220,7 +220,7 @@ class _Drill:
 
     async def _watch(self, people: Researchers) -> None:
         for second in itertools.count(1):
-            self._note_links()
+            self._note_counters()
             await asyncio.sleep(second - self._now())
             if second % _PROGRESS_SECONDS == 0:
                 states = Counter(job.view.get("state", "queued") for job in people.jobs)
@@ -238,7 +238,11 @@ class _Drill:
             log.error("%4.0f s  %s ended by itself, with %d", self._now(), node, code)
             self._record.write(Crash(node, code))
 
-    def _note_links(self) -> None:
+    def _note_counters(self) -> None:
+        ticks = [int(count) for count in Path("/proc/stat").read_text().split()[1:9]]
+        self._record.write(
+            Cores(idle=ticks[3] + ticks[4], total=sum(ticks))
+        )  # the fifth is waiting for disks
         if counters := self._network.counters():
             self._record.write(Links(counters))
 

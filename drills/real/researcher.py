@@ -105,7 +105,7 @@ class Researchers:
                 await asyncio.sleep(1)
 
     def _note(self, job: Job, sent: float, view: Json) -> None:
-        ticking = {"at_risk_seconds": None, "warning": None}
+        ticking = {"at_risk_seconds": None}
         was_over = job.is_over
         if view | ticking != job.view | ticking:
             self._record.write(Status(sent, job.id, view))
