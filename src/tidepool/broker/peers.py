@@ -1,6 +1,7 @@
 """What the brokers know of each other. It must work when the ledger does not, so they simply ask."""
 
 import asyncio
+import logging
 from collections import Counter
 from typing import NoReturn
 
@@ -27,6 +28,8 @@ ANSWER_SECONDS = 1.0
 # Counted in surveys, not seconds, so that a broker that was itself paused condemns nobody.
 DEAD_AFTER_REFUSALS = 12
 DEAD_AFTER_MISSES = 120
+
+log = logging.getLogger(__name__)
 
 
 class Roster(Struct, frozen=True):
@@ -92,6 +95,20 @@ class Peers:
     def is_dead(self, address: Address) -> bool:
         return self._refusals[address] >= DEAD_AFTER_REFUSALS or self._misses[address] >= DEAD_AFTER_MISSES
 
+    def given_up(self) -> set[str]:
+        """An administrator's word to any one broker holds for all."""
+        standings = (self.standing, *(report.standing for report in self.reports.values()))
+        return {name for standing in standings for name in standing.without}
+
+    def amend(self, **changes: object) -> None:
+        self.standing = msgspec.structs.replace(self.standing, **changes)
+
+    def say(self, waiting: str) -> None:
+        """What this broker waits for, in its log and to its clients."""
+        if waiting and waiting != self.standing.waiting:
+            log.warning("%s", waiting)
+        self.amend(waiting=waiting)
+
     def announce(self, brokers: dict[str, Address]) -> None:
         """For the leader, with what the ledger says."""
         if brokers != self.roster.brokers:
@@ -125,12 +142,15 @@ class Peers:
                 data=msgspec.json.encode(self._report()),
                 server_hostname=tls_name(Role.BROKER),
                 timeout=aiohttp.ClientTimeout(total=ANSWER_SECONDS),
-                raise_for_status=True,
             ) as response:
+                if not response.ok:
+                    raise TidepoolError(Code.UNAVAILABLE, (await response.text())[:300])
                 report = _decode(await response.read())
         except (OSError, aiohttp.ClientError, TidepoolError) as error:
             self._callers.discard(address)
             self._misses[address] += 1
+            if self._misses[address] == 1:
+                log.warning("No report from the broker at %s: %s", address, str(error) or "it is silent")
             if isinstance(getattr(error, "os_error", None), ConnectionRefusedError):
                 self._refusals[address] += 1
             return None

@@ -3,7 +3,7 @@
 from msgspec import Struct, field
 
 from tidepool.broker.ledger.etcd import OPEN, record_steps, seal
-from tidepool.broker.ledger.gateway import Gateway, Header, Range, delete, put, unchanged_since
+from tidepool.broker.ledger.gateway import Gateway, Header, Range, Unanswered, delete, put, unchanged_since
 from tidepool.broker.ledger.interface import Record, split_writes
 from tidepool.broker.replication.cold_start import Disk, Found
 from tidepool.broker.replication.process import broker_at, peer_url
@@ -74,6 +74,12 @@ class Cluster:
     async def members(self) -> list[Member]:
         """As one member sees them. Needs no quorum."""
         return (await self.gateway.ask_once("cluster/member/list", {}, _Members)).members
+
+    async def members_or(self, otherwise: list[Member]) -> list[Member]:
+        try:
+            return await self.members()
+        except Unanswered:
+            return otherwise
 
     async def status(self) -> Status:
         return await self.gateway.ask_once("maintenance/status", {}, Status)

@@ -53,10 +53,7 @@ def decide(
     best = disks[founder]
     seats = {seat: name for seat, name in best.seats.items() if name not in without or seat == founder}
     if absent := sorted(name for seat, name in seats.items() if seat not in rests and seat not in answering):
-        return Wait(
-            f"The ledger has no quorum, and waits for {' and '.join(absent)}, whose disk may hold the latest "
-            f"writes. If that disk is gone for good, run {_override(absent)}."
-        )
+        return Wait(waiting_for(absent))
     if busy := sorted(name for seat, name in seats.items() if seat not in rests):
         return Wait(f"The ledger has no quorum. Waiting to compare disks with {' and '.join(busy)}.")
     empty = sorted(name for seat, name in seats.items() if seat not in disks)
@@ -66,6 +63,13 @@ def decide(
             f"back, or to go on from what is left run {_override(empty)}."
         )
     return Found(founder, best.generation + 1, seats)
+
+
+def waiting_for(absent: list[str]) -> str:
+    return (
+        f"The ledger has no quorum, and waits for {' and '.join(absent)}, whose disk may hold the latest "
+        f"writes. If that disk is gone for good, run {_override(absent)}."
+    )
 
 
 def _override(names: list[str]) -> str:

@@ -25,14 +25,13 @@ from tidepool.broker.replication.process import (
 )
 from tidepool.broker.replication.storage import Salvage, Storage
 from tidepool.broker.replication.upkeep import Upkeep
+from tidepool.broker.replication.watch import Watch
 from tidepool.model.ids import Address
 from tidepool.net.tls import Credentials
 from tidepool.node.folder import Folder
 
 STEP_SECONDS = 0.1
-CHECK_SECONDS = 0.3
 CATCH_UP_SECONDS = 900.0
-HUNG_AFTER_CHECKS = 30
 
 log = logging.getLogger(__name__)
 
@@ -61,13 +60,13 @@ class Keeper:
             try:
                 await self._step()
             except (MemberStopped, Unanswered, TimeoutError) as error:
-                self._say(
+                self._peers.say(
                     f"This broker's member of the ledger will start again: {error or 'it was too slow'}"
                 )
             await asyncio.sleep(STEP_SECONDS)
 
     async def _step(self) -> None:
-        self._peers.standing = replace(self._peers.standing, without=self._notes.without())
+        self._peers.amend(without=self._notes.without())
         reports = await self._peers.survey()
         if voters := [address for address, report in reports.items() if report.standing.voting]:
             cluster = self._cluster(voters)
@@ -81,11 +80,11 @@ class Keeper:
 
     async def _join_if_welcome(self, cluster: Cluster, view: View | None) -> None:
         if view is None or not (view.disk.opened or self._me in view.disk.seats):
-            self._say("Waiting for the other brokers to open the ledger.")
+            self._peers.say("Waiting for the other brokers to open the ledger.")
         elif view.disk.opened and not self._peers.enrolled:
-            self._say("This broker has been revoked. Stop it.")
+            self._peers.say("This broker has been revoked. Stop it.")
         elif any(member.learner and member.broker != self._me for member in view.members):
-            self._say("Waiting for another broker to catch up with the ledger, as only one can at a time.")
+            self._peers.say("Waiting for another broker to catch up with the ledger: only one can at a time.")
         else:
             await self._join(cluster, view)
 
@@ -93,6 +92,8 @@ class Keeper:
         if former := view.member_at(self._me):
             await cluster.remove(former)
         await seal(cluster.gateway)  # from here on, the others' disks can do without the former member's
+        if view.disk.opened and self._me in view.disk.seats:
+            await cluster.clear_seat(self._me, view)  # or a cold start would count this disk as one lost
         self._stand(Standing(running=True, generation=view.disk.generation))
         try:
             members = await cluster.add_learner(self._me)
@@ -106,7 +107,6 @@ class Keeper:
             await self._vote()
 
     async def _catch_up(self, cluster: Cluster, me: Member) -> None:
-        await cluster.take_seat(self._me, self._folder.name)
         goal = (await cluster.status()).raft_index
         while True:
             with suppress(Unanswered):
@@ -114,7 +114,8 @@ class Keeper:
                     break
             await asyncio.sleep(STEP_SECONDS)
         self._storage.may_vote()
-        while me in await _members_or(cluster, [me]):  # it is listed as a learner
+        await cluster.take_seat(self._me, self._folder.name)
+        while me in await cluster.members_or([me]):  # it is listed as a learner
             try:
                 await cluster.promote(me)
                 break
@@ -130,9 +131,9 @@ class Keeper:
         reports = await self._peers.survey()
         rests = self._rests(reports)
         self._peers.seats = tuple(seat for rest in rests.values() if rest.disk for seat in rest.disk.seats)
-        match decide(rests, reports.keys(), self._given_up(reports)):
+        match decide(rests, reports.keys(), self._peers.given_up()):
             case Wait(reason):
-                self._say(reason)
+                self._peers.say(reason)
             case Found(founder) as plan if founder == self._me:
                 # Each answer of a survey is from a different moment. Two equal surveys share one.
                 again = await self._peers.survey()
@@ -149,7 +150,7 @@ class Keeper:
             "INITIAL_CLUSTER_TOKEN": secrets.token_hex(8),
         }
         async with self._member(settings, []):
-            while not await _members_or(self._own, []):
+            while not await self._own.members_or([]):
                 await asyncio.sleep(STEP_SECONDS)
             await self._own.found(plan, self._salvage.records)
             self._storage.may_vote()
@@ -157,7 +158,7 @@ class Keeper:
 
     async def _vote(self) -> NoReturn:
         self._salvage = None
-        self._peers.standing = replace(self._peers.standing, voting=True, waiting="")
+        self._peers.amend(voting=True, waiting="")
         log.info("Voting in generation %d of the ledger", self._peers.standing.generation)
         while True:
             with suppress(Unanswered):
@@ -179,64 +180,17 @@ class Keeper:
                 running_etcd(self._storage.etcd, self._credentials, {**place, **settings}),
                 asyncio.TaskGroup() as tasks,
             ):
-                tasks.create_task(self._watch(members))
+                tasks.create_task(Watch(self._me, self._own, self._peers, self._notes).run(members))
                 yield
         except* (MemberStopped, Unanswered, TimeoutError) as errors:
             raise errors.exceptions[0] from None
         finally:
             self._stand(Standing())
 
-    async def _watch(self, members: list[Member]) -> NoReturn:
-        """Raises once the member is of no more use. Mere silence from the others is never a reason."""
-        failures = 0
-        while True:
-            await asyncio.sleep(CHECK_SECONDS)
-            if self._peers.standing.voting:
-                heard = await _members_or(self._own, [])
-                members, failures = heard or members, 0 if heard else failures + 1
-            if failures >= HUNG_AFTER_CHECKS:
-                raise MemberStopped("etcd has stopped answering")
-            reports = await self._peers.survey()
-            if any(each.standing.generation > self._peers.standing.generation for each in reports.values()):
-                raise MemberStopped("the others have founded a later generation")
-            await self._check_quorum([member.broker for member in members if not member.learner], reports)
-
-    async def _check_quorum(self, voters: list[Address], reports: Mapping[Address, Report]) -> None:
-        given_up = {self._peers.brokers().get(name) for name in self._given_up(reports)}
-        silent = [voter for voter in voters if voter != self._me and voter not in reports]
-        stopped = [voter for voter in voters if voter in reports and not reports[voter].standing.running]
-        stopped += [voter for voter in silent if voter in given_up]
-        if voters and len(voters) - len(stopped) <= len(voters) // 2:
-            raise MemberStopped("too many of the others have stopped for there to be a quorum again")
-        if (silent or self._notes.without()) and self._peers.standing.voting:
-            await self._note_quorum(silent)
-        elif self._peers.standing.voting:
-            self._say("")
-
-    async def _note_quorum(self, silent: list[Address]) -> None:
-        try:
-            view = await self._own.view()
-        except Unanswered:
-            names = [name for name, address in self._peers.brokers().items() if address in silent]
-            self._say(
-                f"The ledger has no quorum, and waits for {' and '.join(names) or 'the other brokers'}."
-            )
-        else:
-            self._say("")
-            if view and view.disk.opened:
-                self._notes.clear_without()
-                self._peers.standing = replace(self._peers.standing, without=())
-
     def _rests(self, reports: Mapping[Address, Report]) -> dict[Address, Rest]:
         standings = {address: each.standing for address, each in reports.items()}
         standings[self._me] = self._peers.standing
         return {address: standing.rest for address, standing in standings.items() if standing.rest}
-
-    def _given_up(self, reports: Mapping[Address, Report]) -> set[str]:
-        return {
-            *self._notes.without(),
-            *(name for each in reports.values() for name in each.standing.without),
-        }
 
     def _cluster(self, brokers: list[Address]) -> Cluster:
         return Cluster(Gateway(self._session, lambda: [client_endpoint(broker) for broker in brokers]))
@@ -246,18 +200,6 @@ class Keeper:
             standing, without=self._notes.without(), waiting=self._peers.standing.waiting
         )
 
-    def _say(self, waiting: str) -> None:
-        if waiting and waiting != self._peers.standing.waiting:
-            log.warning("%s", waiting)
-        self._peers.standing = replace(self._peers.standing, waiting=waiting)
-
 
 def _member_name(broker: Address) -> str:
     return f"broker-{broker}"
-
-
-async def _members_or(cluster: Cluster, otherwise: list[Member]) -> list[Member]:
-    try:
-        return await cluster.members()
-    except Unanswered:
-        return otherwise

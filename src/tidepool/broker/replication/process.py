@@ -114,6 +114,7 @@ async def running_etcd(
         env={"PATH": os.environ["PATH"], **{f"ETCD_{name}": value for name, value in variables.items()}},
         stdin=asyncio.subprocess.DEVNULL,
         stderr=asyncio.subprocess.PIPE,
+        limit=16 << 20,  # of one line
     )
     exited = asyncio.create_task(_log_until_exit(process))
     scope, inside = asyncio.timeout(None), True

@@ -54,7 +54,7 @@ class Upkeep:
                 if not view.member_at(seat) and (self._peers.is_dead(seat) or self._is_revoked(name)):
                     await self._own.clear_seat(seat, view)
                     log.info("%s gave up its seat, so a cold start will not wait for it", name)
-        elif len(view.voters) >= min(2, len(view.disk.seats)):
+        elif len(view.voters) >= min(2, len(set(view.disk.seats.values()) - self._peers.given_up())):
             await self._own.open()
 
     async def tend_space(self) -> None:
