@@ -37,3 +37,15 @@ clocks and add a renewal that can fail. The price is that revocation is by name,
 
 Handshakes cost a controller 3.3 ms each with Python 3.11 and OpenSSL 3.0. With Python 3.13 and OpenSSL 3.6 they cost
 1.0 ms, and 0.8 ms without session tickets, so servers send none.
+
+## A crowd at the door
+We guessed that hosts' random back-off was pacing enough. Then 2,000 new hosts started at once on 12 cores: 1,757 of them
+logged that no broker answered, two of the four controllers never reached it, and the start was abandoned after 90 s
+without progress, with 362 connections ever made. Our reading is that a queue served in order spends its handshakes on
+diallers that have already given up.
+
+| Option | Outcome |
+|---|---|
+| Start a local pool's hosts in waves | Not tried. It would hide the fault, and a campus's power returns all at once. |
+| Cap the handshakes in flight | Not tried. Diallers that stall could hold every place. |
+| **Newest first, none for those who have left, four a turn of the loop** | Chosen. A restart of that pool took 48 s. With controllers also started before hosts, a new one took 67 s, and each host connected once. |

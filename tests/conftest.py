@@ -3,10 +3,16 @@ import subprocess
 import sys
 
 import pytest
+import uvloop
 
 from tidepool.local.bring_up import bring_up
 from tidepool.local.plan import Plan, new_plan, regular_fleet
 from tidepool.local.pool import LocalPool
+
+
+def pytest_asyncio_loop_factories(config, item):
+    """The loop that nodes run on. Python 3.11.2's own cannot abort a TLS connection that has closed."""
+    return {"uvloop": uvloop.new_event_loop}
 
 
 @pytest.fixture

@@ -12,6 +12,12 @@ from tidepool.client import Client, JobSpec
 from tidepool.local.demo import expected
 from tidepool.local.pool import LocalPool
 from tidepool.local.processes import Process
+from tidepool.net.http import client_session
+from tidepool.net.identity import Role
+from tidepool.net.tls import client_context, visitor_context
+from tidepool.node.enrolment import Servers
+from tidepool.node.folder import Folder
+from tidepool.node.servers import ask_for_servers
 
 
 @pytest.fixture
@@ -19,6 +25,11 @@ def folder(tmp_path):
     yield tmp_path / "pool"
     if (tmp_path / "pool/pool.json").exists():
         LocalPool.open(tmp_path / "pool").down()
+
+
+@pytest.fixture
+def three_brokers(start_pool):
+    return start_pool(labs=1, brokers=3)
 
 
 def nodes(tidepool, folder):
@@ -47,6 +58,19 @@ def test_a_pool_comes_back_with_its_jobs_and_can_grow_to_three_brokers(tidepool,
     assert [broker["campus"] for broker in brokers] == ["campus1", "campus2", "campus1"]
     assert sum(broker["leader"] for broker in brokers) == 1
     assert tidepool("logs", job, config=folder / "client.toml").stdout == "kept\n"
+
+
+async def test_any_one_broker_leads_a_host_to_all_the_servers(three_brokers):
+    host = Folder.load(three_brokers.folder(three_brokers.with_role(Role.HOST)[0]))
+    brokers, controllers = (
+        tuple(node.settings.listen for node in three_brokers.with_role(role))
+        for role in (Role.BROKER, Role.SITE)
+    )
+    async with client_session(client_context(host.credentials)) as session:
+        for broker in brokers:
+            assert await ask_for_servers(session, [broker]) == Servers(brokers, controllers)
+    async with client_session(visitor_context(host.credentials.authority.read_text())) as stranger:
+        assert await ask_for_servers(stranger, brokers) is None
 
 
 def test_faults_take_a_hosts_jobs_with_it_and_spare_the_servers(start_pool, tidepool):

@@ -2,8 +2,6 @@
 
 import socket
 import sys
-from collections.abc import Iterator
-from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -17,7 +15,7 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.units import format_size
 from tidepool.model.views import JoinGrant, Role
 from tidepool.net.addresses import checked_address, checked_listen_address
-from tidepool.node.folder import Folder
+from tidepool.node.folder import Folder, writing_in
 from tidepool.node.machine import host_settings
 from tidepool.node.tokens import JoinToken
 
@@ -45,7 +43,7 @@ def init(directory: Path, listen: str, campus: str, name: str | None, advertise:
     from tidepool.client.deployment import ADMIN_FILE, init_pool
 
     settings = _settings(listen, advertise=advertise, broker=BrokerSettings())
-    with _writing(directory):
+    with writing_in(directory):
         init_pool(directory, name or _default_name(Role.BROKER), campus, settings)
     click.echo(f"Made a pool. Start it with: tidepool broker run {directory}")
     click.echo(f"Administer it with: export TIDEPOOL_CONFIG={directory.absolute() / ADMIN_FILE}")
@@ -246,7 +244,7 @@ def host_reclaim(directory: Path) -> None:
     """Take the machine back: its jobs go elsewhere, until `lend`."""
     from tidepool.host import owner
 
-    with _writing(directory):
+    with writing_in(directory):
         is_running = owner.reclaim(Folder.load(directory, Role.HOST).path)
     click.echo(
         "Reclaimed." if is_running else "Reclaimed. The agent is not running, and will see it at start."
@@ -259,7 +257,7 @@ def host_lend(directory: Path) -> None:
     """Let the machine take jobs again."""
     from tidepool.host import owner
 
-    with _writing(directory):
+    with writing_in(directory):
         is_running = owner.lend(Folder.load(directory, Role.HOST).path)
     click.echo("Lent." if is_running else f"Lent. Start the agent with: tidepool host run {directory}")
 
@@ -277,7 +275,7 @@ def _join(role: Role, directory: Path, text: str, name: str | None, settings: No
         raise TidepoolError(
             Code.INVALID, f"That token is for a {given.role}. Get one from `tidepool token {role}`."
         )
-    with _writing(directory):
+    with writing_in(directory):
         joined = join_pool(directory, given, name or _default_name(role), settings).identity
     click.echo(printable(f"Joined as {role} {joined.name} in {joined.lab or joined.campus}."))
     click.echo(f"Start it with: tidepool {role} run {directory}")
@@ -300,11 +298,3 @@ def _settings(listen: str, advertise: str | None = None, **tables: Any) -> NodeF
 def _default_name(role: Role) -> str:
     machine = socket.gethostname().partition(".")[0]
     return machine if role is Role.HOST else f"{machine}-{role}"
-
-
-@contextmanager
-def _writing(directory: Path) -> Iterator[None]:
-    try:
-        yield
-    except OSError as error:
-        raise TidepoolError(Code.UNFIT_MACHINE, f"Cannot write in {directory}: {error.strerror}.") from None

@@ -17,7 +17,7 @@ from tidepool.local.pool import PLAN_FILE, LocalPool
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.views import Role
 from tidepool.node.create import write_settings
-from tidepool.node.folder import Folder, Layout
+from tidepool.node.folder import Folder, Layout, writing_in
 from tidepool.node.tokens import JoinToken
 
 _JOINS_AT_ONCE = 8
@@ -29,7 +29,8 @@ def bring_up(path: Path, plan: Plan) -> LocalPool:
     _require_sandbox()
     if plan.brokers > 1 and not has_etcd():
         raise TidepoolError(Code.UNFIT_MACHINE, NEEDS_ETCD)
-    earlier = _record_plan(path, plan)
+    with writing_in(path):
+        earlier = _record_plan(path, plan)
     pool = LocalPool(path, plan)
     stopped = [node for node in pool.nodes if pool.process(node) is None]
     try:

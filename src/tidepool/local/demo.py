@@ -8,8 +8,8 @@ from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 
+from tidepool.checkpoint.tree import remove_tree
 from tidepool.client import Client
-from tidepool.host.runtime.folders import remove_tree
 from tidepool.local.bring_up import bring_up
 from tidepool.local.plan import new_plan, regular_fleet
 from tidepool.local.pool import LocalPool

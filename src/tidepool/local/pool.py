@@ -15,9 +15,9 @@ from typing import Self
 
 import msgspec
 
+from tidepool.checkpoint.tree import remove_tree
 from tidepool.client.config import ClientConfig
 from tidepool.client.transport import Transport
-from tidepool.host.runtime.folders import remove_tree
 from tidepool.local import processes
 from tidepool.local.launcher import LOG_FILE, launch
 from tidepool.local.plan import Node, Plan

@@ -6,6 +6,8 @@ data/          everything else, which may be wiped
 """
 
 import hmac
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Self
@@ -123,3 +125,12 @@ class Folder:
 
     def pool_keys(self) -> PoolKeys:
         return msgspec.json.decode(Layout(self.path).pool_keys.read_bytes(), type=PoolKeys)
+
+
+@contextmanager
+def writing_in(directory: Path) -> Iterator[None]:
+    """Turns a full disk or a missing permission into a message."""
+    try:
+        yield
+    except OSError as error:
+        raise TidepoolError(Code.UNFIT_MACHINE, f"Cannot write in {directory}: {error.strerror}.") from None

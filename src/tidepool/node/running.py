@@ -14,7 +14,7 @@ import uvloop
 
 from tidepool.durable import make_directory
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.node.folder import Folder, Layout
+from tidepool.node.folder import Folder, Layout, writing_in
 
 Entry: TypeAlias = Callable[[Folder], Coroutine[Any, Any, None]]
 
@@ -36,7 +36,9 @@ def run_node(folder: Folder, entry: Entry) -> None:
 @contextmanager
 def locked(path: Path) -> Iterator[None]:
     """Keeps every other process out of that node's folder. The lock goes when its holder does."""
-    with Layout(path).lock.open("a") as file:
+    with writing_in(path):
+        file = Layout(path).lock.open("a")
+    with file:
         try:
             fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:

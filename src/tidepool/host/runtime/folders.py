@@ -2,7 +2,6 @@
 
 import os
 import stat
-import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -27,13 +26,3 @@ def hand_over(root: Path, user: int) -> None:
         os.chown(path, user, user, follow_symlinks=False)
         if status.st_mode & (stat.S_ISUID | stat.S_ISGID):  # chown clears these
             os.chmod(path, stat.S_IMODE(status.st_mode))
-
-
-def remove_tree(root: Path) -> None:
-    """Unlike shutil.rmtree, copes with any depth, and with folders that the job made unreadable."""
-    if root.exists():
-        unlock = ["-type", "d", "!", "-perm", "-700", "-execdir", "/bin/chmod", "u+rwx", "{}", ";"]
-        subprocess.run(
-            ["/usr/bin/find", root.absolute(), *unlock], env={"PATH": "/bin"}, cwd="/", check=False
-        )
-        subprocess.run(["/bin/rm", "-rf", "--", root], check=True)
