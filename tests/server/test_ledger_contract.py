@@ -10,8 +10,8 @@ import pytest
 
 from tidepool.broker.ledger.etcd import EtcdLedger
 from tidepool.broker.ledger.gateway import Gateway, Unanswered, put
-from tidepool.broker.ledger.interface import PAGE_RECORDS, TermLost, read_all, split_writes
-from tidepool.broker.ledger.sqlite import SqliteLedger
+from tidepool.broker.ledger.interface import TermLost, read_all, split_writes
+from tidepool.broker.ledger.sqlite import PAGE_RECORDS, SqliteLedger
 from tidepool.broker.replication.cluster import Cluster
 from tidepool.broker.replication.cold_start import Found
 from tidepool.broker.replication.process import (

@@ -9,7 +9,6 @@ import aiohttp
 import msgspec
 from msgspec import Struct
 
-from tidepool.broker.ledger.interface import PAGE_RECORDS
 from tidepool.model.ids import Address
 
 T = TypeVar("T")
@@ -19,6 +18,8 @@ PATIENCE_SECONDS = 3.0  # outlasts an election
 HEDGE_SECONDS = 0.25  # before the next member is asked as well
 RETRY_SECONDS = 0.03
 SLOWEST_BYTES_PER_SECOND = 2 << 20
+PAGE_BYTES = 4 << 20
+FEWEST_PAIRS, MOST_PAIRS = 100, 10_000  # to a page
 
 
 class Unanswered(Exception):
@@ -94,15 +95,24 @@ class Gateway:
         return await self.ask("kv/txn", {"compare": guards, "success": then, "failure": otherwise}, Outcome)
 
     async def pages(self, prefix: bytes) -> AsyncIterator[list[Pair]]:
-        """Each page is a linearizable read of its own."""
+        """Each page is a linearizable read of its own. etcd limits only its count, so that is adjusted."""
         start, end = prefix, prefix[:-1] + bytes([prefix[-1] + 1])
+        limit = FEWEST_PAIRS
         while True:
-            body = {"key": start, "range_end": end, "limit": PAGE_RECORDS}
-            page = await self.ask("kv/range", body, Range, extra_seconds=1.0)
+            body = {"key": start, "range_end": end, "limit": limit}
+            try:
+                page = await self.ask("kv/range", body, Range, extra_seconds=1.0)
+            except Unanswered:
+                if limit == FEWEST_PAIRS:
+                    raise
+                limit = FEWEST_PAIRS  # it may have run into a stretch of large values
+                continue
             yield page.kvs
             if not page.more:
                 return
             start = page.kvs[-1].key + b"\0"
+            size = sum(len(pair.key) + len(pair.value) for pair in page.kvs)
+            limit = max(FEWEST_PAIRS, min(limit * PAGE_BYTES // size, 10 * limit, MOST_PAIRS))
 
     async def ask(self, path: str, body: Body, answer: type[T], extra_seconds: float = 0.0) -> T:
         """Ask one member after another until any answers.

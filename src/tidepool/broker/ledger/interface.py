@@ -6,7 +6,6 @@ from typing import NoReturn, Protocol, TypeAlias
 Record: TypeAlias = tuple[str, bytes]
 Writes: TypeAlias = Mapping[str, bytes | None]  # None deletes
 
-PAGE_RECORDS = 2_000
 # A write is full once it has passed either of these.
 WRITE_RECORDS = 1_000
 WRITE_BYTES = 1 << 20

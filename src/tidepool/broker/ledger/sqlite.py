@@ -8,11 +8,13 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NoReturn, TypeVar
 
-from tidepool.broker.ledger.interface import PAGE_RECORDS, Record, TermLost, Writes
+from tidepool.broker.ledger.interface import Record, TermLost, Writes
 from tidepool.durable import make_directory
 from tidepool.model.formats import Format
 
 T = TypeVar("T")
+
+PAGE_RECORDS = 2_000
 
 _SCHEMA = f"""
 BEGIN IMMEDIATE;

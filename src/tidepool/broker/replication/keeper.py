@@ -61,7 +61,7 @@ class Keeper:
                 await self._step()
             except (MemberStopped, Unanswered, TimeoutError) as error:
                 self._peers.say(
-                    f"This broker's member of the ledger will start again: {error or 'it was too slow'}"
+                    f"This broker's member of the ledger will start again: {str(error) or 'it was slow'}"
                 )
             await asyncio.sleep(STEP_SECONDS)
 

@@ -111,7 +111,7 @@ class Storage:
                 async with asyncio.timeout(READ_SECONDS):
                     return await self._read_member_alone()
             except (MemberStopped, Unanswered, TimeoutError) as error:
-                log.warning("Could not read the ledger in %s: %s", self.etcd, error or "it took too long")
+                log.warning("Could not read the ledger in %s: %s", self.etcd, str(error) or "too slow")
         log.error("The ledger in %s is unreadable, and counts as an empty disk.", self.etcd)
         return None
 
