@@ -40,8 +40,8 @@ from tidepool.checkpoint.manifest import (
 )
 from tidepool.checkpoint.version import Draft, Reader, Table, gets_new_home
 
-CHUNK_BLOCKS = 30  # compared at a time by one thread
-_THREADS = 2
+CHUNK_BLOCKS = 60  # compared at a time by one thread
+_THREADS = 2  # more only queue for the interpreter's lock
 _CHUNK_PAGES = CHUNK_BLOCKS * BLOCK_PAGES
 _KINDS = {
     stat.S_IFDIR: Kind.DIRECTORY,

@@ -40,8 +40,9 @@ class Table:
         """A copy of those rows, in which row -1 is blank."""
         if not len(self.homes):
             return Table.blank(len(rows))
-        known = rows >= 0
-        return Table(self.slots[rows] * known[:, None], self.homes[rows] * known)
+        taken = Table(self.slots[rows], self.homes[rows])
+        taken.slots[rows < 0] = taken.homes[rows < 0] = 0
+        return taken
 
     def put(self, rows: Array, other: Table) -> None:
         self.slots[rows] = other.slots
