@@ -71,7 +71,14 @@ class _Drill:
         self._zero = 0.0
 
     async def run(self) -> None:
-        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, signal.raise_signal, signal.SIGINT)
+        running = asyncio.create_task(self._run())
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, running.cancel)
+        try:
+            await running
+        except asyncio.CancelledError:
+            raise DrillError("The run was stopped.") from None
+
+    async def _run(self) -> None:
         async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
             await self._on_pool(self._pool.found)
             admin = Api(session, self._pool.admin_file, list(self._brokers.values()))
