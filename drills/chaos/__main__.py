@@ -1,0 +1,66 @@
+"""`python -m drills.chaos --seeds 0-999 --jobs 8`, or `--seeds 17 --trace` to read one run."""
+
+import logging
+import re
+import sys
+from collections import Counter
+from multiprocessing import Pool
+
+import click
+
+from drills.chaos.trial import Result, run_seed
+
+_NOISE = re.compile(
+    r"\b\w+=(None|\(\)|''|False|0|0\.0)(, |(?=\)))|(?<='[0-9a-f]{6})[0-9a-f]{10,}|(?<=\.\d{3})\d+"
+)
+_ENUM = re.compile(r"<\w+\.\w+: '(\w+)'>")
+
+
+@click.command()
+@click.option("--seeds", default="0-99", show_default=True, help="One seed, or a range such as 0-999.")
+@click.option("--jobs", default=1, type=click.IntRange(1), show_default=True, help="Processes to use.")
+@click.option("--trace", is_flag=True, help="Print every fault, message and write, in one process.")
+@click.option("--reached", is_flag=True, help="Print how often each rare event came about.")
+def main(seeds: str, jobs: int, trace: bool, reached: bool) -> None:
+    """Run the product's cores under seeded faults. Exits 1 if any seed breaks a promise."""
+    if not (bounds := re.fullmatch(r"(\d+)(?:-(\d+))?", seeds)) or int(bounds[2] or bounds[1]) < int(
+        bounds[1]
+    ):
+        raise click.BadParameter("give one seed, or a rising range such as 0-999", param_hint="--seeds")
+    chosen = range(int(bounds[1]), int(bounds[2] or bounds[1]) + 1)
+    logging.disable(logging.WARNING)
+    if trace:
+        results = [_report(run_seed(seed, _print_briefly)) for seed in chosen]
+    else:
+        with Pool(jobs) as pool:
+            results = [_report(result) for result in pool.imap_unordered(run_seed, chosen)]
+    if reached:
+        _print_reached(results)
+    broken = Counter(result.promise for result in results if result.promise)
+    hours = sum(result.seconds for result in results) / 3600
+    click.echo(
+        f"{len(results):,} seeds, {hours:,.1f} pool hours, {broken.total():,} failed {dict(broken) or ''}"
+    )
+    sys.exit(bool(broken))
+
+
+def _report(result: Result) -> Result:
+    if result.promise:
+        click.echo(f"seed {result.seed} at {result.seconds:.1f} s: {result.how}")
+    return result
+
+
+def _print_briefly(line: str) -> None:
+    click.echo(_NOISE.sub("", _ENUM.sub(r"\1", line)))
+
+
+def _print_reached(results: list[Result]) -> None:
+    times = sum((result.reached for result in results), Counter[str]())
+    seeds = Counter(event for result in results for event in result.reached)
+    click.echo(f"{'times':>9} {'seeds':>7}")
+    for event in sorted(times):
+        click.echo(f"{times[event]:9,} {seeds[event]:7,}  {event}")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,83 @@
+"""What must be true once the faults stop: jobs end, copies are repaired, and nothing is left behind."""
+
+from collections.abc import Iterator
+
+from drills.chaos.users import Users
+from drills.chaos.world import World
+from tidepool.model.errors import TidepoolError
+from tidepool.model.job import FINAL_STATES, JobRecord, JobState
+from tidepool.site.campus import CampusCore
+
+
+def records(world: World, users: Users) -> Iterator[JobRecord]:
+    leader = world.leader
+    for job in users.owners:
+        if leader and (record := leader.storage.record(job)):
+            yield record
+
+
+def unfinished(world: World, users: Users) -> list[str]:
+    leader = world.leader
+    if leader is None or leader.halted or users.busy:
+        return ["the broker does not answer"]
+    waiting = [record for record in records(world, users) if record.state not in FINAL_STATES]
+    return [f"{record.id} is {record.state}: {_reason(world, record)}" for record in waiting]
+
+
+def unrepaired(world: World, users: Users) -> list[str]:
+    """Held jobs whose checkpoint could be in two labs, and is not."""
+    usable = [machine for machine in world.machines.values() if not machine.is_revoked]
+    if len({machine.desktop.lab for machine in usable if machine.desktop.dialable}) < 2:
+        return []
+    found = []
+    for record in records(world, users):
+        if record.state is JobState.HELD and record.checkpoint:
+            key = (record.id, record.checkpoint)
+            keepers = [
+                machine for machine in usable if key in machine.disk.synced
+            ]  # rot shows only when read
+            if len({machine.desktop.lab for machine in keepers}) == 1:
+                found.append(f"{record.id} has copies only on {[machine.node for machine in keepers]}")
+    return found
+
+
+def leaks(world: World) -> Iterator[str]:
+    for machine in world.machines.values():
+        agent = machine.agent
+        if agent and not machine.is_revoked:
+            yield from (f"{machine.node} keeps a copy of {job}" for job, _ in machine.disk.written)
+            yield from (
+                f"{machine.node} keeps an instance of {each.run.job}" for each in agent.workers.values()
+            )
+            if agent.core.is_busy:
+                yield f"{machine.node} is still busy"
+    for controller in world.controllers.values():
+        for name, campus in controller.core._campuses.items():
+            yield from (f"the controller of {name} keeps {what}" for what in _kept_by(campus))
+    for view in world.leader.reports.pool().campuses if world.leader else ():
+        hosts = [each for each in world.machines.values() if each.desktop.campus == view.name]
+        slots = sum(machine.desktop.slots for machine in hosts if not machine.is_revoked)
+        if (view.slots, view.busy_slots, view.jobs, view.waiting_restores) != (slots, 0, 0, 0):
+            yield f"the broker does not see {view.name} as idle: {view.hosts}, {view.busy_slots} busy"
+        if slots and not view.openings:
+            yield f"{view.name} has no openings"
+
+
+def _kept_by(campus: CampusCore) -> Iterator[str]:
+    desk = campus.desk
+    yield from (f"job {job}" for job in desk.jobs)
+    for job, hosts in desk.present.items():
+        yield from (f"a holding of {job} on {host.name}" for host in hosts)
+    for host in desk.fleet.hosts.values():
+        yield from (f"a booking for {job} on {host.name}" for job in host.bookings)
+        yield from (f"a standby for {job} on {host.name}" for job in host.standby_for)
+        for link in (way for duplex in host.links for way in (duplex.inward, duplex.outward)):
+            if link.granted or link.owed_bytes or link.weight > 0.001:
+                yield f"a share of the link of {link.name}"
+
+
+def _reason(world: World, record: JobRecord) -> str:
+    try:
+        return world.leader.reports.status(record.user, record.id).reason if world.leader else ""
+    except TidepoolError as error:
+        return error.message

@@ -1,0 +1,196 @@
+"""The ledger, and a broker's shell around `BrokerCore`: leadership, group commit and controllers' links."""
+
+from collections.abc import Callable, Mapping
+from functools import partial
+from typing import TYPE_CHECKING, Any
+
+from drills.chaos.network import End
+from drills.chaos.process import Process, Reply, sleep
+from drills.chaos.vault import NOTARY
+from tidepool.broker.core import Batch, BrokerCore, LinkId, Settings
+from tidepool.broker.reign import TICK_SECONDS
+from tidepool.broker.sites import SILENT_BEATS
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.host_messages import Beat
+from tidepool.model.site_messages import SITE_BEAT_SECONDS, FromCampus, FromSite, SiteHello
+
+if TYPE_CHECKING:
+    from drills.chaos.world import World
+
+LEDGER = "ledger"
+LEASE_SECONDS = 2.0
+WRITE_PATIENCE_SECONDS = 2.0
+UNAVAILABLE = TidepoolError(Code.UNAVAILABLE, "No leader answered.")
+
+
+class Ledger:
+    """Linearisable, with every write guarded by its term."""
+
+    def __init__(self, on_write: Callable[[Mapping[str, bytes | None]], None]) -> None:
+        self.pairs: dict[str, bytes] = {}
+        self.term = ""
+        self.lease_ends = 0.0
+        self.doubtful_share = 0.0  # of writes whose outcome the broker never learns
+        self._on_write = on_write
+
+    def write(self, term: str, writes: Mapping[str, bytes | None]) -> bool:
+        if term != self.term:
+            return False
+        for key, value in writes.items():
+            if value is None:
+                self.pairs.pop(key, None)
+            else:
+                self.pairs[key] = value
+        self._on_write(writes)
+        return True
+
+
+class Broker:
+    def __init__(self, world: "World", name: str) -> None:
+        self.name = name
+        self.reign: Reign | None = None
+        self._world = world
+        self.start()
+
+    def start(self) -> None:
+        self.reign = None
+        self.process = self._world.new_process(self.name)
+        self.process.spawn(self._campaign)
+
+    def accept(self, end: End) -> None:
+        if self.reign:
+            self.reign.accept(end)
+        else:
+            end.close()
+
+    async def _campaign(self) -> None:
+        world, ledger = self._world, self._world.ledger
+        while True:
+            await sleep(world.random.uniform(0.3, 0.7))
+            if self.reign and self.reign.is_over:
+                self.reign = None
+            in_touch = world.network.joins(self.name, LEDGER)
+            if self.reign and in_touch and self.reign.term == ledger.term:
+                ledger.lease_ends = world.clock.now + LEASE_SECONDS
+            elif self.reign and world.random.random() < 0.3:  # a deposed leader lives on for a while
+                self.reign.end()
+            elif not self.reign and in_touch and world.clock.now >= ledger.lease_ends:
+                ledger.term, ledger.lease_ends = world.new_id("term"), world.clock.now + LEASE_SECONDS
+                world.note("a broker took the lead", self.name)
+                self.reign = Reign(world, self.process)
+
+
+class Reign:
+    def __init__(self, world: "World", process: Process) -> None:
+        self.term = world.ledger.term
+        self.is_over = False
+        self.core = BrokerCore(
+            world.ledger.pairs.items(),
+            self.term,
+            NOTARY,
+            Settings(max_queued=world.layout.max_queued),
+            now=process.now,
+            wall=world.wall(process.node),
+        )
+        self._world = world
+        self._process = process
+        self._ends: dict[End, int] = {}  # with the beats sent since each last spoke
+        self._links: dict[End, LinkId] = {}
+        self._uncommitted: list[Callable[[bool], None]] = []
+        self._work: Reply[None] = Reply()
+        self._tasks = [process.spawn(work) for work in (self._commit, self._tick, self._beat)]
+
+    def call(self, use: Callable[[BrokerCore], Any], answer: Callable[[Any], None]) -> None:
+        """Answers with the result or the `TidepoolError`, once that is durable and the term confirmed."""
+        if self.is_over:
+            return answer(UNAVAILABLE)
+        try:
+            self.core.require_running()
+            result = use(self._core_now())
+        except TidepoolError as error:
+            result = error
+        return self._uncommitted.append(lambda durable: answer(result if durable else UNAVAILABLE))
+
+    def accept(self, end: End) -> None:
+        if self.is_over or self.core.halted:
+            return end.close()
+        self._ends[end] = 0
+        end.on_message, end.on_close = partial(self._take, end), partial(self._lose, end)
+        return None
+
+    def end(self) -> None:
+        self.is_over = True
+        for task in self._tasks:
+            task.cancelled = True
+        for end in self._ends:
+            end.abort()
+        for waiter in self._uncommitted:
+            waiter(False)
+
+    def _core_now(self) -> BrokerCore:
+        self._work.give(None)
+        self.core.set_time(self._process.now, self._world.wall(self._process.node))
+        return self.core
+
+    def _take(self, end: End, message: FromSite) -> None:
+        self._ends[end] = 0
+        if isinstance(message, SiteHello):
+            self._links[end] = self._core_now().sites.connect(end.peer.process.node, message)
+        elif isinstance(message, FromCampus):
+            self._core_now().sites.receive(self._links[end], message)
+
+    def _lose(self, end: End) -> None:
+        del self._ends[end]
+        if (link := self._links.pop(end, None)) and not self.is_over:
+            self._core_now().sites.disconnect(link)
+
+    async def _tick(self) -> None:
+        while True:
+            self._core_now().tick()
+            await sleep(TICK_SECONDS)
+
+    async def _beat(self) -> None:
+        while True:
+            await sleep(SITE_BEAT_SECONDS)
+            for end in self._ends:
+                self._ends[end] += 1
+                end.send(Beat(SITE_BEAT_SECONDS))
+                if self._ends[end] > SILENT_BEATS:
+                    end.abort()
+
+    async def _commit(self) -> None:
+        while True:
+            await self._work
+            self._work = Reply()
+            waiting = len(self._uncommitted)
+            for batch in self.core.drain() or ([Batch()] if waiting else []):
+                if not await self._write(batch.writes):
+                    return self.end()
+                self._speak(batch)
+            for _ in range(waiting):
+                self._uncommitted.pop(0)(True)
+
+    async def _write(self, writes: Mapping[str, bytes | None]) -> bool:
+        world, here = self._world, self._process.node
+        network, ledger, random = world.network, world.ledger, world.random
+        await sleep(network.delay(here, LEDGER))
+        if not network.joins(here, LEDGER) or (writes and random.random() < ledger.doubtful_share):
+            world.note("a write's outcome was unknown", here)
+            if network.passes(here, LEDGER) and random.random() < 0.6:  # it may land after the broker gave up
+                world.clock.after(random.choice((0.0, 1.0, 3.0)), ledger.write, self.term, writes)
+            await sleep(random.uniform(0, WRITE_PATIENCE_SECONDS))
+            return False
+        if not ledger.write(self.term, writes):
+            world.note("a deposed leader's write was refused", here)
+            return False
+        await sleep(network.delay(LEDGER, here))
+        return True
+
+    def _speak(self, batch: Batch) -> None:
+        ends = {link: end for end, link in self._links.items()}
+        for link, message in batch.messages:
+            if link in ends:
+                ends[link].send(message)
+        for link in batch.closes:
+            if link in ends:
+                ends[link].close()

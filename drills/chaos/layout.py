@@ -1,0 +1,100 @@
+"""A small pool: its machines, links and tuning."""
+
+from dataclasses import dataclass, field
+from random import Random
+
+from tidepool.model.fleet import CampusPlan, LabPlan, Offer
+from tidepool.model.spec import Resources
+from tidepool.policy.tuning import Tuning
+
+MIB = 1 << 20
+SLOT = Resources(256 * MIB, 128 * MIB, 1)
+MIDNIGHT = 20_000 * 86_400.0  # the wall clock when a run begins
+
+
+@dataclass(frozen=True)
+class Desktop:
+    name: str
+    campus: str
+    lab: str
+    slots: int = 1
+    spare_disk: int = 2048 * MIB
+    labels: tuple[str, ...] = ()
+    architecture: str = "x86_64"
+    dialable: bool = True
+
+    @property
+    def offer(self) -> Offer:
+        total = Resources(self.slots * SLOT.memory, self.slots * SLOT.disk + self.spare_disk, self.slots)
+        return Offer(self.slots, total, self.architecture, self.labels)
+
+
+@dataclass(frozen=True)
+class Layout:
+    desktops: tuple[Desktop, ...]
+    plans: tuple[CampusPlan, ...] = ()
+    brokers: int = 1
+    tuning: Tuning = field(default_factory=Tuning)
+    max_queued: int = 1000
+
+    @property
+    def campuses(self) -> list[str]:
+        return list(dict.fromkeys(desktop.campus for desktop in self.desktops))
+
+
+def grid(campus: str, labs: int, hosts_per_lab: int) -> tuple[Desktop, ...]:
+    """Hosts named as in "north-a1", in labs named as in "north-a"."""
+    return tuple(
+        Desktop(f"{campus}-{lab}{number}", campus, f"{campus}-{lab}")
+        for lab in "abcdefgh"[:labs]
+        for number in range(1, hosts_per_lab + 1)
+    )
+
+
+def random_layout(random: Random, *, may_move_jobs: bool) -> Layout:
+    desktops: list[Desktop] = []
+    plans = []
+    for campus in ("north", "south", "west")[: random.choice((1, 1, 2, 2, 2, 3))]:
+        labs = [f"{campus}-{letter}" for letter in "abcd"[: random.choice((1, 2, 2, 3, 3, 4))]]
+        for lab in labs:
+            desktops += [_desktop(random, campus, lab, n + 1) for n in range(random.choice((1, 1, 2, 2, 3)))]
+        plans.append(_plan(random, campus, labs, may_move_jobs))
+    tuning = Tuning(
+        holders=random.choice((2, 2, 3)),
+        relay=random.random() < 0.6,
+        trials=random.random() < 0.7,
+        first_save_seconds=random.choice((2.0, 20.0)),
+        longest_interval_seconds=random.choice((4.0, 12.0, 1800.0)),
+        cut_off_seconds=random.choice((20.0, 60.0, 300.0)),
+        evacuate_seconds=random.choice((20.0, 60.0)),
+        thin_interval_seconds=random.choice((8.0, 600.0)) if may_move_jobs else 1e9,
+    )
+    return Layout(
+        tuple(desktops), tuple(plans), random.choice((1, 3)), tuning, random.choice((3, 1000, 1000))
+    )
+
+
+def _desktop(random: Random, campus: str, lab: str, number: int) -> Desktop:
+    return Desktop(
+        f"{lab}{number}",
+        campus,
+        lab,
+        slots=random.choice((1, 1, 1, 2, 3)),
+        spare_disk=random.choice((400, 2048, 2048)) * MIB,
+        labels=("gpu",) if random.random() < 0.3 else (),
+        dialable=random.random() < 0.9,
+    )
+
+
+def _plan(random: Random, campus: str, labs: list[str], may_close: bool) -> CampusPlan:
+    lab_plans = tuple(
+        LabPlan(
+            lab,
+            link=random.choice((20, 600)) * MIB,
+            closes_at=random.randint(40, 200) if may_close and random.random() < 0.15 else None,
+        )
+        for lab in labs
+    )
+    return CampusPlan(
+        campus, random.choice((4, 30, 120)) * MIB, random.choice((12, 120)) * MIB, labs=lab_plans
+    )

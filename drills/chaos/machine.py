@@ -1,0 +1,97 @@
+"""A lent desktop, and the things that can happen to it."""
+
+from typing import TYPE_CHECKING
+
+from drills.chaos.agent import Agent
+from drills.chaos.disk import Disk, Key
+from drills.chaos.layout import Desktop
+from tidepool.host.core import events
+from tidepool.model.job import Cause, Outcome
+
+if TYPE_CHECKING:
+    from drills.chaos.world import World
+
+
+class Machine:
+    def __init__(self, world: "World", desktop: Desktop, node: str) -> None:
+        """`node` is its place on the network, which differs from its name only for a clone."""
+        self.desktop = desktop
+        self.node = node
+        self.disk = Disk()
+        self.agent: Agent | None = None
+        self.is_lent = True
+        self.is_revoked = False
+        self.trouble: Cause | None = None  # how every start on it fails
+        self._world = world
+
+    def start(self) -> None:
+        self._world.network.unpowered.discard(self.node)
+        if self.agent is None:
+            self.agent = Agent(self._world, self)
+            self.lend(self.is_lent)
+
+    def kill(self, *, silently: bool = False) -> None:
+        if agent := self.agent:
+            self.agent = None
+            self._befall("its agent ended")
+            for worker in agent.workers.values():
+                worker.run.mishap, worker.run.is_executing = "its agent ended", False
+            agent.jobs.kill()
+            agent.process.kill(silently=silently)
+
+    def power_off(self) -> None:
+        self.kill(silently=True)
+        self._world.network.unpowered.add(self.node)
+        self.disk.lose_power(self._world.random)
+
+    def shut_down(self) -> None:
+        """The jobs get SIGTERM a moment before the agent does, and may exit with any code."""
+        agent, random = self.agent, self._world.random
+        if agent is None or not agent.process.is_running:
+            return self.kill()
+        self._befall("its host shut down")
+        for worker in agent.workers.values():
+            worker.signal(
+                random.choice((Outcome(Cause.EXITED, 0), Outcome(Cause.EXITED, 1), Outcome(Cause.KILLED)))
+            )
+        self._world.clock.after(random.uniform(0, 0.2), self._stop, agent)
+        return None
+
+    def pause(self, *, jobs_too: bool = True, clock_too: bool = False) -> None:
+        if self.agent:
+            self.agent.process.pause(clock_too=clock_too)
+            if jobs_too:
+                self.agent.jobs.pause()
+
+    def resume(self) -> None:
+        if agent := self.agent:
+            agent.jobs.resume()
+            agent.process.resume()
+
+    def lend(self, lending: bool) -> None:
+        self.is_lent = lending
+        if not lending:
+            self._befall("its host was reclaimed")
+        if self.agent:
+            self.agent.process.run(self.agent.tell, events.Lending(lending))
+
+    def corrupt(self, key: Key) -> None:
+        self._world.oracle.before_damage(self, [key])
+        self.disk.corrupt(key)
+
+    def replace_disk(self, disk: Disk) -> None:
+        """With an empty one or an old image. It stays off until it is started."""
+        self.power_off()
+        self._world.oracle.before_damage(self, list(self.disk.synced))
+        self.disk = disk
+
+    def _stop(self, agent: Agent) -> None:
+        if self.agent is agent:
+            agent.process.run(agent.tell, events.Shutdown())
+            if agent.link.visit:
+                agent.link.visit.end.close()
+            self.kill()
+
+    def _befall(self, mishap: str) -> None:
+        for worker in self.agent.workers.values() if self.agent else ():
+            worker.run.mishap = mishap

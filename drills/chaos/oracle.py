@@ -1,0 +1,239 @@
+"""Holds each write to the ledger, and each act of a host, to P1-P4 and the rules.
+
+It believes no report. It knows what is on every disk, and what every instance began with and printed.
+"""
+
+from collections import defaultdict
+from collections.abc import Mapping
+from typing import TYPE_CHECKING
+
+import msgspec
+
+from drills.chaos.disk import Key
+from drills.chaos.program import Lines, Run, State, digest_of
+from drills.chaos.verdict import require
+from tidepool.model.host_messages import Prepare
+from tidepool.model.ids import JobId, submission_of
+from tidepool.model.job import FINAL_STATES, Cause, Checkpoint, JobRecord, JobState, Outcome, Placement
+
+if TYPE_CHECKING:
+    from drills.chaos.machine import Machine
+    from drills.chaos.world import World
+
+ALL_COPIES_GONE = "Every copy of checkpoint"
+_decode_record = msgspec.msgpack.Decoder(JobRecord | None).decode
+
+
+class Oracle:
+    def __init__(self, world: "World") -> None:
+        self.records: dict[JobId, JobRecord] = {}  # the latest, kept after a removal too
+        self.runs: dict[str, Run] = {}
+        self.hosts_are_sound = False  # only servers fail, so nothing may interrupt a job
+        self.ledger_went_back = False  # no promise can outlast that, and the broker must halt instead
+        self.stopped_by_owner: set[JobId] = set()
+        self._world = world
+        self._captures: dict[Key, tuple[Run, State]] = {}
+        self._damaged: set[tuple[str, Key]] = set()  # had been whole and synced there
+        self._dropped: set[Key] = set()
+        self._named: defaultdict[Key, set[str]] = defaultdict(
+            set
+        )  # hosts that the ledger has known to have it
+        self._grants: dict[tuple[JobId, int], Placement] = {}
+        self._runners: set[tuple[JobId, int]] = set()
+        self._started: set[tuple[JobId, int]] = set()
+        self._faults: defaultdict[JobId, list[str]] = defaultdict(list)
+
+    def output(self, record: JobRecord) -> Lines:
+        return self._world.vault.read(record.id, record.output.stdout)
+
+    def keepers(self, key: Key) -> list["Machine"]:
+        """The machines that would have the checkpoint, intact, after a loss of power."""
+        machines = self._world.machines.values()
+        return [
+            m for m in machines if m.disk.written.get(key) == m.disk.synced.get(key) == self._captures[key][1]
+        ]
+
+    def before_damage(self, machine: "Machine", keys: list[Key]) -> None:
+        """A copy that is destroyed between its vouch and the commit is beyond anyone's knowledge."""
+        self._damaged.update((machine.desktop.name, key) for key in keys if self._is_whole(machine, key))
+
+    def written(self, writes: Mapping[str, bytes | None]) -> None:
+        for key, value in writes.items():
+            if key.startswith("job/") and value and (new := _decode_record(value)):
+                self._world.log("ledger", new)
+                old, self.records[new.id] = self.records.get(new.id), new
+                if not self.ledger_went_back:
+                    self._check_change(
+                        old or JobRecord(new.id, new.user, -1, JobState.QUEUED, new.needs), new
+                    )
+
+    def shown(self, record: JobRecord) -> None:
+        known = self.records.get(record.id)
+        durable = known is not None and (record == known or record.version < known.version)
+        self._require(
+            durable, "rule 9", f"a host was shown a record of {record.id} that is not in the ledger"
+        )
+
+    def preparing(self, run: Run, order: Prepare) -> None:
+        self.runs[run.ticket] = run
+        offer = run.machine.desktop.offer
+        suits = order.spec.architecture == offer.architecture and set(order.spec.labels) <= set(offer.labels)
+        self._require(
+            suits, "placement", f"{run.job} was given to {run.machine.node}, which does not suit it"
+        )
+
+    def starting(self, run: Run) -> None:
+        job, machine = run.job, run.machine
+        self._world.log(machine.node, "starts", job, "epoch", run.epoch, "at line", len(run.lines))
+        grant = self._grants.get((job, run.epoch))
+        self._require(grant and grant.ticket == run.ticket, "rule 9", f"{job} started with no durable grant")
+        self._require(
+            (job, run.epoch) not in self._started, "rule 7", f"{job} started epoch {run.epoch} again"
+        )
+        self._started.add((job, run.epoch))
+        truth = self._captures[job, run.origin][1].lines if run.origin else ()
+        require(run.began_with == truth, "P2", f"{job} started from a corrupt copy on {machine.node}")
+        executing = (
+            sum(worker.run.is_executing for worker in machine.agent.workers.values()) if machine.agent else 0
+        )
+        require(executing <= machine.desktop.slots, "slots", f"{machine.node} runs more than it offers")
+
+    def uploading(self, run: Run, epoch: int) -> None:
+        self._require((run.job, epoch) in self._runners, "rule 6", f"a trial of {run.job} shows its work")
+
+    def capturing(self, run: Run, epoch: int, number: int) -> None:
+        self.uploading(run, epoch)
+        saved = self.records[run.job].checkpoint
+        in_turn = number <= (saved.number if saved else 0) + 1
+        self._require(in_turn, "rule 10", f"{run.job} has two saves in flight")
+
+    def captured(self, run: Run, checkpoint: Checkpoint, state: State) -> None:
+        self._captures[run.job, checkpoint] = (run, state)
+
+    def dropping(self, machine: "Machine", key: Key) -> None:
+        self._world.log(machine.node, "deletes", key)
+        self._dropped.add(key)
+        record = self.records[key[0]]
+        needed = record.checkpoint == key[1] and record.state not in FINAL_STATES
+        self._require(not needed, "rule 5", f"{machine.node} deleted the saved checkpoint of {record.id}")
+
+    def removing(self, run: Run) -> None:
+        runner = self.records[run.job].runner
+        if run.is_executing and not run.mishap and runner and runner.ticket == run.ticket:
+            rotten = any(
+                host == run.machine.desktop.name and key[0] == run.job for host, key in self._damaged
+            )
+            self._require(rotten, "rule 11", f"{run.machine.node} stopped {run.job} while it was the runner")
+
+    def _require(self, holds: object, promise: str, how: str) -> None:
+        require(holds or self.ledger_went_back, promise, how)
+
+    def _is_whole(self, machine: "Machine", key: Key) -> bool:
+        return machine.disk.written.get(key) == self._captures[key][1]
+
+    def _check_change(self, old: JobRecord, new: JobRecord) -> None:
+        job = new.id
+        require(old.state not in FINAL_STATES, "rule 1", f"{job} changed after its end")
+        require(new.version > old.version, "rule 1", f"the version of {job} did not rise")
+        if new.state in FINAL_STATES or new.state is JobState.HELD:
+            require(not (new.runner or new.trial), "rule 1", f"{job} is {new.state} with an open epoch")
+        if new.output != old.output:
+            self._check_output(old, new)
+        if new.checkpoint != old.checkpoint:
+            self._check_save(old, new)
+        if new.checkpoint:
+            self._named[job, new.checkpoint].update(new.holders)
+        for placement in (new.runner, new.trial):
+            if placement:
+                self._check_grant(old, new, placement)
+        if old.runner and new.runner != old.runner:
+            self._check_close(old, new, self.runs[old.runner.ticket])
+        if (
+            new.state is JobState.HELD
+            and new.reason.startswith(ALL_COPIES_GONE)
+            and old.state is not new.state
+        ):
+            self._check_all_gone(new)
+
+    def _check_output(self, old: JobRecord, new: JobRecord) -> None:
+        job, before, after = new.id, self.output(old), self.output(new)
+        require(after[: len(before)] == before, "P3", f"committed output of {job} was replaced")
+        printed = self.runs[old.runner.ticket].lines if old.runner else ()
+        require(
+            after == printed[: len(after)], "P3", f"output of {job} was committed that is not its runner's"
+        )
+        covered = new.checkpoint != old.checkpoint or new.state in FINAL_STATES
+        require(covered, "rule 2", f"output of {job} was committed with no checkpoint and no end")
+
+    def _check_save(self, old: JobRecord, new: JobRecord) -> None:
+        job, checkpoint = new.id, new.checkpoint
+        require(checkpoint, "P2", f"{job} lost its saved checkpoint")
+        assert checkpoint is not None
+        key = (job, checkpoint)
+        run, state = self._captures[key]
+        require(old.runner and old.runner.ticket == run.ticket, "P3", f"a stale instance of {job} saved")
+        require(
+            checkpoint.number == (old.checkpoint.number if old.checkpoint else 0) + 1, "P2", f"{job} skipped"
+        )
+        require(self.output(new) == state.lines, "rule 2", f"the output of {job} is not its checkpoint's")
+        require(key not in self._dropped, "rule 5", f"{job} saved a checkpoint that a host has deleted")
+        keepers = {machine.desktop.name for machine in self.keepers(key)}
+        vouched = [name for name in new.holders if name in keepers or (name, key) in self._damaged]
+        require(len(vouched) == len(new.holders), "P1", f"a holder of {job} has no whole, synced copy")
+        labs = {
+            self._world.machines[name].desktop.lab for name in vouched if name != run.machine.desktop.name
+        }
+        require(len(labs) >= 2, "P1", f"{job} was saved with no two labs besides its runner")
+        self._named[key].add(run.machine.desktop.name)
+        self._faults[job].clear()
+        if state.fate:
+            self._world.note("an end was saved as a checkpoint")
+
+    def _check_grant(self, old: JobRecord, new: JobRecord, placement: Placement) -> None:
+        job, run = new.id, self.runs[placement.ticket]
+        if (job, placement.epoch) not in self._grants:
+            require(placement.epoch > old.last_epoch, "rule 6", f"the epoch of {job} did not rise")
+            self._grants[job, placement.epoch] = placement
+        require(
+            self._grants[job, placement.epoch] == placement, "rule 7", f"an epoch of {job} was given twice"
+        )
+        if placement != old.runner:
+            require(
+                run.origin == new.checkpoint, "P2", f"{job} resumes from {run.origin}, which is not saved"
+            )
+        if placement == new.runner:
+            self._runners.add((job, placement.epoch))
+
+    def _check_close(self, old: JobRecord, new: JobRecord, run: Run) -> None:
+        job, fate = new.id, run.fate
+        if fate and fate.cause in (Cause.KILLED, Cause.CANNOT_START):
+            self._faults[job].append(run.machine.node)
+        if new.state is JobState.SUCCEEDED:
+            require(fate == Outcome(Cause.EXITED, 0), "rule 12", f"{job} succeeded without finishing")
+        elif new.state is JobState.FAILED or new.failures > old.failures:
+            require(self._is_its_fault(run), "rule 12", f"{job} was blamed for this: {run.mishap or fate}")
+        if new.state in (JobState.SUCCEEDED, JobState.FAILED):
+            require(self.output(new) == run.lines, "P3", f"{job} ended without all of its output")
+            require(
+                new.results and new.results.digest == digest_of(run.lines), "P3", f"{job} has wrong results"
+            )
+        elif self.hosts_are_sound and run.is_executing and "quota" not in new.reason:
+            asked = submission_of(job) in self.stopped_by_owner
+            require(asked and not new.runner, "rule 13", f"{job} was healthy, and was taken from its host")
+
+    def _is_its_fault(self, run: Run) -> bool:
+        if run.fate is None or run.fate == Outcome(Cause.EXITED, 0):
+            return False
+        faults = self._faults[run.job]
+        return run.fate.cause is not Cause.KILLED or len(set(faults)) > 1 or len(faults) > 2
+
+    def _check_all_gone(self, record: JobRecord) -> None:
+        assert record.checkpoint is not None
+        key = (record.id, record.checkpoint)
+        self._world.note("a job lost every copy")
+        for machine in self.keepers(key):
+            name = machine.desktop.name
+            overlooked = (
+                name in self._named[key] and not machine.is_revoked and (name, key) not in self._damaged
+            )
+            require(not overlooked, "rule 8", f"{record.id} was given up, but {name} has its checkpoint")

@@ -1,0 +1,76 @@
+"""Imitated jobs. No two instances print the same line, so a splice of two histories always shows."""
+
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, Any, TypeAlias
+
+import msgspec
+from blake3 import blake3
+from msgspec import Struct
+
+from drills.chaos.layout import MIB, SLOT
+from tidepool.model.job import Checkpoint, Outcome, Output
+from tidepool.model.spec import JobSpec
+
+if TYPE_CHECKING:
+    from drills.chaos.machine import Machine
+
+Lines: TypeAlias = tuple[str, ...]
+
+LINE_BYTES = 100
+
+
+class Program(Struct, frozen=True):
+    """Prints one line a step. Its directory is the list of all that it has printed."""
+
+    steps: int = 30
+    step_seconds: float = 1.0
+    safe_every: int = 1  # steps; 0 for never
+    size: int = 8 * MIB
+    delta_size: int = MIB
+    fail_chance: float = 0.0  # at each step
+    starts: bool = True
+    memory: int = MIB  # that it needs from half way
+    results_seconds: float = 0.1  # to upload
+    results_size: int = 1000
+
+    def spec(self, **options: Any) -> JobSpec:
+        sizes: dict[str, Any] = {"memory": SLOT.memory, "disk": SLOT.disk}
+        return JobSpec((msgspec.json.encode(self).decode(),), **sizes | options)
+
+    @classmethod
+    def of(cls, spec: JobSpec) -> "Program":
+        return msgspec.json.decode(spec.command[0], type=cls)
+
+
+class State(Struct, frozen=True):
+    """What a checkpoint holds."""
+
+    lines: Lines
+    output: Output
+    fate: Outcome | None
+    size: int
+
+    @property
+    def root(self) -> str:
+        return digest_of(self)
+
+
+@dataclass(eq=False)
+class Run:
+    """What really became of one ticket, whatever its host reports."""
+
+    job: str
+    ticket: str
+    machine: "Machine"
+    program: Program
+    origin: Checkpoint | None
+    began_with: Lines = ()
+    lines: Lines = ()
+    epoch: int = 0
+    is_executing: bool = False
+    fate: Outcome | None = None  # how its command really ended
+    mishap: str = ""  # what happened to it from outside
+
+
+def digest_of(value: object) -> str:
+    return blake3(msgspec.msgpack.encode(value)).hexdigest()

@@ -1,0 +1,82 @@
+"""One seed: a random pool and workload, a time of faults, and then the audit."""
+
+import traceback
+from collections import Counter
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from random import Random
+
+from drills.chaos import audit, rollback
+from drills.chaos.faults import Faults
+from drills.chaos.layout import random_layout
+from drills.chaos.users import Users
+from drills.chaos.verdict import Broken, require
+from drills.chaos.world import World
+from tidepool.site.campus import RESYNC_SECONDS
+
+FAULT_SECONDS = 90.0
+REPAIR_SECONDS = 150.0
+FINISH_SECONDS = 4000.0  # enough for the longest workload on a pool of one slot
+QUIET_SECONDS = 10.0
+
+
+@dataclass
+class Result:
+    seed: int
+    promise: str  # that was broken; empty if none was
+    how: str
+    seconds: float  # of virtual time
+    reached: Counter[str]
+
+
+def run_seed(seed: int, trace: Callable[[str], None] | None = None) -> Result:
+    """Of every ten seeds, two fail only servers, and one brings back an old ledger."""
+    random = Random(f"chaos {seed}")
+    only_servers = seed % 10 in (0, 5)
+    world = World(random_layout(random, may_move_jobs=not only_servers), seed, trace)
+    world.oracle.hosts_are_sound = only_servers
+    world.log(world.layout)
+    promise = how = ""
+    try:
+        _run(world, random, old_ledger=seed % 10 == 9)
+    except Broken as broken:
+        promise, how = broken.promise, str(broken)
+    except Exception:
+        promise, how = "crash", traceback.format_exc(limit=-4)
+    return Result(seed, promise, how, world.clock.now, world.reached)
+
+
+def _run(world: World, random: Random, *, old_ledger: bool) -> None:
+    users, faults = Users(world, Random(random.random())), Faults(world, Random(random.random()))
+    kinds = faults.server_faults + ([] if world.oracle.hosts_are_sound else faults.host_faults)
+    users.begin(FAULT_SECONDS)
+    faults.plan(kinds, FAULT_SECONDS)
+    if old_ledger:
+        world.clients.spawn(rollback.bring_back_old_ledger, world, random, FAULT_SECONDS)
+    world.run(FAULT_SECONDS)
+    faults.stop()
+    if old_ledger:
+        rollback.expect_halt_and_recover(world)
+    else:
+        _expect_none(world, "repair", lambda: audit.unrepaired(world, users), REPAIR_SECONDS)
+    world.clients.spawn(users.see_jobs_through)
+    _expect_none(world, "progress", lambda: audit.unfinished(world, users), FINISH_SECONDS)
+    if old_ledger:
+        return
+    users.check_nothing_was_invented()
+    _expect_none(world, "leak", lambda: audit.leaks(world), 2 * RESYNC_SECONDS)
+    require(any(_is_quiet(world) for _ in range(6)), "spin", "an idle pool does not fall quiet")
+
+
+def _expect_none(world: World, promise: str, find: Callable[[], Iterable[str]], seconds: float) -> None:
+    if not world.run_until(lambda: not any(find()), seconds, step=2.0):
+        raise Broken(promise, "; ".join(list(find())[:3]))
+
+
+def _is_quiet(world: World) -> bool:
+    for machine in world.machines.values():
+        if machine.is_revoked:
+            machine.kill()  # or it would go on asking to be let in
+    before = world.traffic.messages
+    world.run(QUIET_SECONDS)
+    return world.traffic.messages == before

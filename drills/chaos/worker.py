@@ -1,0 +1,195 @@
+"""Does what a host's core orders for one instance, and runs the imitated job."""
+
+from collections.abc import Callable, Coroutine
+from typing import TYPE_CHECKING, Any
+
+from drills.chaos.process import Reply, Task, sleep
+from drills.chaos.program import LINE_BYTES, Lines, Program, Run, State, digest_of
+from drills.chaos.vault import NOTARY
+from tidepool.broker.core import BrokerCore
+from tidepool.broker.vault.questions import Answer, ReadInputs, WriteForJob
+from tidepool.host.core import effects, events
+from tidepool.host.ending import QUOTA_RETRY_SECONDS
+from tidepool.host.output import _PASSING, RETRY_SECONDS
+from tidepool.host.worker import _cause_of
+from tidepool.model.errors import TidepoolError
+from tidepool.model.job import Cause, Checkpoint, Ending, Outcome, Output, Proposal, SegmentReceipt
+from tidepool.model.spec import Bundle
+
+if TYPE_CHECKING:
+    from drills.chaos.agent import Agent
+
+PAUSE_SECONDS = 0.01
+
+
+class Worker:
+    def __init__(self, agent: "Agent", effect: effects.MakeCandidate) -> None:
+        self._agent = agent
+        self._world = agent.world
+        self._order = order = effect.order
+        self._names = (effect.job, effect.ticket)
+        self._tasks: list[Task] = []
+        self._command: Task | None = None
+        self._may_go_on: Reply[None] = Reply()
+        self._uploaded = order.record.output
+        self._receipts: list[SegmentReceipt] = []
+        self._is_uploading = self._is_prepared = False
+        self.run = Run(*self._names, agent.machine, Program.of(order.spec), order.record.checkpoint)
+        self._world.oracle.preparing(self.run, order)
+        self._begin(self._prepare)
+
+    def do(self, effect: effects.InstanceEffect) -> None:
+        match effect:
+            case effects.Start():
+                self.run.epoch, self.run.is_executing = effect.epoch, True
+                self._world.oracle.starting(self.run)
+                self._command = self._agent.jobs.spawn(self._execute)
+            case effects.Continue():
+                self._may_go_on.give(None)
+            case effects.Capture():
+                self._world.oracle.capturing(self.run, effect.epoch, effect.number)
+                self._begin(self._save, effect, self.run.lines)
+                self._agent.process.after(PAUSE_SECONDS, self._may_go_on.give, None)
+            case effects.UploadEnd():
+                self._world.oracle.uploading(self.run, effect.epoch)
+                self._begin(self._upload_end, effect)
+            case effects.Kill():
+                self.run.fate = self.run.fate or Outcome(Cause.TIME_LIMIT)
+                self._halt()
+
+    def remove(self) -> None:
+        self._world.oracle.removing(self.run)
+        self._halt()
+        for task in self._tasks:
+            task.cancelled = True
+
+    def signal(self, outcome: Outcome) -> None:
+        """Something from outside ends the command, which then looks as if it had ended like that."""
+        if self.run.is_executing:
+            self._halt()
+            self._agent.process.after(0.0, self._agent.tell, events.Stopped(*self._names, outcome))
+
+    def _halt(self) -> None:
+        self.run.is_executing = False
+        if self._command:
+            self._command.cancelled = True
+
+    def _exit(self, outcome: Outcome) -> None:
+        self.run.fate = outcome
+        self.signal(outcome)
+
+    def _fail(self, cause: Cause, mishap: str) -> None:
+        self.run.mishap = mishap
+        self._agent.tell(events.Stopped(*self._names, Outcome(cause, detail=mishap)))
+
+    def _begin(self, work: Callable[..., Coroutine[Any, Any, None]], *arguments: Any) -> None:
+        async def guarded() -> None:
+            try:
+                await work(*arguments)
+            except TidepoolError as error:
+                self._fail(_cause_of(error, self._is_prepared), error.message)
+
+        self._tasks.append(self._agent.process.spawn(guarded))
+
+    async def _prepare(self) -> None:
+        agent, run = self._agent, self.run
+        await sleep(self._world.random.choice((0.01, 0.05, 0.3, 2.0)))
+        if agent.machine.trouble is Cause.HOST_FAULT:
+            return self._fail(Cause.HOST_FAULT, "its host is broken")
+        if agent.disk.is_full:
+            return self._fail(Cause.NO_ROOM if run.origin else Cause.LOST, "its host's disk is full")
+        if run.origin:
+            state = agent.read((run.job, run.origin))
+            if state is None:
+                return self._fail(Cause.BAD_COPY, "its copy is bad")
+            if not covers(state, self._order.record.output):
+                return self._fail(Cause.CANNOT_START, "its checkpoint does not go with the committed output")
+            run.began_with = run.lines = state.lines
+            run.fate = state.fate
+        elif self._order.spec.inputs:
+            await self._ask_vault(ReadInputs(agent.machine.desktop.name, run.job).put_to)
+        self._is_prepared = True
+        return agent.tell(events.Prepared(*self._names))
+
+    async def _execute(self) -> None:
+        agent, run, program, random = self._agent, self.run, self.run.program, self._world.random
+        if not program.starts or agent.machine.trouble is Cause.CANNOT_START:
+            return self._exit(Outcome(Cause.CANNOT_START))
+        while len(run.lines) < program.steps:
+            await sleep(program.step_seconds)
+            run.lines += (f"{run.ticket}:{len(run.lines)}",)
+            if random.random() < program.fail_chance:
+                return self._exit(Outcome(Cause.EXITED, 1))
+            if 2 * len(run.lines) > program.steps and program.memory > self._order.record.needs.memory:
+                return self._exit(Outcome(Cause.MEMORY_LIMIT))
+            if program.safe_every and len(run.lines) % program.safe_every == 0:
+                self._may_go_on = Reply()
+                agent.process.run(agent.tell, events.SafePoint(*self._names))
+                await self._may_go_on
+        return self._exit(Outcome(Cause.EXITED, 0))
+
+    async def _save(self, order: effects.Capture, lines: Lines) -> None:
+        agent, run = self._agent, self.run
+        if order.base and self._world.random.random() < 0.5:  # a capture reads only some of its base
+            agent.read((run.job, order.base))
+        overtaken = len(lines) * LINE_BYTES < self._uploaded.stdout.length
+        if agent.disk.is_full or overtaken:
+            return agent.tell(events.CaptureFailed(*self._names))
+        output, receipts = await self._upload(order.epoch, lines, order.committed)
+        state = State(lines, output, run.fate if order.end else None, run.program.size)
+        checkpoint = Checkpoint(order.epoch, order.number, state.root)
+        self._world.oracle.captured(run, checkpoint, state)
+        delta_size = run.program.delta_size if order.base else state.size
+        proposal = Proposal(
+            checkpoint, output, receipts, state.size, delta_size, PAUSE_SECONDS, order.ran_seconds, order.end
+        )
+        agent.process.spawn(self._seal, proposal, state)  # which a removal does not interrupt
+        return None
+
+    async def _seal(self, proposal: Proposal, state: State) -> None:
+        copy = await self._agent.keep((self.run.job, proposal.checkpoint), state)
+        names = self._names
+        self._agent.tell(events.Captured(*names, proposal, copy) if copy else events.CaptureFailed(*names))
+
+    async def _upload_end(self, order: effects.UploadEnd) -> None:
+        agent, run = self._agent, self.run
+        output, receipts = await self._upload(order.epoch, run.lines, order.committed)
+        while await self._room(order.epoch) < run.program.results_size:
+            agent.tell(events.ResultsRefused(*self._names, "its results do not fit"))
+            await sleep(QUOTA_RETRY_SECONDS)
+        await sleep(run.program.results_seconds)
+        await self._room(order.epoch)
+        results = NOTARY.results(run.job, Bundle(digest_of(run.lines), run.program.results_size))
+        agent.tell(events.EndUploaded(*self._names, Ending(order.outcome, output, receipts, results)))
+
+    async def _upload(
+        self, epoch: int, lines: Lines, committed: Output
+    ) -> tuple[Output, tuple[SegmentReceipt, ...]]:
+        while self._is_uploading:
+            await sleep(0.2)
+        if fresh := lines[self._uploaded.stdout.length // LINE_BYTES :]:
+            self._is_uploading = True
+            await self._room(epoch)
+            self._receipts.append(self._world.vault.append(self.run.job, self._uploaded.stdout, fresh))
+            self._uploaded, self._is_uploading = Output(self._receipts[-1].after), False
+        self._receipts = [each for each in self._receipts if each.after.length > committed.stdout.length]
+        return self._uploaded, tuple(self._receipts)
+
+    async def _room(self, epoch: int) -> int:
+        """Leave to write to the vault, as what is left of the quota."""
+        answer = await self._ask_vault(
+            WriteForJob(self._agent.machine.desktop.name, self.run.job, epoch).put_to
+        )
+        assert answer.grant is not None
+        return answer.grant.room
+
+    async def _ask_vault(self, question: Callable[[BrokerCore], Answer]) -> Answer:
+        while isinstance(answer := await self._world.ask(self._agent.process, question), TidepoolError):
+            if answer.code not in _PASSING:
+                raise answer
+            await sleep(RETRY_SECONDS)
+        return answer
+
+
+def covers(state: State, committed: Output) -> bool:
+    return state.output == committed
