@@ -41,7 +41,7 @@ class Pool:
         self.clock = Clock()
         self.wires = Wires(scenario)
         self.costs = costs
-        self.disk_rate: float = scenario.disk_rate
+        self.disk_rate = float(scenario.disk_rate)
         self.accounts = Accounts()
         self.accounts_by_job: dict[str, Account] = {}
         self.runs: dict[str, Run] = {}

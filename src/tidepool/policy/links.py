@@ -6,6 +6,8 @@ from typing import Protocol
 from tidepool.model.fleet import CampusPlan, LabPlan
 from tidepool.model.ids import CampusName, LabName
 
+PAYLOAD_SHARE = 0.9  # the rest of a shared link's budget is for headers, acknowledgements, beats and output
+
 
 class Link:
     __slots__ = ("budget", "granted", "name", "owed_bytes", "weight")
@@ -77,7 +79,7 @@ class Plans:
 
     def uplink_budget(self, campus: CampusName) -> float:
         plan = self.campus(campus)
-        return plan.uplink * plan.share
+        return plan.uplink * plan.share * PAYLOAD_SHARE
 
     def lab_budget(self, campus: CampusName, lab: LabName) -> float:
-        return self.lab(lab).link * self.campus(campus).share
+        return self.lab(lab).link * self.campus(campus).share * PAYLOAD_SHARE

@@ -8,10 +8,13 @@ from collections.abc import Callable, Iterator, Sequence
 from itertools import chain, islice
 
 from tidepool.model.fleet import HostState
+from tidepool.policy.cadence import affordable_interval
 from tidepool.site.desk import Desk
 from tidepool.site.fleet import Host, Lab
 from tidepool.site.job import Job
 
+AT_HOME, ABROAD, CLOSING, OWN_LAB = range(4)  # places for a copy, from the best to the worst
+UPLINK_PATIENCE_SECONDS = 10.0
 DRAWS = 12
 NOISE = 0.15
 CLOSING_MARGIN = 1.5  # times the evacuation: nothing new goes to a lab that closes sooner
@@ -66,15 +69,15 @@ class Chooser:
         return None
 
     def distance(self, lab: Lab, runner: Host | None) -> int:
-        """How poor a place for a copy the lab is: 0 is best."""
+        """How poor a place for a copy the lab is."""
         if runner and lab is runner.lab:
-            return 3
+            return OWN_LAB
         if self.closing(lab):
-            return 2
-        return 0 if lab.campus == self._desk.fleet.campus else 1
+            return CLOSING
+        return AT_HOME if lab.campus == self._desk.fleet.campus else ABROAD
 
     def holder(
-        self, job: Job, runner: Host | None, beside: Sequence[Host], nearer_than: int = 4
+        self, job: Job, runner: Host | None, beside: Sequence[Host], nearer_than: int = OWN_LAB + 1
     ) -> Host | None:
         """A host for one more copy, in a lab that has none of the others."""
         desk = self._desk
@@ -109,9 +112,7 @@ class Chooser:
             return self.distance(lab, runner), apart, together > 1, self._noisy(load * crowding)
 
         returned = [host for host in desk.present.get(job.id, ()) if host.has_base(job.id)]
-        for distance, labs in self._tiers(runner, taken):
-            if distance >= nearer_than:
-                break
+        for labs in self._tiers(job, runner, taken, nearer_than):
             if known := [host for host in returned if host.lab in labs and will_do(host)]:
                 return max(known, key=lambda host: max(c.number for c in host.holdings[job.id].copies))
             for lab in sorted(labs, key=lab_cost):
@@ -119,12 +120,25 @@ class Chooser:
                     return min(drawn, key=cost)
         return None
 
-    def _tiers(self, runner: Host | None, taken: set[Lab]) -> Iterator[tuple[int, list[Lab]]]:
+    def _tiers(self, job: Job, runner: Host | None, taken: set[Lab], nearer_than: int) -> Iterator[list[Lab]]:
         fleet = self._desk.fleet
-        for distance in range(4):
-            labs = fleet.home_labs if distance == 0 else list(fleet.labs.values())
+        distances = list(range(nearer_than))
+        if ABROAD in distances and not self._uplink_allows(job):
+            # Saves that wait for a choked uplink lose more than a copy beside the runner risks.
+            distances.remove(ABROAD)
+            distances += [ABROAD] if nearer_than > OWN_LAB else []
+        for distance in distances:
+            labs = fleet.home_labs if distance == AT_HOME else list(fleet.labs.values())
             open_labs = (lab for lab in labs if lab.in_touch and lab not in taken)
-            yield distance, [lab for lab in open_labs if self.distance(lab, runner) == distance]
+            yield [lab for lab in open_labs if self.distance(lab, runner) == distance]
+
+    def _uplink_allows(self, job: Job) -> bool:
+        desk, uplink = self._desk, self._desk.fleet.uplink.outward
+        if sum(lab.in_touch > 0 for lab in desk.fleet.home_labs) < 2:
+            return True  # one copy must cross it anyway, and the second is relayed on the far side
+        first_copy_seconds = (uplink.owed_bytes + job.size) / uplink.budget
+        interval = affordable_interval(job.weight, uplink, desk.tuning)
+        return max(first_copy_seconds, interval) <= max(job.interval, UPLINK_PATIENCE_SECONDS)
 
     def _draw(self, hosts: list[Host], will_do: Callable[[Host], bool]) -> list[Host]:
         start = self._desk.random.randrange(len(hosts))

@@ -8,7 +8,7 @@ from tidepool.model.site_messages import Save, SetHolders
 from tidepool.policy.cadence import weight_of
 from tidepool.policy.links import Link, path
 from tidepool.policy.rationing import Worth
-from tidepool.site.choosing import Chooser
+from tidepool.site.choosing import CLOSING, Chooser
 from tidepool.site.desk import RETRY_SECONDS, Desk
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
@@ -106,7 +106,7 @@ class Copies:
             desk.wake(job, desk.now + RETRY_SECONDS)
         for index, host in enumerate(kept):
             distance = chooser.distance(host.lab, runner)
-            leaving = distance != 2 or desk.now >= leave_at(job, host, desk)
+            leaving = distance != CLOSING or desk.now >= leave_at(job, host, desk)
             if distance and leaving and host not in self._transfers.of(job):
                 others = kept[:index] + kept[index + 1 :]
                 kept[index] = chooser.holder(job, runner, others, nearer_than=distance) or host

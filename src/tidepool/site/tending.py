@@ -78,7 +78,7 @@ class Tending:
             desk.wake(job, desk.settled_at)
         elif not certain and desk.now < desk.cut_off_until and not self._has_copy_in_reach(job):
             desk.wake(job, desk.cut_off_until)
-            desk.note(job, JobState.RUNNING, "Its whole campus is out of touch, and keeps its jobs for now.")
+            desk.note(job, job.record.state, "Its whole campus is out of touch, and keeps its jobs for now.")
         else:
             self.restoration.restore(job, host, certain=certain)
 

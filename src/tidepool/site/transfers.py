@@ -47,7 +47,8 @@ class Transfers:
         self._busy: dict[JobId, tuple[int, float]] = {}  # refusals by another campus, and when to ask again
         self._guests: dict[str, tuple[Flow[Cargo], float]] = {}
         self._reserved: dict[Job, Flow[Cargo]] = {}
-        self._ids = (f"{desk.random.getrandbits(48):x}-{number}" for number in count())
+        self._id_prefix = f"{desk.random.getrandbits(48):x}"
+        self._numbers = count()
 
     def of(self, job: Job) -> dict[Host, Shipment]:
         return self._shipments.get(job.id) or {}
@@ -69,7 +70,7 @@ class Transfers:
         is_delta = job.proposal is not None and target.has_copy(job.id, job.record.checkpoint)
         size = job.proposal.delta_size if job.proposal and is_delta else job.size
         since = job.captured_at if job.proposal else desk.now
-        shipment = Shipment(next(self._ids), job, checkpoint, source, target)
+        shipment = Shipment(f"{self._id_prefix}-{next(self._numbers)}", job, checkpoint, source, target)
         shipment.flow = Flow(shipment, path(source, target), size, worth, since)
         if not (source.local and target.local):
             shipment.flow.fixed = True
