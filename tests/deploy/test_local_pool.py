@@ -9,14 +9,18 @@ import pytest
 
 from tidepool import process_tree
 from tidepool.client import Client, JobSpec
+from tidepool.local.bring_up import bring_up
 from tidepool.local.demo import expected
+from tidepool.local.plan import new_plan, regular_fleet
 from tidepool.local.pool import LocalPool
 from tidepool.local.processes import Process
+from tidepool.model.errors import TidepoolError
 from tidepool.net.http import client_session
 from tidepool.net.identity import Role
 from tidepool.net.tls import client_context, visitor_context
 from tidepool.node.enrolment import Servers
 from tidepool.node.folder import Folder
+from tidepool.node.running import locked
 from tidepool.node.servers import ask_for_servers
 
 
@@ -98,6 +102,14 @@ def test_faults_take_a_hosts_jobs_with_it_and_spare_the_servers(start_pool, tide
     assert not (pool.folder(host) / "data").exists()
     tidepool("local", "start", pool.path, host.name)
     assert [node.state for node in pool.ps()] == ["running"] * 3
+
+
+def test_a_second_up_cannot_spoil_the_first(pool, tidepool):
+    with locked(pool.path):
+        assert "already running" in tidepool("local", "up", pool.path, check=False).stderr
+    with pytest.raises(TidepoolError, match="Another pool"):
+        bring_up(pool.path, new_plan(regular_fleet()))
+    assert {node.state for node in LocalPool.open(pool.path).ps()} == {"running"}
 
 
 def test_a_stranger_with_a_dead_nodes_pid_is_not_taken_for_it(tmp_path):

@@ -18,6 +18,7 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.views import Role
 from tidepool.node.create import write_settings
 from tidepool.node.folder import Folder, Layout, writing_in
+from tidepool.node.running import locked
 from tidepool.node.tokens import JoinToken
 
 _JOINS_AT_ONCE = 8
@@ -30,7 +31,13 @@ def bring_up(path: Path, plan: Plan) -> LocalPool:
     if plan.brokers > 1 and not has_etcd():
         raise TidepoolError(Code.UNFIT_MACHINE, NEEDS_ETCD)
     with writing_in(path):
-        earlier = _record_plan(path, plan)
+        make_directory(path)
+    with locked(path, "Another `tidepool local up`"):
+        return _start(path, plan)
+
+
+def _start(path: Path, plan: Plan) -> LocalPool:
+    earlier = _record_plan(path, plan)
     pool = LocalPool(path, plan)
     stopped = [node for node in pool.nodes if pool.process(node) is None]
     try:
@@ -58,7 +65,8 @@ def _record_plan(path: Path, plan: Plan) -> Plan | None:
         raise TidepoolError(
             Code.CONFLICT, f"{path} has files that a pool would overwrite. Choose a new folder."
         )
-    make_directory(path)
+    if earlier and (earlier.network, earlier.port) != (plan.network, plan.port):
+        raise TidepoolError(Code.CONFLICT, f"Another pool has just been made in {path}. Run this again.")
     write_file(path / PLAN_FILE, msgspec.json.format(msgspec.json.encode(plan)), 0o644)
     return earlier
 

@@ -34,8 +34,8 @@ def run_node(folder: Folder, entry: Entry) -> None:
 
 
 @contextmanager
-def locked(path: Path) -> Iterator[None]:
-    """Keeps every other process out of that node's folder. The lock goes when its holder does."""
+def locked(path: Path, holder: str = "A node") -> Iterator[None]:
+    """Keeps every other process out of that folder. The lock goes when its holder does."""
     with writing_in(path):
         file = Layout(path).lock.open("a")
     with file:
@@ -43,7 +43,7 @@ def locked(path: Path) -> Iterator[None]:
             fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise TidepoolError(
-                Code.CONFLICT, f"A node is already running in {path}. Stop it first."
+                Code.CONFLICT, f"{holder} is already running in {path}. Stop it first."
             ) from None
         yield
 
