@@ -42,6 +42,7 @@ class Attendance:
         if host.local:
             if info.state is HostState.REVOKED:
                 self._set_state(host, info.state, info.reason)
+                self.forget_holdings(host)
             elif not is_new or info.state is not HostState.AWAY:
                 desk.unpublished[host] = None
             return
@@ -77,6 +78,8 @@ class Attendance:
         self._review(host)
 
     def probed(self, host: Host, address: Address | None) -> None:
+        if address == host.address:
+            return
         host.address = address
         if address:
             self._undialable.discard(host)

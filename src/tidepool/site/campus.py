@@ -262,7 +262,8 @@ class CampusCore:
         self._transfers.dismiss_lapsed_guests()
         for host, job in [key for key, until in self._guest_bookings.items() if until < desk.now]:
             del self._guest_bookings[host, job]
-            if job not in desk.jobs:
+            attempt = desk.jobs[job].attempt if job in desk.jobs else None
+            if not (attempt and attempt.host is host):  # the job may have come here, and taken it over
                 desk.unbook(host, job)
         for lab in desk.fleet.labs.values():
             lab.closes = desk.now + desk.timetable.closes_in(
