@@ -7,12 +7,15 @@ import pytest
 from msgspec.structs import replace
 
 from tidepool.client import Client, ClientConfig
+from tidepool.client.deployment import join_pool
 from tidepool.client.transport import Transport
 from tidepool.local.bring_up import bring_up
 from tidepool.local.plan import new_plan, regular_fleet
+from tidepool.local.pool import LocalPool
 from tidepool.model.errors import TidepoolError
 from tidepool.model.spec import JobSpec
 from tidepool.node.folder import Folder
+from tidepool.node.tokens import JoinToken
 
 
 class Brokers:
@@ -27,6 +30,19 @@ class Brokers:
     def grow(self, count):
         self.pool = bring_up(self.path, replace(self.plan, brokers=count))
         self.names = [f"broker{number + 1}" for number in range(count)]
+
+    def enrol(self, count):
+        """As `grow`, but starts nothing."""
+        self.pool = LocalPool(self.path, replace(self.plan, brokers=count))
+        with self.client() as client:
+            for node in self.pool.nodes[len(self.names) : count]:
+                token = JoinToken.decode(client.admin.add_join_token(node.grant))
+                join_pool(self.pool.folder(node), token, node.name, node.settings)
+                self.names.append(node.name)
+
+    def log(self, name):
+        path = self.path / "nodes" / name / "node.log"
+        return path.read_text() if path.exists() else ""
 
     def folder(self, name):
         return Folder.load(self.path / "nodes" / name)
@@ -100,6 +116,5 @@ def brokers(tmp_path):
     for each in made:
         each.pool.kill(*(node.name for node in each.pool.nodes))
         for node in each.pool.nodes:
-            log = each.path / "nodes" / node.name / "node.log"
-            print(f"--- {node.name}\n{log.read_text()[-8000:]}")
+            print(f"--- {node.name}\n{each.log(node.name)[-8000:]}")
         shutil.rmtree(each.path)  # etcd sets aside 128 MB for each member's log

@@ -50,8 +50,7 @@ def test_a_lone_broker_on_an_old_disk_halts_until_it_is_recovered(brokers):
     old = pool.photograph("broker1")
     pool.pool.kill("broker1")
     pool.pool.start("broker1")  # a new term, which the controller hears of and the old copy lacks
-    log = pool.folder("broker1").path / "node.log"
-    pool.eventually(lambda: log.read_text().count("has connected") >= 2)
+    pool.eventually(lambda: pool.log("broker1").count("has connected") >= 2)
     with pool.client() as client:
         lost = client.submit(JobSpec(("true",)))
     pool.pool.kill("broker1")
@@ -60,7 +59,7 @@ def test_a_lone_broker_on_an_old_disk_halts_until_it_is_recovered(brokers):
 
     pool.wait_until_it_says("broker1", "lost writes")
     assert_refuses(pool, "broker1", "broker recover")
-    pool.eventually(lambda: "lost writes" in log.read_text())
+    pool.eventually(lambda: "lost writes" in pool.log("broker1"))
     recover(pool.folder("broker1"))
     pool.submit(3)
     pool.check_nothing_is_lost()
@@ -82,6 +81,32 @@ def test_a_pool_grows_under_load_and_its_first_broker_is_then_not_special(broker
     pool.eventually(lambda: (pool.folder("broker1").data / "ledger" / "etcd").exists())
     pool.wait_until_ready()
     pool.check_nothing_is_lost("broker1")
+
+
+def test_power_cuts_at_each_step_of_growing_lose_nothing(brokers):
+    pool = brokers(1)
+    pool.enrol(3)
+    pool.submit(20)  # it carries on alone until the others are running
+    for step in ("Moving the ledger", "Founding generation", "Voting in generation"):
+        seen = pool.log("broker1").count(step)
+        pool.pool.launch(pool.pool.nodes)
+        pool.eventually(
+            lambda step=step, seen=seen: (
+                pool.log("broker1").count(step) > seen or pool.status("broker3")["ready"]
+            )
+        )
+        pool.pool.kill(*pool.names)
+    pool.pool.start(*pool.names)
+    pool.wait_until_ready()
+    pool.check_nothing_is_lost()
+
+
+def test_a_joined_broker_without_etcd_names_the_package(brokers, tidepool):
+    pool = brokers(1)
+    pool.enrol(2)
+    done = tidepool("broker", "run", pool.folder("broker2").path, check=False, env={"PATH": "/nonexistent"})
+    assert done.returncode != 0
+    assert "apt install etcd-server" in done.stderr
 
 
 def test_the_leader_is_killed_and_paused_under_load(brokers):
@@ -193,8 +218,7 @@ def test_a_revoked_first_broker_hands_the_ledger_to_the_second(brokers):
 def test_a_dead_broker_is_not_waited_for_when_a_second_restarts(brokers):
     pool = brokers(3)
     pool.pool.kill("broker1")
-    logs = [pool.folder(name).path / "node.log" for name in pool.names]
-    pool.eventually(lambda: any("gave up its seat" in log.read_text() for log in logs))
+    pool.eventually(lambda: any("gave up its seat" in pool.log(name) for name in pool.names))
     pool.submit(10)
     pool.pool.kill("broker2")
     pool.pool.start("broker2")

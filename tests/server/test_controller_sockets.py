@@ -52,7 +52,7 @@ async def test_bad_messages_end_only_their_own_connection(pool):
                 pass
             assert reason in channel.reason
     pool.submit(1)
-    assert (pool.folder("broker1").path / "node.log").read_text().count("Leading in term") == 1
+    assert pool.log("broker1").count("Leading in term") == 1
 
 
 async def test_only_a_current_controller_is_let_in(pool):
