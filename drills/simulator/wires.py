@@ -71,7 +71,7 @@ class Wires:
             return [way[source is None] for way in self._ways[source or target or ""]]
         crossed: list[Wire] = []
         for leaving, entering in zip(self._ways[source], self._ways[target], strict=True):
-            if leaving is entering:
+            if leaving == entering:
                 break
             crossed += (leaving[0], entering[1])
         return crossed
