@@ -193,6 +193,8 @@ def _cause_of(error: TidepoolError | OSError, prepared: bool) -> Cause:
             return Cause.BAD_COPY
         case TidepoolError(code=Code.OVER_QUOTA):
             return Cause.OVER_QUOTA
+        case TidepoolError(code=Code.FORBIDDEN):
+            return Cause.LOST  # the ledger no longer gives this host the job, which is no fault of the host
         case TidepoolError(code=Code.TOO_LARGE):
             return Cause.DISK_LIMIT
         case TidepoolError(code=Code.INVALID | Code.NOT_FOUND) if not prepared:

@@ -56,6 +56,7 @@ class Session:
     heard_at: float
     is_open: bool = True
     was_dialled: bool = False
+    contested_at: float | None = None  # when another run first came under the same name
 
 
 class ControllerCore:
@@ -125,7 +126,7 @@ class ControllerCore:
         core = self._campuses.get(campus)
         host = core.host(name) if core else None
         self._witness(hello.stamp)
-        if refusal := self._refusal(campus, host, hello):
+        if refusal := self._refusal(campus, host, hello, now):
             if core and hello.stamp:
                 core.witness(hello.stamp)
             self._effects.append(ToConnection(connection, refusal))
@@ -232,7 +233,7 @@ class ControllerCore:
         elsewhere = (p.address for p in self._roster.postings if p.campus == campus and not p.yours)
         return TurnAway(f"This controller does not serve {campus} now.", next(elsewhere, None))
 
-    def _refusal(self, campus: CampusName, host: Host | None, hello: Hello) -> TurnAway | None:
+    def _refusal(self, campus: CampusName, host: Host | None, hello: Hello, now: float) -> TurnAway | None:
         if campus not in self._generations or host is None:
             return self._redirect(campus)
         if host.state is HostState.REVOKED:
@@ -241,8 +242,16 @@ class ControllerCore:
             return TurnAway(f"A later controller has been given {campus}.")
         earlier = self._sessions.get(host.name)
         if earlier and earlier.is_open and host.in_touch and host.run != hello.run:
-            return TurnAway(CLONE, needs_person=True)
+            return self._turn_rival_away(earlier, now)
         return None
+
+    def _turn_rival_away(self, earlier: Session, now: float) -> TurnAway:
+        """After a power cut the earlier run only seems to be there. A clone's twin goes on beating."""
+        if earlier.contested_at is None:
+            earlier.contested_at = now
+        if earlier.heard_at > earlier.contested_at + IDLE_BEAT_SECONDS:
+            return TurnAway(CLONE, needs_person=True)
+        return TurnAway("An earlier run of this host's agent still seems to be connected.")
 
     def _welcome(self, campus: CampusName) -> Welcome:
         generation = next(posting.generation for posting in self._roster.postings if posting.campus == campus)
