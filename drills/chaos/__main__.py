@@ -10,11 +10,6 @@ import click
 
 from drills.chaos.trial import Result, run_seed
 
-_NOISE = re.compile(
-    r"\b\w+=(None|\(\)|''|False|0|0\.0)(, |(?=\)))|(?<='[0-9a-f]{6})[0-9a-f]{10,}|(?<=\.\d{3})\d+"
-)
-_ENUM = re.compile(r"<\w+\.\w+: '(\w+)'>")
-
 
 @click.command()
 @click.option("--seeds", default="0-99", show_default=True, help="One seed, or a range such as 0-999.")
@@ -30,7 +25,7 @@ def main(seeds: str, jobs: int, trace: bool, reached: bool) -> None:
     chosen = range(int(bounds[1]), int(bounds[2] or bounds[1]) + 1)
     logging.disable(logging.WARNING)
     if trace:
-        results = [_report(run_seed(seed, _print_briefly)) for seed in chosen]
+        results = [_report(run_seed(seed, click.echo)) for seed in chosen]
     else:
         with Pool(jobs) as pool:
             results = [_report(result) for result in pool.imap_unordered(run_seed, chosen)]
@@ -48,10 +43,6 @@ def _report(result: Result) -> Result:
     if result.promise:
         click.echo(f"seed {result.seed} at {result.seconds:.1f} s: {result.how}")
     return result
-
-
-def _print_briefly(line: str) -> None:
-    click.echo(_NOISE.sub("", _ENUM.sub(r"\1", line)))
 
 
 def _print_reached(results: list[Result]) -> None:

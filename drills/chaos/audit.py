@@ -2,11 +2,15 @@
 
 from collections.abc import Iterator
 
+from drills.chaos.process import sleep
 from drills.chaos.users import Users
+from drills.chaos.verdict import require
 from drills.chaos.world import World
 from tidepool.model.errors import TidepoolError
 from tidepool.model.job import FINAL_STATES, JobRecord, JobState
 from tidepool.site.campus import CampusCore
+
+STALL_SECONDS = 130.0  # longer than a broken host's rest can have grown in the time of faults
 
 
 def records(world: World, users: Users) -> Iterator[JobRecord]:
@@ -22,6 +26,36 @@ def unfinished(world: World, users: Users) -> list[str]:
         return ["the broker does not answer"]
     waiting = [record for record in records(world, users) if record.state not in FINAL_STATES]
     return [f"{record.id} is {record.state}: {_reason(world, record)}" for record in waiting]
+
+
+async def watch_for_stalls(world: World, users: Users) -> None:
+    """With jobs waiting, some job prints a line or some record changes, every so often."""
+    before = None
+    while True:
+        oracle = world.oracle
+        progress = (sum(len(run.lines) for run in oracle.runs.values()), list(oracle.records.values()))
+        waiting = unfinished(world, users)
+        require(progress != before or not waiting, "stall", "; ".join(waiting[:3]))
+        before = progress
+        await sleep(STALL_SECONDS)
+
+
+def unsaved(world: World, users: Users, lines_then: dict[str, int]) -> list[str]:
+    """Running jobs that could be saved and have not been since they had that many lines, or are misdescribed."""
+    found = []
+    for record in records(world, users):
+        run = world.oracle.runs[record.runner.ticket] if record.runner else None
+        if not (run and run.is_executing and run.program.lingers):
+            continue
+        if record.state is not JobState.RUNNING:
+            found.append(f"{record.id} runs, and is said to be {record.state}")
+        peers = [each for each in world.machines.values() if each is not run.machine and not each.is_revoked]
+        can_save = (
+            run.program.safe_every and len({each.desktop.lab for each in peers if each.desktop.dialable}) > 1
+        )
+        if can_save and len(world.oracle.output(record)) <= lines_then.get(run.ticket, 0):
+            found.append(f"{record.id} runs, and is not saved")
+    return found
 
 
 def unrepaired(world: World, users: Users) -> list[str]:

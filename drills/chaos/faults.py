@@ -153,7 +153,9 @@ class Faults:
 
     def break_host(self) -> None:
         trouble = self._random.choice((Cause.HOST_FAULT, Cause.CANNOT_START))
-        self._set_for_a_while(self._victim("a host fails every start"), "trouble", trouble, None)
+        machine = self._victim("a host fails every start")
+        machine.has_been_broken = True
+        self._set_for_a_while(machine, "trouble", trouble, None)
 
     def kill_job(self) -> None:
         agent = self._victim("a job is killed from outside").agent

@@ -22,6 +22,7 @@ class Machine:
         self.is_lent = True
         self.is_revoked = False
         self.trouble: Cause | None = None  # how every start on it fails
+        self.has_been_broken = False  # so that it may be benched
         self._world = world
 
     def start(self) -> None:
@@ -78,6 +79,7 @@ class Machine:
     def corrupt(self, key: Key) -> None:
         self._world.oracle.before_damage(self, [key])
         self.disk.corrupt(key)
+        self.has_been_broken = True
 
     def replace_disk(self, disk: Disk) -> None:
         """With an empty one or an old image. It stays off until it is started."""
@@ -87,6 +89,7 @@ class Machine:
 
     def _stop(self, agent: Agent) -> None:
         if self.agent is agent:
+            self._befall("its host shut down")
             agent.process.run(agent.tell, events.Shutdown())
             if agent.link.visit:
                 agent.link.visit.end.close()

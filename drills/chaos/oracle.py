@@ -12,9 +12,12 @@ import msgspec
 from drills.chaos.disk import Key
 from drills.chaos.program import Lines, Run, State, digest_of
 from drills.chaos.verdict import require
-from tidepool.model.host_messages import Prepare
+from tidepool.model.fleet import HostState
+from tidepool.model.host_messages import Prepare, TurnAway
 from tidepool.model.ids import JobId, submission_of
 from tidepool.model.job import FINAL_STATES, Cause, Checkpoint, JobRecord, JobState, Outcome, Placement
+from tidepool.model.site_messages import Directory
+from tidepool.site.controller import CLONE
 
 if TYPE_CHECKING:
     from drills.chaos.machine import Machine
@@ -66,6 +69,15 @@ class Oracle:
                     self._check_change(
                         old or JobRecord(new.id, new.user, -1, JobState.QUEUED, new.needs), new
                     )
+
+    def overhear(self, receiver: str, item: object) -> None:
+        machines = self._world.machines
+        if isinstance(item, TurnAway) and item.reason == CLONE:
+            twins = [each for each in machines.values() if each.desktop == machines[receiver].desktop]
+            require(len(twins) > 1, "blame", f"{receiver} was told that it is a clone")
+        for line in item.hosts if isinstance(item, Directory) else ():
+            if line.state is HostState.BENCHED:
+                self._require(machines[line.name].has_been_broken, "blame", f"{line.name}: {line.reason}")
 
     def shown(self, record: JobRecord) -> None:
         known = self.records.get(record.id)

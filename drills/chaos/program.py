@@ -29,6 +29,7 @@ class Program(Struct, frozen=True):
     delta_size: int = MIB
     fail_chance: float = 0.0  # at each step
     starts: bool = True
+    lingers: bool = False  # past its steps, until it has been seen to save after the faults
     memory: int = MIB  # that it needs from half way
     results_seconds: float = 0.1  # to upload
     results_size: int = 1000

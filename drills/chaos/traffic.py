@@ -2,23 +2,21 @@
 
 from collections import Counter
 from collections.abc import Callable
-from typing import Any
 
 from drills.chaos.verdict import require
 from drills.simulator.clock import Clock
 from tidepool.model.host_messages import Holding, TransferFailed, TurnAway
-from tidepool.model.site_messages import Change, Claim, End, FromCampus, Heard, JobNews, Note, Tell, ToCampus
+from tidepool.model.site_messages import Change, Claim, End, Heard, JobNews, Note, Tell
 
 WINDOW_SECONDS = 10.0
 MOST_IN_A_WINDOW = 1500  # about one job or from one timer; a job that saves every second needs a third
 
 
 class Traffic:
-    def __init__(self, clock: Clock, note: Callable[..., None], log: Callable[..., None]) -> None:
+    def __init__(self, clock: Clock, note: Callable[..., None]) -> None:
         self.messages = 0
         self._clock = clock
         self._note = note
-        self._log = log
         self._window = 0.0
         self._counts: Counter[str] = Counter()
 
@@ -29,15 +27,13 @@ class Traffic:
         self._counts[subject] += 1
         require(self._counts[subject] <= MOST_IN_A_WINDOW, "spin", f"a loop spins around {subject}")
 
-    def overhear(self, sender: str, receiver: str, message: Any) -> None:
-        for item in message.items if isinstance(message, FromCampus | ToCampus) else (message,):
-            self.messages += 1
-            self._log(sender, "->", receiver, item)
-            inner = item.order if isinstance(item, Tell) else item.report if isinstance(item, Heard) else item
-            job = inner.record.id if isinstance(inner, JobNews) else getattr(inner, "job", None)
-            self.count(f"job {job}" if job else f"{sender}'s {type(item).__name__}")
-            if rarity := _rarity(item):
-                self._note(rarity)
+    def overhear(self, sender: str, item: object) -> None:
+        self.messages += 1
+        inner = item.order if isinstance(item, Tell) else item.report if isinstance(item, Heard) else item
+        job = inner.record.id if isinstance(inner, JobNews) else getattr(inner, "job", None)
+        self.count(f"job {job}" if job else f"{sender}'s {type(item).__name__}")
+        if rarity := _rarity(item):
+            self._note(rarity)
 
 
 def _rarity(item: object) -> str:

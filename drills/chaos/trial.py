@@ -16,6 +16,7 @@ from tidepool.site.campus import RESYNC_SECONDS
 
 FAULT_SECONDS = 90.0
 REPAIR_SECONDS = 150.0
+SAVE_SECONDS = 600.0
 FINISH_SECONDS = 4000.0  # enough for the longest workload on a pool of one slot
 QUIET_SECONDS = 10.0
 
@@ -59,11 +60,17 @@ def _run(world: World, random: Random, *, old_ledger: bool) -> None:
         rollback.expect_halt_and_recover(world)
     else:
         _expect_none(world, "repair", lambda: audit.unrepaired(world, users), REPAIR_SECONDS)
+        lines = {ticket: len(run.lines) for ticket, run in world.oracle.runs.items()}
+        _expect_none(world, "saving", lambda: audit.unsaved(world, users, lines), SAVE_SECONDS)
+    world.jobs_linger = False
     world.clients.spawn(users.see_jobs_through)
+    world.clients.spawn(audit.watch_for_stalls, world, users)
     _expect_none(world, "progress", lambda: audit.unfinished(world, users), FINISH_SECONDS)
     if old_ledger:
         return
     users.check_nothing_was_invented()
+    if not world.run_until(lambda: not any(audit.leaks(world)), 60.0, step=2.0):
+        world.note("something was left until the next resync", next(audit.leaks(world)))
     _expect_none(world, "leak", lambda: audit.leaks(world), 2 * RESYNC_SECONDS)
     require(any(_is_quiet(world) for _ in range(6)), "spin", "an idle pool does not fall quiet")
 

@@ -57,6 +57,8 @@ class Users:
 
     async def see_jobs_through(self) -> None:
         """Releases what is held, with what it lacks, and cancels what can never resume."""
+        while self.busy:
+            await sleep(1.0)
         await self.set_quota(AMPLE_QUOTA)
         while True:
             for job, user in list(self.owners.items()):
@@ -94,7 +96,7 @@ class Users:
             return core.admission.submit(user, request).id
 
         answer = await self.call(submit)
-        world.log(user, "submits", spec, "and is told", answer)
+        world.log(user, "submits", Program.of(spec), spec, "and is told", answer)
         if isinstance(answer, TidepoolError):
             world.note(f"submission refused: {answer.code}")
             return
@@ -166,6 +168,7 @@ def random_spec(random: Random, world: World) -> JobSpec:
         size=size,
         delta_size=size // random.choice((1, 8, 64)),
         fail_chance=random.choice((0.0, 0.0, 0.0, 0.05)),
+        lingers=random.random() < 0.3,
         starts=random.random() < 0.96,
         memory=SLOT.memory if random.random() < 0.1 else MIB,
         results_seconds=random.choice((0.1, 0.1, 3.0, 30.0)),

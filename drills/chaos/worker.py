@@ -115,7 +115,7 @@ class Worker:
         agent, run, program, random = self._agent, self.run, self.run.program, self._world.random
         if not program.starts or agent.machine.trouble is Cause.CANNOT_START:
             return self._exit(Outcome(Cause.CANNOT_START))
-        while len(run.lines) < program.steps:
+        while len(run.lines) < program.steps or (program.lingers and self._world.jobs_linger):
             await sleep(program.step_seconds)
             run.lines += (f"{run.ticket}:{len(run.lines)}",)
             if random.random() < program.fail_chance:

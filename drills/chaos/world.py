@@ -8,6 +8,7 @@ from typing import Any, TypeVar
 
 from drills.chaos.broker import UNAVAILABLE, Broker, Ledger
 from drills.chaos.controller import Controller
+from drills.chaos.describe import describe
 from drills.chaos.layout import MIDNIGHT, Layout
 from drills.chaos.machine import Machine
 from drills.chaos.network import End, Network
@@ -19,6 +20,7 @@ from drills.simulator.clock import Clock
 from tidepool.broker.core import BrokerCore
 from tidepool.model.errors import TidepoolError
 from tidepool.model.host_messages import JobOrder, JobReport
+from tidepool.model.site_messages import FromCampus, ToCampus
 from tidepool.model.views import Member, Role, UserRequest
 
 T = TypeVar("T")
@@ -36,10 +38,11 @@ class World:
         self.reached: Counter[str] = Counter()
         self.wall_errors: dict[str, float] = {}
         self.repeat_share = 0.0  # of the orders and reports about jobs
+        self.jobs_linger = True
         self._trace = trace
         self._ids = count(1)
-        self.traffic = Traffic(self.clock, self.note, self.log)
-        self.network = Network(self.clock, self.random, self.traffic.overhear)
+        self.traffic = Traffic(self.clock, self.note)
+        self.network = Network(self.clock, self.random, self._overhear)
         self.vault = Vault()
         self.oracle = Oracle(self)
         self.ledger = Ledger(self.oracle.written)
@@ -81,7 +84,7 @@ class World:
 
     def log(self, *words: object) -> None:
         if self._trace:
-            self._trace(f"{self.clock.now:9.3f} {' '.join(map(str, words))}")
+            self._trace(f"{self.clock.now:9.3f} {' '.join(map(describe, words))}")
 
     def note(self, event: str, *details: object) -> None:
         """Counts something that the faults are meant to bring about."""
@@ -117,6 +120,12 @@ class World:
             broker.process.after(network.delay(here, broker.name), broker.reign.call, use, answer)
         process.after(CALL_PATIENCE_SECONDS, reply.give, UNAVAILABLE)
         return reply
+
+    def _overhear(self, sender: str, receiver: str, message: object) -> None:
+        for item in message.items if isinstance(message, FromCampus | ToCampus) else (message,):
+            self.log(sender, "->", receiver, item)
+            self.traffic.overhear(sender, item)
+            self.oracle.overhear(receiver, item)
 
     @property
     def _broker_names(self) -> list[str]:
