@@ -17,6 +17,27 @@ job's code outside the sandbox.
 
 A job that kills itself still looks like a kill from outside. That costs one more run, on another host.
 
+## An exit that was asked for
+Many programs answer SIGTERM by exiting with 0. The first version believed an exit once the agent had outlived it
+by 0.25 s, so a shutdown that reached the job a second before the agent made half-done work a success.
+
+| Option | Verdict |
+|---|---|
+| A longer wait | No length is enough, and every job pays it. |
+| Ask systemd whether it is stopping | Misses a logout, a stopped service and other init systems. |
+| The sandbox's init as a witness | Chosen. Whatever signals every process signals it too, and a sender outside the sandbox shows as pid 0. |
+| Trace every process | Not tried: every fork would stop for the tracer, and no job could use a debugger. |
+| Trace those that catch SIGTERM | Chosen, for a signal to one process alone, as from `earlyoom` or a task manager. Each signal to a traced process costs 53 µs instead of 8 µs. |
+
+The short wait stays, for a narrower reason: a sweep of signals may kill a child, and its parent exit, just before the
+sweep reaches the witness. The slot is already free and the upload under way during it.
+
+## The checkpoint signal
+A shell's `read` gives up when a trap fires. So a signal that crossed an offer let the job run on while the agent took
+it to be waiting, and left an unread answer that did the same to every later offer. The agent now stops the job,
+signals it only if the socket is empty both ways and no offer is open, and continues it. Stopping it also shows the true
+mask of a thread in `sigwait`, which the kernel hides while it waits.
+
 ## Freezing
 A cgroup freezer needs delegation, and a process group misses `setsid` children, so the agent walks the tree with
 SIGSTOP. Parents go first, because a parent inside `vfork` can never stop if its child stops before it.

@@ -26,6 +26,11 @@ def children(pid: int) -> list[int]:
     return [int(child) for listed in lists for child in listed.split()]
 
 
+def thread_statuses(pid: int) -> list[dict[str, str]]:
+    statuses = (read_fields(f"/proc/{pid}/task/{thread}/status") for thread in _threads(pid))
+    return [status for status in statuses if status]
+
+
 def tree(root: int) -> list[int]:
     """The root and its descendants, parents first."""
     found = [root]
@@ -90,13 +95,12 @@ def _stop_pass(root: int) -> Stillness | None:
 
 def _still_threads(pid: int) -> Stillness | None:
     switches: Stillness = {}
-    for thread in _threads(pid):
-        if status := read_fields(f"/proc/{pid}/task/{thread}/status"):
-            if status["State"][0] not in _STILL_STATES:
-                return None
-            switches[thread] = sum(
-                int(status[f"{kind}_ctxt_switches"]) for kind in ("voluntary", "nonvoluntary")
-            )
+    for status in thread_statuses(pid):
+        if status["State"][0] not in _STILL_STATES:
+            return None
+        switches[int(status["Pid"])] = sum(
+            int(status[f"{kind}_ctxt_switches"]) for kind in ("voluntary", "nonvoluntary")
+        )
     return switches
 
 

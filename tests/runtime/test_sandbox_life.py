@@ -3,12 +3,14 @@ import os
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
 
 from tidepool import guest, process_tree
 from tidepool.host.runtime import bubblewrap, process, usage
+from tidepool.host.runtime.channels import Channels
 from tidepool.host.runtime.interface import OutputPositions, SafePoint
 from tidepool.model.errors import TidepoolError
 from tidepool.model.job import Cause, Outcome
@@ -95,6 +97,51 @@ async def test_a_signal_from_outside_is_not_the_jobs_own_end(start, victim, numb
     assert (outcome.cause, outcome.exit_code) == (Cause.KILLED, 128 + number)
 
 
+POLITE = f"trap 'exit 0' TERM; {OFFER}; while :; do sleep 0.01; done"
+
+
+def is_traced(pid):
+    return process_tree.read_fields(f"/proc/{pid}/status")["TracerPid"] != "0"
+
+
+@pytest.mark.parametrize("witness", ["init", "bubblewrap"])
+async def test_an_exit_in_answer_to_a_shutdown_is_a_loss_whatever_its_code(start, witness):
+    job = await start(POLITE)
+    await job.reach_safe_point()
+    init, main = processes(job)[:2]
+    os.kill(init if witness == "init" else job.sandbox._run._process.pid, signal.SIGTERM)
+    process_tree.send_signal(main, signal.SIGTERM)
+    assert (await job.finish()).cause is Cause.LOST
+
+
+@pytest.mark.parametrize(("command", "victim"), [(POLITE, 1), (["sh", "-c", 'sh -c "$0"; true', POLITE], 2)])
+async def test_a_job_cannot_turn_a_strangers_sigterm_into_success(start, command, victim):
+    job = await start(command)
+    await job.reach_safe_point()
+    await until(lambda: is_traced(processes(job)[victim]))
+    os.kill(processes(job)[victim], signal.SIGTERM)
+    assert await job.finish() == Outcome(Cause.KILLED, 143, "killed by SIGTERM")
+
+
+async def test_a_traced_job_gets_its_own_signals_and_its_checkpoint_signal_and_can_be_frozen(start):
+    source = (
+        "import os, signal, threading, time, tidepool.guest as g\n"
+        "signal.signal(signal.SIGTERM, lambda *_: (os.write(1, b't'), g.safe_point()))\n"
+        "threading.Thread(target=lambda: [time.sleep(0.001) for _ in iter(int, 1)], daemon=True).start()\n"
+        "while 'TracerPid:\\t0' in open('/proc/self/status').read(): time.sleep(0.01)\n"
+        "for _ in range(20): os.kill(os.getpid(), signal.SIGTERM)\n"
+        "while True: time.sleep(0.01)"
+    )
+    job = await start(python(source), checkpoint_signal="SIGTERM")
+    for count in range(1, 23):
+        job.sandbox.set_due(count > 20)
+        await job.reach_safe_point()
+        assert await job.sandbox.freeze() == OutputPositions(count, 0)
+        assert await job.sandbox.stayed_frozen()
+        job.sandbox.set_due(False)
+        await job.sandbox.resume()
+
+
 async def test_a_broken_sandbox_is_the_hosts_fault(start, monkeypatch):
     monkeypatch.setattr(bubblewrap, "PYTHON", "/usr/bin/no-such-python")
     outcome = await (await start("true")).finish()
@@ -172,6 +219,32 @@ async def test_the_checkpoint_signal_waits_for_a_handler(start):
     job.sandbox.set_due(True)
     await job.finish()
     assert job.stdout == "caught\n"
+
+
+async def test_the_checkpoint_signal_reaches_a_job_that_waits_for_it(start):
+    source = "import signal as s; s.pthread_sigmask(s.SIG_BLOCK, {s.SIGUSR1}); print(s.sigwait({s.SIGUSR1}))"
+    job = await start(python(source), checkpoint_signal="SIGUSR1")
+    job.sandbox.set_due(True)
+    assert await job.finish() == SUCCESS
+    assert job.stdout == f"{signal.SIGUSR1:d}\n"
+
+
+async def test_the_checkpoint_signal_never_cuts_short_the_wait_at_a_safe_point(start, monkeypatch):
+    """The agent hears of each offer late, so that a checkpoint often falls due while one is on its way."""
+    take_offers = Channels._take_offers
+    monkeypatch.setattr(Channels, "_take_offers", lambda self: time.sleep(0.3) or take_offers(self))
+    step = f"echo whole > state; {OFFER} || echo cut short >&2; echo torn > state; sleep 0.05"
+    script = f"trap : USR1; while :; do {step}; done"
+    job = await start(script, checkpoint_signal="SIGUSR1")
+    for _ in range(5):
+        job.sandbox.set_due(True)
+        assert await job.sandbox.next_event() == SafePoint()
+        await job.sandbox.freeze()
+        assert (job.work / "state").read_text() == "whole\n"
+        job.sandbox.set_due(False)
+        await job.sandbox.resume()
+        await asyncio.sleep(0.1)
+    assert job.launch.stderr.read_text() == ""
 
 
 async def test_a_job_that_floods_its_descriptors_can_still_be_frozen_and_killed(start):

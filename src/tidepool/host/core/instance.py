@@ -23,7 +23,8 @@ from tidepool.model.job import (
 )
 
 SLOW_END_SECONDS = 20.0  # an end that takes longer than this to upload is also saved as a checkpoint
-# A shutdown may signal the job before the agent, so an end is believed only once the agent has outlived it.
+# A shutdown may kill one of a job's processes a moment before its signal reaches the sandbox's witness or the
+# agent, and the rest may end at once. So an end is believed only once the agent has outlived it.
 SUCCESS_DOUBT_SECONDS = 0.25
 FAILURE_DOUBT_SECONDS = 1.0
 CAPTURE_RETRY_SECONDS = 5.0
@@ -249,4 +250,6 @@ class Instance:
 
 
 def can_start(record: JobRecord) -> bool:
-    return record.state not in FINAL_STATES and record.state is not JobState.HELD
+    """Nobody looks after a job that has gone back to the queue, so nobody would discard its candidate."""
+    stopped = record.state in FINAL_STATES or record.state is JobState.HELD
+    return record.campus is not None and not stopped

@@ -62,6 +62,14 @@ class Channels:
             self._reply(self._unanswered)
             self._unanswered = 0
 
+    def is_between_offers(self) -> bool:
+        """Whether a stopped job has no offer on its way, unanswered, or with an answer still to be read."""
+        with self._offer_lock:
+            poller = select.poll()
+            for end in (self._offers.fileno(), self.job_ends[-1]):
+                poller.register(end, select.POLLIN)
+            return not (self._unanswered or poller.poll(0))
+
     def close(self) -> None:
         """Completes the files, once the job is gone."""
         os.eventfd_write(self._closing, 1)
@@ -114,11 +122,11 @@ class Channels:
 
     def _take_offers(self) -> bool:
         """False once the job has shut the socket down."""
-        try:
-            count = len(self._offers.recv(READ_BYTES))
-        except BlockingIOError:
-            return True
         with self._offer_lock:
+            try:
+                count = len(self._offers.recv(READ_BYTES))
+            except BlockingIOError:
+                return True
             if self._unanswered:
                 self._unanswered = min(self._unanswered + count, READ_BYTES)
             elif self.wanted and count:

@@ -62,8 +62,8 @@ class Sandbox(Protocol):
 
         By the time of an `Outcome` no process is left and the output files are complete. Its cause is
         EXITED (a crash is 128 plus the signal), KILLED (from outside), CANNOT_START (the command),
-        HOST_FAULT (the sandbox), MEMORY_LIMIT, DISK_LIMIT, or LOST (the host's memory or disk, or `kill`).
-        The time limit is the caller's to keep.
+        HOST_FAULT (the sandbox), MEMORY_LIMIT, DISK_LIMIT, TOO_LARGE, or LOST (the host's shutdown, memory
+        or disk, or `kill`). The time limit is the caller's to keep.
         """
 
     def set_due(self, due: bool) -> None:

@@ -1,6 +1,7 @@
 """One run of a job's command, from starting bubblewrap until no process is left."""
 
 import asyncio
+import ctypes
 import os
 import signal
 import socket
@@ -16,6 +17,8 @@ from tidepool.model.job import Cause, Outcome
 START_SECONDS = 120.0
 _SENT_FROM_OUTSIDE = frozenset({"SIGKILL", "SIGTERM", "SIGHUP", "SIGINT", "SIGQUIT"})
 _MAIN_PID_INSIDE = "2"
+BLOCKED_LOOKS = 8  # in a row: a shell blocks every signal for a moment as it forks, and would die of it
+_libc = ctypes.CDLL(None)
 
 
 class Run:
@@ -24,6 +27,7 @@ class Run:
         self._launch = launch
         self._init_handle: int | None = None
         self._killed = False
+        self._blocked_looks = 0
         self._reports, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self._reports.setblocking(False)
         with theirs:
@@ -66,13 +70,17 @@ class Run:
         return process_tree.tree(init) if (init := self.init) else []
 
     def signal_if_handled(self, number: int) -> bool:
-        """Signals the main process, unless it has no handler yet and so would be killed."""
-        for pid in process_tree.children(self.init) if self.init else []:
-            status = process_tree.read_fields(f"/proc/{pid}/status")
-            is_main = status.get("NSpid", "").split()[-1:] == [_MAIN_PID_INSIDE]
-            if is_main and int(status["SigCgt"], 16) >> (number - 1) & 1:
-                process_tree.send_signal(pid, number)
-                return True
+        """Signals the main process if it catches or blocks the signal, which would otherwise kill it.
+
+        The job must be stopped, as only then does a thread in `sigwait` show its mask.
+        """
+        for pid in process_tree.children(init) if (init := self.init) else []:
+            threads = [status for status in process_tree.thread_statuses(pid) if status["State"][0] != "Z"]
+            if threads and threads[0]["NStgid"].split()[-1] == _MAIN_PID_INSIDE:
+                blocks = all(_has_bit(status["SigBlk"], number) for status in threads)
+                self._blocked_looks = self._blocked_looks + 1 if blocks else 0
+                if _has_bit(threads[0]["SigCgt"], number) or self._blocked_looks >= BLOCKED_LOOKS:
+                    return not _libc.sigqueue(pid, number, None)  # init would take `kill` for a stranger's
         return False
 
     def lower_session_priority(self) -> bool:
@@ -114,9 +122,11 @@ class Run:
         kind, _, detail = report.partition(" ")
         if kind == "cannot_start":
             return Outcome(Cause.CANNOT_START, 127, detail)
+        code = self._process.returncode
+        if kind == "signalled" or code in (-signal.SIGTERM, -signal.SIGHUP):
+            return Outcome(Cause.LOST, detail="the host signalled the whole sandbox, as a shutdown does")
         if kind == "ended":
             return _ending(int(detail), self._launch.spec.checkpoint_signal)
-        code = self._process.returncode
         if not complaint and (code < 0 or code > 128):
             return Outcome(Cause.KILLED, code if code > 0 else 128 - code, "its sandbox was killed")
         return Outcome(Cause.HOST_FAULT, detail=f"the sandbox failed: {complaint or f'exit code {code}'}")
@@ -129,6 +139,10 @@ def _ending(code: int, checkpoint_signal: str | None) -> Outcome:
     if name in _SENT_FROM_OUTSIDE or name == checkpoint_signal:
         return Outcome(Cause.KILLED, 128 - code, f"killed by {name}")
     return Outcome(Cause.EXITED, 128 - code, f"crashed with {name}")
+
+
+def _has_bit(mask: str, number: int) -> bool:
+    return bool(int(mask, 16) >> (number - 1) & 1)
 
 
 async def _exit_of(child: int) -> None:

@@ -35,6 +35,7 @@ class ProcessSandbox:
         self._verdict: Outcome | None = None  # why we ended it, which outranks how it died
         self._host_memory = usage.HostMemoryWatch()
         self._next_disk_check = 0.0
+        self._signalling = asyncio.Lock()  # which stops the job too, and then continues it
         self._news = asyncio.Event()
         self._go_on = asyncio.Event()
         self._life = asyncio.create_task(self._live())
@@ -67,7 +68,8 @@ class ProcessSandbox:
             return None
         channels = self._channels
         try:
-            self._stillness = await asyncio.to_thread(process_tree.stop_tree, init)
+            async with self._signalling:
+                self._stillness = await asyncio.to_thread(process_tree.stop_tree, init)
         except TimeoutError:
             return None
         positions = await asyncio.to_thread(channels.drain)
@@ -154,7 +156,7 @@ class ProcessSandbox:
             while not (await asyncio.wait([ending], timeout=WATCH_SECONDS))[0]:
                 if run.init:
                     lowered = lowered or run.lower_session_priority()
-                    self._signal_if_due()
+                    await self._signal_if_due(run)
                     self._end(await asyncio.to_thread(lambda: self._check_limits(run.pids())))
         finally:
             run.kill()
@@ -188,16 +190,22 @@ class ProcessSandbox:
                     path.touch()
                 else:
                     path.unlink(missing_ok=True)
-        self._signal_if_due()
 
     def _hold_offers_if_wanted(self) -> None:
         if self._channels:
             self._channels.wanted = self._due or self._wanted
 
-    def _signal_if_due(self) -> None:
-        name = self._launch.spec.checkpoint_signal
-        if name and self._run and self._due and not self._signalled and not self._safe_point:
-            self._signalled = self._run.signal_if_handled(signal.Signals[name])
+    async def _signal_if_due(self, run: Run) -> None:
+        """Never into an offer: that could cut short the job's wait, and it would run past its safe point."""
+        name, channels, init = self._launch.spec.checkpoint_signal, self._channels, self._init()
+        if not (name and channels and init and self._due) or self._signalled or self._safe_point:
+            return
+        async with self._signalling:
+            with suppress(TimeoutError):
+                await asyncio.to_thread(process_tree.stop_tree, init)
+                if self._due and channels.is_between_offers():
+                    self._signalled = run.signal_if_handled(signal.Signals[name])
+            await asyncio.to_thread(process_tree.continue_tree, init)
 
 
 def _cannot_write(error: OSError | None) -> Outcome | None:
