@@ -1,0 +1,46 @@
+"""Every check, under the promise that it guards."""
+
+from drills.history import admission, disruption, output, resume, saved
+from drills.history.evidence import Check, Evidence
+
+PROMISES: dict[str, list[Check]] = {
+    "P1 Saved": [
+        saved.two_labs_hold_each_save,
+        saved.status_never_goes_back,
+        saved.a_number_names_one_checkpoint,
+        saved.every_copy_verifies,
+        saved.holders_have_their_copies,
+    ],
+    "P2 Resume": [
+        resume.instances_resume_from_the_latest_save,
+        resume.jobs_see_the_checkpoint_that_was_shown,
+        resume.jobs_get_the_right_answer,
+    ],
+    "P3 Output": [
+        output.output_is_one_unbroken_chain,
+        output.epochs_take_turns,
+        output.an_epoch_has_one_runner,
+        output.readers_see_the_final_bytes,
+        output.output_never_shrinks,
+        output.output_is_tied_to_the_state_on_disk,
+    ],
+    "P4 Admission": [
+        admission.a_key_gives_one_job,
+        admission.acknowledged_jobs_exist,
+        admission.no_other_jobs_exist,
+        admission.refusals_have_a_true_reason,
+        admission.an_end_is_final,
+    ],
+    "Progress": [
+        admission.every_job_finishes,
+        admission.no_node_ends_by_itself,
+        disruption.service_returns_in_time,
+        disruption.no_healthy_job_is_interrupted,
+    ],
+}
+
+
+def breaches(run: Evidence) -> dict[Check, list[str]]:
+    """Only the checks that fail."""
+    found = {check: list(check(run)) for checks in PROMISES.values() for check in checks}
+    return {check: findings for check, findings in found.items() if findings}

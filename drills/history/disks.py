@@ -1,0 +1,102 @@
+"""A second reader of the copy store, written from docs/formats/copy-store.md.
+
+python -m drills.history.disks HOST_DIR... prints a survey of each host, for a witness-*.jsonl.
+"""
+
+import json
+import os
+import struct
+import time
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import click
+import msgspec
+from blake3 import blake3
+
+from drills.history.testimony import Copy, Heads, Survey
+from drills.jobs.standard import STATE
+
+PAGE = 4096
+_NAME, _SLOTS = struct.Struct("<32sH"), struct.Struct("<16I")
+
+
+class Damage(Exception):
+    pass
+
+
+def survey(host: str, folder: Path, job: str | None = None) -> Survey:
+    """The host may be running. A job is read again until its records are the same before and after."""
+    sent, jobs = time.time(), folder / "data" / "copies" / "jobs"
+    copies = [copy for each in sorted(jobs.glob(job or "*")) for copy in _settled_copies(each)]
+    return Survey(sent, host, job, copies)
+
+
+def _settled_copies(folder: Path) -> list[Copy]:
+    while True:
+        records = _records(folder)
+        copies = [_read_copy(folder, name, record) for name, record in records.items()]
+        if records == _records(folder):
+            return copies
+
+
+def _records(folder: Path) -> dict[str, bytes]:
+    records = {}
+    with suppress(FileNotFoundError):
+        for name in sorted(os.listdir(folder)):
+            if name.endswith(".version"):
+                with suppress(FileNotFoundError):
+                    records[name.removesuffix(".version")] = (folder / name).read_bytes()
+    return records
+
+
+def _read_copy(folder: Path, name: str, record: bytes) -> Copy:
+    number = int(name.split("-")[1])
+    try:
+        if blake3(record[32:]).digest() != record[:32]:
+            raise Damage("its record fails its checksum")
+        manifest, slots, _ = msgspec.msgpack.decode(record[32:])
+        _, job, epoch, own_number, heads, entries, _, names = msgspec.msgpack.decode(manifest)
+        if (job, f"{epoch}-{own_number}-{blake3(manifest).hexdigest()}") != (folder.name, name):
+            raise Damage("its manifest is not the one that its name promises")
+        first_pages = list(_verified_first_pages(folder / "pages", names, slots))
+    except (Damage, FileNotFoundError) as damage:
+        return Copy(folder.name, number, str(damage))
+    return Copy(job, number, "", msgspec.msgpack.decode(heads, type=Heads), _chain(entries, first_pages))
+
+
+def _verified_first_pages(file: Path, names: bytes, slots: bytes) -> Iterator[bytes]:
+    if len(names) // _NAME.size != len(slots) // _SLOTS.size:
+        raise Damage("its table does not fit its manifest")
+    rows = zip(_NAME.iter_unpack(names), _SLOTS.iter_unpack(slots), strict=True)
+    with file.open("rb") as pages:
+        for row, ((digest, mask), places) in enumerate(rows):
+            if mask != sum(1 << page for page, slot in enumerate(places) if slot):
+                raise Damage(f"block {row} has other pages than its mask says")
+            content = b"".join(os.pread(pages.fileno(), PAGE, slot * PAGE) for slot in places if slot)
+            if blake3(content).digest() != digest:
+                raise Damage(f"block {row} fails its hash")
+            yield content[:PAGE]
+
+
+def _chain(entries: list[list[Any]], first_pages: list[bytes]) -> str | None:
+    row = 0
+    for depth, name, _, _, _, _, rows, *_ in entries:
+        if (depth, name) == (1, STATE.name.encode()):
+            return str(json.loads(first_pages[row])[1])
+        row += rows
+    return None
+
+
+@click.command()
+@click.argument("folders", metavar="HOST_DIR...", nargs=-1, type=click.Path(exists=True, path_type=Path))
+def main(folders: tuple[Path, ...]) -> None:
+    """Verify every copy on these hosts' disks. Each folder must be named after its host."""
+    for folder in folders:
+        click.echo(msgspec.json.encode(survey(folder.name, folder)))
+
+
+if __name__ == "__main__":
+    main()

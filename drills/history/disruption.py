@@ -1,0 +1,80 @@
+"""What faults may cost: a server's death stalls the pool for 5 s at most, and interrupts no job."""
+
+import math
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from drills.history.evidence import Evidence, Outage
+from drills.history.testimony import Attempt
+
+STALL_SECONDS = 5.0
+_TAKES_EFFECT_SECONDS = 0.3  # a fault is recorded just before it is imposed
+_AFTERMATH_SECONDS = 5.0  # a host that has just returned may not have been heard from yet
+
+
+@dataclass(frozen=True)
+class Stall:
+    """Counted from the fault, or from its end if it left too few servers to carry on."""
+
+    outage: Outage
+    from_its_end: bool
+    is_alone: bool  # no other fault was in force, or had just ended
+    submission: float
+    first_save: float
+    slowest_save: float  # of the jobs that ran through it
+
+
+def stalls(run: Evidence) -> Iterator[Stall]:
+    first_acks = {each.key: each.at for each in reversed(run.every(Attempt)) if each.id}.values()
+    for outage in run.outages:
+        roles = [run.nodes[node].role for node in outage.nodes]
+        if set(roles) == {"host"}:
+            continue
+        everyone = [node.role for node in run.nodes.values()]
+        is_total = 2 * roles.count("broker") > everyone.count("broker")
+        since = outage.ends if is_total else outage.begins
+        felt = max(since, outage.begins + _TAKES_EFFECT_SECONDS)
+        acks = [at for at in first_acks if at > felt]
+        saves = list(_next_saves(run, outage, felt))
+        others = [each for each in run.outages if each is not outage]
+        yield Stall(
+            outage,
+            is_total,
+            not any(each.overlaps(since - _AFTERMATH_SECONDS, since + STALL_SECONDS) for each in others),
+            min(acks, default=math.inf) - since,
+            min(saves, default=math.nan) - since,
+            max(saves, default=math.nan) - since,
+        )
+
+
+def service_returns_in_time(run: Evidence) -> Iterator[str]:
+    for stall in stalls(run):
+        outage = stall.outage
+        is_promised = stall.is_alone and len(outage.nodes) == 1 and not stall.from_its_end
+        if is_promised and (stall.submission > STALL_SECONDS or stall.slowest_save > STALL_SECONDS):
+            yield (
+                f"after the {outage.action} of {outage.nodes[0]} at {run.when(outage.begins)}, a submission "
+                f"took {stall.submission:.1f} s and the slowest job's save {stall.slowest_save:.1f} s"
+            )
+
+
+def no_healthy_job_is_interrupted(run: Evidence) -> Iterator[str]:
+    for job, instances in run.instances.items():
+        for instance in instances[:-1]:
+            life = instance["started_at"] - _AFTERMATH_SECONDS, instance["ended_at"]
+            if not any(instance["host"] in each.nodes and each.overlaps(*life) for each in run.outages):
+                yield (
+                    f"job {job} lost epoch {instance['epoch']} at {run.when(instance['ended_at'])} "
+                    f"({instance['ended']}), with no fault on {instance['host']}"
+                )
+
+
+def _next_saves(run: Evidence, outage: Outage, felt: float) -> Iterator[float]:
+    """For each job that was running on a host that the fault spared, and that did not end first."""
+    for statuses in run.statuses.values():
+        before = [each.view for each in statuses if each.at < outage.begins]
+        if not before or before[-1]["state"] != "running" or before[-1]["host"] in outage.nodes:
+            continue
+        views = [each.view for each in statuses]
+        if times := [view["saved_at"] for view in views if (view["saved_at"] or 0) > felt]:
+            yield min(times)

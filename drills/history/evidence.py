@@ -1,0 +1,129 @@
+"""Everything that is known of one run, arranged for the checks."""
+
+import math
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+from typing import Protocol, TypeAlias, TypeVar
+
+from drills.history.testimony import Heads, Testimony, read_testimony
+from drills.record import Begin, Event, Fault, History, Json, Output, Status, read_record
+from drills.scenario import Action
+
+E = TypeVar("E")
+
+
+class Request(Protocol):
+    @property
+    def sent(self) -> float: ...
+    @property
+    def at(self) -> float: ...
+
+
+R = TypeVar("R", bound=Request)
+
+
+@dataclass(frozen=True)
+class Outage:
+    begins: float
+    ends: float
+    action: Action
+    cause: str
+    nodes: tuple[str, ...]
+
+    def overlaps(self, since: float, until: float) -> bool:
+        return self.begins <= until and since <= self.ends
+
+
+@dataclass(frozen=True)
+class Line:
+    """Of the standard job's committed output."""
+
+    offset: int
+    end: int
+    text: str  # all but the link
+    link: str
+
+    @cached_property
+    def facts(self) -> dict[str, str]:
+        return dict(fact.partition("=")[::2] for fact in f"kind={self.text}".split())
+
+
+class Evidence:
+    def __init__(self, entries: Iterable[Event | Testimony], outputs: dict[str, bytes]) -> None:
+        """`outputs` has the whole stdout of each job that ended, as it was read afterwards."""
+        self.entries = sorted(entries, key=lambda entry: entry.at)
+        self.outputs = outputs
+        (self.begin,) = self.every(Begin)
+        self.nodes = {node.name: node for node in self.begin.nodes}
+        self.statuses = grouped(self.every(Status), lambda status: status.job)
+        self.reads = grouped(self.every(Output), lambda part: part.job)
+        self.outages = list(_outages(self.every(Fault)))
+        self.lines = {job: list(_lines(output)) for job, output in outputs.items()}
+        # Trials that were never promoted commit nothing and show nothing (rule 6).
+        self.instances: dict[str, list[Json]] = {
+            history.job: [each for each in history.instances if not each["on_trial"]]
+            for history in self.every(History)
+        }
+
+    @classmethod
+    def read(cls, folder: Path) -> "Evidence":
+        outputs = {file.parent.name: file.read_bytes() for file in folder.glob("jobs/*/stdout")}
+        return cls([*read_record(folder), *read_testimony(folder)], outputs)
+
+    def every(self, kind: type[E]) -> list[E]:
+        return [entry for entry in self.entries if isinstance(entry, kind)]
+
+    def wipes_of(self, host: str) -> list[Outage]:
+        return [each for each in self.outages if each.action is Action.WIPE and host in each.nodes]
+
+    def when(self, moment: float) -> str:
+        return f"{moment - self.begin.at:.2f} s"
+
+
+Check: TypeAlias = Callable[[Evidence], Iterator[str]]
+
+
+def heads_of(view: Json) -> Heads:
+    stdout, stderr = view["output"]
+    return tuple(stdout), tuple(stderr)
+
+
+def grouped(items: Iterable[E], key: Callable[[E], str]) -> dict[str, list[E]]:
+    groups = defaultdict(list)
+    for item in items:
+        groups[key(item)].append(item)
+    return dict(groups)
+
+
+def regressions(requests: list[R], value: Callable[[R], int]) -> Iterator[tuple[R, R]]:
+    """Each request that got a lower value than one that was answered before it was sent, after that one."""
+    answered = sorted(requests, key=lambda request: request.at, reverse=True)
+    highest: R | None = None
+    for request in sorted(requests, key=lambda request: request.sent):
+        while answered and answered[-1].at < request.sent:
+            earlier = answered.pop()
+            if highest is None or value(earlier) > value(highest):
+                highest = earlier
+        if highest is not None and value(request) < value(highest):
+            yield highest, request
+
+
+def _outages(faults: list[Fault]) -> Iterator[Outage]:
+    endings = [fault for fault in faults if not fault.begins]
+    for fault in faults:
+        if fault.begins and fault.nodes:
+            same = (end for end in endings if (end.action, end.nodes) == (fault.action, fault.nodes))
+            if ending := next(same, None):
+                endings.remove(ending)
+            yield Outage(fault.at, ending.at if ending else math.inf, fault.action, fault.cause, fault.nodes)
+
+
+def _lines(output: bytes) -> Iterator[Line]:
+    offset = 0
+    for line in output.splitlines(keepends=True):
+        text, _, link = line.decode(errors="replace").removesuffix("\n").rpartition(" ")
+        yield Line(offset, offset + len(line), text, link)
+        offset += len(line)

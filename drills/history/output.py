@@ -1,0 +1,75 @@
+"""P3: a job has one output, which grows with its checkpoints and is the same for every reader."""
+
+from collections.abc import Iterator
+
+from drills.history.evidence import Evidence, grouped, regressions
+from drills.history.testimony import Survey
+from drills.jobs import standard
+
+
+def output_is_one_unbroken_chain(run: Evidence) -> Iterator[str]:
+    for job, lines in run.lines.items():
+        for previous, line in zip(["", *(line.link for line in lines)], lines, strict=False):
+            if line.link != standard.link(previous, line.text):
+                yield f"job {job} has a gap, a repeat or a splice at byte {line.offset} of its output"
+                break
+
+
+def epochs_take_turns(run: Evidence) -> Iterator[str]:
+    for job, lines in run.lines.items():
+        current = 0
+        for line in lines:
+            epoch = int(line.facts.get("epoch", 0))
+            starts = line.facts["kind"] == "start"
+            if epoch <= current if starts else epoch != current:
+                yield f"job {job} has output of epoch {epoch} at byte {line.offset}, out of turn"
+                break
+            current = epoch
+
+
+def an_epoch_has_one_runner(run: Evidence) -> Iterator[str]:
+    for job, statuses in run.statuses.items():
+        runners = {
+            (each.view["epoch"], each.view["host"]) for each in statuses if each.view["state"] == "running"
+        }
+        runners |= {(each["epoch"], each["host"]) for each in run.instances.get(job, ())}
+        for epoch, same in grouped(sorted(runners), lambda runner: str(runner[0])).items():
+            if len(same) > 1:
+                yield f"job {job} ran epoch {epoch} on {' and '.join(host for _, host in same)}"
+
+
+def readers_see_the_final_bytes(run: Evidence) -> Iterator[str]:
+    for job, output in run.outputs.items():
+        for part in run.reads.get(job, ()):
+            if output[part.offset : part.offset + len(part.data)] != part.data:
+                yield f"job {job} showed bytes at offset {part.offset} that are not in its final output"
+            elif part.length > len(output) or (part.final and part.length != len(output)):
+                yield f"job {job} showed a length of {part.length}, and ended with {len(output)} bytes"
+
+
+def output_never_shrinks(run: Evidence) -> Iterator[str]:
+    for job, parts in run.reads.items():
+        for earlier, later in regressions(parts, lambda part: part.length):
+            yield (
+                f"job {job} had {earlier.length} bytes of output by {run.when(earlier.at)}, "
+                f"and {later.length} when asked at {run.when(later.sent)}"
+            )
+
+
+def output_is_tied_to_the_state_on_disk(run: Evidence) -> Iterator[str]:
+    """In a copy that was committed, the last line that the state remembers is the last one of its output."""
+    shown = {
+        (job, status.view["saved_checkpoint"], status.view["output"][0][1])
+        for job, statuses in run.statuses.items()
+        for status in statuses
+    }
+    links = {job: {line.end: line.link for line in lines} for job, lines in run.lines.items()}
+    for survey in run.every(Survey):
+        for copy in survey.copies:
+            if copy.heads and copy.chain and copy.job in links:
+                length, digest = copy.heads[0]
+                if (copy.job, copy.number, digest) in shown and links[copy.job].get(length) != copy.chain:
+                    yield (
+                        f"checkpoint {copy.number} of job {copy.job} on {survey.host} was committed with "
+                        f"{length} bytes of output, which is not what the job had written by then"
+                    )

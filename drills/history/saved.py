@@ -1,0 +1,117 @@
+"""P1: what `status` calls saved is on two disks in different labs, and is never taken back."""
+
+from collections.abc import Iterator
+
+from drills.history.evidence import Evidence, grouped, heads_of, regressions
+from drills.history.testimony import Copy, Survey
+from drills.real.researcher import OVER
+from drills.record import Status
+
+
+def two_labs_hold_each_save(run: Evidence) -> Iterator[str]:
+    """A later epoch may run on a holder, and a wiped holder may be struck off. Nothing else is an excuse."""
+    for job, statuses in run.statuses.items():
+        instances = {each["epoch"]: each for each in run.instances.get(job, ())}
+        for status in filter(_has_a_save, statuses):
+            view, holders = status.view, _holders(status)
+            instance = instances.get(view["epoch"])
+            if instance and view["saved_checkpoint"] > instance["resumed_from"]:
+                holders -= {instance["host"]}
+            labs = {run.nodes[host].lab for host in holders}
+            if len(labs) < 2 and not _may_have_lost_a_copy(run, status, statuses):
+                yield (
+                    f"job {job} shows checkpoint {view['saved_checkpoint']} at {run.when(status.at)}, "
+                    f"held away from its runner only by {sorted(holders)}"
+                )
+
+
+def status_never_goes_back(run: Evidence) -> Iterator[str]:
+    for job, statuses in run.statuses.items():
+        for key in ("saved_checkpoint", "epoch", "output_bytes"):
+            for earlier, later in regressions(statuses, lambda status: status.view[key]):  # noqa: B023
+                yield (
+                    f"job {job} had {key} {earlier.view[key]} by {run.when(earlier.at)}, "
+                    f"and {later.view[key]} when asked at {run.when(later.sent)}"
+                )
+
+
+def a_number_names_one_checkpoint(run: Evidence) -> Iterator[str]:
+    for job, statuses in run.statuses.items():
+        saves = {
+            (each.view["saved_checkpoint"], heads_of(each.view)) for each in filter(_has_a_save, statuses)
+        }
+        for number, same in grouped(sorted(saves), lambda save: str(save[0])).items():
+            if len(same) > 1:
+                yield f"job {job} shows checkpoint {number} with {len(same)} different outputs"
+
+
+def every_copy_verifies(run: Evidence) -> Iterator[str]:
+    """No drill damages a disk, and a crash must leave a version whole or absent."""
+    for survey in run.every(Survey):
+        for copy in survey.copies:
+            if copy.problem and not _is_being_wiped(run, survey):
+                yield (
+                    f"{survey.host} has checkpoint {copy.number} of job {copy.job} "
+                    f"at {run.when(survey.at)}, but {copy.problem}"
+                )
+
+
+def holders_have_their_copies(run: Evidence) -> Iterator[str]:
+    for survey, job, before, after in claims(run):
+        copies = [copy for copy in survey.copies if copy.job == job and not copy.problem]
+        number = before.view["saved_checkpoint"]
+        # A holder that the ledger has moved on from still keeps its newest copy, as a base for deltas.
+        superseded = not _is_same_claim(before, after, survey.host) and any(c.number > number for c in copies)
+        if not superseded and not any(_is_the_saved_one(copy, before) for copy in copies):
+            yield (
+                f"{survey.host} was named as a holder of checkpoint {number} of job {job}, but at "
+                f"{run.when(survey.at)} its disk had only {[copy.number for copy in copies]}"
+            )
+
+
+def claims(run: Evidence) -> Iterator[tuple[Survey, str, Status, Status]]:
+    """A survey, a job, the last status before it to name that holder, and the first status after it."""
+    for survey in run.every(Survey):
+        for job in [survey.job] if survey.job else run.statuses:
+            statuses = run.statuses.get(job, [])
+            named = [each for each in statuses if each.at < survey.sent and survey.host in _holders(each)]
+            after = next((each for each in statuses if each.sent > survey.at), None)
+            if named and after and _has_a_save(after):
+                before = max(named, key=lambda status: status.view["saved_checkpoint"])
+                if not _wiped_since_saved(run, survey.host, before, survey.at):
+                    yield survey, job, before, after
+
+
+def _has_a_save(status: Status) -> bool:
+    return bool(status.view["saved_checkpoint"]) and status.view["state"] not in OVER
+
+
+def _holders(status: Status) -> set[str]:
+    return {holder["host"] for holder in status.view["holders"]}
+
+
+def _is_same_claim(before: Status, after: Status, host: str) -> bool:
+    return before.view["saved_checkpoint"] == after.view["saved_checkpoint"] and host in _holders(after)
+
+
+def _is_the_saved_one(copy: Copy, status: Status) -> bool:
+    return (copy.number, copy.heads) == (status.view["saved_checkpoint"], heads_of(status.view))
+
+
+def _is_being_wiped(run: Evidence, survey: Survey) -> bool:
+    return any(wipe.overlaps(survey.sent, survey.at) for wipe in run.wipes_of(survey.host))
+
+
+def _wiped_since_saved(run: Evidence, host: str, status: Status, until: float) -> bool:
+    """A holder may vouch, be wiped, and only then have its vouch committed: hence the previous save."""
+    earlier = [
+        each.view["saved_at"] or run.begin.at
+        for each in run.statuses[status.job]
+        if each.view["saved_checkpoint"] < status.view["saved_checkpoint"]
+    ]
+    return any(wipe.overlaps(max(earlier, default=run.begin.at), until) for wipe in run.wipes_of(host))
+
+
+def _may_have_lost_a_copy(run: Evidence, status: Status, statuses: list[Status]) -> bool:
+    ever_named = {host for each in statuses if each.at <= status.at for host in _holders(each)}
+    return any(_wiped_since_saved(run, host, status, status.at) for host in ever_named)

@@ -1,0 +1,75 @@
+"""What the witness saw: one JSON object a line, in files beside the runner's record.
+
+The pool answered each request at some moment between `sent` and `at`.
+"""
+
+from pathlib import Path
+from typing import TypeAlias
+
+import msgspec
+from msgspec import Struct
+
+from drills.record import Entry, Fault, Json, Output, Status
+
+WITNESS_FILE = "witness.jsonl"
+UNKNOWN = "unknown"  # the code of a request that got no answer
+UNDECIDED = (UNKNOWN, "unavailable")
+Heads: TypeAlias = tuple[tuple[int, str], tuple[int, str]]  # length and digest of stdout and stderr
+
+
+class Attempt(Entry, frozen=True):
+    """One submission to one broker. The job's name is its key."""
+
+    sent: float
+    key: str
+    id: str | None
+    code: str = ""
+    message: str = ""
+
+
+class Cancelled(Entry, frozen=True):
+    job: str
+
+
+class Refusal(Entry, frozen=True):
+    """A request about a job that the pool had acknowledged was answered with a final error."""
+
+    request: str
+    code: str
+    message: str
+
+
+class Listing(Entry, frozen=True):
+    """All of one user's submissions, when the run is over."""
+
+    user: str
+    jobs: list[Json]
+
+
+class Copy(Struct, frozen=True):
+    """A version in a host's store, read whole."""
+
+    job: str
+    number: int
+    problem: str = ""
+    heads: Heads | None = None
+    chain: str | None = None  # the last link of output that the standard job's state remembers
+
+
+class Survey(Entry, frozen=True):
+    """All that a host's disk had of one job, or with None of every job."""
+
+    sent: float
+    host: str
+    job: str | None
+    copies: list[Copy]
+
+
+Testimony: TypeAlias = Attempt | Cancelled | Refusal | Listing | Survey | Status | Output | Fault
+
+
+def read_testimony(folder: Path) -> list[Testimony]:
+    """Takes in surveys and faults from other machines, as witness-ANYTHING.jsonl."""
+    decoder = msgspec.json.Decoder(Testimony)
+    files = sorted(folder.glob("witness*.jsonl"))
+    return [entry for file in files for entry in decoder.decode_lines(file.read_bytes())]
