@@ -54,7 +54,7 @@ SPEC = JobSpec(
         "printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD; fi; sleep 600",
     )
 )
-QUEUED = JobRecord("7", "ada", 1, JobState.QUEUED, SPEC.needs)
+QUEUED = JobRecord("7", "ada", 1, JobState.QUEUED, SPEC.needs, campus="north")
 
 
 class Visitor:

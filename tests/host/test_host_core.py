@@ -51,7 +51,9 @@ class Script:
         self.core = HostCore("me", "run", offer, 0.0, [("7", events.Copy(c, GIB, 0)) for c in copies])
         self.now = 0.0
         self.spec = spec or JobSpec(("true",))
-        self.record = replace(JobRecord("7", "ada", 1, JobState.QUEUED, Resources()), **record)
+        self.record = replace(
+            JobRecord("7", "ada", 1, JobState.QUEUED, Resources(), campus="north"), **record
+        )
         self.vitals = self.core.hello(1, 0, None, 0.0).vitals
         self.holdings = {}
         self.work = []

@@ -50,9 +50,11 @@ class Instance:
         self.is_runner = False
         self.has_directory = True
         self.proposal: Proposal | None = None
+        self.trouble = ""
         self.wake_at = inf
         self._effects = effects
         self._retries = order.spec.retries
+        self._inputs_bytes = order.spec.inputs.size if order.spec.inputs and not self.origin else 0
         self._started_at: float | None = None
         self._stopped_at = inf
 
@@ -78,10 +80,16 @@ class Instance:
     def has_slot(self) -> bool:
         return self.phase in _SLOT_PHASES and self._saved_end is None
 
+    @property
+    def disk_bytes(self) -> int:
+        """While its inputs are being unpacked, they are on the disk twice."""
+        unpacking = self._inputs_bytes if self.phase is Phase.PREPARING else 0
+        return self.needs.disk + unpacking if self.has_directory else 0
+
     def report(self, now: float) -> InstanceReport:
         ending = self._ending if self.phase is Phase.ENDED else None
         return InstanceReport(
-            self.ticket, self.phase, self.origin, self.epoch, self._ran(now), self.proposal, ending
+            self.ticket, self.phase, self.origin, self.epoch, self._ran(now), self.proposal, ending, self.trouble
         )
 
     def learn(self, record: JobRecord) -> None:
@@ -121,10 +129,12 @@ class Instance:
 
     def captured(self, proposal: Proposal) -> None:
         self._capturing = False
+        self.trouble = ""
         if self.phase is not Phase.ENDED:
             self.proposal = proposal
 
-    def capture_failed(self, now: float) -> None:
+    def capture_failed(self, reason: str, now: float) -> None:
+        self.trouble = reason
         self._number -= 1
         self._capturing = False
         self._owes_capture = True
