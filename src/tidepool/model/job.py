@@ -76,7 +76,8 @@ class Cause(StrEnum):
     TIME_LIMIT = "time_limit"
     # The job is held, and can be released from its checkpoint.
     MEMORY_LIMIT = "memory_limit"
-    DISK_LIMIT = "disk_limit"  # bytes or files
+    DISK_LIMIT = "disk_limit"
+    TOO_LARGE = "too_large"  # a limit of the pool's own, such as the number of files
     OVER_QUOTA = "over_quota"
     # The job's failure only if it repeats on other hosts. Output and results come with it.
     KILLED = "killed"
@@ -151,10 +152,15 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     faults: tuple[HostName, ...] = ()  # where it was killed or could not start since its last save
     exit_code: int | None = None
     results: Bundle | None = None
+    former_holders: tuple[HostName, ...] = ()  # replaced holders and runners that may still have `saved`
 
     @property
     def checkpoint(self) -> Checkpoint | None:
         return self.saved.checkpoint if self.saved else None
+
+    @property
+    def possible_holders(self) -> tuple[HostName, ...]:
+        return (*self.holders, *self.former_holders)
 
     def has_closed(self, epoch: int) -> bool:
         """Whether that epoch can never commit again. Once true of a record, it is true of all later ones."""

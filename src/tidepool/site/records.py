@@ -124,7 +124,7 @@ class Records:
     def _watch_named(self, job: Job) -> None:
         desk, record = self._desk, job.record
         placed = [placement.host for placement in (record.runner, record.trial) if placement]
-        for host in desk.named([*placed, *record.holders]):
+        for host in desk.named([*placed, *record.possible_holders]):
             desk.watch(job, host)
 
     def _forget(self, job: Job) -> None:

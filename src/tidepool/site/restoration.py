@@ -108,7 +108,9 @@ class Restoration:
             desk.wake(job, desk.settled_at)
             return
         remembered = [host for host in desk.present.get(job.id, ()) if host.has_copy(job.id, checkpoint)]
-        possible = dict.fromkeys([*desk.named(job.record.holders), *remembered, *([lost] if lost else [])])
+        possible = dict.fromkeys(
+            [*desk.named(job.record.possible_holders), *remembered, *([lost] if lost else [])]
+        )
         awaited = [host for host in possible if not self._copies.is_gone(job, host, checkpoint)]
         if any(host.in_touch for host in awaited):
             desk.wake(job, desk.now + RETRY_SECONDS)  # on another campus, and it has not answered yet

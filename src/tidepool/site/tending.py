@@ -137,6 +137,8 @@ class Tending:
                 reason = NO_SECOND_LAB
         elif not ended and instance.epoch:
             self._pace(job, placement, host)
+        if not reason and instance.trouble and not ended:
+            reason = f"Its latest work is at risk, as {host.name} cannot save it. {instance.trouble[:200]}"
         asked = job.spec.checkpoint_every
         if not reason and job.slowed_by and asked and job.interval > 1.2 * asked:
             reason = f"Saves are later than asked, because the link of {job.slowed_by.name} is at its budget."
@@ -209,7 +211,7 @@ class Tending:
     def _awaits(self, job: Job, host: Host) -> bool:
         shipment = self._transfers.of(job).get(host)
         return (
-            (job.id not in host.holdings and host.name in job.record.holders)
+            (job.id not in host.holdings and host.name in job.record.possible_holders)
             or (shipment is not None and shipment.ordered_at is not None)
             or (job.attempt is not None and job.attempt.host is host)
             or (job.record.trial is not None and job.record.trial.host == host.name)

@@ -135,6 +135,7 @@ class Changes:
                 proposal.checkpoint, proposal.size, self._clock.wall, proposal.end, proposal.ran_seconds
             ),
             holders=save.holders,
+            former_holders=(),
             output=proposal.output,
             faults=(),
         )
@@ -169,7 +170,8 @@ class Changes:
         if change.checkpoint != record.checkpoint:
             raise RefusedError("that is not the saved checkpoint")
         self._holders(change.holders)
-        return replace(record, version=record.version + 1, holders=change.holders)
+        former = transitions.former_holders(record, (h for h in record.holders if h not in change.holders))
+        return replace(record, version=record.version + 1, holders=change.holders, former_holders=former)
 
     def _end(self, record: JobRecord, spec: JobSpec, end: End) -> JobRecord:
         host = _runner_of(record, end.epoch).host
@@ -272,7 +274,7 @@ def _note(record: JobRecord, note: Note) -> JobRecord:
 
 
 def _held_for(record: JobRecord, outcome: Outcome, ran_seconds: float) -> JobRecord:
-    reason = f"{endings.describe(outcome, record)}. {endings.remedy(outcome.cause, record)}"
+    reason = f"{endings.describe(outcome, record).rstrip('.')}. {endings.remedy(outcome.cause, record)}"
     return transitions.held(record, reason, ran_seconds)
 
 

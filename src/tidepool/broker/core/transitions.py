@@ -3,15 +3,19 @@
 A job with a saved checkpoint always keeps its campus, so that its copies are repaired even while it is held.
 """
 
+from collections.abc import Iterable
+
 from msgspec.structs import replace
 
 from tidepool.broker.core.family import raised
+from tidepool.model.ids import HostName
 from tidepool.model.job import JobRecord, JobState
 from tidepool.model.views import ReleaseRequest
 
 HELD_BY_OWNER = "held by its owner"
 CANCELLED_BY_OWNER = "cancelled by its owner"
 MAX_REASON_CHARACTERS = 1_000
+MAX_FORMER_HOLDERS = 16
 
 
 def clipped(text: str) -> str:
@@ -27,6 +31,13 @@ def total_seconds(record: JobRecord, reported: float) -> float:
     return record.ran_seconds + max(at_save, reported)
 
 
+def former_holders(record: JobRecord, leaving: Iterable[HostName]) -> tuple[HostName, ...]:
+    """A host that was replaced while it was away keeps its copy, which may yet be the last one (rule 8)."""
+    if record.saved is None:
+        return ()
+    return tuple(dict.fromkeys((*leaving, *record.former_holders)))[:MAX_FORMER_HOLDERS]
+
+
 def closed(record: JobRecord, state: JobState, reason: str, ran_seconds: float = 0.0) -> JobRecord:
     return replace(
         record,
@@ -36,6 +47,7 @@ def closed(record: JobRecord, state: JobState, reason: str, ran_seconds: float =
         runner=None,
         trial=None,
         ran_seconds=total_seconds(record, ran_seconds),
+        former_holders=former_holders(record, [record.runner.host] if record.runner else []),
     )
 
 
