@@ -10,8 +10,10 @@ import click
 import msgspec
 
 from drills.scenario import read_scenario
+from drills.simulator.baselines.plans import PLANS, Plan
+from drills.simulator.baselines.pool import BaselinePool
 from drills.simulator.costs import Costs
-from drills.simulator.figures import HOUR, play
+from drills.simulator.figures import HOUR, Simulation, play
 from drills.simulator.pool import Pool
 from tidepool.config.fleet_file import read_fleet
 from tidepool.model.errors import TidepoolError
@@ -19,22 +21,24 @@ from tidepool.model.units import parse_duration
 from tidepool.policy.tuning import Tuning
 
 FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
-Settings = TypeVar("Settings", Tuning, Costs)
+Settings = TypeVar("Settings", Tuning, Plan, Costs)
 
 
 @click.command()
 @click.argument("scenario_file", type=FILE)
 @click.option("--seed", default=1)
+@click.option("--policy", type=click.Choice(["tidepool", *PLANS]), default="tidepool", help="Or a baseline.")
 @click.option("--fleet", type=FILE, help="A fleet file to use in place of the scenario's campuses.")
 @click.option("--running", type=int, help="How many jobs to keep in the pool.")
 @click.option("--duration", help="Of submissions and faults, such as 1d.")
 @click.option("--drain/--no-drain", default=True, help="Whether to go on until the jobs have finished.")
-@click.option("--tune", multiple=True, metavar="KEY=VALUE", help="Change one of the controllers' figures.")
+@click.option("--tune", multiple=True, metavar="KEY=VALUE", help="Change one of the policy's figures.")
 @click.option("--cost", multiple=True, metavar="KEY=VALUE", help="Change how long a desktop takes.")
 @click.option("--out", type=click.Path(path_type=Path), help="Write every figure there, hour by hour too.")
 def main(
     scenario_file: Path,
     seed: int,
+    policy: str,
     fleet: Path | None,
     running: int | None,
     duration: str | None,
@@ -43,7 +47,7 @@ def main(
     cost: tuple[str, ...],
     out: Path | None,
 ) -> None:
-    """Simulate a scenario with Tidepool's own cores, and print its figures."""
+    """Simulate a scenario with Tidepool's own cores, or under a baseline, and print its figures."""
     replace = msgspec.structs.replace
     try:
         scenario = read_scenario(scenario_file)
@@ -53,7 +57,11 @@ def main(
             scenario = replace(scenario, load=replace(scenario.load, running=running, backlog=None))
         if duration:
             scenario = replace(scenario, duration=parse_duration(duration))
-        pool = Pool(scenario, seed, _with(Tuning, tune), _with(Costs, cost))
+        pool: Simulation = (
+            BaselinePool(scenario, seed, _with(PLANS[policy], tune), _with(Costs(), cost))
+            if policy in PLANS
+            else Pool(scenario, seed, _with(Tuning(), tune), _with(Costs(), cost))
+        )
     except (TidepoolError, msgspec.ValidationError, tomllib.TOMLDecodeError) as error:
         raise click.ClickException(str(error)) from None
     gc.freeze()
@@ -65,8 +73,8 @@ def main(
     click.echo(json.dumps(_rounded(found), indent=1))
 
 
-def _with(kind: type[Settings], changes: tuple[str, ...]) -> Settings:
-    return msgspec.convert(tomllib.loads("\n".join(changes)), kind)
+def _with(base: Settings, changes: tuple[str, ...]) -> Settings:
+    return msgspec.convert(msgspec.structs.asdict(base) | tomllib.loads("\n".join(changes)), type(base))
 
 
 def _rounded(value: Any) -> Any:

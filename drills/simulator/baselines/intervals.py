@@ -1,0 +1,45 @@
+"""The interval at which each class of job loses least, given what its links can carry.
+
+Bytes have a price in seconds of job time. Each link takes the lowest price at which its jobs' saves fit.
+"""
+
+from statistics import fmean
+
+import numpy as np
+
+from drills.scenario import JobClass, Scenario
+from drills.simulator.baselines.network import Floats, Indices
+from drills.simulator.baselines.plans import Plan
+from drills.simulator.costs import Costs
+
+_PRICES = np.concatenate([[0.0], np.geomspace(1e-12, 1e-5, 160)])  # in seconds a byte
+_CHOICES = np.geomspace(5, 6 * 3600, 400)
+
+
+def save_size(plan: Plan, memory: Floats, state: Floats, changed: Floats) -> Floats:
+    """What a keeper that has the last copy is sent."""
+    return {"memory": np.minimum(memory, state), "state": state, "delta": changed}[plan.sends]
+
+
+class Intervals:
+    def __init__(self, scenario: Scenario, plan: Plan, costs: Costs) -> None:
+        self._fill = plan.fill
+        hazard = 1 / (scenario.churn.stay or scenario.duration)
+        tables = [_by_price(kind, plan, costs, hazard) for kind in scenario.jobs]
+        self.seconds = np.array([seconds for seconds, _ in tables])  # by class and price
+        self._rates = np.array([rates for _, rates in tables])
+
+    def prices(self, flows: Floats, budgets: Floats) -> tuple[Indices, Floats]:
+        """From each wire's flows by class: the index of its price, and its use if bytes were free."""
+        use = flows @ self._rates / budgets[:, None]
+        return np.minimum((use > self._fill).sum(axis=1), len(_PRICES) - 1), use[:, 0]
+
+
+def _by_price(kind: JobClass, plan: Plan, costs: Costs, hazard: float) -> tuple[Floats, Floats]:
+    """The best interval at each price, and the bytes a second that it sends."""
+    choices, state = np.array([plan.interval]) if plan.interval else _CHOICES, fmean(kind.state)
+    changed = kind.working_set * -np.expm1(-choices / kind.change_time)
+    sizes = save_size(plan, np.full_like(choices, kind.memory), np.full_like(choices, state), changed)
+    pauses = np.array([costs.pause(state, each) for each in changed])
+    best = ((pauses + _PRICES[:, None] * sizes) / choices + hazard * choices / 2).argmin(axis=1)
+    return choices[best], (sizes / choices)[best]

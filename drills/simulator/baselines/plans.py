@@ -1,0 +1,35 @@
+"""What sets the baselines apart. journal/baselines.md says how their settings were chosen."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from tidepool.model.fleet import GBIT
+
+Positive = Annotated[float, Meta(gt=0)]
+
+
+class Plan(Struct, frozen=True, forbid_unknown_fields=True):
+    keeper: Literal["nobody", "any peers", "campus peers", "server"]
+    sends: Literal["memory", "state", "delta"] = "state"  # a keeper with no copy yet gets the whole state
+    server_rate: Positive = 10 * GBIT
+
+    interval: Annotated[float, Meta(ge=0)] = 0.0  # 0 gives each job the best that its links can afford
+    fill: Positive = 0.9  # of a link's budget that those intervals are planned to use
+    queue_seconds: Positive = 20.0  # no save begins while its tightest link has this much still to carry
+    placement: Literal["random", "load"] = "load"  # by load also avoids labs that are known to close
+    headroom: Annotated[float, Meta(ge=0, le=1)] = 0.15  # of a campus, that placing by load fills last
+    roommate: bool = False  # one of two campus peers is in the runner's own lab
+    patience: Annotated[float, Meta(ge=0)] = 40.0  # after a silence is noticed, in case the host wakes
+    movers: Annotated[int, Meta(ge=0)] = 2  # restores that may be leaving a full campus at once
+
+    step: Positive = 5.0  # seconds for which the links' shares are worked out at a time
+
+
+PLANS = {
+    "restart": Plan("nobody"),
+    "classic": Plan("any peers", "memory"),
+    "campus": Plan("campus peers", "memory"),
+    "server": Plan("server"),
+    "server_deltas": Plan("server", "delta"),
+}

@@ -1,0 +1,142 @@
+"""Runs a scenario under a baseline. Faults and jobs keep their exact times; bytes move a step at a time."""
+
+from random import Random
+
+import numpy as np
+
+from drills.scenario import Action, Scenario
+from drills.simulator.accounts import Account, Part
+from drills.simulator.baselines.network import FETCH_LANE
+from drills.simulator.baselines.placement import Host
+from drills.simulator.baselines.plans import Plan
+from drills.simulator.baselines.scheduler import Job, Scheduler
+from drills.simulator.clock import Clock
+from drills.simulator.costs import Costs
+from drills.simulator.wires import Wires
+from drills.trace import Arrivals, Outage, Outages, outages, timeline
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.host_messages import BUSY_BEAT_SECONDS, SILENCE_SECONDS
+from tidepool.policy.liveness import CHECK_SECONDS
+
+SUBMIT_SECONDS = 10.0
+PLAN_SECONDS = 120.0
+RESET_SECONDS = 0.03  # to notice a broken connection
+
+
+class BaselinePool:
+    def __init__(self, scenario: Scenario, seed: int, plan: Plan, costs: Costs) -> None:
+        self.wires = Wires(scenario)
+        self._scenario = scenario
+        self._plan = plan
+        self._costs = costs
+        self._clock = Clock()
+        self._chance = Random(seed)
+        self._arrivals = Arrivals(scenario, seed)
+        self._outages = Outages()
+        self._scheduler = Scheduler(scenario, plan, costs, self._clock, self.wires, self._chance)
+        self.accounts = self._scheduler.accounts
+        self._hosts = self._scheduler.placement.hosts
+        self._powered_off: set[Host] = set()
+        self._plan_at = 0.0
+        for host in self._hosts.values():
+            self._scheduler.switch(host, on=True)
+        for at, begins, outage in timeline(outages(scenario, seed)):
+            if not outage.nodes or not all(node in self._hosts for node in outage.nodes):
+                raise TidepoolError(Code.INVALID, f"Only hosts fail in a simulation, and not {outage.cause}.")
+            self._clock.at(at, self._begin if begins else self._end, outage)
+        self._clock.at(0.0, self._submit)
+
+    @property
+    def unfinished(self) -> int:
+        return len(self.accounts.jobs) - self._scheduler.finished
+
+    def run(self, until: float) -> None:
+        while (start := self._clock.now) < until:
+            self._step(start, min(start + self._plan.step, until))
+        self._scheduler.book(until)
+        self._scheduler.network.write_meters()
+
+    def _step(self, start: float, end: float) -> None:
+        scheduler, slots = self._scheduler, self._scheduler.slots
+        for slot in np.flatnonzero(slots.ends <= end).tolist():
+            job = scheduler.seated[slot]
+            self._clock.at(float(slots.ends[slot]), scheduler.finish, job, job.turn)
+        self._clock.run(end, scheduler.dispatch)
+        self._sample(start, end - start)
+        if self._plan.keeper == "nobody":
+            return
+        if start >= self._plan_at:
+            self._plan_at = start + PLAN_SECONDS
+            slots.plan_intervals()
+        pauses = slots.begin_saves(start, end)
+        self.accounts.saves += len(pauses)
+        self.accounts.lose(Part.PAUSES, float(pauses.sum()), start)
+        ended, lanes, times = scheduler.network.advance(start, end)
+        fetches = lanes == FETCH_LANE
+        slots.land(ended[~fetches], lanes[~fetches])
+        for slot, at in zip(ended[fetches].tolist(), times[fetches].tolist(), strict=True):
+            scheduler.fetched(scheduler.seated[slot], at)
+
+    def _sample(self, now: float, seconds: float) -> None:
+        hour = self.accounts.hour(now)
+        hour.job_seconds += (self.unfinished - len(self._scheduler.queue)) * seconds
+        for name, campus in self._scheduler.placement.campuses.items():
+            hour.lent[name] = hour.lent.get(name, 0.0) + campus.lent * seconds
+            hour.busy[name] = hour.busy.get(name, 0.0) + (campus.lent - campus.free) * seconds
+
+    def _submit(self) -> None:
+        now = self._clock.now
+        if now < self._scenario.duration:
+            for batch in self._arrivals.due(now, self.unfinished):
+                for task in batch.tasks:
+                    self._scheduler.submit(Account(batch, task, now))
+        self._clock.after(SUBMIT_SECONDS, self._submit)
+
+    def _begin(self, outage: Outage) -> None:
+        self._outages.begin(outage, outage.nodes)
+        self._apply(outage)
+
+    def _end(self, outage: Outage) -> None:
+        self._outages.end(outage)
+        self._apply(outage)
+
+    def _apply(self, outage: Outage) -> None:
+        for name in outage.nodes:
+            host, actions = self._hosts[name], self._outages.actions(name)
+            if actions - {Action.PAUSE}:
+                self._powered_off.add(host)
+                self._stop(host, outage.cause, reset=bool(actions & {Action.KILL, Action.WIPE}))
+                if Action.WIPE in actions:
+                    self._scheduler.wipe(host)
+            elif actions:
+                self._stop(host, "pause", reset=False)
+            else:
+                host.turn += 1
+                delay = self._costs.agent_start if host in self._powered_off else 0.0
+                self._clock.after(delay, self._come_back, host, host.turn)
+
+    def _stop(self, host: Host, cause: str, *, reset: bool) -> None:
+        host.turn += 1
+        self._scheduler.switch(host, on=False)
+        for job in self._jobs_on(host):
+            self._scheduler.interrupt(job, cause)
+        silence = self._chance.uniform(0, BUSY_BEAT_SECONDS) + self._chance.uniform(0, CHECK_SECONDS)
+        delay = RESET_SECONDS if reset else silence + SILENCE_SECONDS + self._plan.patience
+        self._clock.after(delay, self._notice, host, host.turn)
+
+    def _notice(self, host: Host, turn: int) -> None:
+        if turn == host.turn:
+            for job in self._jobs_on(host):
+                self._scheduler.give_up(job)
+            self._scheduler.forget(host)
+
+    def _come_back(self, host: Host, turn: int) -> None:
+        if turn != host.turn or host.is_up:
+            return
+        self._powered_off.discard(host)
+        self._scheduler.switch(host, on=True)
+        for job in self._jobs_on(host):
+            (self._scheduler.wake if job.doing is Part.HOST_PAUSED else self._scheduler.give_up)(job)
+
+    def _jobs_on(self, host: Host) -> list[Job]:
+        return [self._scheduler.seated[slot] for slot in host.slots if slot in self._scheduler.seated]

@@ -1,0 +1,139 @@
+"""The work and the saves of every slot's job, kept in arrays because a week has millions of saves."""
+
+from math import inf
+from random import Random
+
+import numpy as np
+
+from drills.scenario import Scenario
+from drills.simulator.accounts import Account
+from drills.simulator.baselines.intervals import Intervals, save_size
+from drills.simulator.baselines.network import NO_WIRE, SAVE_LANES, Floats, Indices, Network
+from drills.simulator.baselines.plans import Plan
+from drills.simulator.costs import Costs
+
+NO_COPY = -inf
+
+
+class Slots:
+    def __init__(
+        self, scenario: Scenario, plan: Plan, costs: Costs, network: Network, chance: Random
+    ) -> None:
+        count = len(network.left)
+        self._scenario = scenario
+        self._plan = plan
+        self._costs = costs
+        self._network = network
+        self._chance = chance
+        self._intervals = Intervals(scenario, plan, costs)
+        self._prices: Indices = np.zeros(network.shared, np.intp)
+        self._use: Floats = np.zeros(network.shared)
+        self._kind: Indices = np.zeros(count, np.intp)
+        self._tightest: Indices = np.zeros(count, np.intp)
+        self._length, self._memory, self._state, self._working_set, self._change_time = np.zeros((5, count))
+        self._captured = np.zeros(count)  # the work in the last capture
+        self._due = np.full(count, inf)
+        self._since = np.full(count, inf)  # when the last pause ended, or will; infinite unless it runs
+        self._keeps = np.zeros((count, SAVE_LANES), bool)
+        self.ends = np.full(count, inf)  # if nothing more disturbs it
+        self.held = np.full((count, SAVE_LANES), NO_COPY)  # the work in each keeper's copy
+
+    def fill(self, slot: int, account: Account, origin: float) -> None:
+        kind = account.batch.kind
+        self._kind[slot] = self._scenario.jobs.index(kind)
+        self._length[slot], self._state[slot] = account.task.length, account.task.state
+        self._memory[slot], self._captured[slot] = kind.memory, origin or NO_COPY
+        self._working_set[slot], self._change_time[slot] = kind.working_set, kind.change_time
+
+    def keep_at(self, slot: int, lane: int, host: str, keeper: str, held: float) -> None:
+        self._network.connect(slot, lane, host, keeper)
+        self._keeps[slot, lane], self.held[slot, lane] = True, held
+        self._find_tightest(np.array([slot]))
+
+    def drop_keeper(self, slot: int, lane: int) -> None:
+        self._network.routes[slot, lane], self._network.left[slot, lane] = NO_WIRE, 0.0
+        self._keeps[slot, lane], self.held[slot, lane] = False, NO_COPY
+
+    def go(self, slot: int, work: float, now: float) -> None:
+        self._since[slot], self.ends[slot] = now, now + self._length[slot] - work
+        if self._plan.keeper != "nobody":
+            # At a random phase, so that jobs which start together do not save together.
+            self._due[slot] = now + self._chance.random() * self._interval(np.array([slot]))[0]
+
+    def work_at(self, slot: int, now: float) -> float:
+        return float(self._length[slot] - max(0.0, self.ends[slot] - max(now, self._since[slot])))
+
+    def halt(self, slot: int, now: float) -> float:
+        """Returns the part of a pause that was cut short."""
+        unspent = max(0.0, float(self._since[slot]) - now)
+        self._since[slot] = self.ends[slot] = self._due[slot] = inf
+        return unspent
+
+    def begin_saves(self, start: float, end: float) -> Floats:
+        """Returns the pause of each save that begins in this step."""
+        slots = self._admitted(np.flatnonzero(self._due < end))
+        if not len(slots):
+            return np.empty(0)
+        at = np.maximum(self._due[slots], self._since[slots]).clip(min=start)
+        work, state = self._length[slots] - (self.ends[slots] - at), self._state[slots]
+        changed = self._changed(slots, work)
+        costs, disk_rate = self._costs, self._scenario.disk_rate
+        pairs = list(zip(state.tolist(), changed.tolist(), strict=True))
+        pauses = np.array([costs.pause(whole, part) for whole, part in pairs])
+        seals = np.array([costs.seal(whole, part, disk_rate) for whole, part in pairs])
+        self._network.left[slots, :SAVE_LANES] = self._sizes(slots, changed)
+        self._network.begins[slots, :SAVE_LANES] = (at + pauses + seals)[:, None]
+        self._captured[slots], self._since[slots] = work, at + pauses
+        self._due[slots] = at + self._interval(slots)
+        self.ends[slots] += pauses
+        return pauses
+
+    def land(self, slots: Indices, lanes: Indices) -> None:
+        self.held[slots, lanes] = self._captured[slots]
+
+    def plan_intervals(self) -> None:
+        slots, kinds, shared = (
+            np.flatnonzero(self._keeps.any(axis=1)),
+            len(self._scenario.jobs),
+            len(self._use),
+        )
+        cells = self._shared_wires(slots) * kinds + self._kind[slots, None]
+        flows = np.bincount(cells.ravel(), minlength=shared * kinds).reshape(shared, kinds).astype(float)
+        self._prices, self._use = self._intervals.prices(flows, self._network.budgets[:shared])
+        self._find_tightest(slots)
+
+    def _admitted(self, due: Indices) -> Indices:
+        """Those that have waited longest go first. A save waits before its capture, so that it is fresh."""
+        network = self._network
+        due = due[~network.left[due].any(axis=1)]
+        if not len(due):
+            return due
+        room = network.budgets[: network.shared] * self._plan.queue_seconds - network.queued()
+        due = due[room[self._tightest[due]] > 0]
+        due = due[np.lexsort((self._due[due], self._tightest[due]))]
+        work = self._length[due] - (self.ends[due] - self._due[due])
+        wires, sizes = self._tightest[due], self._sizes(due, self._changed(due, work)).max(axis=1)
+        before = sizes.cumsum() - sizes
+        admitted: Indices = due[before - before[wires.searchsorted(wires)] < room[wires]]
+        return admitted
+
+    def _changed(self, slots: Indices, work: Floats) -> Floats:
+        base = self._captured[slots]
+        delta = self._working_set[slots] * -np.expm1((base - work) / self._change_time[slots])
+        return np.where(base == NO_COPY, self._state[slots], delta.clip(min=1.0))
+
+    def _sizes(self, slots: Indices, changed: Floats) -> Floats:
+        state = self._state[slots]
+        size = save_size(self._plan, self._memory[slots], state, changed)
+        return np.where(self.held[slots] == NO_COPY, state[:, None], size[:, None]) * self._keeps[slots]
+
+    def _interval(self, slots: Indices) -> Floats:
+        return self._intervals.seconds[self._kind[slots], self._prices[self._tightest[slots]]]
+
+    def _shared_wires(self, slots: Indices) -> Indices:
+        routes = np.hstack(list(self._network.routes[slots, :SAVE_LANES].swapaxes(0, 1)))
+        return np.where(routes < self._network.shared, routes, NO_WIRE)
+
+    def _find_tightest(self, slots: Indices) -> None:
+        wires = self._shared_wires(slots)
+        self._tightest[slots] = wires[np.arange(len(slots)), self._use[wires].argmax(axis=1)]
