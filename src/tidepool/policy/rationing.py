@@ -67,6 +67,11 @@ class Rationing(Generic[Cargo]):
         self._set_rate(flow, rate)
         return True
 
+    def keep_free(self, flow: Flow[Cargo], rate: int) -> None:
+        """Grant that rate to nothing else as it comes free, until the flow is closed. It carries nothing."""
+        flow.fixed, flow.size = True, 0
+        self._set_rate(flow, rate)
+
     def close(self, flow: Flow[Cargo]) -> None:
         flow.closed = True
         for link in flow.links:

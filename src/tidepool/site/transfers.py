@@ -22,6 +22,7 @@ SHUN_SECONDS = {
 BREAKS_FORGIVEN = 2  # a broken transfer resumes, so the same pair is worth another try
 OVERDUE_SECONDS = 1.0
 REPEAT_SECONDS = 30.0
+KEPT_ROOM = ""  # stands among the guests' ids
 
 
 @dataclass(slots=True, eq=False)
@@ -46,6 +47,7 @@ class Transfers:
         self._breaks: dict[JobId, int] = {}
         self._busy: dict[JobId, tuple[int, float]] = {}  # refusals by another campus, and when to ask again
         self._guests: dict[str, tuple[Flow[Cargo], float]] = {}
+        self._refused: dict[JobId, tuple[float, float]] = {}  # guests: since when, and when that lapses
         self._reserved: dict[Job, Flow[Cargo]] = {}
         self._id_prefix = f"{desk.random.getrandbits(48):x}"
         self._numbers = count()
@@ -148,16 +150,33 @@ class Transfers:
         else:
             source, target = self._desk.named((order.source.name, order.target.name))
             flow = Flow[Cargo](None, _home_links(source, target), order.size, Worth.RESTORE, self._desk.now)
-            if not self._rationing.admit(flow, order.rate):
+            if not self._admit_in_turn(flow, order):
                 return False
         self._guests[order.id] = (flow, self._desk.now + LEASE_SECONDS)
         return True
+
+    def _admit_in_turn(self, flow: Flow[Cargo], order: Transfer) -> bool:
+        """Guests do not queue, so room is kept for the job that has been refused longest, or it may starve."""
+        now, refused = self._desk.now, self._refused
+        is_first = next(iter(refused), None) == order.job
+        if is_first:
+            self.dismiss_guest(KEPT_ROOM)
+        if self._rationing.admit(flow, order.rate):
+            refused.pop(order.job, None)
+            return True
+        since = refused.get(order.job, (now, now))[0]
+        refused[order.job] = (since, now + LEASE_SECONDS)
+        if is_first and now > since + LEASE_SECONDS:
+            self._rationing.keep_free(flow, order.rate)
+            self._guests[KEPT_ROOM] = (flow, now + LEASE_SECONDS)
+        return False
 
     def dismiss_guest(self, transfer_id: str) -> None:
         if guest := self._guests.pop(transfer_id, None):
             self._rationing.close(guest[0])
 
     def dismiss_lapsed_guests(self) -> None:
+        self._refused = {job: times for job, times in self._refused.items() if times[1] >= self._desk.now}
         for transfer_id in [key for key, (_, until) in self._guests.items() if until < self._desk.now]:
             self.dismiss_guest(transfer_id)
 
