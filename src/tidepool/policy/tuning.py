@@ -21,6 +21,7 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
 
     # Doubting oneself
     settle_seconds: float = 6.0  # silence counts for nothing this long after a start, a lag or a late host
+    straggler_seconds: float = 45.0  # a host may need this long to find a controller after an outage
     cut_off_seconds: float = 300.0  # how long a campus that is wholly out of touch keeps its jobs
 
     # Moving

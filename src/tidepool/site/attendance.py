@@ -30,6 +30,7 @@ class Attendance:
         desk = self._desk
         self._doubted_at = desk.now
         desk.settled_at = desk.now + desk.tuning.settle_seconds
+        desk.stragglers_until = desk.now + desk.tuning.straggler_seconds
         if not any(lab.in_touch for lab in desk.fleet.home_labs):
             desk.cut_off_until = desk.now + desk.tuning.cut_off_seconds
 

@@ -34,6 +34,9 @@ class Desk:
         self.present: dict[JobId, dict[Host, None]] = {}  # the hosts that have a holding of each job
         self.watchers: dict[Host, dict[Job, None]] = {}
         self.settled_at = now  # until then, a host's silence proves nothing
+        self.stragglers_until = (
+            -inf
+        )  # until then, a runner that was silent while it settled may be on its way
         self.cut_off_until = -inf  # until then, no silent runner is replaced for good
 
         self.to_hosts: list[tuple[HostName, JobOrder]] = []

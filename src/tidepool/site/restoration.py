@@ -140,7 +140,7 @@ class Restoration:
         elif (
             lost is None
             or certain
-            or instance.phase is Phase.FINISHING
+            or (instance.phase is Phase.FINISHING and not self._may_be_straggling(job, lost))
             or self._may_take_over(job, lost, job.trial_started_at)
         ):
             self._claim(job, host, instance, lost, on_trial=False)
@@ -156,7 +156,15 @@ class Restoration:
         at = max(counted_from + unsaved, desk.cut_off_until, desk.settled_at)
         if desk.now < at:
             desk.wake(job, at)
-        return desk.now >= at
+        return desk.now >= at and not self._may_be_straggling(job, lost)
+
+    def _may_be_straggling(self, job: Job, lost: Host) -> bool:
+        """After a long outage of the servers hosts try only now and then, so some come back late."""
+        desk = self._desk
+        straggling = lost.since <= desk.settled_at and desk.now < desk.stragglers_until
+        if straggling:
+            desk.wake(job, desk.stragglers_until)
+        return straggling
 
     def _claim(
         self,
