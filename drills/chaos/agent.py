@@ -23,6 +23,7 @@ from tidepool.model.host_messages import (
     TransferFailed,
     Vitals,
 )
+from tidepool.model.job import Stamp
 
 if TYPE_CHECKING:
     from drills.chaos.machine import Machine
@@ -51,12 +52,14 @@ class Agent:
     def obey(self, order: JobOrder) -> None:
         if isinstance(order, News | Prepare) and order.record:
             self.world.oracle.shown(order.record)
-        if isinstance(order, News) and (
-            not self.known.stamp or order.stamp.sequence > self.known.stamp.sequence
-        ):
-            self.known = replace(self.known, stamp=order.stamp)
+        if isinstance(order, News):
+            self.witness(order.stamp)
         if not isinstance(order, ShareInputs | AskTail):
             self.tell(order)
+
+    def witness(self, stamp: Stamp | None) -> None:
+        if stamp and (self.known.stamp is None or stamp.sequence > self.known.stamp.sequence):
+            self.known = replace(self.known, stamp=stamp)
 
     def tell(self, event: events.Event) -> None:
         for effect in self.core.handle(event, self.process.now):

@@ -68,7 +68,7 @@ def unrepaired(world: World, users: Users) -> list[str]:
         if record.state is JobState.HELD and record.checkpoint:
             key = (record.id, record.checkpoint)
             keepers = [
-                machine for machine in usable if key in machine.disk.synced
+                machine for machine in usable if key in machine.disk.written
             ]  # rot shows only when read
             if len({machine.desktop.lab for machine in keepers}) == 1:
                 found.append(f"{record.id} has copies only on {[machine.node for machine in keepers]}")

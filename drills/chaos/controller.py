@@ -49,7 +49,7 @@ class Controller:
         now, node = self.process.now, end.peer.process.node
         if isinstance(message, Hello):
             desktop = self._world.machines[node].desktop
-            self.core.host_connected(end, desktop.name, desktop.campus, node, message, now)
+            self.core.host_connected(end, desktop.name, desktop.campus, node, message, now, desktop.lab)
         else:
             self.core.from_host(end, message, now)
         self._stir()

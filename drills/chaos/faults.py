@@ -63,6 +63,7 @@ class Faults:
 
     def stop(self) -> None:
         self._world.log("** the faults stop")
+        self._world.oracle.faults_stopped_at = self._world.clock.now
         for token in list(self._repairs):
             self._repair(token)
 

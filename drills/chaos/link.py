@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from drills.chaos.network import End
 from drills.chaos.process import Reply, sleep
+from tidepool.host.core import events
 from tidepool.host.link import ASK_BROKERS_EVERY_SECONDS, NEEDS_PERSON_SECONDS, Reception
 from tidepool.host.pulse import OWN_PAUSE_SECONDS, WELCOME_SECONDS
 from tidepool.model.host_messages import (
@@ -119,6 +120,8 @@ class Visit:
     def _hear(self, message: ToHost) -> None:
         agent = self._agent
         if isinstance(message, TurnAway):
+            if message.revoked:
+                agent.tell(events.Revoked())
             self.parting.give(message)
             self.end.close()
         elif isinstance(message, Welcome):
@@ -126,6 +129,7 @@ class Visit:
                 agent.world.note("a host refused an older generation", agent.machine.node)
                 return self.end.close()
             agent.known = replace(agent.known, generation=message.generation, controllers=message.controllers)
+            agent.witness(message.stamp)
             if not self.is_served:
                 self.is_served, self._deadline = True, None
                 self._beat(self._beats)

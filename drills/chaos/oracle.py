@@ -5,11 +5,13 @@ It believes no report. It knows what is on every disk, and what every instance b
 
 from collections import defaultdict
 from collections.abc import Mapping
+from math import inf
 from typing import TYPE_CHECKING
 
 import msgspec
 
 from drills.chaos.disk import Key
+from drills.chaos.layout import Desktop
 from drills.chaos.program import Lines, Run, State, digest_of
 from drills.chaos.verdict import require
 from tidepool.model.fleet import HostState
@@ -24,6 +26,8 @@ if TYPE_CHECKING:
     from drills.chaos.world import World
 
 ALL_COPIES_GONE = "Every copy of checkpoint"
+WAITS_FOR_SLOT = "Waiting for a free slot"
+SHUNNED_SECONDS = 70.0
 _decode_record = msgspec.msgpack.Decoder(JobRecord | None).decode
 
 
@@ -34,7 +38,10 @@ class Oracle:
         self.hosts_are_sound = False  # only servers fail, so nothing may interrupt a job
         self.ledger_went_back = False  # no promise can outlast that, and the broker must halt instead
         self.stopped_by_owner: set[JobId] = set()
+        self.faults_stopped_at = inf
         self._world = world
+        self._labels: dict[JobId, set[str]] = {}
+        self._changed_at: dict[JobId, float] = {}
         self._captures: dict[Key, tuple[Run, State]] = {}
         self._damaged: set[tuple[str, Key]] = set()  # had been whole and synced there
         self._dropped: set[Key] = set()
@@ -65,6 +72,7 @@ class Oracle:
             if key.startswith("job/") and value and (new := _decode_record(value)):
                 self._world.log("ledger", new)
                 old, self.records[new.id] = self.records.get(new.id), new
+                self._changed_at[new.id] = self._world.clock.now
                 if not self.ledger_went_back:
                     self._check_change(
                         old or JobRecord(new.id, new.user, -1, JobState.QUEUED, new.needs), new
@@ -87,7 +95,7 @@ class Oracle:
         )
 
     def preparing(self, run: Run, order: Prepare) -> None:
-        self.runs[run.ticket] = run
+        self.runs[run.ticket], self._labels[run.job] = run, set(order.spec.labels)
         offer = run.machine.desktop.offer
         suits = order.spec.architecture == offer.architecture and set(order.spec.labels) <= set(offer.labels)
         self._require(
@@ -131,7 +139,12 @@ class Oracle:
 
     def removing(self, run: Run) -> None:
         runner = self.records[run.job].runner
-        if run.is_executing and not run.mishap and runner and runner.ticket == run.ticket:
+        if (
+            run.is_executing
+            and not (run.mishap or run.machine.is_revoked)
+            and runner
+            and runner.ticket == run.ticket
+        ):
             rotten = any(
                 host == run.machine.desktop.name and key[0] == run.job for host, key in self._damaged
             )
@@ -215,6 +228,17 @@ class Oracle:
             )
         if placement == new.runner:
             self._runners.add((job, placement.epoch))
+            if not old.epoch:
+                self._check_no_restore_waits(new, run.machine.desktop)
+
+    def _check_no_restore_waits(self, new: JobRecord, host: Desktop) -> None:
+        """Only once no host can still be shunned for a fault."""
+        now = self._world.clock.now
+        for other in self.records.values() if now > self.faults_stopped_at + SHUNNED_SECONDS else ():
+            waits = other.reason.startswith(WAITS_FOR_SLOT) and now > self._changed_at[other.id] + 5.0
+            fits = waits and other.needs.within(new.needs) and self._labels[other.id] <= set(host.labels)
+            passed_over = fits and host.dialable and not other.faults and other.campus == host.campus
+            require(not passed_over, "rule 13", f"{new.id} got a slot while {other.id} waited to be restored")
 
     def _check_close(self, old: JobRecord, new: JobRecord, run: Run) -> None:
         job, fate = new.id, run.fate
