@@ -21,7 +21,7 @@ def check_standard(
     job: str, kind: JobClass, task: Task, folder: Path, instances: list[Json], cutoff: float
 ) -> Answer:
     """`folder` has `stdout` and `results/`. Work that was done after `cutoff` is not counted."""
-    lines, chain = _unbroken((folder / "stdout").read_text(errors="replace"))
+    lines, chain = unbroken((folder / "stdout").read_text(errors="replace"))
     resumed_from = {each["epoch"]: each["resumed_from"] for each in instances if not each["on_trial"]}
     starts: dict[int, float] = {}
     done = in_time = 0
@@ -62,7 +62,7 @@ def check_program(job: str, kind: JobClass, folder: Path) -> Answer:
     return Answer(job, "")
 
 
-def _unbroken(output: str) -> tuple[list[dict[str, str]], str]:
+def unbroken(output: str) -> tuple[list[dict[str, str]], str]:
     """Each line's facts, and the head of the chain."""
     lines, chain = [], ""
     for number, line in enumerate(output.splitlines(keepends=True), 1):

@@ -1,0 +1,237 @@
+"""Imitated hosts, thousands to a process.
+
+Each enrols for itself, and has the product's own core, heartbeats and TLS connection. Only the work is
+imitated: a job prints nothing and never ends, unless it is BRIEF, and a transfer is a wait at the granted
+rate at both ends.
+"""
+
+import asyncio
+import gc
+import secrets
+import time
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AsyncExitStack, closing
+from math import inf
+from pathlib import Path
+from typing import BinaryIO, Literal
+
+import aiohttp
+import msgspec
+import uvloop
+from msgspec import Struct
+
+from tidepool.client.config import ClientConfig
+from tidepool.client.transport import Transport
+from tidepool.host.core import HostCore, effects, events
+from tidepool.host.link import Link
+from tidepool.host.memory import Memory
+from tidepool.model.fleet import Offer
+from tidepool.model.host_messages import (
+    AskTail,
+    Hello,
+    Holding,
+    JobOrder,
+    News,
+    Prepare,
+    ShareInputs,
+    Transfer,
+    TransferFailed,
+    Vitals,
+    Welcome,
+)
+from tidepool.model.ids import Address, HostName, JobId, LabName, Ticket
+from tidepool.model.job import Cause, Checkpoint, Ending, Outcome, Output, Proposal
+from tidepool.model.spec import GIB, Resources
+from tidepool.net.doorway import MAX_WAITING
+from tidepool.net.http import client_session
+from tidepool.net.tls import Credentials, client_context
+from tidepool.node.authority import new_key, public_key_of
+from tidepool.node.enrolment import ENROL_PATH, Enrolled, EnrolRequest
+from tidepool.node.tokens import JoinToken
+
+STATE_BYTES, DELTA_BYTES = 32 << 20, 2 << 20
+PAUSE_SECONDS, SEAL_SECONDS, PREPARE_SECONDS, STEP_SECONDS = 0.015, 0.05, 0.15, 0.1
+LENT = Resources(2 * GIB, 50 * GIB, 1)
+RARE_LABEL = "rare"
+BRIEF = ("brief",)  # the command of a job that succeeds at once
+ENROLMENTS_AT_ONCE = 4
+
+
+class LabOrder(Struct, frozen=True):
+    name: LabName
+    hosts: int
+    ip: str  # its hosts dial from it, and share one port on it for the controller's probe
+    token: str
+    controller: Address  # its hosts remember it, as any that has been in the pool before would
+    has_rare_host: bool
+
+
+class Sighting(Struct, frozen=True, array_like=True):
+    """One line of a process's log: an instance started from a checkpoint, or its runner heard of a save."""
+
+    kind: Literal["start", "save"]
+    at: float  # Unix time
+    host: HostName
+    job: JobId
+    epoch: int
+    checkpoint: int
+
+
+class ImitatedHost:
+    def __init__(
+        self,
+        core: HostCore,
+        port: int,
+        http: aiohttp.ClientSession,
+        memory: Memory,
+        brokers: Sequence[Address],
+        log: BinaryIO,
+    ) -> None:
+        self.link = Link(http, memory, brokers, self)
+        self._core = core
+        self._port = port
+        self._memory = memory
+        self._log = log
+        self._later = asyncio.get_running_loop().call_later
+        self._candidates: dict[Ticket, Prepare] = {}
+        self._copies: set[tuple[JobId, Checkpoint]] = set()
+        self._proposed: Checkpoint | None = None
+        self._transfers: dict[str, asyncio.TimerHandle] = {}
+        self._wake_at = inf
+
+    @property
+    def is_busy(self) -> bool:
+        return self._core.is_busy
+
+    def hello(self) -> Hello:
+        known = self._memory.known
+        return self._core.hello(self._port, known.generation, known.stamp, time.monotonic())
+
+    def obey(self, order: JobOrder) -> None:
+        if isinstance(order, News):
+            self._memory.witness(order.stamp)
+            if self._proposed and order.record and order.record.checkpoint == self._proposed:
+                self._note("save", order.job, self._proposed.epoch, self._proposed.number)
+                self._proposed = None
+        if not isinstance(order, ShareInputs | AskTail):
+            self._tell(order)
+
+    def stand_down(self) -> None:
+        self._tell(events.Revoked())
+
+    def _tell(self, event: events.Event) -> None:
+        now = time.monotonic()
+        for effect in self._core.handle(event, now):
+            self._imitate(effect)
+        if self._core.next_wake < self._wake_at:
+            self._wake_at = self._core.next_wake
+            self._later(max(self._wake_at - now, 0.001), self._wake, self._wake_at)
+
+    def _wake(self, wanted_at: float) -> None:
+        if wanted_at == self._wake_at:
+            self._wake_at = inf
+            self._tell(events.Wake())
+
+    def _imitate(self, effect: effects.Effect) -> None:
+        match effect:
+            case Holding() | Vitals() | TransferFailed():
+                self.link.send(effect)
+            case effects.MakeCandidate(job, ticket, order):
+                self._candidates[ticket] = order
+                self._later(PREPARE_SECONDS, self._tell, events.Prepared(job, ticket))
+            case effects.Start(_, ticket, epoch):
+                self._start(self._candidates.pop(ticket), ticket, epoch)
+            case effects.UploadEnd(job, ticket, _, outcome):
+                self._later(0, self._tell, events.EndUploaded(job, ticket, Ending(outcome, Output())))
+            case effects.SetDue(job, ticket):
+                self._later(STEP_SECONDS, self._tell, events.SafePoint(job, ticket))
+            case effects.Capture():
+                self._later(PAUSE_SECONDS + SEAL_SECONDS, self._capture, effect)
+            case effects.SendCopy(order) | effects.ReceiveCopy(order):
+                has_base = isinstance(effect, effects.SendCopy) or self._has_copy_of(order.job)
+                size = DELTA_BYTES if has_base and order.checkpoint.number > 1 else STATE_BYTES
+                self._transfers[order.id] = self._later(size / order.rate, self._land, order, size)
+            case effects.CancelTransfer():
+                if transfer := self._transfers.pop(effect.id, None):
+                    transfer.cancel()
+            case effects.DropCopy(job, checkpoint):
+                self._copies.discard((job, checkpoint))
+
+    def _start(self, order: Prepare, ticket: Ticket, epoch: int) -> None:
+        if order.spec.command == BRIEF:
+            self._later(0, self._tell, events.Stopped(order.job, ticket, Outcome(Cause.EXITED, 0)))
+        else:
+            origin = order.record.checkpoint
+            self._note("start", order.job, epoch, origin.number if origin else 0)
+
+    def _has_copy_of(self, job: JobId) -> bool:
+        return any(kept == job for kept, _ in self._copies)
+
+    def _capture(self, order: effects.Capture) -> None:
+        checkpoint = self._proposed = Checkpoint(order.epoch, order.number, secrets.token_hex(32))
+        changed = DELTA_BYTES if order.base else STATE_BYTES
+        proposal = Proposal(checkpoint, Output(), (), STATE_BYTES, changed, PAUSE_SECONDS, order.ran_seconds)
+        self._tell(
+            events.Captured(order.job, order.ticket, proposal, self._keep(order.job, checkpoint, changed))
+        )
+
+    def _land(self, order: Transfer, size: int) -> None:
+        del self._transfers[order.id]
+        copy = self._keep(order.job, order.checkpoint, size) if order.target.name == self._core.name else None
+        self._tell(events.TransferEnded(order.job, order.id, None, copy))
+
+    def _keep(self, job: JobId, checkpoint: Checkpoint, added: int) -> events.Copy:
+        self._copies.add((job, checkpoint))
+        return events.Copy(checkpoint, STATE_BYTES, added)
+
+    def _note(self, kind: Literal["start", "save"], job: JobId, epoch: int, checkpoint: int) -> None:
+        sighting = Sighting(kind, time.time(), self._core.name, job, epoch, checkpoint)
+        self._log.write(msgspec.json.encode(sighting) + b"\n")
+
+
+def imitate(labs: Sequence[LabOrder], folder: Path, log: Path) -> None:
+    """Enrols the labs' hosts, and runs them until this process is killed."""
+    gc.disable()  # one pass over thousands of hosts would delay all their beats at once
+    folder.mkdir()
+    enrolled = [(lab, _enrol(lab, folder)) for lab in labs]
+    with log.open("ab", buffering=0) as file:
+        uvloop.run(_run(enrolled, folder, file))
+
+
+def _enrol(lab: LabOrder, folder: Path) -> dict[HostName, Credentials]:
+    token, authority = JoinToken.decode(lab.token), folder / "ca.pem"
+    authority.write_text(token.authority_pem)
+
+    def enrol(name: HostName) -> Credentials:
+        key, pem = new_key(), folder / f"{name}.pem"
+        request = msgspec.json.encode(EnrolRequest(name, public_key_of(key)))
+        answer = msgspec.json.decode(transport.request("POST", ENROL_PATH, request).body, type=Enrolled)
+        pem.write_text(answer.certificate + key)
+        return Credentials(authority, pem, pem)
+
+    names = [f"{lab.name}-host{number}" for number in range(1, lab.hosts + 1)]
+    transport = Transport(ClientConfig(token.brokers, token.secret, token.authority_pem))
+    with closing(transport), ThreadPoolExecutor(ENROLMENTS_AT_ONCE) as threads:
+        return dict(zip(names, threads.map(enrol, names), strict=True))
+
+
+async def _run(labs: list[tuple[LabOrder, dict[HostName, Credentials]]], folder: Path, log: BinaryIO) -> None:
+    loop, hosts = asyncio.get_running_loop(), []
+    async with AsyncExitStack() as stack:
+        for lab, members in labs:
+            listener = await loop.create_server(asyncio.Protocol, lab.ip, 0, backlog=MAX_WAITING)
+            port, brokers = listener.sockets[0].getsockname()[1], JoinToken.decode(lab.token).brokers
+            for index, (name, credentials) in enumerate(members.items()):
+                labels = (RARE_LABEL,) if lab.has_rare_host and index == 0 else ()
+                core = HostCore(
+                    name, secrets.token_hex(8), Offer(1, LENT, "x86_64", labels), time.monotonic()
+                )
+                http = await stack.enter_async_context(client_session(client_context(credentials), lab.ip))
+                memory = Memory(folder / name)
+                memory.accept(Welcome(0, (lab.controller,), brokers))
+                hosts.append(ImitatedHost(core, port, http, memory, brokers, log))
+        async with asyncio.TaskGroup() as group:
+            for host in hosts:
+                group.create_task(host.link.keep_connected())
+                await asyncio.sleep(0)
