@@ -32,8 +32,9 @@ log = logging.getLogger(__name__)
 
 
 async def serve_site(leadership: Leadership, request: web.Request) -> web.StreamResponse:
-    name = require_member(request, Role.SITE).name
-    reign = leadership.reign()
+    peer = require_member(request, Role.SITE)
+    name, reign = peer.name, leadership.reign()
+    await reign.call(lambda core: core.sites.recognise(name, peer.campus))
     await reign.call(lambda core: core.members.require(name, Role.SITE))
     async with accept(request, FromSite, LARGE_FRAME_BYTES) as channel:
         await _Link(reign, channel).run()

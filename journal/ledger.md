@@ -1,0 +1,44 @@
+# The ledger
+
+Figures are from one shared 32-core machine on loopback, where a sync takes 0.2 to 0.3 ms. They are short runs, so gaps
+under 30% are noise. [old-disks.md](old-disks.md) covers what happens when a member restarts.
+
+## Which store, and which client
+The pool needs a replicated compare-and-set, and we write no consensus. etcd is packaged by Debian and fails over in one
+or two seconds. A lone broker should need nothing installed, so SQLite sits behind the same interface and the same tests.
+
+| Transactions a second, three members | 1 put | 1 put, 32 writers | 1,000 puts | Read 200,000 | TLS |
+|---|---|---|---|---|---|
+| JSON gateway, mutual TLS, etcd 3.4.23 | 535 | 3,536 | 18 | 2.7 s | Yes |
+| The same, 3.5.16 | 788 | 6,420 | 34 | 1.7 s | Yes |
+| aetcd 1.0.0 | 650 | 3,947 | 53 | 1.3 s | No |
+| etcd-client-py 0.5.1 | 510 | 656 | 65 | 0.9 s | No |
+| SQLite, one copy | 4,692 | | 141 | 0.22 s | |
+
+The gRPC clients are faster on batches, but neither does TLS. So we wrote a thin client for the gateway.
+
+## Who leads
+- *A lease* is the usual answer. On 3.4 a paused etcd leader that woke revoked a lease that was being renewed, in 2 of 9
+  trials, and every election restarts each lease's time.
+- *Follow etcd's own leader* needs no heartbeat, but cannot see a broker that hangs while its member lives.
+- *A compared term* was chosen. Each write compares the term and a count, so a repeat finds that it was applied and a late
+  copy does nothing. The leader rewrites a key five times a second, as a hint only. A follower takes over after 1.5 s
+  without a change, and only after seven prompt reads in a row, so neither an election nor its own pause looks like a death.
+
+With no deadline, a write sent just after its member was paused hung for 7 s. One short deadline would starve a slow disk.
+So the client asks the next member after 0.25 s and leaves the first attempt open, which the count makes safe.
+
+With the leader killed or paused under load, submissions stopped for 1.5 to 4.0 s in twenty trials. With 50,000 jobs in the
+ledger the range was 2.8 to 7.5 s, because the new leader reads everything first: 100,000 records took 1.7 s to read and
+1.0 s to build. Pages of 2,000 took 2.6 s, so a page now grows to 10,000 records or 4 MiB. Followers could keep a copy warm
+with a watch, which would remove the read. That is not built.
+
+## Two brokers stay on SQLite
+Two etcd members stop when either does, which is worse than one broker. So the ledger moves only when a third is running.
+
+## Speed
+The aim was 1,000 submissions a second from one client and 3,000 from many. On the busy machine SQLite gave 305 to 380 and
+1,900 to 2,300. We guessed that the hop to SQLite's thread was the cost. Committing on the event loop gave 306 to 393 and
+2,360 to 2,540, which does not pay for letting a slow disk stall heartbeats. One client that only reads gets 700 a second,
+so most of the time goes on HTTP, TLS and waking processes. etcd gave 75 and 870 to 980: each commit is two writes, and a
+request may be forwarded. An array is one record, so a sweep does not meet these limits.
