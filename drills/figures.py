@@ -1,7 +1,5 @@
 """The figures of a run, worked out from its record alone."""
 
-import bisect
-import heapq
 import itertools
 import math
 from collections import defaultdict
@@ -10,6 +8,7 @@ from dataclasses import dataclass, field
 from msgspec import Struct
 
 from drills import record
+from drills.eligibility import Life, eligible_times
 from drills.record import Event, Json, only
 from drills.scenario import Action
 
@@ -137,23 +136,11 @@ def _jobs(events: list[Event]) -> dict[str, _Job]:
 
 
 def _mark_eligible(jobs: list[_Job], lent: list[record.Lent]) -> None:
-    """A job is eligible once it starts, or is next in line while a slot is free. The line is in the order in
-    which the jobs did start."""
-    moments = {time for job in jobs for time in (job.submitted, job.started, job.ended) if time < math.inf}
-    arriving = sorted(enumerate(jobs), key=lambda pair: -pair[1].submitted)
-    line: list[tuple[float, int]] = []
-    claims: list[float] = []  # when each eligible job gives up its slot
-    for now in sorted(moments | {change.at for change in lent}):
-        slots = lent[max(0, bisect.bisect_right(lent, now, key=lambda change: change.at) - 1)].slots
-        while arriving and arriving[-1][1].submitted <= now:
-            index, job = arriving.pop()
-            heapq.heappush(line, (job.started, index))
-        while claims and claims[0] <= now:
-            heapq.heappop(claims)
-        while line and (line[0][0] <= now or len(claims) < slots):
-            job = jobs[heapq.heappop(line)[1]]
-            job.eligible = now
-            heapq.heappush(claims, job.ended)
+    lives = [Life(job.submitted, job.started, job.ended) for job in jobs]
+    for job, at in zip(
+        jobs, eligible_times(lives, [(change.at, change.slots) for change in lent]), strict=True
+    ):
+        job.eligible = at
 
 
 def _problems(jobs: dict[str, _Job], events: list[Event]) -> list[str]:

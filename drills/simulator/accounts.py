@@ -23,6 +23,7 @@ class Account:
     batch: Batch
     task: Task
     submitted_at: float
+    started_at: float | None = None
     eligible_at: float | None = None
     finished_at: float | None = None
     kept: float = 0.0  # seconds of work; brought up to date when a run stops or is cut short

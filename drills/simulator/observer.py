@@ -1,5 +1,6 @@
 """Watches the records that the broker commits, and books each job's time. It also checks rule 3 and P2."""
 
+from collections.abc import Iterator
 from math import inf
 
 from drills.simulator.accounts import Account, Accounts, Part, Restore
@@ -11,7 +12,6 @@ class Observer:
     def __init__(self, accounts: Accounts, desktops: dict[str, Desktop], runs: dict[str, Run]) -> None:
         self.records: dict[str, JobRecord] = {}  # of unfinished jobs that have left the queue
         self.finished = 0
-        self.slot_free_since = 0.0
         self._accounts = accounts
         self._desktops = desktops
         self._runs = runs
@@ -19,18 +19,15 @@ class Observer:
         self._stranded_since: dict[str, float] = {}
         self._stranded_seconds: dict[str, float] = {}
         self._exposed: dict[str, tuple[str, float]] = {}
-        self._last_dispatch = 0.0
+        self._dispatched_at: dict[str, float] = {}
 
     def take(self, record: JobRecord, account: Account, now: float) -> None:
         old = self.records.get(record.id)
         if account.finished_at is not None or (old and record.version <= old.version):
             return
         self.records[record.id] = record
-        if account.eligible_at is None:
-            account.eligible_at = min(
-                now, max(account.submitted_at, self._last_dispatch, self.slot_free_since)
-            )
-            self._last_dispatch = now
+        if old is None:
+            self._dispatched_at[record.id] = now
         if record.state is JobState.STRANDED:
             self._stranded_since.setdefault(record.id, now)
         elif (since := self._stranded_since.pop(record.id, None)) is not None:
@@ -54,20 +51,31 @@ class Observer:
 
     def book_running(self, now: float) -> None:
         for run in self._official.values():
-            run.account.kept = run.work_at(now)
+            is_alive = run.stopped_at == inf or run.stopped_by[0] == "pause"
+            saved = self.records[run.job].saved
+            run.account.kept = (
+                run.work_at(now) if is_alive else float(saved.checkpoint.root) if saved else 0.0
+            )
             self._book_pauses(run, now)
+
+    def running_on(self) -> Iterator[str]:
+        """The campus of each job that is getting on with its work, as the runner or on trial."""
+        for record in self.records.values():
+            placement = record.trial or record.runner
+            if placement and (desktop := self._desktops[placement.host]).connected and desktop.runs:
+                yield desktop.campus
 
     def _is_safe(self, record: JobRecord) -> bool:
         runner = record.trial or record.runner
         if runner is None or not self._desktops[runner.host].connected:
             return False
         holders = (self._desktops[name] for name in record.holders if name != runner.host)
-        return len({holder.lab for holder in holders if holder.connected}) >= 2
+        return len({holder.lab for holder in holders if holder.connected and _has(holder, record)}) >= 2
 
     def _saved(self, record: JobRecord, now: float) -> None:
         self._accounts.saves += 1
         holders = [self._desktops[name] for name in record.holders]
-        labs = {holder.lab for holder in holders if record.checkpoint in holder.disk.get(record.id, ())}
+        labs = {holder.lab for holder in holders if _has(holder, record)}
         assert len(labs) >= 2, f"{record} is saved without copies in two labs"
         self._book_pauses(self._official[record.id], now)
 
@@ -82,7 +90,8 @@ class Observer:
         accounts, old, started_at = self._accounts, self._official.get(record.id), min(run.started_at, now)
         self._official[record.id] = run
         if old is None:
-            accounts.lose(Part.ENDS, started_at - (run.account.eligible_at or 0.0), now)
+            run.account.started_at = started_at
+            accounts.lose(Part.ENDS, started_at - self._dispatched_at.pop(record.id), now)
             return
         self._book_pauses(old, now)
         redone = old.work_at(now) - run.origin
@@ -110,3 +119,7 @@ class Observer:
         account.finished_at, account.kept = now, account.task.length
         self.finished += 1
         del self.records[record.id], self._runs[run.ticket]
+
+
+def _has(desktop: Desktop, record: JobRecord) -> bool:
+    return record.checkpoint in desktop.disk.get(record.id, ())

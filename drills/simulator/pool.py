@@ -1,8 +1,11 @@
 """Runs a scenario on the product's cores. Heartbeats are not sent: silence is noticed when it would be."""
 
+from collections import Counter
+from math import inf
 from random import Random
 from typing import cast
 
+from drills.eligibility import Life, eligible_times
 from drills.scenario import Action, Scenario
 from drills.simulator.accounts import Account, Accounts
 from drills.simulator.clock import Clock
@@ -32,7 +35,7 @@ from tidepool.policy.liveness import CHECK_SECONDS
 from tidepool.policy.tuning import Tuning
 from tidepool.site.fleet import Host
 
-SAMPLE_SECONDS = 10.0
+SAMPLE_SECONDS = 30.0
 POWER_OFF_HOSTS = 20  # an outage of this many at once is followed up by itself
 
 
@@ -57,6 +60,9 @@ class Pool:
             if node.lab
         }
         self._turns = dict.fromkeys(self._desktops, 0)  # voids what was planned for a host that has changed
+        self._absent: set[str] = set()  # by the trace, whatever the controllers believe
+        self._slots = {c.name: sum(lab.hosts * lab.slots for lab in c.labs) for c in scenario.campuses}
+        self._lent = [(0.0, sum(self._slots.values()))]
         self._observer = Observer(self.accounts, self._desktops, self.runs)
         self._servers = Servers(scenario, tuning, seed, self.clock, self._deliver, self._committed)
         self._servers.settle()
@@ -75,6 +81,12 @@ class Pool:
     def run(self, until: float) -> None:
         self.clock.run(until, self._servers.settle)
         self._observer.book_running(until)
+        jobs = self.accounts.jobs
+        lives = [
+            Life(job.submitted_at, _or_never(job.started_at), _or_never(job.finished_at)) for job in jobs
+        ]
+        for job, at in zip(jobs, eligible_times(lives, self._lent), strict=True):
+            job.eligible_at = at if at < inf else None
 
     def hear(self, desktop: Desktop, report: Holding | Vitals | TransferFailed) -> None:
         self._servers.campuses[desktop.campus].host_said(self._host(desktop), report, self.clock.now)
@@ -100,15 +112,10 @@ class Pool:
                     self.accounts_by_job[job] = account = Account(batch, task, now)
                     self.accounts.jobs.append(account)
         hour.job_seconds += len(self._observer.records) * SAMPLE_SECONDS
-        free = 0
-        for name, campus in self._servers.campuses.items():
-            labs = campus.desk.fleet.home_labs
-            slots, idle = sum(lab.slots for lab in labs), sum(lab.free_slots for lab in labs)
+        busy = Counter(self._observer.running_on())
+        for name, slots in self._slots.items():
             hour.lent[name] = hour.lent.get(name, 0.0) + slots * SAMPLE_SECONDS
-            hour.busy[name] = hour.busy.get(name, 0.0) + (slots - idle) * SAMPLE_SECONDS
-            free += idle
-        if not free:
-            self._observer.slot_free_since = now + SAMPLE_SECONDS
+            hour.busy[name] = hour.busy.get(name, 0.0) + busy[name] * SAMPLE_SECONDS
         self.clock.after(SAMPLE_SECONDS, self._sample)
 
     def _begin(self, outage: Outage) -> None:
@@ -126,6 +133,7 @@ class Pool:
             desktop, actions = self._desktops[name], self._outages.actions(name)
             was_connected, was_busy = desktop.connected, desktop.core is not None and desktop.core.is_busy
             runs = list(desktop.runs.values())
+            self._count_lent(desktop, absent=bool(actions - {Action.PAUSE}))
             if actions - {Action.PAUSE}:
                 desktop.power_off(outage.cause)
                 if Action.WIPE in actions:
@@ -142,6 +150,12 @@ class Pool:
                 self._connect(desktop)
             if was_connected and not desktop.connected:
                 self._lose_touch(desktop, runs, was_busy, reset=bool(actions & {Action.KILL, Action.WIPE}))
+
+    def _count_lent(self, desktop: Desktop, *, absent: bool) -> None:
+        if absent != (desktop.name in self._absent):
+            self._absent ^= {desktop.name}
+            self._slots[desktop.campus] += -desktop.offer.slots if absent else desktop.offer.slots
+            self._lent.append((self.clock.now, sum(self._slots.values())))
 
     def _lose_touch(self, desktop: Desktop, runs: list[Run], was_busy: bool, *, reset: bool) -> None:
         beat = BUSY_BEAT_SECONDS if was_busy else IDLE_BEAT_SECONDS
@@ -176,3 +190,7 @@ class Pool:
 def _offer(lab: LabEntry) -> Offer:
     total = Resources(lab.memory or lab.slots * 2 * GIB, lab.disk or 50 * GIB, lab.cores or lab.slots)
     return Offer(lab.slots, total, "x86_64", lab.labels)
+
+
+def _or_never(time: float | None) -> float:
+    return inf if time is None else time

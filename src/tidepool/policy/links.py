@@ -35,18 +35,18 @@ class Link:
 class Duplex:
     """The way out of a host, lab or campus, and the way in."""
 
-    __slots__ = ("inward", "outward")
+    __slots__ = ("inward", "outward", "use")
 
     def __init__(self, name: str, budget: float) -> None:
         self.outward = Link(name, budget)
         self.inward = Link(name, budget)
+        self.use = 0.0  # the busier way's share of its budget, over the last twenty samples or so
 
     def set_budget(self, budget: float) -> None:
         self.outward.budget = self.inward.budget = budget
 
-    @property
-    def pressure(self) -> float:
-        return max(self.outward.pressure, self.inward.pressure)
+    def sample_use(self) -> None:
+        self.use += (max(self.outward.granted, self.inward.granted) / self.outward.budget - self.use) / 20
 
 
 class Endpoint(Protocol):

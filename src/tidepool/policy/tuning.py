@@ -15,9 +15,10 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
 
     # Restoring
     trials: bool = True
+    usual_trial_seconds: float = 45.0
     longest_trial_seconds: float = 600.0
     spare_slot_share: float = 0.02  # kept free for restores, of a campus's slots beyond the first hundred
-    move_backlog_seconds: float = 120.0  # a restore stays on its campus if the uplink's queue is longer
+    move_backlog_seconds: float = 10.0  # no restore joins a longer queue for an uplink
 
     # Doubting oneself
     settle_seconds: float = 6.0  # silence counts for nothing this long after a start, a lag or a late host

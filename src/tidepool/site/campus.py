@@ -68,6 +68,7 @@ class CampusCore:
         self._guest_bookings: dict[tuple[Host, JobId], float] = {}
         self._jobs_seen = 0
         self._load: Load | None = None
+        self._link_use: dict[str, float] = {}
         self._load_stale = True
         self._chores_at = now
         self._resync_at = now + RESYNC_SECONDS
@@ -258,6 +259,8 @@ class CampusCore:
         desk = self.desk
         self._chores_at = desk.now + CHORES_SECONDS
         self._load_stale = True
+        desk.slot_freed = True  # an uplink may have cleared for a waiting restore
+        self._measure_links()
         self._bench.release_rested(desk.now)
         self._transfers.dismiss_lapsed_guests()
         for host, job in [key for key, until in self._guest_bookings.items() if until < desk.now]:
@@ -274,6 +277,13 @@ class CampusCore:
             for job_id, hosts in desk.present.items():
                 if job_id not in desk.jobs:
                     desk.to_broker += [Heard(h.name, h.holdings[job_id]) for h in hosts if h.in_touch]
+
+    def _measure_links(self) -> None:
+        fleet = self.desk.fleet
+        duplexes = [fleet.uplink, *(lab.link for lab in fleet.home_labs)]
+        for duplex in duplexes:
+            duplex.sample_use()
+        self._link_use = {duplex.outward.name: round(duplex.use, 1) for duplex in duplexes}
 
     def _publish(self) -> None:
         desk = self.desk
@@ -293,12 +303,7 @@ class CampusCore:
         desk, waiting = self.desk, self._tending.restoration.waiting
         restores = sum(placeable for job, placeable in waiting.items() if job.is_restore)
         openings = count_openings(desk, sum(waiting.values()))
-        duplexes = [desk.fleet.uplink, *(lab.link for lab in desk.fleet.home_labs)]
-        use = {
-            duplex.outward.name: round(max(d.granted / d.budget for d in (duplex.outward, duplex.inward)), 1)
-            for duplex in duplexes
-        }
-        load = Load(openings, self._jobs_seen, restores, use)
+        load = Load(openings, self._jobs_seen, restores, self._link_use)
         if load != self._load:
             self._load = load
             desk.to_broker.append(load)

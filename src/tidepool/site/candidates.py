@@ -25,20 +25,20 @@ class Candidates:
         self._bench = bench
         self._inputs = Inputs(desk, transfers)
 
-    def begin(self, job: Job, sources: list[Host], *, abroad: bool) -> bool:
-        """Pick a host and book its slot. False if there is none."""
+    def begin(self, job: Job, sources: list[Host], patience: float) -> Attempt | None:
+        """Pick a host and book its slot. On another campus, the copy must get there within `patience`."""
         desk, record = self._desk, job.record
         running = desk.named([record.runner.host]) if record.runner else []
         barred = [host for host in running if job.instance_on(host)]
         if record.faults and self.has_untried_host(job):
             barred += desk.named(record.faults)
-        host = self._chooser.runner(job, sources, abroad=abroad, barred=barred)
+        host = self._chooser.runner(job, sources, patience, barred)
         if host is None:
-            return False
-        job.attempt = Attempt(host, record.checkpoint)
+            return None
+        job.attempt = attempt = Attempt(host, record.checkpoint)
         desk.book(host, job.id, record.needs)
         desk.watch(job, host)
-        return True
+        return attempt
 
     def advance(self, job: Job, attempt: Attempt, sources: list[Host]) -> InstanceReport | None:
         """Take the next step, and return the candidate once it is ready. A failed attempt is abandoned."""

@@ -6,6 +6,7 @@ first lab that has any. So its cost does not grow with the pool, and the best ho
 
 from collections.abc import Callable, Iterator, Sequence
 from itertools import chain, islice
+from math import inf
 
 from tidepool.model.fleet import HostState
 from tidepool.policy.cadence import affordable_interval
@@ -28,7 +29,7 @@ class Chooser:
         return lab.closes - self._desk.now < self._desk.tuning.evacuate_seconds * CLOSING_MARGIN
 
     def runner(
-        self, job: Job, sources: Sequence[Host], *, abroad: bool, barred: Sequence[Host]
+        self, job: Job, sources: Sequence[Host], patience: float, barred: Sequence[Host]
     ) -> Host | None:
         """A host with a slot for the job, as near to a copy as can be."""
         desk, needs = self._desk, job.record.needs
@@ -54,15 +55,20 @@ class Chooser:
             busy = lab.slots - lab.free_slots
             return self.closing(lab), wait // 20, self._noisy((busy + 1) / lab.link.outward.budget)
 
-        def far_cost(lab: Lab) -> tuple[bool, float, float]:
-            beside_a_copy = any(lab.uplink is other.uplink for other in near)
-            wait = (
-                0 if beside_a_copy else (lab.uplink.inward.owed_bytes + job.size) / lab.uplink.inward.budget
-            )
-            return self.closing(lab), wait, self._noisy(1 - lab.free_slots / lab.slots)
+        def journey(lab: Lab) -> float:
+            """Seconds for a copy to reach that lab's campus. One that cannot set out soon stays here."""
+            if not sources or any(lab.uplink is other.uplink for other in near):
+                return 0.0
+            links = (sources[0].lab.uplink.outward, lab.uplink.inward)
+            if any(link.backlog_seconds > desk.tuning.move_backlog_seconds for link in links):
+                return inf
+            return max((link.owed_bytes + job.size) / link.budget for link in links)
 
         labs = sorted((lab for lab in desk.fleet.home_labs if lab.free), key=lab_cost)
-        far = sorted((lab for lab in desk.fleet.other_labs if lab.free), key=far_cost) if abroad else []
+        far = [lab for lab in desk.fleet.other_labs if patience and lab.free and journey(lab) < patience]
+        far.sort(
+            key=lambda lab: (self.closing(lab), journey(lab), self._noisy(1 - lab.free_slots / lab.slots))
+        )
         for lab in chain(labs, far):
             if drawn := self._draw(list(lab.free), will_do):
                 return min(drawn, key=cost)
@@ -103,6 +109,7 @@ class Chooser:
         def lab_cost(lab: Lab) -> tuple[int, bool, bool, float]:
             link, uplink = lab.link.inward, lab.uplink.inward
             load = (link.weight + job.weight + 1) / link.budget * (1 + link.backlog_seconds / 60)
+            load += lab.link.outward.pressure / 2  # one of the two holders relays
             if lab.campus != desk.fleet.campus:
                 load += (uplink.weight + job.weight + 1) / uplink.budget
             # A second copy on the campus that has the first spares both uplinks.

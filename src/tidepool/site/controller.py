@@ -10,9 +10,9 @@ from typing import NamedTuple, TypeAlias
 
 from tidepool.model.fleet import HostState
 from tidepool.model.host_messages import IDLE_BEAT_SECONDS, Beat, FromHost, Hello, ToHost, TurnAway, Welcome
-from tidepool.model.ids import Address, CampusName, HostName
+from tidepool.model.ids import Address, CampusName, HostName, LabName
 from tidepool.model.job import Stamp
-from tidepool.model.site_messages import Assign, Directory, FromCampus, Roster, SiteHello, ToCampus
+from tidepool.model.site_messages import Assign, Directory, FromCampus, Roster, SiteHello, Stranger, ToCampus
 from tidepool.policy.liveness import CHECK_SECONDS, Liveness
 from tidepool.policy.tuning import Tuning
 from tidepool.site.campus import CampusCore
@@ -25,7 +25,15 @@ CLONE = (
     "Another running agent has this host's name and key. If this machine was cloned from an image, "
     "delete its node folder and run `tidepool host join` with a new name."
 )
-REVOKED = "This host was revoked. To lend it again, run `tidepool host join` with a new name."
+REVOKED = TurnAway(
+    "This host was revoked. To lend it again, run `tidepool host join` with a new name.",
+    needs_person=True,
+    revoked=True,
+)
+LOST_WRITES = (
+    "If this lasts, the pool's ledger has lost writes: run `tidepool broker recover` on a broker. "
+    "Nothing need be done on this host."
+)
 
 
 class ToConnection(NamedTuple):
@@ -67,6 +75,7 @@ class ControllerCore:
         self._roster = Roster((), (), ())
         self._campuses: dict[CampusName, CampusCore] = {}
         self._generations: dict[CampusName, int] = {}
+        self._appointed: dict[CampusName, tuple[int, Stamp]] = {}  # kept while there is no broker
         self._sessions: dict[HostName, Session] = {}
         self._open: dict[Connection, Session] = {}
         self._liveness = Liveness(now)
@@ -100,6 +109,7 @@ class ControllerCore:
             return
         if any(isinstance(item, Assign) for item in message.items):
             self._generations[name] = message.generation
+            self._appointed[name] = message.generation, message.stamp
             if name not in self._campuses:
                 self._campuses[name] = CampusCore(name, self._tuning, self._random, now)
         if self._generations.get(name) != message.generation:
@@ -110,7 +120,7 @@ class ControllerCore:
             if isinstance(item, Assign | Directory):
                 for info in item.hosts:
                     if info.state is HostState.REVOKED and (session := self._sessions.get(info.name)):
-                        self._dismiss(session, TurnAway(REVOKED, needs_person=True))
+                        self._dismiss(session, REVOKED)
 
     def host_connected(
         self,
@@ -120,14 +130,17 @@ class ControllerCore:
         address: Address,
         hello: Hello,
         now: float,
+        lab: LabName = "",
     ) -> None:
-        """`name` and `campus` come from the host's certificate. `address` is where peers would dial it."""
+        """`name`, `campus` and `lab` come from its certificate. `address` is where peers would dial it."""
         self._notice_lag(now)
         core = self._campuses.get(campus)
         host = core.host(name) if core else None
         self._witness(hello.stamp)
         if refusal := self._refusal(campus, host, hello, now):
-            if core and hello.stamp:
+            if host is None and refusal.try_instead is None:
+                self._effects.append(FromCampus(campus, 0, (Stranger(name, lab, hello.stamp),)))
+            elif core and hello.stamp:
                 core.witness(hello.stamp)
             self._effects.append(ToConnection(connection, refusal))
             return
@@ -237,9 +250,9 @@ class ControllerCore:
         if campus not in self._generations or host is None:
             return self._redirect(campus)
         if host.state is HostState.REVOKED:
-            return TurnAway(REVOKED, needs_person=True)
+            return REVOKED
         if hello.generation > self._generations[campus]:
-            return TurnAway(f"A later controller has been given {campus}.")
+            return TurnAway(f"A later controller has been given {campus}. {LOST_WRITES}")
         earlier = self._sessions.get(host.name)
         if earlier and earlier.is_open and host.in_touch and host.run != hello.run:
             return self._turn_rival_away(earlier, now)
@@ -254,8 +267,8 @@ class ControllerCore:
         return TurnAway("An earlier run of this host's agent still seems to be connected.")
 
     def _welcome(self, campus: CampusName) -> Welcome:
-        generation = next(posting.generation for posting in self._roster.postings if posting.campus == campus)
-        return Welcome(generation, self._roster.controllers, self._roster.brokers)
+        generation, stamp = self._appointed[campus]
+        return Welcome(generation, self._roster.controllers, self._roster.brokers, stamp)
 
     def _dismiss(self, session: Session, farewell: TurnAway) -> None:
         if session.is_open:

@@ -111,7 +111,9 @@ class Copies:
                 others = kept[:index] + kept[index + 1 :]
                 kept[index] = chooser.holder(job, runner, others, nearer_than=distance) or host
         if kept != job.targets:
-            self._set_targets(job, sorted(kept, key=lambda host: not host.local), runner)
+            self._set_targets(
+                job, sorted(kept, key=lambda host: (not host.local, host.lab.link.outward.pressure)), runner
+            )
 
     def _will_stay(self, job: Job, host: Host) -> bool:
         desk = self._desk

@@ -1,6 +1,7 @@
 """The state that the parts of a campus's core share, and the only ways in which they speak."""
 
 import heapq
+from collections import deque
 from collections.abc import Iterable
 from math import inf
 from random import Random
@@ -44,6 +45,7 @@ class Desk:
         self.unpublished: dict[Host, None] = {}
         self.stirred: dict[Job, None] = {}  # jobs to look at again before anything is sent
         self.slot_freed = False
+        self.slots_freed_at: deque[float] = deque(maxlen=20)
         self._timers: list[tuple[float, JobId]] = []
 
     @property
@@ -82,8 +84,12 @@ class Desk:
             self.host_changed(host)
 
     def host_changed(self, host: Host) -> None:
-        self.slot_freed |= self.fleet.recount(host)
+        was_free = host.counted[1]
+        is_free = self.fleet.recount(host)
+        self.slot_freed |= is_free
         if host.local:
+            if is_free and not was_free:
+                self.slots_freed_at.append(self.now)
             self.unpublished[host] = None
 
     def watch(self, job: Job, host: Host) -> None:

@@ -1,8 +1,10 @@
 """Finds a job a new runner: when it has none, when its runner is lost or silent, or when it should move.
 
 A silent runner may only be paused. Its replacement starts on trial, and takes over once it has run for as
-long as the runner's unsaved work. Whichever of the two is further ahead keeps the job.
+long as the runner's unsaved work, within limits. So whichever of the two is further ahead keeps the job.
 """
+
+from math import inf
 
 from tidepool.model.fleet import HostState
 from tidepool.model.host_messages import InstanceReport, Phase
@@ -15,6 +17,7 @@ from tidepool.site.fleet import Host
 from tidepool.site.job import Job
 
 HAND_BACK_SECONDS = 1.0
+QUICK_MOVE_SECONDS = 5.0
 RECHECK_SECONDS = 10.0  # hosts that a job shuns or cannot use may become fit without freeing a slot
 
 
@@ -36,13 +39,13 @@ class Restoration:
             self.stand_down(job)
             self._strand(job, record.saved.checkpoint, lost)
             return
-        if not job.attempt and not self._candidates.begin(job, sources, abroad=self._may_leave(job, sources)):
+        attempt = job.attempt or self._candidates.begin(job, sources, self._patience(job))
+        if attempt is None:
             self._wait_for_slot(job)
             return
         self._stop_waiting(job)
-        assert job.attempt
-        host = job.attempt.host
-        if candidate := self._candidates.advance(job, job.attempt, sources):
+        host = attempt.host
+        if candidate := self._candidates.advance(job, attempt, sources):
             if lost is None or certain:
                 self._claim(job, host, candidate, lost, on_trial=False)
             elif desk.tuning.trials:
@@ -56,15 +59,15 @@ class Restoration:
     def move(self, job: Job, checkpoint: Checkpoint, runner: Host, why: str) -> bool:
         """Take the job from a healthy runner that has just saved it. False if there is no better place."""
         sources = self._desk.sources(job, checkpoint)
-        if not job.attempt and not self._candidates.begin(job, sources, abroad=False):
+        attempt = job.attempt or self._candidates.begin(job, sources, 0.0)
+        if attempt is None:
             return False
-        assert job.attempt
-        host = job.attempt.host
-        if host.lab is runner.lab or host.lab.closes <= runner.lab.closes < float("inf"):
+        host = attempt.host
+        if host.lab is runner.lab or host.lab.closes <= runner.lab.closes < inf:
             job.attempt = None
             self._desk.unbook(host, job.id)
             return False
-        if candidate := self._candidates.advance(job, job.attempt, sources):
+        if candidate := self._candidates.advance(job, attempt, sources):
             self._claim(job, host, candidate, runner, on_trial=False, why=why)
         return True
 
@@ -78,17 +81,21 @@ class Restoration:
             return JobState.FINISHING
         return JobState.RESTORING if record.saved or record.runner else JobState.QUEUED
 
-    def _may_leave(self, job: Job, sources: list[Host]) -> bool:
-        backlog = self._desk.fleet.uplink.outward.backlog_seconds
-        affordable = backlog < self._desk.tuning.move_backlog_seconds
-        return job.is_restore and (affordable or not all(source.local for source in sources))
+    def _patience(self, job: Job) -> float:
+        """How long the last in line would wait for a slot here, and so how long a move elsewhere may take."""
+        if not job.is_restore:
+            return 0.0
+        freed, now = self._desk.slots_freed_at, self._desk.now
+        between_slots = (now - freed[0]) / len(freed) if freed else inf
+        waited = now - job.waiting_since if job.waiting_since is not None else 0.0
+        return max(between_slots * (len(self.waiting) + 1), waited, QUICK_MOVE_SECONDS)
 
     def _wait_for_slot(self, job: Job) -> None:
         desk = self._desk
         if job.waiting_since is None:
             job.waiting_since = desk.now
             self.waiting[job] = self._candidates.has_untried_host(job)
-        soonest = min((until for until in job.shunned.values() if until > desk.now), default=float("inf"))
+        soonest = min((until for until in job.shunned.values() if until > desk.now), default=inf)
         desk.wake(job, min(soonest, desk.now + RECHECK_SECONDS))
         if job.is_restore:
             lack = "a free slot, which it gets before any new job" if self.waiting[job] else "a suitable host"
@@ -152,8 +159,12 @@ class Restoration:
 
     def _may_take_over(self, job: Job, lost: Host, counted_from: float) -> bool:
         desk = self._desk
-        unsaved = min(lost.since - job.safe_at, desk.tuning.longest_trial_seconds)
-        at = max(counted_from + unsaved, desk.cut_off_until, desk.settled_at)
+        unsaved = lost.since - job.safe_at
+        # A trial saves and shows nothing, and a host that has been silent for a minute seldom wakes soon.
+        trial = min(
+            unsaved, max(desk.tuning.usual_trial_seconds, unsaved / 10), desk.tuning.longest_trial_seconds
+        )
+        at = max(counted_from + trial, desk.cut_off_until, desk.settled_at)
         if desk.now < at:
             desk.wake(job, at)
         return desk.now >= at and not self._may_be_straggling(job, lost)

@@ -120,7 +120,7 @@ class Controller:
                         greeted = True
                         address = join_address(channel.peer_ip, message.port)
                         self._core.host_connected(
-                            channel, peer.name, peer.campus, address, message, time.monotonic()
+                            channel, peer.name, peer.campus, address, message, time.monotonic(), peer.lab
                         )
                     else:
                         channel.close("the first message must be a hello with a port")

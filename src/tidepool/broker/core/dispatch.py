@@ -17,6 +17,7 @@ from tidepool.model.site_messages import Load
 from tidepool.policy.fair_share import FairQueue
 
 MAX_DISPATCHES_PER_ROUND = 1_000  # keeps the event loop moving; the next drain carries on
+SIBLINGS_PULL = 0.04  # of a campus's slots: an array's inputs then cross fewer uplinks
 EASY_LINK_USE = 0.7  # of a budget. Use beyond it counts against a campus as its busy slots do.
 
 
@@ -28,6 +29,7 @@ class Intake:
     link_strain: float = 0.0
     dispatched: int = 0  # since its `Assign`
     unseen: deque[Demand] = field(default_factory=deque)  # dispatched, and not yet counted in `load`
+    fed: deque[int] = field(default_factory=lambda: deque(maxlen=64))  # submissions whose inputs it has
     shunned: dict[Demand, float] = field(default_factory=dict)  # handed back; until when
     # While restores wait, queued jobs get only openings that stood free for a whole grace period (rule 13).
     ripe: int = 0
@@ -108,7 +110,7 @@ class Dispatcher:
         places = _Places(self._directory, self.intakes)
         turns = self._queue.turns(lambda demand: self._best_campus(demand, places) is not None)
         for count, (demand, place) in enumerate(islice(turns, min(room, MAX_DISPATCHES_PER_ROUND)), start=1):
-            campus = self._best_campus(demand, places)
+            campus = self._best_campus(demand, places, split_place(place)[0])
             assert campus is not None
             places.take(campus, demand)
             self._dispatch(campus, demand, place)
@@ -123,9 +125,9 @@ class Dispatcher:
     def _allowance(self, intake: Intake) -> int:
         return intake.openings if self._ripens_at is None else intake.ripe
 
-    def _best_campus(self, demand: Demand, places: "_Places") -> CampusName | None:
+    def _best_campus(self, demand: Demand, places: "_Places", number: int = 0) -> CampusName | None:
         candidates = sorted(
-            (self._pressure(campus, intake), campus)
+            (self._pressure(campus, intake) - SIBLINGS_PULL * (number in intake.fed), campus)
             for campus, intake in self.intakes.items()
             if self._allowance(intake) and demand not in intake.shunned
         )
@@ -145,6 +147,8 @@ class Dispatcher:
         self._jobs.put(family, old, replace(old, version=old.version + 1, campus=campus), dispatched=True)
         intake = self.intakes[campus]
         intake.dispatched += 1
+        if family.submission.spec.inputs and number not in intake.fed:
+            intake.fed.append(number)
         intake.unseen.append(demand)
         intake.ripe = max(0, intake.ripe - 1)
         intake.ripening = max(0, intake.ripening - 1)
