@@ -53,6 +53,7 @@ class Job:
         # Starting and restoring
         self.attempt: Attempt | None = None
         self.trial_started_at: float | None = None
+        self.trial_failed = False  # trials that never last would keep a lost runner in place for ever
         self.waiting_since: float | None = None
         self.moving_since: float | None = None
         self.stay_until = 0.0  # after a move that found no better place

@@ -90,12 +90,13 @@ class Records:
         job.record, job.changing = record, False
         if record.checkpoint != old.checkpoint:
             job.safe_at, job.saved_at = job.captured_at if job.proposal else desk.now, desk.now
-            job.proposal = None
+            job.proposal, job.trial_failed = None, False
         if record.runner != old.runner:
             promoted = old.trial is not None and old.trial == record.runner
             job.safe_at = (promoted and job.trial_started_at) or desk.now
             job.started_at = job.safe_at if record.runner else None
             job.proposal = job.moving_since = None
+            job.trial_failed = False
         if record.trial != old.trial:
             job.trial_started_at = desk.now if record.trial else None
         attempt = job.attempt

@@ -48,7 +48,7 @@ class Restoration:
         if candidate := self._candidates.advance(job, attempt, sources):
             if lost is None or certain:
                 self._claim(job, host, candidate, lost, on_trial=False)
-            elif desk.tuning.trials:
+            elif desk.tuning.trials and not job.trial_failed:
                 self._claim(job, host, candidate, lost, on_trial=True)
             elif self._may_take_over(job, lost, lost.since):
                 self._claim(job, host, candidate, lost, on_trial=False)
@@ -143,6 +143,7 @@ class Restoration:
         elif not host.in_touch or instance is None or instance.ending:
             if instance and instance.ending:
                 job.shunned[host] = desk.now + RECHECK_SECONDS
+                job.trial_failed = True
             desk.change(job, Note(JobState.RESTORING, f"Its trial start on {host.name} was lost.", True))
         elif (
             lost is None

@@ -159,7 +159,7 @@ class Transfers:
         return True
 
     def _admit_in_turn(self, flow: Flow[Cargo], order: Transfer) -> bool:
-        """Guests do not queue, so room is kept for the job that has been refused longest, or it may starve."""
+        """Guests do not queue, so room is kept for the job that has been refused longest."""
         now, refused = self._desk.now, self._refused
         is_first = next(iter(refused), None) == order.job
         if is_first:

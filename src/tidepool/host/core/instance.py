@@ -143,6 +143,9 @@ class Instance:
     def stopped(self, outcome: Outcome, now: float) -> None:
         if outcome.cause not in _UPLOADED_CAUSES:
             self.abandon(outcome, now)
+        elif self.phase is Phase.RUNNING and not self.is_runner and outcome.cause not in _FINAL_CAUSES:
+            # A trial that has ended is promoted at once, and this one must not displace the runner.
+            self.abandon(Outcome(Cause.LOST, detail="its trial was killed or could not start"), now)
         elif self.phase is Phase.RUNNING:
             self._finish(outcome, now)
             doubt = SUCCESS_DOUBT_SECONDS if outcome.exit_code == 0 else FAILURE_DOUBT_SECONDS
