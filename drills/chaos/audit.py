@@ -41,7 +41,7 @@ async def watch_for_stalls(world: World, users: Users) -> None:
 
 
 def unsaved(world: World, users: Users, lines_then: dict[str, int]) -> list[str]:
-    """Running jobs that could be saved and have not been since they had that many lines, or are misdescribed."""
+    """Running jobs that are misdescribed, or could be saved and have not been since they had those lines."""
     found = []
     for record in records(world, users):
         run = world.oracle.runs[record.runner.ticket] if record.runner else None

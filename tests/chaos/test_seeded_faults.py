@@ -1,0 +1,35 @@
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from drills.chaos.trial import run_seed
+
+
+def chaos(*arguments, hash_seed="0"):
+    return subprocess.run(
+        [sys.executable, "-m", "drills.chaos", *arguments],
+        cwd=Path(__file__).parents[2],
+        env=os.environ | {"PYTHONHASHSEED": hash_seed},
+        capture_output=True,
+        text=True,
+    )
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_no_promise_is_broken_and_the_pool_comes_to_rest(seed):
+    result = run_seed(seed)
+    assert not result.promise, f"{result.how}\nRead it with `python -m drills.chaos --seeds {seed} --trace`."
+
+
+def test_a_seed_replays_exactly_in_another_process():
+    first, second = (chaos("--seeds", "6-9", "--trace", hash_seed=each).stdout for each in "12")
+    assert "** fault:" in first and "ledger JobRecord" in first
+    assert first == second
+
+
+def test_a_backward_range_is_refused():
+    done = chaos("--seeds", "9-1")
+    assert done.returncode == 2 and "rising range" in done.stderr

@@ -1,0 +1,130 @@
+import pytest
+from msgspec.structs import replace
+
+from drills.chaos.disk import Disk
+from drills.chaos.layout import Desktop, grid
+from drills.chaos.machine import Machine
+from drills.chaos.program import Program
+from tests.chaos.scripted import LONG, Pool
+from tidepool.model.job import Cause
+
+SHORT = Program(steps=5)
+
+
+def benched(pool):
+    return [name for name in pool.machines if pool.host(name).state == "benched"]
+
+
+@pytest.mark.parametrize("trouble", [Cause.HOST_FAULT, Cause.CANNOT_START])
+def test_a_host_that_fails_every_start_is_benched_and_tried_again_later(trouble):
+    pool = Pool()
+    broken = pool.machines["north-a1"]
+    broken.trouble, broken.has_been_broken = trouble, True
+    array = pool.submit(SHORT, array=12)
+    pool.until(lambda: benched(pool) == [broken.node])
+    pool.finish(array)
+
+    broken.trouble = None
+    pool.until(lambda: not benched(pool))
+    array = pool.submit(SHORT, array=4)
+    pool.finish(array)
+    assert broken in [pool.runner(f"{array}.{task}") for task in range(4)]
+
+
+def test_a_job_that_starts_nowhere_fails_and_benches_no_host():
+    pool = Pool()
+    job = pool.submit(Program(starts=False))
+    pool.until_state(job, "failed")
+    assert "could not start" in pool.status(job).reason
+    assert len({run.machine for run in pool.starts(job)}) == 3
+    assert not benched(pool)
+
+
+def test_a_host_whose_upload_is_refused_after_a_takeover_is_not_benched():
+    pool = Pool()
+    job = pool.saved_job(replace(LONG, safe_every=10))
+    pool.run(1)
+    stale = pool.runner(job)
+    pool.cut([stale.node], ["north-site"])
+    stale.pause()
+    pool.until(lambda: pool.runner(job) is not stale)
+    stale.resume()
+    pool.until(lambda: "not the runner" in pool.starts(job)[0].mishap)
+    pool.heal()
+    pool.until(lambda: pool.host(stale.node).state != "silent")
+    assert not benched(pool)
+
+
+def test_a_clone_is_refused_with_a_remedy_and_its_twin_is_undisturbed():
+    pool = Pool()
+    job = pool.saved_job()
+    twin = pool.runner(job)
+    pool.machines["clone"] = clone = Machine(pool, twin.desktop, "clone")
+    clone.disk = twin.disk.image()
+    clone.start()
+    pool.until(lambda: "tidepool host join" in clone.agent.link.complaint, 30)
+    pool.finish(job)
+    assert [run.machine for run in pool.starts(job)] == [twin]
+
+
+def test_a_host_that_is_back_at_once_after_a_power_cut_is_not_called_a_clone():
+    pool = Pool()
+    machine = pool.machines["north-a1"]
+    machine.power_off()
+    machine.start()
+    pool.until(lambda: pool.host(machine.node).run == machine.agent.core.run, 10)
+    assert not machine.agent.link.complaint
+
+
+def test_a_wiped_holder_is_not_credited_and_its_copy_is_made_again():
+    pool = Pool(grid("north", 3, 1))
+    job = pool.saved_job()
+    pool.call(lambda core: core.control.hold("ada", job))
+    wiped = pool.holders(job)[0]
+    wiped.replace_disk(Disk())
+    wiped.start()
+    key = (job, pool.oracle.records[job].checkpoint)
+    pool.run(30)
+    assert len(pool.holders(job)) >= 2
+    assert set(pool.holders(job)) <= set(pool.oracle.keepers(key))
+
+
+def test_a_host_that_cannot_be_dialled_runs_and_saves_jobs_but_holds_no_copies():
+    hidden = Desktop("hidden", "north", "north-z", labels=("hidden",), dialable=False)
+    pool = Pool((*grid("north", 3, 1), hidden))
+    assert "cannot dial" in pool.host("hidden").reason
+    own, other = pool.saved_job(labels=("hidden",)), pool.saved_job()
+    assert pool.status(own).host == "hidden"
+    pool.holders(other)[0].power_off()
+    pool.run(60)
+    assert not [key for key in pool.machines["hidden"].disk.written if key[0] == other]
+
+
+def test_an_idle_pool_says_nothing_but_its_beats():
+    pool = Pool((*grid("north", 1, 1), Desktop("hidden", "south", "south-a", dialable=False)))
+    before = pool.traffic.messages
+    pool.run(120)
+    assert pool.traffic.messages == before
+
+
+def test_a_revoked_host_is_replaced_and_forgotten():
+    pool = Pool()
+    job = pool.saved_job()
+    revoked = pool.holders(job)[0]
+    revoked.is_revoked = True
+    pool.call(lambda core: core.members.revoke(revoked.node))
+    pool.until_saved(job)
+    assert revoked not in pool.holders(job)
+    pool.finish(job)
+    pool.until_clean()
+
+
+def test_a_full_holder_is_passed_over_and_used_again_when_it_has_room():
+    pool = Pool(grid("north", 3, 1))
+    job = pool.saved_job()
+    full = pool.holders(job)[0]
+    full.disk.is_full = True
+    pool.until(lambda: "at risk" in pool.status(job).reason)
+    full.disk.is_full = False
+    pool.until_saved(job, 40)
+    assert full in pool.holders(job)

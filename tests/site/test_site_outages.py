@@ -1,0 +1,118 @@
+import dataclasses
+
+import pytest
+from msgspec.structs import replace
+
+from drills.chaos.layout import MIB, grid
+from tests.chaos.scripted import LONG, Pool
+from tidepool.model.fleet import CampusPlan
+
+TWO_CAMPUSES = (*grid("north", 3, 2), *grid("south", 3, 2))
+
+
+def servers(pool):
+    return [*pool.brokers.values(), *pool.controllers.values()]
+
+
+def assert_saved_again_and_never_interrupted(pool, jobs):
+    pool.until(lambda: pool.leader)
+    for job in jobs:
+        pool.until_saved(job)
+    pool.finish(*jobs)
+    assert [pool.status(job).epoch for job in jobs] == [1] * len(jobs)
+
+
+@pytest.mark.parametrize("outage", ["pause", "kill"])
+def test_no_job_restarts_when_the_servers_are_away_for_longer_than_every_timeout(outage):
+    pool = Pool(TWO_CAMPUSES)
+    jobs = [pool.saved_job() for _ in range(4)]
+    for server in servers(pool):
+        getattr(server.process, outage)()
+    pool.run(700)
+    for server in servers(pool):
+        server.process.resume() if outage == "pause" else server.start()
+    assert_saved_again_and_never_interrupted(pool, jobs)
+
+
+def test_a_host_that_is_late_to_find_a_new_controller_keeps_its_job():
+    pool = Pool()
+    job = pool.saved_job()
+    controller = pool.controllers["north-site"]
+    controller.process.kill()
+    pool.cut([pool.runner(job).node])
+    controller.start()
+    pool.run(25)
+    pool.heal()
+    assert_saved_again_and_never_interrupted(pool, [job])
+
+
+def test_another_controller_takes_a_dead_one_s_campus_and_saves_go_on():
+    pool = Pool(TWO_CAMPUSES)
+    job = pool.saved_job()
+    pool.controllers[f"{pool.status(job).campus}-site"].process.kill(silently=True)
+    assert_saved_again_and_never_interrupted(pool, [job])
+    assert len(pool.starts(job)) == 1
+
+
+def test_a_crowd_that_reconnects_slowly_is_not_declared_dead():
+    pool = Pool(grid("north", 6, 20))
+    array = pool.submit(replace(LONG, safe_every=0), array=60)
+    pool.until(lambda: pool.status(array).counts == {"running": 60})
+    controller = pool.controllers["north-site"]
+    controller.process.kill()
+    controller.start()
+    crowd = list(pool.machines.values())
+    for machine in crowd:
+        machine.pause(jobs_too=False)
+    for machine in crowd:  # for four times as long as a controller usually waits
+        machine.resume()
+        pool.run(0.2)
+    pool.run(15)
+    assert sum(run.epoch > 0 for run in pool.oracle.runs.values()) == 60
+    assert pool.status(array).counts == {"running": 60}
+
+
+def test_a_cut_off_campus_keeps_its_jobs_and_commits_when_it_is_back():
+    pool = Pool(TWO_CAMPUSES)
+    job = pool.saved_job()
+    campus = pool.status(job).campus
+    pool.cut([node for node in (*pool.machines, *pool.controllers) if node.startswith(campus)])
+    pool.run(200)
+    assert "out of touch" in pool.status(job).reason
+    pool.heal()
+    assert_saved_again_and_never_interrupted(pool, [job])
+    assert len(pool.starts(job)) == 1
+
+
+def test_a_campus_that_stays_cut_off_loses_a_job_whose_checkpoint_is_in_reach():
+    pool = Pool((*grid("north", 1, 4), *grid("south", 1, 4)), cut_off_seconds=100.0)
+    job = pool.saved_job()
+    campus = pool.status(job).campus
+    pool.cut([node for node in (*pool.machines, *pool.controllers) if node.startswith(campus)])
+    pool.run(90)
+    assert pool.status(job).campus == campus
+    pool.until(lambda: pool.status(job).campus != campus, 30)
+    pool.heal()
+    pool.finish(job)
+    pool.until_clean()
+
+
+def test_wall_clocks_that_jump_a_month_change_nothing():
+    pool = Pool()
+    job = pool.saved_job()
+    for days in (30, -30):
+        pool.wall_errors = {server.name: days * 86_400.0 for server in servers(pool)}
+        pool.until_saved(job, 10)
+    assert_saved_again_and_never_interrupted(pool, [job])
+
+
+def test_other_campuses_transfers_do_not_starve_a_job_of_a_thin_uplink():
+    hosts = (*grid("north", 1, 4), *grid("south", 1, 1), *grid("west", 1, 2))
+    hosts = [dataclasses.replace(each, labels=(each.campus,)) for each in hosts]
+    pool = Pool(tuple(hosts), (CampusPlan("south", uplink=4 * MIB),), holders=3, link_fill=100.0)
+    heavy = replace(LONG, delta_size=LONG.size)
+    for _ in range(3):
+        pool.saved_job(heavy, labels=("north",), checkpoint_every=1.0)
+    job = pool.submit(heavy, labels=("west",))
+    south = pool.machines["south-a1"]
+    pool.until(lambda: any(key[0] == job for key in south.disk.written), 200)
