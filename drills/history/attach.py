@@ -76,7 +76,7 @@ async def _nodes(admin: Api, brokers: list[str]) -> list[NodeEntry]:
         NodeEntry(
             each["name"], each["role"], each["campus"], each["lab"], 0, addresses.get(each["name"], ""), ""
         )
-        for each in await admin.pages("/v1/members", "members")
+        for each in (await admin.get("/v1/members"))["members"]
     ]
 
 
