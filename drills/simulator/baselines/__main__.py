@@ -22,12 +22,17 @@ TUNING_SEEDS = (101, 102)
 
 Sweep = dict[str, list[Any]]
 _FOR_ALL: Sweep = {"placement": ["random", "load"], "patience": [0, 40]}
-_ON_CAMPUS: Sweep = {**_FOR_ALL, "fill": [0.8, 0.9, 1.0], "queue_seconds": [8, 20, 60]}
+_ON_CAMPUS: Sweep = {
+    **_FOR_ALL,
+    "fill": [0.9, 1.0, 1.4],
+    "queue_seconds": [20, 35, 60],
+    "headroom": [0.15, 0.3, 0.45],
+}
 SWEEPS: dict[str, Sweep] = {
-    "classic": {**_FOR_ALL, "interval": [0, 900, 3600], "fill": [0.9, 2], "queue_seconds": [20, 200, 1e9]},
-    "campus": {**_ON_CAMPUS, "interval": [0, 300, 900], "roommate": [False, True]},
-    "server": {**_ON_CAMPUS, "interval": [0, 600, 1200], "headroom": [0.15, 0.35]},
-    "server_deltas": {**_ON_CAMPUS, "interval": [0, 150, 300], "headroom": [0.15, 0.35]},
+    "classic": {**_FOR_ALL, "interval": [0, 900, 3600], "queue_seconds": [20, 200, 600, 1e9]},
+    "campus": {**_ON_CAMPUS, "interval": [0, 200, 300, 900], "roommate": [False, True]},
+    "server": {**_ON_CAMPUS, "interval": [0, 600, 1200], "movers": [0, 2, 6]},
+    "server_deltas": {**_ON_CAMPUS, "interval": [0, 150, 300], "movers": [0, 2, 6]},
 }
 
 policies_option = click.option("--policy", "policies", multiple=True, type=click.Choice(list(PLANS)))

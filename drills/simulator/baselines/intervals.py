@@ -7,7 +7,7 @@ from statistics import fmean
 
 import numpy as np
 
-from drills.scenario import JobClass, Scenario
+from drills.scenario import DAY, JobClass, Scenario
 from drills.simulator.baselines.network import Floats, Indices
 from drills.simulator.baselines.plans import Plan
 from drills.simulator.costs import Costs
@@ -24,8 +24,7 @@ def save_size(plan: Plan, memory: Floats, state: Floats, changed: Floats) -> Flo
 class Intervals:
     def __init__(self, scenario: Scenario, plan: Plan, costs: Costs) -> None:
         self._fill = plan.fill
-        hazard = 1 / (scenario.churn.stay or scenario.duration)
-        tables = [_by_price(kind, plan, costs, hazard) for kind in scenario.jobs]
+        tables = [_by_price(kind, plan, costs, _hazard(scenario)) for kind in scenario.jobs]
         self.seconds = np.array([seconds for seconds, _ in tables])  # by class and price
         self._rates = np.array([rates for _, rates in tables])
 
@@ -33,6 +32,15 @@ class Intervals:
         """From each wire's flows by class: the index of its price, and its use if bytes were free."""
         use = flows @ self._rates / budgets[:, None]
         return np.minimum((use > self._fill).sum(axis=1), len(_PRICES) - 1), use[:, 0]
+
+
+def _hazard(scenario: Scenario) -> float:
+    """How often a host leaves, a second. A baseline is told it, where Tidepool has to learn it."""
+    classes = scenario.churn.classes
+    daily = (
+        ((classes.last - classes.first) // classes.every + 1) * classes.labs * classes.hosts if classes else 0
+    )
+    return 1 / (scenario.churn.stay or scenario.duration) + daily / DAY
 
 
 def _by_price(kind: JobClass, plan: Plan, costs: Costs, hazard: float) -> tuple[Floats, Floats]:
