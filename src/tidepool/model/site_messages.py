@@ -4,7 +4,7 @@ from typing import TypeAlias
 
 from tidepool.model.fleet import CampusPlan, HostInfo
 from tidepool.model.host_messages import Beat, JobOrder, JobReport, Message
-from tidepool.model.ids import Address, CampusName, HostName, JobId, Ticket
+from tidepool.model.ids import Address, CampusName, HostName, JobId, LabName, Ticket
 from tidepool.model.job import Checkpoint, Ending, JobRecord, JobState, Proposal, Stamp
 from tidepool.model.spec import JobSpec, Resources
 
@@ -107,6 +107,14 @@ class Witness(Message, frozen=True):
     stamp: Stamp
 
 
+class Stranger(Message, frozen=True):
+    """A host with the pool's certificate that the directory lacks. It may be sent under any generation."""
+
+    host: HostName
+    lab: LabName
+    stamp: Stamp | None
+
+
 class Load(Message, frozen=True):
     """How much more a campus will take. Sent when a count changes, and now and then."""
 
@@ -114,6 +122,7 @@ class Load(Message, frozen=True):
     jobs_seen: int  # how many `JobNews` with `dispatched` it has had since its `Assign`
     waiting_restores: int  # that found no slot on any campus
     link_use: dict[str, float]  # by lab or campus name, the share of its budget in use
+    last_resort: bool = False  # its saves must cross an uplink that is too thin for them
 
 
 class Assign(Message, frozen=True):
@@ -138,7 +147,7 @@ class JobNews(Message, frozen=True):
     refusal: str = ""  # why that change was not applied
 
 
-CampusRequest: TypeAlias = Change | Directory | Heard | Tell | Witness | Load
+CampusRequest: TypeAlias = Change | Directory | Heard | Tell | Witness | Stranger | Load
 CampusOrder: TypeAlias = Assign | Plans | JobNews | Directory | Heard | Tell
 
 

@@ -11,6 +11,7 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     save_cost_seconds: float = 0.02  # what a save is taken to cost beyond its pause
     first_save_seconds: float = 20.0
     longest_interval_seconds: float = 1800.0  # unless the links demand more
+    save_before_rushes: bool = True
     holder_patience_seconds: float = 45.0  # the longest wait for a silent holder before it is replaced
 
     # Restoring

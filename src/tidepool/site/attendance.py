@@ -175,4 +175,5 @@ class Attendance:
             return
         desk.reliability.left(host.name, desk.now, its_own_doing=not desk.unsettled)
         if not desk.unsettled:
+            desk.rushes.lost_host(len(desk.fleet.hosts), desk.now)
             desk.timetable.lost_host(host.lab.name, host.lab.in_touch, desk.now + desk.wall_offset)

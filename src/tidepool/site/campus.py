@@ -43,7 +43,7 @@ from tidepool.site.bench import Bench
 from tidepool.site.desk import LEASE_SECONDS, Desk
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
-from tidepool.site.openings import count_openings
+from tidepool.site.openings import count_openings, is_last_resort
 from tidepool.site.records import Records
 from tidepool.site.tending import Tending
 from tidepool.site.transfers import Transfers
@@ -303,7 +303,7 @@ class CampusCore:
         desk, waiting = self.desk, self._tending.restoration.waiting
         restores = sum(placeable for job, placeable in waiting.items() if job.is_restore)
         openings = count_openings(desk, sum(waiting.values()))
-        load = Load(openings, self._jobs_seen, restores, self._link_use)
+        load = Load(openings, self._jobs_seen, restores, self._link_use, is_last_resort(desk))
         if load != self._load:
             self._load = load
             desk.to_broker.append(load)

@@ -13,6 +13,7 @@ from tidepool.model.site_messages import Action, Book, CampusRequest, Change, He
 from tidepool.model.spec import Resources
 from tidepool.policy.links import Plans
 from tidepool.policy.reliability import Reliability
+from tidepool.policy.rushes import Rushes
 from tidepool.policy.timetable import Timetable
 from tidepool.policy.tuning import Tuning
 from tidepool.site.fleet import Fleet, Host
@@ -31,6 +32,7 @@ class Desk:
         self.fleet = Fleet(campus, Plans(()))
         self.reliability = Reliability(now)
         self.timetable = Timetable(self.fleet.plans)
+        self.rushes = Rushes()
         self.jobs: dict[JobId, Job] = {}
         self.present: dict[JobId, dict[Host, None]] = {}  # the hosts that have a holding of each job
         self.watchers: dict[Host, dict[Job, None]] = {}

@@ -45,6 +45,7 @@ class Job:
         self.pause_seconds: float | None = None
         self.delta_size = 0
         self.interval = 0.0
+        self.affordable = 0.0  # the shortest interval that its links allow
         self.slowed_by: Link | None = None  # the link that keeps `interval` above what is wanted
         self.due: tuple[int, int, bool] | None = None  # the epoch, number and urgency last ordered
         self.route: list[Link] = []

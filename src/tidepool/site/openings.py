@@ -7,6 +7,7 @@ from tidepool.site.desk import Desk
 SMALL_CAMPUS_SLOTS = 100  # keeps none spare: there, one idle slot costs more than a restore's wait
 LABS_TO_SAVE_AT_HOME = 3
 UPLINK_BACKLOG_SECONDS = 300.0
+SLOW_COPY_SECONDS = 60.0
 UNKNOWN_FOR_SECONDS = 30.0  # a job that has offered no checkpoint by then is taken to need no link
 GUESSED_SIZE = 3 * GIB
 
@@ -16,10 +17,23 @@ def count_openings(desk: Desk, unplaced: int) -> int:
     slots = sum(lab.slots for lab in labs)
     spare = int(desk.tuning.spare_slot_share * max(0, slots - SMALL_CAMPUS_SLOTS))
     openings = sum(lab.free_slots for lab in labs) - spare - unplaced
-    saves_abroad = len(labs) < LABS_TO_SAVE_AT_HOME and any(lab.in_touch for lab in desk.fleet.other_labs)
-    if saves_abroad and openings > 0:
+    if _saves_abroad(desk) and openings > 0:
         openings = min(openings, _uplink_openings(desk))
     return max(0, openings)
+
+
+def is_last_resort(desk: Desk) -> bool:
+    return _saves_abroad(desk) and _usual_size(desk) / desk.fleet.uplink.outward.budget > SLOW_COPY_SECONDS
+
+
+def _saves_abroad(desk: Desk) -> bool:
+    fleet = desk.fleet
+    return len(fleet.home_labs) < LABS_TO_SAVE_AT_HOME and any(lab.in_touch for lab in fleet.other_labs)
+
+
+def _usual_size(desk: Desk) -> float:
+    sizes = [job.size for job in desk.jobs.values() if job.size]
+    return sum(sizes) / len(sizes) if sizes else GUESSED_SIZE
 
 
 def _uplink_openings(desk: Desk) -> int:
@@ -30,8 +44,6 @@ def _uplink_openings(desk: Desk) -> int:
         usual = weight_of(sum(deltas) // len(deltas))
         if affordable_interval(usual, uplink, desk.tuning) > desk.tuning.thin_interval_seconds / 2:
             return 0
-    sizes = [job.size for job in jobs if job.size]
-    size = sum(sizes) / len(sizes) if sizes else GUESSED_SIZE
     unknown = sum(not job.size and job.safe_at > desk.now - UNKNOWN_FOR_SECONDS for job in jobs)
     room = (UPLINK_BACKLOG_SECONDS - uplink.backlog_seconds) * uplink.budget
-    return max(int(room / size), 0 if uplink.owed_bytes else 1) - unknown
+    return max(int(room / _usual_size(desk)), 0 if uplink.owed_bytes else 1) - unknown

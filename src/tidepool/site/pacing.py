@@ -1,5 +1,7 @@
 """Tells a healthy runner when its next checkpoint is wanted."""
 
+from math import ceil
+
 from tidepool.model.host_messages import Due
 from tidepool.model.job import Placement
 from tidepool.policy.cadence import affordable_interval, wanted_interval
@@ -7,10 +9,12 @@ from tidepool.site.desk import Desk
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
 
+RUSH_SPREAD = (0.1, 0.4)  # of the interval that a job's links could afford
+
 
 def set_interval(job: Job, runner: Host, desk: Desk) -> None:
     tuning, asked = desk.tuning, job.spec.checkpoint_every
-    job.slowed_by = None
+    job.slowed_by, job.affordable = None, 0.0
     if job.pause_seconds is None:
         job.interval = min(asked or tuning.first_save_seconds, tuning.first_save_seconds)
         return
@@ -18,9 +22,27 @@ def set_interval(job: Job, runner: Host, desk: Desk) -> None:
     job.interval = wanted_interval(job.pause_seconds, hazard, asked, tuning)
     if job.route:
         tightest = max(job.route, key=lambda link: link.pressure)
-        affordable = affordable_interval(job.weight, tightest, tuning)
+        job.affordable = affordable = affordable_interval(job.weight, tightest, tuning)
         if affordable > job.interval:
             job.interval, job.slowed_by = affordable, tightest
+
+
+def _due_at(job: Job, desk: Desk) -> float:
+    """The saves before a rush are shifted, so that the last of them is committed just ahead of it."""
+    usual = job.safe_at + job.interval
+    rush = desk.rushes.next_after(desk.now)
+    if not desk.tuning.save_before_rushes or rush > usual + 2 * job.interval or job.slowed_by:
+        return usual
+    # Jobs that weigh more on their links go earlier, and the small deltas fit in last.
+    lead = 1.2 * (job.saved_at - job.safe_at) + job.affordable * desk.random.uniform(*RUSH_SPREAD)
+    span = rush - lead - job.safe_at
+    if span < job.interval / 4 or job.saved_at < job.safe_at:
+        return usual
+    return job.safe_at + span / (ceil if job.spec.checkpoint_every else _nearest)(span / job.interval)
+
+
+def _nearest(saves: float) -> int:
+    return max(1, round(saves))
 
 
 def order_next_save(job: Job, placement: Placement, runner: Host, desk: Desk, *, at_once: bool) -> None:
@@ -30,5 +52,5 @@ def order_next_save(job: Job, placement: Placement, runner: Host, desk: Desk, *,
         return
     job.due = (placement.epoch, number, at_once)
     set_interval(job, runner, desk)
-    after = 0.0 if at_once else max(0.0, job.safe_at + job.interval - desk.now)
+    after = 0.0 if at_once else max(0.0, _due_at(job, desk) - desk.now)
     desk.order(runner, Due(job.id, placement.epoch, number, after, job.interval))

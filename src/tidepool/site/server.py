@@ -127,7 +127,8 @@ class Controller:
                         return
                     if count % MESSAGES_BEFORE_YIELD == 0:
                         await asyncio.sleep(0)
-                self._stirred.set()
+                if len(batch) > 1 or not isinstance(batch[0], Beat):  # beats wait, to be answered together
+                    self._stirred.set()
                 if loop.time() > renew_at:
                     renew_at = loop.time() + ABANDON_SECONDS / 2
                     deadline.reschedule(loop.time() + ABANDON_SECONDS)

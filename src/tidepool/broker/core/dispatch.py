@@ -18,6 +18,7 @@ from tidepool.policy.fair_share import FairQueue
 
 MAX_DISPATCHES_PER_ROUND = 1_000  # keeps the event loop moving; the next drain carries on
 SIBLINGS_PULL = 0.04  # of a campus's slots: an array's inputs then cross fewer uplinks
+LAST_RESORT_SHARE = 0.9  # a campus that cannot save its jobs well waits until the others are this busy
 EASY_LINK_USE = 0.7  # of a budget. Use beyond it counts against a campus as its busy slots do.
 
 
@@ -136,7 +137,8 @@ class Dispatcher:
     def _pressure(self, campus: CampusName, intake: Intake) -> float:
         """The share of the campus's slots that would be spoken for, plus the strain on its links."""
         slots = max(1, self._directory.campuses[campus].slots)
-        return 1 - (intake.openings - 0.5) / slots + intake.link_strain
+        busy = 1 - (intake.openings - 0.5) / slots
+        return (max(busy, LAST_RESORT_SHARE) if intake.load.last_resort else busy) + intake.link_strain
 
     def _dispatch(self, campus: CampusName, demand: Demand, place: int) -> None:
         number, task = split_place(place)
