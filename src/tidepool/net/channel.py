@@ -30,6 +30,7 @@ LARGE_FRAME_BYTES = 256 << 20  # from a broker or controller: an `Assign` holds 
 WIRE_HEADER = "Tidepool-Wire"
 
 _BATCH_BYTES = 256 << 10  # small enough to decode without holding up the reader's loop
+_NEVER_WAITS_BYTES = 4096  # far below where a transport pauses, so a heartbeat is spared a timer
 _WRITE_SECONDS = 60.0
 _CLOSE_SECONDS = 1.0
 _CLOSE_REASON_BYTES = 120  # a websocket's close frame holds no more
@@ -128,12 +129,14 @@ class Channel(Generic[In, Out]):
     async def _write(self) -> None:
         try:
             while self._queue or not self.closed:
-                if self._queue:
-                    async with asyncio.timeout(_WRITE_SECONDS):
-                        await self._socket.send_bytes(self._next_frame())
-                else:
+                if not self._queue:
                     self._wake_writer.clear()
                     await self._wake_writer.wait()
+                elif self._queued_bytes + self._transport.get_write_buffer_size() < _NEVER_WAITS_BYTES:
+                    await self._socket.send_bytes(self._next_frame())
+                else:
+                    async with asyncio.timeout(_WRITE_SECONDS):
+                        await self._socket.send_bytes(self._next_frame())
             farewell = self.reason.encode("ascii", "replace")[:_CLOSE_REASON_BYTES]
             async with asyncio.timeout(_CLOSE_SECONDS):
                 await self._socket.close(message=farewell)

@@ -2,6 +2,7 @@
 
 import asyncio
 import fcntl
+import gc
 import logging
 import resource
 import signal
@@ -14,9 +15,13 @@ import uvloop
 
 from tidepool.durable import make_directory
 from tidepool.model.errors import Code, TidepoolError
+from tidepool.net.identity import Role
 from tidepool.node.folder import Folder, Layout, writing_in
 
 Entry: TypeAlias = Callable[[Folder], Coroutine[Any, Any, None]]
+
+# With Python's 700, the timers of thousands of connections live long enough to bring on full collections.
+SERVER_GC_OBJECTS = 50_000
 
 log = logging.getLogger(__name__)
 
@@ -26,6 +31,8 @@ def run_node(folder: Folder, entry: Entry) -> None:
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(name)s: %(message)s")
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # a controller has a socket a host
+    if folder.identity.role is not Role.HOST:
+        gc.set_threshold(SERVER_GC_OBJECTS)
     with locked(folder.path):
         make_directory(folder.data)
         log.info("Starting %s %s on %s", folder.identity.role, folder.name, folder.listen)
