@@ -1,0 +1,256 @@
+"""A small run in which every promise holds, and a forgery of it for each check to catch."""
+
+import pytest
+from click.testing import CliRunner
+from msgspec import json, structs
+
+from drills.history import admission, disruption, output, resume, saved
+from drills.history.__main__ import main
+from drills.history.checks import PROMISES, breaches
+from drills.history.evidence import Evidence
+from drills.history.testimony import WITNESS_FILE, Attempt, Cancelled, Copy, Listing, Refusal, Survey
+from drills.jobs import standard
+from drills.record import RECORD_FILE, Answer, Begin, Crash, Fault, History, NodeEntry, Output, Status, Submit
+from drills.scenario import Action
+
+TEXTS = [
+    "start job=1 epoch=1 checkpoint=0",
+    "step epoch=1",
+    "step epoch=1",
+    "start job=1 epoch=2 checkpoint=2",
+    "step epoch=2",
+    "step epoch=2",
+]
+LINES_BY_CHECKPOINT = [0, 2, 3, 5, 6]  # the last is the job's end
+
+
+def chained(texts):
+    link, lines = "", []
+    for text in texts:
+        link = standard.link(link, text)
+        lines.append(f"{text} {link}\n".encode())
+    return lines
+
+
+LINES = chained(TEXTS)
+STDOUT = b"".join(LINES)
+
+
+def heads(number):
+    return (len(b"".join(LINES[: LINES_BY_CHECKPOINT[number]])), f"digest{number}"), (0, "")
+
+
+def copy(number):
+    return Copy("1", number, "", heads(number), LINES[LINES_BY_CHECKPOINT[number] - 1].split()[-1].decode())
+
+
+def status(at, number, epoch=1, saved_at=None, **changes):
+    view = {
+        "state": "running",
+        "reason": "",
+        "epoch": epoch,
+        "host": "a1" if epoch == 1 else "d1",
+        "saved_checkpoint": number,
+        "saved_at": saved_at or at - 0.5,
+        "holders": [{"host": "b1"}, {"host": "c1"}],
+        "output": heads(number),
+        "output_bytes": heads(number)[0][0],
+        "ended_at": None,
+    }
+    return Status(at - 0.1, "1", view | changes, at=at)
+
+
+def instance(epoch, host, resumed_from, saved_checkpoint, on_trial=False):
+    return {
+        "epoch": epoch,
+        "host": host,
+        "resumed_from": resumed_from,
+        "saved_checkpoint": saved_checkpoint,
+        "on_trial": on_trial,
+        "started_at": 1 if epoch == 1 else 21,
+        "ended_at": 21 if epoch == 1 else 30,
+        "ended": "its host was lost",
+    }
+
+
+def read(at, since, until, final=False):
+    start, end = heads(since)[0][0], heads(until)[0][0]
+    return Output(at - 0.1, "1", start, STDOUT[start:end], end, final, at=at)
+
+
+def listed(job, name, state="cancelled"):
+    return {"id": job, "name": name, "state": state}
+
+
+def fault(at, action, node, begins=True):
+    return Fault(begins, action, "test", (node,), at=at)
+
+
+def sound_run():
+    nodes = [NodeEntry(f"broker{n}", "broker", "north", None, 0, "", "") for n in (1, 2, 3)]
+    nodes += [NodeEntry(name, "host", "north", name[0], 1, "", "") for name in ("a1", "b1", "b2", "c1", "d1")]
+    return {
+        "begin": Begin("test", 1, 30, "", nodes, {}, at=0),
+        "submit": Submit(0, "ada", "batch0", "standard", (), "1", ["1"], "", at=0.5),
+        "first save": status(2, 1),
+        "survey": Survey(2.2, "b1", "1", [copy(1)], at=2.3),
+        "first save again": status(2.6, 1, saved_at=1.5),
+        "first read": read(2.7, 0, 1),
+        "leader dies": fault(3, Action.KILL, "broker1"),
+        "lost answer": Attempt(2.9, "w1", None, "unknown", at=3.1),
+        "repeat": Attempt(4, "w1", "2", at=5),
+        "leader returns": fault(9, Action.KILL, "broker1", begins=False),
+        "second save": status(6, 2),
+        "second read": read(7, 1, 2),
+        "refusal": Attempt(7, "w2", None, "overloaded", "The queue is full.", at=7.1),
+        "cancel": Cancelled("2", at=12),
+        "runner dies": fault(20, Action.KILL, "a1"),
+        "third save": status(23, 3, epoch=2),
+        "end": status(30, 4, epoch=2, state="succeeded", saved_checkpoint=3, holders=[], ended_at=30),
+        "last read": read(31, 2, 4, final=True),
+        "history": History("1", [instance(1, "a1", 0, 2), instance(2, "d1", 2, 3)], at=32),
+        "answer": Answer("1", "", at=33),
+        "ada's jobs": Listing("ada", [listed("1", "standard", "succeeded")], at=34),
+        "admin's jobs": Listing("admin", [listed("2", "w1")], at=34),
+    }
+
+
+def evidence(changes):
+    entries = sound_run() | changes
+    stdout = entries.pop("stdout", STDOUT)
+    return Evidence(filter(None, entries.values()), {"1": stdout})
+
+
+def held_by(*hosts):
+    return {"second save": status(6, 2, holders=[{"host": host} for host in hosts])}
+
+
+def on_disk(*copies, at=2.3):
+    return {"survey": Survey(at - 0.1, "b1", "1", list(copies), at=at)}
+
+
+def second_instance(*arguments):
+    return {"history": History("1", [instance(1, "a1", 0, 2), instance(*arguments)], at=32)}
+
+
+def printed(*texts):
+    return {"stdout": b"".join(chained(texts))}
+
+
+def admin_has(*jobs):
+    return {"admin's jobs": Listing("admin", list(jobs), at=34)}
+
+
+DAMAGED = Copy("1", 1, "block 0 fails its hash")
+HELD = {"answer": None, "end": status(30, 3, epoch=2, state="held", reason="Every copy is gone.")}
+FORGERIES = {
+    saved.two_labs_hold_each_save: [held_by("b1"), held_by("b1", "b2"), held_by("a1", "b1"), held_by()],
+    saved.status_never_goes_back: [{"stale": status(8, 1)}, {"stale": status(25, 3, epoch=1)}],
+    saved.a_number_names_one_checkpoint: [{"other": status(8, 2, output=((9, "other"), (0, "")))}],
+    saved.every_copy_verifies: [on_disk(copy(1), DAMAGED)],
+    saved.holders_have_their_copies: [
+        on_disk(),
+        on_disk(DAMAGED),
+        on_disk(copy(2)),
+        on_disk(copy(1), at=10),
+        on_disk(structs.replace(copy(1), heads=heads(2))),
+        {"survey": Survey(10, "c1", None, [], at=11)},
+    ],
+    resume.instances_resume_from_the_latest_save: [
+        second_instance(2, "d1", 1, 3),
+        second_instance(2, "d1", 3, 3),
+        {"history": History("1", [instance(1, "a1", 0, 1), instance(2, "d1", 1, 3)], at=32)},
+    ],
+    resume.jobs_see_the_checkpoint_that_was_shown: [
+        printed(*TEXTS[:3], "start job=1 epoch=2 checkpoint=1"),
+        printed(*TEXTS[:2], *TEXTS[3:]),
+        second_instance(2, "d1", 2, 3, True),
+    ],
+    resume.jobs_get_the_right_answer: [{"answer": Answer("1", "it ended as failed", at=33)}],
+    output.output_is_one_unbroken_chain: [
+        {"stdout": b"".join(LINES[:2] + LINES[1:])},
+        {"stdout": b"".join(LINES[:1] + LINES[2:])},
+    ],
+    output.epochs_take_turns: [printed(*TEXTS, "step epoch=1"), printed(*TEXTS, TEXTS[3])],
+    output.an_epoch_has_one_runner: [{"other": status(8, 2, host="b2")}],
+    output.readers_see_the_final_bytes: [
+        {"second read": structs.replace(read(7, 1, 2), data=b"from a stale instance")},
+        {"second read": read(7, 1, 2, final=True)},
+        {"stdout": b"".join(LINES[:5])},
+    ],
+    output.output_never_shrinks: [{"stale": read(9, 0, 1)}],
+    output.output_is_tied_to_the_state_on_disk: [on_disk(structs.replace(copy(1), chain=copy(2).chain))],
+    admission.a_key_gives_one_job: [
+        {"again": Attempt(8, "w1", "3", at=9)},
+        {"again": Attempt(8, "w3", "2", at=9)},
+    ],
+    admission.acknowledged_jobs_exist: [
+        admin_has(),
+        {"gone": Refusal("/v1/jobs/1", "not_found", "No such job.", at=9)},
+    ],
+    admission.no_other_jobs_exist: [
+        admin_has(listed("2", "w1"), listed("3", "w1")),
+        admin_has(listed("2", "w1"), listed("3", "w2")),
+    ],
+    admission.refusals_have_a_true_reason: [
+        {"refusal": Attempt(7, "w2", None, "overloaded", "", at=7.1)},
+        {"refusal": Attempt(7, "w2", None, "HTTP 500", "Oops", at=7.1)},
+        {"again": Attempt(8, "w1", None, "overloaded", "The queue is full.", at=9)},
+    ],
+    admission.an_end_is_final: [
+        {"again": status(31, 3, epoch=2)},
+        {"again": status(31, 4, epoch=2, state="failed")},
+        admin_has(listed("2", "w1", "queued")),
+    ],
+    admission.every_job_finishes: [{"answer": None}, HELD, HELD | {"wipe": fault(24, Action.WIPE, "b1")}],
+    admission.no_node_ends_by_itself: [{"crash": Crash("b2", 1, at=9)}],
+    disruption.service_returns_in_time: [
+        {"repeat": Attempt(4, "w1", "2", at=8.5)},
+        {"second save": status(9, 2)},
+    ],
+    disruption.no_healthy_job_is_interrupted: [{"runner dies": None}],
+}
+INNOCENT = {
+    "as it is": {},
+    "a slow answer that was true when asked": {"slow": structs.replace(status(8, 1, saved_at=1.5), sent=2)},
+    "a copy replaced by a newer one": on_disk(copy(2), at=4),
+    "a wiped holder": on_disk() | {"wipe": fault(2.1, Action.WIPE, "b1")},
+    "a holder that becomes the runner": {
+        "restored": status(22, 2, epoch=2, saved_at=5.5, holders=[{"host": "d1"}, {"host": "c1"}])
+    },
+    "a job held because every copy was wiped": HELD
+    | {host: fault(24, Action.WIPE, host) for host in ("b1", "c1")},
+}
+
+
+@pytest.mark.parametrize("changes", INNOCENT.values(), ids=INNOCENT)
+def test_a_sound_run_passes(changes):
+    assert breaches(evidence(changes)) == {}
+
+
+def test_every_check_has_a_forgery():
+    assert set(FORGERIES) == {check for checks in PROMISES.values() for check in checks}
+
+
+@pytest.mark.parametrize(
+    ("check", "changes"), [(check, changes) for check, each in FORGERIES.items() for changes in each]
+)
+def test_a_forgery_is_caught(check, changes):
+    assert check in breaches(evidence(changes))
+
+
+@pytest.mark.parametrize(
+    ("changes", "code", "said"),
+    [
+        ({}, 0, "P1 Saved     held"),
+        (held_by("b1", "b2"), 1, "P1 Saved     BROKEN"),
+        ({"ada's jobs": None, "admin's jobs": None}, 1, "No witness saw this run to its end"),
+    ],
+)
+def test_the_command_gives_the_verdict(tmp_path, changes, code, said):
+    for entry in evidence(changes).entries:
+        is_testimony = isinstance(entry, Attempt | Cancelled | Listing | Survey)
+        with (tmp_path / (WITNESS_FILE if is_testimony else RECORD_FILE)).open("ab") as file:
+            file.write(json.encode(entry) + b"\n")
+    result = CliRunner().invoke(main, [str(tmp_path)])
+    assert (result.exit_code, said in result.output) == (code, True)
