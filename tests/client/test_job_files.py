@@ -4,8 +4,8 @@ import pytest
 
 from tidepool.client import TidepoolError
 from tidepool.client.inputs import input_sources
-from tidepool.client.job_file import JobFile, architecture_name, read_job_file
-from tidepool.model.spec import GIB, JobSpec
+from tidepool.client.job_file import JobFile, read_job_file
+from tidepool.model.spec import GIB, JobSpec, architecture_name
 
 FULL = """\
 command = ["python3", "données.py", 7]

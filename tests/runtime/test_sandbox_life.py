@@ -299,7 +299,7 @@ async def test_the_disk_limit_counts_everything_that_a_job_writes(start, script)
 async def test_the_number_of_files_is_limited(start, monkeypatch):
     monkeypatch.setattr(usage, "MAX_FILES", 50)
     outcome = await (await start("touch $(seq 60)")).finish()
-    assert outcome.cause is Cause.DISK_LIMIT
+    assert outcome.cause is Cause.TOO_LARGE
     assert "50 files" in outcome.detail
 
 

@@ -20,8 +20,9 @@ from tidepool.checkpoint.errors import BadCopy
 from tidepool.model.formats import Format
 from tidepool.model.ids import JobId
 from tidepool.model.job import Checkpoint
+from tidepool.model.limits import MAX_FILES
 
-MAX_ENTRIES = 250_000
+MAX_ENTRIES = MAX_FILES + 1  # the directory itself is one
 MAX_BLOCKS = 2**20  # 64 GiB, not counting holes
 MAX_FILE_BYTES = 2**43  # holes included
 MAX_EXTRA_BYTES = 64 * 1024

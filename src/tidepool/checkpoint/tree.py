@@ -88,7 +88,7 @@ def walk(top: Path, max_entries: int) -> Generator[tuple[int, int, bytes, os.sta
             room -= len(names)
             if room < 0:
                 raise TooLarge(
-                    f"The job's directory has more than {max_entries:,} files. Pack or delete some."
+                    f"The job's directory has more than {max_entries - 1:,} files. Pack or delete some."
                 )
             return iter(sorted(names))
 

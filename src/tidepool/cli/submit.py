@@ -9,8 +9,9 @@ import click
 from tidepool.cli.options import DURATION, SIZE, Parsed, connect, json_option
 from tidepool.cli.progress import progress_bar
 from tidepool.cli.text import print_json
-from tidepool.client.job_file import JobFile, architecture_name, read_job_file, signal_name
+from tidepool.client.job_file import JobFile, read_job_file, signal_name
 from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.spec import architecture_name
 
 _COMMAND = "tidepool.command"
 

@@ -1,7 +1,6 @@
 """A job as a researcher writes it, in a TOML file or as flags."""
 
 import os
-import platform
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -12,20 +11,12 @@ from tidepool.config.fields import Duration, Size, parsed_by
 from tidepool.config.reader import BadValue, read_toml
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.limits import check_spec
-from tidepool.model.spec import JobSpec
-
-_LINUX_NAMES = {"amd64": "x86_64", "x86-64": "x86_64", "arm64": "aarch64"}
+from tidepool.model.spec import JobSpec, architecture_name
 
 
 def signal_name(text: str) -> str:
     """`SIGUSR1`, from that or `usr1`."""
     return "SIG" + text.strip().upper().removeprefix("SIG")
-
-
-def architecture_name(text: str) -> str:
-    """As Linux spells it."""
-    name = text.strip().lower()
-    return _LINUX_NAMES.get(name, name)
 
 
 class JobFile(Struct, frozen=True):
@@ -62,7 +53,7 @@ class JobFile(Struct, frozen=True):
                 Code.INVALID,
                 'The job has no command. Put command = ["./run.sh"] in its file, or end with -- ./run.sh.',
             )
-        spec = JobSpec(**{"architecture": architecture_name(platform.machine()), **self._settings()})
+        spec = JobSpec(**self._settings())
         check_spec(spec)
         return spec
 

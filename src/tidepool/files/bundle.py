@@ -15,9 +15,10 @@ from tidepool.files.blobs import BlobSource
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
 from tidepool.model.ids import DIGEST_PATTERN, Digest
+from tidepool.model.limits import MAX_FILES
 from tidepool.model.spec import Bundle
 
-MAX_ENTRIES = 1_000_000
+MAX_ENTRIES = MAX_FILES
 MAX_PARTS = 100_000  # their manifest fits one blob
 MAX_INDEX_BYTES = 256 << 20
 MAX_FILE_BYTES = 1 << 43

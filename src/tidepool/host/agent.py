@@ -1,6 +1,7 @@
 """Joins the core to the world: events go in through `tell`, and each effect goes to the part that does it."""
 
 import asyncio
+import logging
 import time
 from collections.abc import Coroutine
 from math import inf
@@ -34,6 +35,8 @@ from tidepool.model.host_messages import (
     Vitals,
 )
 from tidepool.model.ids import Address, Ticket
+
+log = logging.getLogger(__name__)
 
 INPUTS_SHARE_OF_DISK = 10  # the cache of inputs that are not in use takes at most a tenth
 
@@ -92,6 +95,11 @@ class Agent:
             self.spawn(self._send_tail(order))
         else:
             self.tell(order)
+
+    def stand_down(self) -> None:
+        for worker in self._workers.values():
+            log.warning("Job %s: stopping it, because this host was revoked", worker.place.job)
+        self.tell(events.Revoked())
 
     def tell(self, event: events.Event) -> None:
         if self._over:

@@ -69,7 +69,7 @@ class Inputs:
             except TidepoolError as error:
                 if error.code is not Code.NOT_FOUND:
                     raise
-            await self._download(order, bundle, cached)
+            await self._download(order, bundle, cached, only_index=True)
             return await in_thread(read_index, bundle, cached.blobs.get)
 
     def trim(self, budget_bytes: int) -> None:
@@ -111,7 +111,9 @@ class Inputs:
         finally:
             cached.users -= 1
 
-    async def _download(self, order: Prepare, bundle: Bundle, cached: _Cached) -> None:
+    async def _download(
+        self, order: Prepare, bundle: Bundle, cached: _Cached, only_index: bool = False
+    ) -> None:
         peers = [peer for peer in order.nearby if peer.address]
 
         async def from_nearby(digest: Digest) -> bytes | None:
@@ -126,7 +128,12 @@ class Inputs:
             await insist(
                 order.job,
                 lambda: self._vault.download_inputs(
-                    order.job, bundle, cached.blobs, nearby=from_nearby, rate=order.input_rate
+                    order.job,
+                    bundle,
+                    cached.blobs,
+                    nearby=from_nearby,
+                    rate=order.input_rate,
+                    only_index=only_index,
                 ),
             )
 

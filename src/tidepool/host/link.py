@@ -53,6 +53,8 @@ class Host(Protocol):
 
     def obey(self, order: JobOrder) -> None: ...
 
+    def stand_down(self) -> None: ...
+
 
 class Link:
     def __init__(
@@ -161,6 +163,8 @@ class Link:
             async for message in channel:
                 match message:
                     case TurnAway():
+                        if message.revoked:
+                            self._host.stand_down()
                         return reception, message
                     case Welcome():
                         if not self._memory.accept(message):
@@ -187,12 +191,7 @@ class Link:
         pulse.beat()
 
     def _outdated(self, welcome: Welcome) -> TurnAway:
-        memory = self._memory
-        return TurnAway(
-            f"its generation {welcome.generation} is older than {memory.known.generation}. If that lasts "
-            f"because the pool's ledger was recovered or wiped, stop this agent, delete {memory.path}, and "
-            "start it again."
-        )
+        return TurnAway(f"its generation {welcome.generation} is older than {self._memory.known.generation}")
 
     def _complain(self, server: str, complaint: str, level: int) -> None:
         if self._complaints.get(server) != complaint:

@@ -43,6 +43,8 @@ class Memory:
         if welcome.generation < self.known.generation:
             return False
         self.known = Known(welcome.generation, self.known.stamp, welcome.controllers, welcome.brokers)
+        if welcome.stamp:
+            self.witness(welcome.stamp)
         self._changed.set()
         return True
 

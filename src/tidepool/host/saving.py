@@ -37,6 +37,7 @@ class Save(ExitStack):
         self._shelf = place.services.shelf
         self._used_before = self._shelf.store.used(place.job)
         self._taken: tuple[store.Capture, OutputPositions] | None = None
+        self._trouble = "The job would not stay stopped."
 
     async def take_frozen(self, sandbox: Sandbox) -> None:
         for _ in range(FREEZE_ATTEMPTS):
@@ -61,7 +62,7 @@ class Save(ExitStack):
                 with self._shelf.noticing_damage(place.job):
                     self._taken = await in_thread(capture), positions
         except (NoRoom, NoCopy, BadCopy) as error:
-            log.warning("Job %s: no checkpoint was taken: %s", place.job, error)
+            self._fail(error)
 
     def discard(self) -> None:
         self._taken = None
@@ -76,8 +77,12 @@ class Save(ExitStack):
                 # Whatever the store comes to list, the core must hear of, or nobody would delete it.
                 return await uninterrupted(self._seal(capture, output, receipts, pause_seconds))
             except (NoRoom, NoCopy, BadCopy) as error:
-                log.warning("Job %s: checkpoint %d was not kept: %s", place.job, order.number, error)
-        return place.services.tell(events.CaptureFailed(place.job, place.ticket))
+                self._fail(error)
+        return place.services.tell(events.CaptureFailed(place.job, place.ticket, self._trouble))
+
+    def _fail(self, error: TidepoolError) -> None:
+        log.warning("Job %s: checkpoint %d was not taken: %s", self._place.job, self._order.number, error)
+        self._trouble = error.message
 
     async def _seal(
         self, capture: store.Capture, output: Output, receipts: tuple[SegmentReceipt, ...], pause: float

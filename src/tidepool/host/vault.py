@@ -96,6 +96,7 @@ class VaultClient:
         *,
         nearby: NearbySource | None = None,
         rate: int | None = None,
+        only_index: bool = False,
     ) -> None:
         """Bring whatever the folder lacks. `nearby` is asked first, until it gives nothing or a bad blob."""
         began, received = time.monotonic(), 0
@@ -115,7 +116,8 @@ class VaultClient:
 
         await keep(bundle.digest)
         manifest = await asyncio.to_thread(read_manifest, bundle, folder.get)
-        await _for_each(manifest.parts, keep, 1 if rate else wire.PARTS_IN_FLIGHT)
+        parts = dict.fromkeys(part.digest for part in manifest.index) if only_index else manifest.parts
+        await _for_each(parts, keep, 1 if rate else wire.PARTS_IN_FLIGHT)
 
     async def _request(self, method: str, path: str, body: bytes | None = None) -> bytes:
         give_up, pause = time.monotonic() + self._patience, FIRST_PAUSE_SECONDS

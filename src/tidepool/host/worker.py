@@ -196,7 +196,7 @@ def _cause_of(error: TidepoolError | OSError, prepared: bool) -> Cause:
         case TidepoolError(code=Code.FORBIDDEN):
             return Cause.LOST  # the ledger no longer gives this host the job, which is no fault of the host
         case TidepoolError(code=Code.TOO_LARGE):
-            return Cause.DISK_LIMIT
+            return Cause.TOO_LARGE
         case TidepoolError(code=Code.INVALID | Code.NOT_FOUND) if not prepared:
             return Cause.CANNOT_START
     return Cause.HOST_FAULT

@@ -39,6 +39,7 @@ class InstanceReport(Struct, frozen=True):
     ran_seconds: float = 0.0
     proposal: Proposal | None = None
     ending: Ending | None = None  # set exactly when it has ended
+    trouble: str = ""  # why its latest capture failed, until one succeeds
 
 
 class Holding(Message, frozen=True):
@@ -104,6 +105,7 @@ class Welcome(Message, frozen=True):
     generation: int
     controllers: tuple[Address, ...]
     brokers: tuple[Address, ...]  # for the vault
+    stamp: Stamp | None = None  # of the write that made that generation, to show to a ledger that lacks it
 
 
 class TurnAway(Message, frozen=True):
@@ -112,6 +114,7 @@ class TurnAway(Message, frozen=True):
     reason: str
     try_instead: Address | None = None
     needs_person: bool = False  # revoked, or a clone: `reason` names the remedy
+    revoked: bool = False  # the ledger's word, so the host stops its instances
 
 
 class News(Message, frozen=True):
@@ -168,7 +171,7 @@ class Transfer(Message, frozen=True):
     checkpoint: Checkpoint
     source: Peer
     target: Peer
-    size: int  # of a first copy
+    size: int  # expected on the wire: the delta if the target has the checkpoint before it, or else the whole
     rate: int
 
 

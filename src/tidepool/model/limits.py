@@ -14,6 +14,7 @@ MAX_ARRAY = 1_000_000
 MAX_SPEC_BYTES = 128 << 10  # the command, the environment and the rest, encoded
 MAX_NAME_CHARACTERS = 200
 MAX_KEY_CHARACTERS = 200
+MAX_FILES = 250_000  # in a job's inputs, its directory, a checkpoint and its results alike
 MAX_RESULT_PATTERNS = 1_000
 MAX_LABELS = 64
 MAX_RETRIES = 1_000

@@ -1,11 +1,20 @@
 """What a researcher asks for. Sizes are bytes and durations seconds, here and everywhere."""
 
-from msgspec import Struct
+import platform
+
+from msgspec import Struct, field
 
 from tidepool.model.ids import Digest
 
 GIB = 1 << 30
 CHECKPOINT_EXIT_CODE = 85
+_LINUX_NAMES = {"amd64": "x86_64", "x86-64": "x86_64", "arm64": "aarch64"}
+
+
+def architecture_name(text: str) -> str:
+    """As Linux spells it."""
+    name = text.strip().lower()
+    return _LINUX_NAMES.get(name, name)
 
 
 class Bundle(Struct, frozen=True):
@@ -35,7 +44,7 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     disk: int = 6 * GIB
     cores: int = 1
     labels: tuple[str, ...] = ()
-    architecture: str = "x86_64"
+    architecture: str = field(default_factory=lambda: architecture_name(platform.machine()))
     time_limit: float | None = None
     retries: int = 0
     checkpoint_every: float | None = None

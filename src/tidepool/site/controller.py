@@ -107,7 +107,10 @@ class ControllerCore:
             p.yours and (p.campus, p.generation) == (name, message.generation) for p in self._roster.postings
         ):
             return
-        if any(isinstance(item, Assign) for item in message.items):
+        if assign := next((item for item in message.items if isinstance(item, Assign)), None):
+            known = self._campuses[name].desk.fleet.hosts if name in self._campuses else {}
+            if not known.keys() <= {info.name for info in assign.hosts}:
+                self._give_up(name)  # the ledger has lost enrolments, and those hosts must ask again
             self._generations[name] = message.generation
             self._appointed[name] = message.generation, message.stamp
             if name not in self._campuses:
@@ -233,14 +236,17 @@ class ControllerCore:
         self._roster, self._orphaned_at = roster, None
         ours = {posting.campus for posting in roster.postings if posting.yours}
         for name in [name for name in self._campuses if name not in ours]:
-            campus = self._campuses.pop(name)
-            self._generations.pop(name, None)
-            for session in [session for session in self._sessions.values() if session.campus is campus]:
-                self._dismiss(session, self._redirect(name))
-                del self._sessions[session.host.name]
+            self._give_up(name)
         if moved:
             for connection, session in self._open.items():
                 self._effects.append(ToConnection(connection, self._welcome(session.host.lab.campus)))
+
+    def _give_up(self, name: CampusName) -> None:
+        campus = self._campuses.pop(name)
+        self._generations.pop(name, None)
+        for session in [session for session in self._sessions.values() if session.campus is campus]:
+            self._dismiss(session, self._redirect(name))
+            del self._sessions[session.host.name]
 
     def _redirect(self, campus: CampusName) -> TurnAway:
         elsewhere = (p.address for p in self._roster.postings if p.campus == campus and not p.yours)

@@ -31,7 +31,7 @@ def judge(
             return Verdict.SUCCEED if outcome.exit_code == 0 else failure
         case Cause.MISSING_RESULT | Cause.TIME_LIMIT:
             return Verdict.FAIL
-        case Cause.MEMORY_LIMIT | Cause.DISK_LIMIT | Cause.OVER_QUOTA:
+        case Cause.MEMORY_LIMIT | Cause.DISK_LIMIT | Cause.TOO_LARGE | Cause.OVER_QUOTA:
             return Verdict.HOLD
         case Cause.KILLED | Cause.CANNOT_START:
             killed_elsewhere = outcome.cause is Cause.KILLED and any(other != host for other in killed_on)
@@ -50,6 +50,8 @@ def remedy(cause: Cause, record: JobRecord) -> str:
     """For a cause that holds the job."""
     if cause is Cause.OVER_QUOTA:
         return f"Remove old jobs or ask for a larger quota, then run `tidepool release {record.id}`."
+    if cause is Cause.TOO_LARGE:
+        return "That limit cannot be raised. Have the job keep fewer or smaller files, and submit it again."
     flag = "--memory" if cause is Cause.MEMORY_LIMIT else "--disk"
     return f"Give it more with `tidepool release {record.id} {flag} SIZE`."
 
@@ -66,6 +68,8 @@ def _words(outcome: Outcome, record: JobRecord) -> str:
             return f"passed its memory limit of {format_size(record.needs.memory)}"
         case Cause.DISK_LIMIT:
             return f"passed its disk limit of {format_size(record.needs.disk)}"
+        case Cause.TOO_LARGE:
+            return "its files passed a limit of the pool"
         case Cause.OVER_QUOTA:
             return "passed its owner's quota"
         case Cause.KILLED:

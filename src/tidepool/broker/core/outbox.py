@@ -124,14 +124,22 @@ class Outbox:
     def witness(self, stamp: Stamp) -> None:
         """Halts the broker for good if the stamp is genuine and the ledger lacks its write."""
         known = max(self._terms.get(stamp.term, 0), self.floors.sequence)
-        if self.halt or stamp.sequence <= known or not self._notary.made_stamp(stamp):
+        if stamp.sequence > known and self._notary.made_stamp(stamp):
+            evidence = f"a node showed it write {stamp.sequence} of term {stamp.term}, which the ledger lacks"
+            self.stop(stamp.sequence, evidence)
+
+    @property
+    def has_recovered(self) -> bool:
+        return self.floors.sequence > 0
+
+    def stop(self, shown_sequence: int, evidence: str) -> None:
+        if self.halt:
             return
         self.halt = Halt(
-            stamp.sequence,
-            f"The broker has stopped, because its ledger has lost writes: a node showed it write "
-            f"{stamp.sequence} of term {stamp.term}, which the ledger lacks. It may be on an old or restored "
-            "disk. Put the newest ledger back, or accept the loss by running `tidepool broker recover DIR` "
-            "on a broker.",
+            shown_sequence,
+            f"The broker has stopped, because its ledger has lost writes: {evidence}. It may be on an old, "
+            "restored or wiped disk. Put the newest ledger back, or accept the loss by running "
+            "`tidepool broker recover DIR` on a broker.",
         )
         self.put(Table.HALT.key(ONLY), self.halt)
         self._post.clear()

@@ -1,6 +1,9 @@
 """The controllers' connections, and what they say. Beats and silence are the shell's business."""
 
+from contextlib import suppress
 from typing import assert_never
+
+from msgspec.structs import replace
 
 from tidepool.broker.core.changes import Changes
 from tidepool.broker.core.directory import Directory
@@ -12,6 +15,7 @@ from tidepool.broker.core.postings import Controller, Postings
 from tidepool.broker.core.settings import Clock
 from tidepool.broker.core.storage import Storage
 from tidepool.model import site_messages
+from tidepool.model.errors import TidepoolError
 from tidepool.model.fleet import HostInfo
 from tidepool.model.host_messages import AskTail, News, Prepare, Tail, Transfer
 from tidepool.model.ids import CampusName, JobId, UserName
@@ -24,6 +28,7 @@ from tidepool.model.site_messages import (
     Load,
     Plans,
     SiteHello,
+    Stranger,
     Tell,
     Witness,
 )
@@ -57,6 +62,15 @@ class Sites:
         members.on_member = self._member_changed
         members.on_plans = self._send_plans
 
+    def recognise(self, name: str, campus: CampusName) -> None:
+        """Only a lost write explains a controller that has the pool's certificate and is not enrolled."""
+        if self._members.get(name) is None:
+            if self._outbox.has_recovered:
+                self._members.add(Member(name, Role.SITE, campus))
+            else:
+                self._outbox.stop(0, f"it has no record of {name}, which has this pool's certificate")
+                self._witness(None)
+
     def connect(self, name: str, hello: SiteHello) -> LinkId:
         """A link that is refused for a halt, or replaced by this one, is listed in `Batch.closes`."""
         member = self._members.require(name, Role.SITE)
@@ -66,6 +80,8 @@ class Sites:
         self._names[link] = name
         self._witness(hello.stamp)
         if not self._outbox.halt:
+            if member.address is None:
+                self._members.add(replace(member, address=hello.address))
             self._postings.arrive(Controller(name, member.campus, hello.address, link, self._clock.now))
         return link
 
@@ -74,12 +90,10 @@ class Sites:
             self._postings.leave(name)
 
     def receive(self, link: LinkId, message: FromCampus) -> None:
-        if self._outbox.routes.get(message.campus) != (link, message.generation):
-            return
+        serves = self._outbox.routes.get(message.campus) == (link, message.generation)
         for item in message.items:
-            if self._outbox.halt:
-                return
-            self._handle(message.campus, item)
+            if link in self._names and not self._outbox.halt and (serves or isinstance(item, Stranger)):
+                self._handle(message.campus, item)
 
     def ask_tail(self, user: UserName, job: JobId, question: str, stream: Stream, after: int) -> bool:
         """Whether there is a runner to ask. Its answer, if one comes, is in `Batch.tails` under that id."""
@@ -106,8 +120,17 @@ class Sites:
                 self._pass_order(campus, item)
             case Witness():
                 self._witness(item.stamp)
+            case Stranger():
+                self._readmit(campus, item)
             case _:
                 assert_never(item)
+
+    def _readmit(self, campus: CampusName, stranger: Stranger) -> None:
+        """A recovery takes back the hosts whose enrolment was lost, so that nobody need visit them."""
+        self._witness(stranger.stamp)
+        if self._outbox.has_recovered and not self._outbox.halt and not self._members.get(stranger.host):
+            with suppress(TidepoolError):  # its name, or its lab's, has since been given to something else
+                self._members.add(Member(stranger.host, Role.HOST, campus, stranger.lab))
 
     def _pass_report(self, campus: CampusName, heard: Heard) -> None:
         host, job = self._directory.usable(heard.host), heard.report.job

@@ -17,7 +17,7 @@ class Capacity:
 
     @property
     def instance_bytes(self) -> int:
-        return sum(instance.needs.disk for instance in self.instances.values() if instance.has_directory)
+        return sum(instance.disk_bytes for instance in self.instances.values())
 
     @property
     def spare_bytes(self) -> int:
@@ -47,8 +47,7 @@ class Capacity:
         memory, disk, cores = total.memory, total.disk - self._kept_bytes, total.cores
         for instance in self.instances.values():
             needs = instance.needs
-            if instance.has_directory:
-                disk -= needs.disk
+            disk -= instance.disk_bytes
             if instance.has_slot:
                 slots, memory, cores = slots - 1, memory - needs.memory, cores - needs.cores
         return Room(slots, Resources(memory, max(disk, 0), cores))

@@ -40,6 +40,8 @@ class Captured(InstanceEvent, frozen=True):
 class CaptureFailed(InstanceEvent, frozen=True):
     """Nothing was captured, and the job goes on."""
 
+    reason: str = ""
+
 
 class Stopped(InstanceEvent, frozen=True):
     """The command has ended, or some work for the instance has failed for good."""
@@ -83,6 +85,10 @@ class Shutdown(Struct, frozen=True):
     pass
 
 
+class Revoked(Struct, frozen=True):
+    """The ledger has shut this host out, so nothing that it runs can ever commit."""
+
+
 class Wake(Struct, frozen=True):
     """The time that `HostCore.next_wake` named has come."""
 
@@ -90,4 +96,4 @@ class Wake(Struct, frozen=True):
 Order: TypeAlias = News | Prepare | Discard | Due | Transfer | Abort | Ask
 Progress: TypeAlias = Prepared | SafePoint | Captured | CaptureFailed | Stopped | EndUploaded | ResultsRefused
 JobEvent: TypeAlias = Order | Progress | TransferEnded | CopyDamaged
-Event: TypeAlias = JobEvent | Lending | Probed | Shutdown | Wake
+Event: TypeAlias = JobEvent | Lending | Probed | Shutdown | Revoked | Wake

@@ -86,7 +86,7 @@ class HostCore:
 
     @property
     def instance_bytes(self) -> int:
-        """The disk that is set aside for working directories. The rest of the offer is the store's."""
+        """The disk that is set aside for directories and their inputs. The rest of the offer is the store's."""
         return self._capacity.instance_bytes
 
     def has_any_of(self, job: JobId) -> bool:
@@ -116,6 +116,10 @@ class HostCore:
             case events.Lending() | events.Shutdown():
                 touched = self._with_instances()
                 self._change_lending(event, now)
+            case events.Revoked():
+                touched = self._with_instances()
+                for instance in self._capacity.instances.values():
+                    instance.abandon(Outcome(Cause.LOST, detail="the host was revoked"), now)
             case events.Probed():
                 touched = []
                 self._unfit = event.problem
@@ -172,7 +176,7 @@ class HostCore:
             case events.Captured():
                 instance.captured(event.proposal)
             case events.CaptureFailed():
-                instance.capture_failed(now)
+                instance.capture_failed(event.reason, now)
             case events.Prepared():
                 instance.prepared()
             case events.Stopped():
@@ -204,7 +208,9 @@ class HostCore:
     def _refuse(self, share: Share, candidate: Instance) -> Outcome | None:
         if reason := self._not_lending or self._unfit:
             return Outcome(Cause.NO_ROOM, detail=reason)
-        if candidate.needs.disk > self._capacity.spare_bytes:
+        # A job that needs the whole offer is not refused for its inputs, or it could run nowhere.
+        wanted = max(candidate.needs.disk, min(candidate.disk_bytes, self.offer.total.disk))
+        if wanted > self._capacity.spare_bytes:
             return Outcome(Cause.NO_ROOM, detail="the host's lent disk is full")
         if candidate.has_slot and not self._capacity.room().fits(candidate.needs):
             return Outcome(Cause.NO_ROOM, detail="the host has no free slot of that size")

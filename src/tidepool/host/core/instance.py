@@ -89,7 +89,14 @@ class Instance:
     def report(self, now: float) -> InstanceReport:
         ending = self._ending if self.phase is Phase.ENDED else None
         return InstanceReport(
-            self.ticket, self.phase, self.origin, self.epoch, self._ran(now), self.proposal, ending, self.trouble
+            self.ticket,
+            self.phase,
+            self.origin,
+            self.epoch,
+            self._ran(now),
+            self.proposal,
+            ending,
+            self.trouble,
         )
 
     def learn(self, record: JobRecord) -> None:

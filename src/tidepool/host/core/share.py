@@ -41,7 +41,7 @@ class Share:
         if instance := self.instance:
             assert self.record is not None
             instance.advance(self.record, self.copies.kept, now)
-            state = (instance.ticket, instance.phase, instance.epoch, instance.proposal)
+            state = (instance.ticket, instance.phase, instance.epoch, instance.proposal, instance.trouble)
         if state != self._reported_instance:
             self._reported_instance = state
             self.must_report = True

@@ -12,8 +12,8 @@ from tidepool import process_tree
 from tidepool.host.runtime.folders import walk
 from tidepool.host.runtime.interface import Launch
 from tidepool.model.job import Cause, Outcome
+from tidepool.model.limits import MAX_FILES
 
-MAX_FILES = 1_000_000
 HOST_RESERVE_BYTES = 16 << 20  # with less free than this, a job's writes may have failed
 MIB = 1 << 20
 
@@ -40,7 +40,7 @@ def check_disk(bwrap: str, launch: Launch, pids: list[int]) -> Outcome | None:
     except OSError:
         entries = _list_locked(bwrap, roots)
     if len(entries) - len(roots) > MAX_FILES:
-        return Outcome(Cause.DISK_LIMIT, detail=f"made more than the limit of {MAX_FILES:,} files")
+        return Outcome(Cause.TOO_LARGE, detail=f"it made more than {MAX_FILES:,} files")
     used = 512 * sum(dict([*entries, *_deleted_but_open(pids)]).values())
     if used <= launch.limits.disk:
         return None
