@@ -152,7 +152,7 @@ class _End:
         return await self.inbox.get()
 
 
-async def _push(source: CopyStore, target: CopyStore, checkpoint: Checkpoint) -> int:
+async def push(source: CopyStore, target: CopyStore, checkpoint: Checkpoint) -> int:
     """Returns the bytes that went either way."""
     near = _End(asyncio.Queue(4), asyncio.Queue(4))
     far = _End(near.outbox, near.inbox)
@@ -187,7 +187,7 @@ def _measure_store(top: Path, runner: CopyStore, holder: CopyStore, base: Checkp
             capture.close()
     checkpoint = runner.seal(capture, 1, 2).checkpoint
     watch.lap("Seal")
-    wire_bytes = asyncio.run(_push(runner, holder, checkpoint))
+    wire_bytes = asyncio.run(push(runner, holder, checkpoint))
     watch.lap("Push")
     holder.drop(JOB, base)
     watch.lap("Fold")
@@ -232,7 +232,7 @@ def measure(pattern: Pattern, size: int, top: Path, with_tools: bool) -> dict[st
     if with_tools:
         shutil.copytree(top / "work", top / "old")
     base = runner.seal(runner.capture(JOB, top / "work", None), 1, 1).checkpoint
-    asyncio.run(_push(runner, holder, base))
+    asyncio.run(push(runner, holder, base))
     list(steps)
     return _measure_store(top, runner, holder, base) | (_measure_tools(top) if with_tools else {})
 

@@ -1,0 +1,176 @@
+"""Measures what a checkpoint costs a real sandboxed job, by the job's own clock, and the work around it.
+
+    taskset -c 0-3 python -m drills.bench.pause [--mib 3072] [--changed 40 300 2000] [--styles STYLE...]
+
+The agent's own code runs the job and saves it, with this program in place of the controller. The styles are:
+  steady     changes a long-lived mapping, and keeps at it until the safe point
+  burst      the same, but makes all of its changes just before the safe point
+  rewritten  writes a new file just before the safe point, and closes it
+  reopened   closes its file for the safe point, and opens it for writing straight afterwards
+The last checkpoint is restored and compared with the job's file. It needs disk for five times the state.
+"""
+
+import argparse
+import asyncio
+import filecmp
+import re
+import statistics
+import tempfile
+import time
+from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any, TypeVar, cast
+
+from drills.bench.datapath import JOB, MIB, push
+from tidepool.checkpoint.store import CopyStore
+from tidepool.host.core import effects, events
+from tidepool.host.runtime.process import ProcessRuntime
+from tidepool.host.shelf import Shelf
+from tidepool.host.worker import Worker
+from tidepool.host.workplace import Services, Workplace
+from tidepool.model.host_messages import Prepare
+from tidepool.model.job import Checkpoint, JobRecord, JobState, Output
+from tidepool.model.spec import JobSpec
+
+STYLES = ("steady", "burst", "rewritten", "reopened")
+TICKET = "bench"
+STEP_SECONDS = 600
+Event = TypeVar("Event")
+
+
+class _NoInputs:
+    async def unpack(self, order: Prepare, into: Path) -> None:
+        pass
+
+
+class Bench:
+    def __init__(self, top: Path, spec: JobSpec, tasks: asyncio.TaskGroup, with_holder: bool) -> None:
+        self.seconds: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
+        self.store = CopyStore(top / "runner", 2**50)
+        self.saved: Checkpoint | None = None
+        self._holder = CopyStore(top / "holder", 2**50) if with_holder else None
+        self._heard: dict[type, asyncio.Queue[Any]] = defaultdict(asyncio.Queue)
+        self._row = ""
+        shelf = Shelf(self.store, tasks.create_task, self._hear, lambda job: True)
+        inputs, vault = cast(Any, _NoInputs()), cast(Any, None)  # the job reads and prints nothing
+        services = Services(top, ProcessRuntime(), shelf, inputs, vault, tasks.create_task, self._hear)
+        order = Prepare(JOB, JobRecord(JOB, "bench", 1, JobState.QUEUED, spec.needs), spec)
+        self.worker = Worker(Workplace(services, TICKET, order))
+
+    async def start(self) -> None:
+        self.worker.do(effects.MakeCandidate(JOB, TICKET, self.worker.place.order))
+        await self._next(events.Prepared)
+        self.worker.do(effects.Start(JOB, TICKET, 1))
+        await self._next(events.SafePoint)
+
+    async def save(self, row: str) -> None:
+        """Begins at the safe point that opens a round of the job, and ends at the one that closes it."""
+        self._row, base = row, self.saved
+        self.worker.do(effects.Continue(JOB, TICKET))
+        with self.timing("Notice"):
+            self.worker.do(effects.SetDue(JOB, TICKET, base))
+            while not (self.worker.place.folder / "scratch/control/due").exists():
+                await asyncio.sleep(0.002)
+                if not self._heard[events.SafePoint].empty():
+                    break
+        await self._next(events.SafePoint)
+        with self.timing("Sealed"):
+            self.worker.do(effects.Capture(JOB, TICKET, 1, base.number + 1 if base else 1, base, Output(), 0))
+            self.saved = saved = (await self._next(events.Captured)).proposal.checkpoint
+        await self._next(events.SafePoint)
+        pauses = (self.worker.place.folder / "scratch/tmp/pauses").read_text().split()
+        self.seconds[row]["Pause"].append(float(pauses[-1]))
+        if self._holder:
+            with self.timing("Push"):
+                await push(self.store, self._holder, saved)
+        for store in (self.store, self._holder):
+            if base and store:
+                await asyncio.to_thread(store.drop, JOB, base)
+
+    async def go_on(self) -> None:
+        self.worker.do(effects.Continue(JOB, TICKET))
+        await self._next(events.SafePoint)
+
+    def check(self, scratch: Path) -> None:
+        assert self.saved is not None
+        self._row = "the last"
+        with self.timing("Verify"):
+            good = self.store.verify(JOB, self.saved)
+        with self.timing("Restore"):
+            self.store.materialise(JOB, self.saved, scratch)
+        if not (good and filecmp.cmp(scratch / "state", self.worker.place.directory / "state", False)):
+            raise SystemExit("The last checkpoint is not the job's state.")
+
+    @contextmanager
+    def timing(self, step: str) -> Iterator[None]:
+        began = time.perf_counter()
+        yield
+        self.seconds[self._row][step].append(time.perf_counter() - began)
+
+    def _hear(self, event: events.Event) -> None:
+        if isinstance(event, events.Stopped | events.CaptureFailed):
+            raise RuntimeError(event)
+        self._heard[type(event)].put_nowait(event)
+
+    async def _next(self, kind: type[Event]) -> Event:
+        return await asyncio.wait_for(self._heard[kind].get(), STEP_SECONDS)
+
+
+async def _watch_loop(lags: list[float]) -> None:
+    """How late a heartbeat would have been."""
+    while True:
+        began = time.perf_counter()
+        await asyncio.sleep(0.05)
+        lags.append(time.perf_counter() - began - 0.05)
+
+
+async def measure(top: Path, mib: int, rounds: list[str], with_holder: bool) -> None:
+    source = Path(__file__).with_name("pause_job.py").read_text()
+    spec = JobSpec(("python3", "-c", source, str(mib), "steady:1", *rounds), disk=(3 * mib + 64) * MIB)
+    lags: list[float] = []
+    async with asyncio.TaskGroup() as tasks:
+        bench = Bench(top, spec, tasks, with_holder)
+        watching = tasks.create_task(_watch_loop(lags))
+        try:
+            await bench.start()
+            await bench.save("the first")
+            for plan in rounds:
+                await bench.go_on()
+                await bench.save(plan)
+            await asyncio.to_thread(bench.check, top / "restored")
+        finally:
+            watching.cancel()
+            bench.worker.do(effects.Remove(JOB, TICKET))
+    for row, steps in bench.seconds.items():
+        print(f"{row:15}", *(f"{step} {_milliseconds(laps)};" for step, laps in sorted(steps.items())))
+    peak_kib = int(re.findall(r"VmHWM:\s*(\d+)", Path("/proc/self/status").read_text())[0])
+    print(
+        f"In ms. The event loop was at most {max(lags) * 1000:.0f} late. Peak memory: {peak_kib >> 10} MiB."
+    )
+
+
+def _milliseconds(laps: list[float]) -> str:
+    spread = f" ({min(laps) * 1000:.0f}-{max(laps) * 1000:.0f})" if len(laps) > 1 else ""
+    return f"{statistics.median(laps) * 1000:.0f}{spread}"
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--mib", type=int, default=3072, help="the size of the state")
+    parser.add_argument("--changed", type=int, nargs="+", default=[40, 300, 2000], help="in MiB")
+    parser.add_argument("--styles", nargs="+", choices=STYLES, default=STYLES)
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--push", action="store_true", help="also send each checkpoint to a holder")
+    parser.add_argument("--scratch", help="a directory on the disk to be measured")
+    options = parser.parse_args()
+    if options.repeats < 1 or not all(0 < mib <= options.mib for mib in options.changed):
+        parser.error("--repeats must be at least 1, and --changed from 1 to --mib")
+    rounds = [f"{style}:{mib}" for mib in options.changed for style in options.styles] * options.repeats
+    with tempfile.TemporaryDirectory(dir=options.scratch) as top:
+        asyncio.run(measure(Path(top), options.mib, rounds, options.push))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,93 @@
+"""The job that `drills.bench.pause` runs in a sandbox: pause_job.py MIB STYLE:CHANGED_MIB...
+
+For each round it changes that much, in pages scattered at random, offers a safe point to say so, and offers
+another when it is due. It appends the seconds that this one cost it to /tmp/pauses.
+"""
+
+import mmap
+import os
+import random
+import shutil
+import sys
+import time
+
+from tidepool import guest
+
+PAGE = 4096
+MIB = 2**20
+POLL_SECONDS = 0.01
+
+
+def seconds_to_change(mib: int) -> float:
+    """The more a job changes, the sooner it has changed it all."""
+    return 600 if mib <= 150 else 300 if mib <= 600 else 30
+
+
+class State:
+    def __init__(self, mib: int) -> None:
+        self._rng = random.Random()
+        self._noise = memoryview(self._rng.randbytes(32 * MIB))
+        self._pages = mib * MIB // PAGE
+        self._hot: list[int] = []
+        with open("state", "wb") as file:
+            for _ in range(mib):
+                file.write(self._rng.randbytes(MIB))
+        self.open()
+
+    def open(self) -> None:
+        with open("state", "r+b") as file:
+            self.memory = mmap.mmap(file.fileno(), 0)
+
+    def choose(self, mib: int) -> None:
+        self._hot = self._rng.sample(range(self._pages), mib * MIB // PAGE)
+
+    def change(self, count: int | None = None) -> None:
+        for page in self._hot if count is None else self._rng.choices(self._hot, k=count):
+            start = self._rng.randrange(len(self._noise) - PAGE)
+            self.memory[page * PAGE : (page + 1) * PAGE] = self._noise[start : start + PAGE]
+
+    def work_until_due(self, pages_per_second: float) -> None:
+        began, done = time.monotonic(), 0
+        guest.safe_point()
+        while not guest.due():
+            time.sleep(POLL_SECONDS)
+            owed = min(int((time.monotonic() - began) * pages_per_second) - done, len(self._hot))
+            self.change(owed)
+            done += owed
+
+
+def timed_round(state: State, style: str, mib: int) -> float:
+    state.choose(mib)
+    if style == "burst":
+        state.work_until_due(0)
+        state.change()
+    elif style == "steady":
+        state.change()
+        state.work_until_due(mib * MIB / PAGE / seconds_to_change(mib))
+    else:
+        state.change()
+        state.memory.close()
+        state.work_until_due(0)
+        if style == "rewritten":
+            os.replace(shutil.copyfile("state", "new"), "state")
+    began = time.perf_counter()
+    guest.safe_point()
+    if style == "reopened":
+        state.open()
+    return time.perf_counter() - began
+
+
+def main() -> None:
+    state = State(int(sys.argv[1]))
+    for plan in sys.argv[2:]:
+        style, mib = plan.split(":")
+        seconds = timed_round(state, style, int(mib))
+        with open("/tmp/pauses", "a") as pauses:
+            print(seconds, file=pauses)
+        guest.safe_point()  # held until the checkpoint has been sealed and checked
+        if state.memory.closed:
+            state.open()
+
+
+if __name__ == "__main__":
+    main()
