@@ -283,7 +283,8 @@ class CampusCore:
         duplexes = [fleet.uplink, *(lab.link for lab in fleet.home_labs)]
         for duplex in duplexes:
             duplex.sample_use()
-        self._link_use = {duplex.outward.name: round(duplex.use, 1) for duplex in duplexes}
+        is_idle = not (self.desk.jobs or self.desk.present)  # then its past says nothing of its future
+        self._link_use = {each.outward.name: 0.0 if is_idle else round(each.use, 1) for each in duplexes}
 
     def _publish(self) -> None:
         desk = self.desk

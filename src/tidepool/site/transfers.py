@@ -197,8 +197,8 @@ class Transfers:
 
     def _order(self, shipment: Shipment) -> None:
         desk, job, source, target = self._desk, shipment.job, shipment.source, shipment.target
-        rate = shipment.flow.rate
-        order = Transfer(job.id, shipment.id, shipment.checkpoint, source.peer, target.peer, job.size, rate)
+        size, rate = shipment.flow.size, shipment.flow.rate
+        order = Transfer(job.id, shipment.id, shipment.checkpoint, source.peer, target.peer, size, rate)
         desk.order(target, order)
         desk.order(source, order)
         shipment.ordered_at = desk.now
