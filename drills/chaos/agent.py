@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, assert_never
 
 from msgspec.structs import replace
 
-from drills.chaos.disk import Key
+from drills.chaos.disk import SHARING, Key
 from drills.chaos.link import Link
 from drills.chaos.peers import Peers
 from drills.chaos.process import sleep
@@ -77,12 +77,20 @@ class Agent:
             self.tell(events.CopyDamaged(*key))
         return state
 
+    def has_room_for(self, job: str, size: int) -> bool:
+        """As the store judges it. Each copy of a job after its first shares most of its blocks."""
+        used, jobs = 0, set()
+        for each, whole in [*((key[0], state.size) for key, state in self.disk.written.items()), (job, size)]:
+            used += whole // SHARING if each in jobs else whole
+            jobs.add(each)
+        return not self.disk.is_full and used <= self.core.offer.total.disk - self.core.instance_bytes
+
     async def keep(self, key: Key, state: State) -> events.Copy | None:
         """None if the copy was deleted before it was synced."""
         self.disk.written[key] = state
         await sleep(self.world.random.uniform(0.001, 0.2))
         self.disk.sync()
-        return events.Copy(key[1], state.size, state.size // 8) if key in self.disk.written else None
+        return events.Copy(key[1], state.size, state.size // SHARING) if key in self.disk.written else None
 
     def _do(self, effect: effects.Effect) -> None:
         match effect:

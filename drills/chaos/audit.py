@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 
+from drills.chaos.machine import Machine
 from drills.chaos.process import sleep
 from drills.chaos.users import Users
 from drills.chaos.verdict import require
@@ -49,29 +50,32 @@ def unsaved(world: World, users: Users, lines_then: dict[str, int]) -> list[str]
             continue
         if record.state is not JobState.RUNNING:
             found.append(f"{record.id} runs, and is said to be {record.state}")
-        peers = [each for each in world.machines.values() if each is not run.machine and not each.is_revoked]
-        can_save = (
-            run.program.safe_every and len({each.desktop.lab for each in peers if each.desktop.dialable}) > 1
-        )
+        roomy = _with_room(world, record.id, run.program.size)
+        labs = {each.desktop.lab for each in roomy if each is not run.machine and each.desktop.dialable}
+        can_save = run.program.safe_every and run.machine in roomy and len(labs) > 1
         if can_save and len(world.oracle.output(record)) <= lines_then.get(run.ticket, 0):
             found.append(f"{record.id} runs, and is not saved")
     return found
 
 
 def unrepaired(world: World, users: Users) -> list[str]:
-    """Held jobs whose checkpoint could be in two labs, and is not."""
-    usable = [machine for machine in world.machines.values() if not machine.is_revoked]
-    if len({machine.desktop.lab for machine in usable if machine.desktop.dialable}) < 2:
-        return []
+    """Held jobs whose checkpoint could be in two labs, and is not. Rot shows only when a copy is read."""
     found = []
     for record in records(world, users):
-        if record.state is JobState.HELD and record.checkpoint:
-            key = (record.id, record.checkpoint)
+        if record.state is JobState.HELD and record.saved:
+            key = (record.id, record.saved.checkpoint)
             keepers = [
-                machine for machine in usable if key in machine.disk.written
-            ]  # rot shows only when read
-            if len({machine.desktop.lab for machine in keepers}) == 1:
-                found.append(f"{record.id} has copies only on {[machine.node for machine in keepers]}")
+                each for each in world.machines.values() if key in each.disk.written and not each.is_revoked
+            ]
+            possible = [
+                each for each in _with_room(world, record.id, record.saved.size) if each.desktop.dialable
+            ]
+            if (
+                len({each.desktop.lab for each in keepers})
+                == 1
+                < len({each.desktop.lab for each in possible})
+            ):
+                found.append(f"{record.id} has copies only on {[each.node for each in keepers]}")
     return found
 
 
@@ -95,6 +99,11 @@ def leaks(world: World) -> Iterator[str]:
             yield f"the broker does not see {view.name} as idle: {view.hosts}, {view.busy_slots} busy"
         if slots and not view.openings:
             yield f"{view.name} has no openings"
+
+
+def _with_room(world: World, job: str, size: int) -> list[Machine]:
+    usable = (machine for machine in world.machines.values() if not machine.is_revoked)
+    return [machine for machine in usable if machine.agent and machine.agent.has_room_for(job, size)]
 
 
 def _kept_by(campus: CampusCore) -> Iterator[str]:

@@ -1,6 +1,6 @@
 """The ledger, and a broker's shell around `BrokerCore`: leadership, group commit and controllers' links."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
@@ -26,22 +26,22 @@ UNAVAILABLE = TidepoolError(Code.UNAVAILABLE, "No leader answered.")
 class Ledger:
     """Linearisable, with every write guarded by its term."""
 
-    def __init__(self, on_write: Callable[[Mapping[str, bytes | None]], None]) -> None:
+    def __init__(self, on_write: Callable[[Batch], None]) -> None:
         self.pairs: dict[str, bytes] = {}
         self.term = ""
         self.lease_ends = 0.0
         self.doubtful_share = 0.0  # of writes whose outcome the broker never learns
         self._on_write = on_write
 
-    def write(self, term: str, writes: Mapping[str, bytes | None]) -> bool:
+    def write(self, term: str, batch: Batch) -> bool:
         if term != self.term:
             return False
-        for key, value in writes.items():
+        for key, value in batch.writes.items():
             if value is None:
                 self.pairs.pop(key, None)
             else:
                 self.pairs[key] = value
-        self._on_write(writes)
+        self._on_write(batch)
         return True
 
 
@@ -164,23 +164,23 @@ class Reign:
             self._work = Reply()
             waiting = len(self._uncommitted)
             for batch in self.core.drain() or ([Batch()] if waiting else []):
-                if not await self._write(batch.writes):
+                if not await self._write(batch):
                     return self.end()
                 self._speak(batch)
             for _ in range(waiting):
                 self._uncommitted.pop(0)(True)
 
-    async def _write(self, writes: Mapping[str, bytes | None]) -> bool:
+    async def _write(self, batch: Batch) -> bool:
         world, here = self._world, self._process.node
         network, ledger, random = world.network, world.ledger, world.random
         await sleep(network.delay(here, LEDGER))
-        if not network.joins(here, LEDGER) or (writes and random.random() < ledger.doubtful_share):
+        if not network.joins(here, LEDGER) or (batch.writes and random.random() < ledger.doubtful_share):
             world.note("a write's outcome was unknown", here)
             if network.passes(here, LEDGER) and random.random() < 0.6:  # it may land after the broker gave up
-                world.clock.after(random.choice((0.0, 1.0, 3.0)), ledger.write, self.term, writes)
+                world.clock.after(random.choice((0.0, 1.0, 3.0)), ledger.write, self.term, batch)
             await sleep(random.uniform(0, WRITE_PATIENCE_SECONDS))
             return False
-        if not ledger.write(self.term, writes):
+        if not ledger.write(self.term, batch):
             world.note("a deposed leader's write was refused", here)
             return False
         await sleep(network.delay(LEDGER, here))

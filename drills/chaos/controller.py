@@ -88,7 +88,7 @@ class Controller:
         while True:
             was_open = end.is_open
             await sleep(2 * network.delay(self.name, machine.node))
-            answers = machine.desktop.dialable and network.joins(self.name, machine.node)
+            answers = machine.is_dialable and network.joins(self.name, machine.node)
             accepted = answers and machine.agent is not None
             if not answers:
                 await sleep(PROBE_SECONDS)

@@ -12,6 +12,8 @@ from tidepool.model.job import Checkpoint
 
 Key: TypeAlias = tuple[JobId, Checkpoint]
 
+SHARING = 8  # a job's later copy adds this many times less than its first
+
 
 class Disk:
     def __init__(self) -> None:

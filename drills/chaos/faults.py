@@ -2,16 +2,24 @@
 
 from collections import Counter
 from collections.abc import Callable
+from functools import partial
 from itertools import product
 from random import Random
+
+from msgspec.structs import replace
 
 from drills.chaos.broker import LEDGER, Broker
 from drills.chaos.controller import Controller
 from drills.chaos.disk import Disk
+from drills.chaos.layout import Desktop
 from drills.chaos.machine import Machine
 from drills.chaos.process import sleep
 from drills.chaos.world import CLIENTS, World
+from tidepool.broker.core import BrokerCore
+from tidepool.host.core.events import Probed
 from tidepool.model.job import Cause, Outcome
+from tidepool.model.site_messages import Change, Claim, Note, Save, SetHolders
+from tidepool.model.views import Member, Role
 
 MONTH = 30 * 86_400.0
 
@@ -21,6 +29,8 @@ class Faults:
         self._world = world
         self._random = random
         self._repairs: dict[object, Callable[[], object]] = {}
+        self._has_stopped = False
+        self._suspects: list[str] = []
         self._images: dict[str, Disk] = {}
         self.server_faults: list[Callable[[], None]] = [
             self.crash_server,
@@ -32,6 +42,7 @@ class Faults:
             self.doubt_writes,
             self.jump_wall_clock,
             self.reset_connection,
+            self.change_links,
         ]
         self.host_faults: list[Callable[[], None]] = [
             self.kill_agent,
@@ -52,6 +63,9 @@ class Faults:
             self.split_at_random,
             self.slow_node,
             self.repeat_messages,
+            self.raise_firewall,
+            self.break_sandbox,
+            self.enrol_host,
         ]
 
     def plan(self, kinds: list[Callable[[], None]], seconds: float) -> None:
@@ -60,9 +74,11 @@ class Faults:
         at, gap = 3.0, random.choice((1.5, 4.0, 10.0))
         while (at := at + random.expovariate(1 / gap)) < seconds:
             self._world.clock.at(at, random.choice(kinds))
+        self._world.on_change = partial(self._ambush, kinds, random.choice((0.0, 0.1, 0.4)))
 
     def stop(self) -> None:
         self._world.log("** the faults stop")
+        self._has_stopped = True
         self._world.oracle.faults_stopped_at = self._world.clock.now
         for token in list(self._repairs):
             self._repair(token)
@@ -150,7 +166,7 @@ class Faults:
         ):
             self._say("a host is revoked", machine.node)
             machine.is_revoked = True
-            world.clients.spawn(self._revoke, machine.node)
+            world.clients.spawn(self._administer, lambda core: core.members.revoke(machine.node))
 
     def break_host(self) -> None:
         trouble = self._random.choice((Cause.HOST_FAULT, Cause.CANNOT_START))
@@ -213,6 +229,29 @@ class Faults:
         self._say("messages are repeated")
         self._set_for_a_while(self._world, "repeat_share", 0.2, 0.0)
 
+    def raise_firewall(self) -> None:
+        machine = self._victim("a firewall goes up")
+        self._set_for_a_while(machine, "is_dialable", False, machine.desktop.dialable)
+
+    def break_sandbox(self) -> None:
+        machine = self._victim("a sandbox cannot start")
+        machine.has_been_broken = True
+        if agent := machine.agent:
+            agent.process.run(agent.tell, Probed("no bubblewrap"))
+            self._later(lambda: agent.process.run(agent.tell, Probed("")))
+
+    def enrol_host(self) -> None:
+        world, beside = self._world, self._pick().desktop
+        lab = self._random.choice((beside.lab, f"{beside.campus}-new"))
+        desktop = Desktop(world.new_id(f"{lab}-late"), beside.campus, lab)
+        self._say("a host enrols", desktop.name)
+        world.clients.spawn(self._enrol, desktop)
+
+    def change_links(self) -> None:
+        plan = replace(self._random.choice(self._world.layout.plans), share=self._random.choice((0.3, 1.0)))
+        self._say("a campus's budgets change", plan.name)
+        self._world.clients.spawn(self._administer, lambda core: core.members.apply_plans([plan]))
+
     @property
     def _servers(self) -> list[Broker | Controller]:
         return [*self._world.brokers.values(), *self._world.controllers.values()]
@@ -221,8 +260,25 @@ class Faults:
     def _nodes(self) -> list[str]:
         return [LEDGER, CLIENTS, *(server.name for server in self._servers), *self._world.machines]
 
+    def _ambush(self, kinds: list[Callable[[], None]], chance: float, change: Change) -> None:
+        """The narrow windows lie around a change in flight, so strike then, at a host that it concerns."""
+        random, action = self._random, change.action
+        if random.random() < (chance / 5 if isinstance(action, Note | Save | SetHolders) else chance):
+            record = self._world.oracle.records[change.job]
+            suspects = [placement.host for placement in (record.runner, record.trial) if placement]
+            suspects += [action.host] if isinstance(action, Claim) else getattr(action, "holders", ())
+            self._world.clock.after(random.uniform(0, 0.03), self._strike, random.choice(kinds), suspects)
+
+    def _strike(self, fault: Callable[[], None], suspects: list[str]) -> None:
+        if not self._has_stopped:
+            self._suspects = suspects
+            fault()
+            self._suspects = []
+
     def _pick(self) -> Machine:
         """Mostly a host that has something to lose."""
+        if self._suspects:
+            return self._world.machines[self._random.choice(self._suspects)]
         machines = list(self._world.machines.values())
         runners = [machine for machine in machines if machine.agent and machine.agent.workers]
         keepers = [machine for machine in machines if machine.disk.written]
@@ -277,7 +333,12 @@ class Faults:
         blocked += paths
         self._later(lambda: blocked.__isub__(paths), seconds)
 
-    async def _revoke(self, name: str) -> None:
-        world = self._world
-        while isinstance(await world.ask(world.clients, lambda core: core.members.revoke(name)), Exception):
+    async def _administer(self, use: Callable[[BrokerCore], object]) -> None:
+        while isinstance(await self._world.ask(self._world.clients, use), Exception):
             await sleep(0.5)
+
+    async def _enrol(self, desktop: Desktop) -> None:
+        member = Member(desktop.name, Role.HOST, desktop.campus, desktop.lab)
+        await self._administer(lambda core: core.members.add(member))
+        self._world.machines[desktop.name] = machine = Machine(self._world, desktop, desktop.name)
+        machine.start()

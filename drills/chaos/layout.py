@@ -80,7 +80,7 @@ def _desktop(random: Random, campus: str, lab: str, number: int) -> Desktop:
         campus,
         lab,
         slots=random.choice((1, 1, 1, 2, 3)),
-        spare_disk=random.choice((400, 2048, 2048)) * MIB,
+        spare_disk=random.choice((80, 400, 2048, 2048)) * MIB,
         labels=("gpu",) if random.random() < 0.3 else (),
         dialable=random.random() < 0.9,
     )

@@ -19,6 +19,7 @@ class Machine:
         self.node = node
         self.disk = Disk()
         self.agent: Agent | None = None
+        self.is_dialable = desktop.dialable
         self.is_lent = True
         self.is_revoked = False
         self.trouble: Cause | None = None  # how every start on it fails

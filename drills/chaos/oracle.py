@@ -4,7 +4,6 @@ It believes no report. It knows what is on every disk, and what every instance b
 """
 
 from collections import defaultdict
-from collections.abc import Mapping
 from math import inf
 from typing import TYPE_CHECKING
 
@@ -14,11 +13,12 @@ from drills.chaos.disk import Key
 from drills.chaos.layout import Desktop
 from drills.chaos.program import Lines, Run, State, digest_of
 from drills.chaos.verdict import require
+from tidepool.broker.core import Batch
 from tidepool.model.fleet import HostState
 from tidepool.model.host_messages import Prepare, TurnAway
 from tidepool.model.ids import JobId, submission_of
 from tidepool.model.job import FINAL_STATES, Cause, Checkpoint, JobRecord, JobState, Outcome, Placement
-from tidepool.model.site_messages import Directory
+from tidepool.model.site_messages import Directory, JobNews, ToCampus
 from tidepool.site.controller import CLONE
 
 if TYPE_CHECKING:
@@ -67,16 +67,17 @@ class Oracle:
         """A copy that is destroyed between its vouch and the commit is beyond anyone's knowledge."""
         self._damaged.update((machine.desktop.name, key) for key in keys if self._is_whole(machine, key))
 
-    def written(self, writes: Mapping[str, bytes | None]) -> None:
-        for key, value in writes.items():
-            if key.startswith("job/") and value and (new := _decode_record(value)):
-                self._world.log("ledger", new)
-                old, self.records[new.id] = self.records.get(new.id), new
-                self._changed_at[new.id] = self._world.clock.now
-                if not self.ledger_went_back:
-                    self._check_change(
-                        old or JobRecord(new.id, new.user, -1, JobState.QUEUED, new.needs), new
-                    )
+    def written(self, batch: Batch) -> None:
+        """One write may stand for several changes to a job. Those before the last show only in its news."""
+        parcels = (message.items for _, message in batch.messages if isinstance(message, ToCampus))
+        told = [item.record for items in parcels for item in items if isinstance(item, JobNews)]
+        for key, value in batch.writes.items():
+            if key.startswith("job/") and value and (last := _decode_record(value)):
+                since = self.records[last.id].version if last.id in self.records else -1
+                steps = {each.version: each for each in told if each.id == last.id}
+                for version in sorted(each for each in steps if since < each < last.version):
+                    self._take(steps[version])
+                self._take(last)
 
     def overhear(self, receiver: str, item: object) -> None:
         machines = self._world.machines
@@ -149,6 +150,13 @@ class Oracle:
                 host == run.machine.desktop.name and key[0] == run.job for host, key in self._damaged
             )
             self._require(rotten, "rule 11", f"{run.machine.node} stopped {run.job} while it was the runner")
+
+    def _take(self, new: JobRecord) -> None:
+        self._world.log("ledger", new)
+        old = self.records.get(new.id) or JobRecord(new.id, new.user, -1, JobState.QUEUED, new.needs)
+        self.records[new.id], self._changed_at[new.id] = new, self._world.clock.now
+        if not self.ledger_went_back:
+            self._check_change(old, new)
 
     def _require(self, holds: object, promise: str, how: str) -> None:
         require(holds or self.ledger_went_back, promise, how)

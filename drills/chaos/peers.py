@@ -67,7 +67,7 @@ class Peers:
         machine = self._world.machines[peer.address or peer.name]
         while session.is_current and session.other is None:
             agent = machine.agent
-            in_reach = agent is not None and self._can_talk(agent) and machine.desktop.dialable
+            in_reach = agent is not None and self._can_talk(agent) and machine.is_dialable
             other = agent.peers.sessions.get(order.id) if agent and dials and in_reach else None
             if other and other.other is None and other.is_sending != session.is_sending:
                 session.other, other.other = other, session
@@ -86,8 +86,7 @@ class Peers:
         agent, order, source = self._agent, session.order, session.other
         assert source is not None
         key = (order.job, order.checkpoint)
-        has_base = any(job == order.job for job, _ in agent.disk.written)
-        left = order.size / 8 if has_base else float(order.size)
+        left = float(order.size)
         while left > 0:
             seconds = min(POLL_SECONDS, left / source.rate + 0.002)
             await sleep(seconds)
@@ -106,7 +105,7 @@ class Peers:
     def _fault_of(self, order: Transfer, state: State | None) -> TransferFault | None:
         if state is None or not disk.is_intact(order.checkpoint, state):
             return TransferFault.BAD_SOURCE
-        return TransferFault.FULL if self._agent.disk.is_full else None
+        return None if self._agent.has_room_for(order.job, state.size) else TransferFault.FULL
 
     def _look(self, session: Session) -> TransferFault | None:
         other, now = session.other, self._agent.process.now

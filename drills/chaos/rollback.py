@@ -7,7 +7,7 @@ import msgspec
 from drills.chaos.process import sleep
 from drills.chaos.verdict import require
 from drills.chaos.world import World
-from tidepool.broker.core import recover
+from tidepool.broker.core import Batch, recover
 from tidepool.model.job import Stamp
 
 HALT_SECONDS = 60.0
@@ -32,7 +32,7 @@ def expect_halt_and_recover(world: World) -> None:
     world.run_until(lambda: "halt/pool" in world.ledger.pairs, HALT_SECONDS)
     _restart_brokers(world)
     for writes in recover(world.ledger.pairs.items()):
-        world.ledger.write(world.ledger.term, writes)
+        world.ledger.write(world.ledger.term, Batch(writes))
 
 
 def _restart_brokers(world: World) -> None:

@@ -133,7 +133,7 @@ class Worker:
         if order.base and self._world.random.random() < 0.5:  # a capture reads only some of its base
             agent.read((run.job, order.base))
         overtaken = len(lines) * LINE_BYTES < self._uploaded.stdout.length
-        if agent.disk.is_full or overtaken:
+        if overtaken or not agent.has_room_for(run.job, run.program.size):
             return agent.tell(events.CaptureFailed(*self._names))
         output, receipts = await self._upload(order.epoch, lines, order.committed)
         state = State(lines, output, run.fate if order.end else None, run.program.size)

@@ -20,7 +20,7 @@ from drills.simulator.clock import Clock
 from tidepool.broker.core import BrokerCore
 from tidepool.model.errors import TidepoolError
 from tidepool.model.host_messages import JobOrder, JobReport
-from tidepool.model.site_messages import FromCampus, ToCampus
+from tidepool.model.site_messages import Change, FromCampus, ToCampus
 from tidepool.model.views import Member, Role, UserRequest
 
 T = TypeVar("T")
@@ -39,6 +39,7 @@ class World:
         self.wall_errors: dict[str, float] = {}
         self.repeat_share = 0.0  # of the orders and reports about jobs
         self.jobs_linger = True
+        self.on_change: Callable[[Change], object] = lambda change: None
         self._trace = trace
         self._ids = count(1)
         self.traffic = Traffic(self.clock, self.note)
@@ -126,6 +127,8 @@ class World:
             self.log(sender, "->", receiver, item)
             self.traffic.overhear(sender, item)
             self.oracle.overhear(receiver, item)
+            if isinstance(item, Change):
+                self.on_change(item)
 
     @property
     def _broker_names(self) -> list[str]:
@@ -144,4 +147,4 @@ class World:
         for desktop in layout.desktops:
             core.members.add(Member(desktop.name, Role.HOST, desktop.campus, desktop.lab))
         for batch in core.drain():
-            self.ledger.write(self.ledger.term, batch.writes)
+            self.ledger.write(self.ledger.term, batch)
