@@ -115,7 +115,8 @@ class Bench:
         self._heard[type(event)].put_nowait(event)
 
     async def _next(self, kind: type[Event]) -> Event:
-        return await asyncio.wait_for(self._heard[kind].get(), STEP_SECONDS)
+        event: Event = await asyncio.wait_for(self._heard[kind].get(), STEP_SECONDS)
+        return event
 
 
 async def _watch_loop(lags: list[float]) -> None:

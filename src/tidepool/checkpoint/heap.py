@@ -14,6 +14,7 @@ import threading
 from pathlib import Path
 
 from tidepool.checkpoint.arrays import (
+    BLOCK,
     BLOCK_PAGES,
     PAGE,
     Array,
@@ -63,6 +64,11 @@ class PageFile:
     def write(self, slots: Array, pages: Array) -> None:
         for start, stop in consecutive_runs(slots):
             write_all(self._descriptor, pages[start:stop].reshape(-1).data, int(slots[start]) * PAGE)
+
+    def discard(self, groups: Array) -> None:
+        """Spares the disk some groups that this writer filled, and does not need after all."""
+        for start, stop in consecutive_runs(groups):
+            punch_hole(self._descriptor, int(groups[start]) * BLOCK, (stop - start) * BLOCK)
 
     def sync(self) -> None:
         os.fsync(self._descriptor)

@@ -9,7 +9,8 @@ from blake3 import blake3
 
 from tidepool.checkpoint import codec, messages
 from tidepool.checkpoint.arrays import BLOCK_PAGES, PAGE, Array, batches, np, to_flags, to_masks
-from tidepool.checkpoint.capture import Blocks, Scan
+from tidepool.checkpoint.capture import Scan
+from tidepool.checkpoint.compare import Blocks
 from tidepool.checkpoint.delta_file import DeltaWriter
 from tidepool.checkpoint.errors import BadCopy, TooLarge
 from tidepool.checkpoint.manifest import (
@@ -21,9 +22,10 @@ from tidepool.checkpoint.manifest import (
     Document,
     Manifest,
     hash_blocks,
+    place_keys,
 )
 from tidepool.checkpoint.shelf import Shelf
-from tidepool.checkpoint.version import READ_PAGES, Draft, Reader, Table, gets_new_home
+from tidepool.checkpoint.version import READ_PAGES, Draft, Reader, gets_new_home
 from tidepool.model.formats import Format
 from tidepool.model.job import Checkpoint
 
@@ -68,16 +70,11 @@ def seal(shelf: Shelf, scan: Scan, epoch: int, number: int, extra: bytes) -> Sea
 
 
 def _without_zeros(parts: list[Blocks]) -> Blocks:
-    """Joins the parts, and empties the list."""
-    none = np.zeros(0, np.int64)
-    parts.append(Blocks(none, np.zeros(0, "<u4"), none, Table.blank(0)))
-    columns = [(p.owners, p.positions, p.sources, p.table.slots, p.table.homes) for p in parts]
+    """Joins the parts in the manifest's order, and empties the list."""
+    blocks = Blocks.join(parts)
     parts.clear()
-    joined = [np.concatenate(column) for column in zip(*columns, strict=True)]
-    columns.clear()
-    kept = joined[3].any(axis=1)
-    owners, positions, sources, slots, homes = joined if kept.all() else (column[kept] for column in joined)
-    return Blocks(owners, positions, sources, Table(slots, homes))
+    order = np.argsort(place_keys(blocks.owners, blocks.positions), kind="stable")
+    return blocks.take(order[np.count_nonzero(blocks.table.slots, axis=1)[order] > 0])
 
 
 def _name_blocks(draft: Draft, base: Reader | None, blocks: Blocks) -> Array:

@@ -50,6 +50,7 @@ class Shelf:
         self.job = job
         self.directory = directory
         self.alarms = 0  # how often a bad copy has been found
+        self.may_defer = True  # until work left for after a pause fails, which loses that capture
         self._room = room
         self._lock = threading.RLock()  # held across syncs, so listing does without it
         self._standings: dict[Checkpoint, Standing] = {}

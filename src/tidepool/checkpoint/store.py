@@ -9,8 +9,9 @@ from pathlib import Path
 
 from tidepool import durable
 from tidepool.checkpoint.arrival import BrokenArrivals
-from tidepool.checkpoint.capture import Base, Scan, warm_up
+from tidepool.checkpoint.compare import warm_up
 from tidepool.checkpoint.errors import BadCopy, NoCopy
+from tidepool.checkpoint.pause import Capture
 from tidepool.checkpoint.restore import restore
 from tidepool.checkpoint.room import Room, full_disk_as_no_room
 from tidepool.checkpoint.seal import Sealed, seal
@@ -21,26 +22,6 @@ from tidepool.model.ids import JOB_ID_PATTERN, JobId
 from tidepool.model.job import Checkpoint
 
 __all__ = ["Capture", "CopyStore", "Sealed"]
-
-
-class Capture:
-    """What was copied out in a pause. Pass it to `CopyStore.seal`, or close it."""
-
-    def __init__(self, shelf: Shelf, scan: Scan, cleanup: ExitStack) -> None:
-        self.shelf = shelf
-        self._scan: Scan | None = scan
-        self._cleanup = cleanup
-        self._lock = threading.Lock()
-
-    def take(self) -> tuple[Scan | None, ExitStack]:
-        """Only the first caller gets anything, so that `close` cannot pull pages from under `seal`."""
-        with self._lock:
-            scan, self._scan = self._scan, None
-            return scan, self._cleanup.pop_all()
-
-    def close(self) -> None:
-        """Gives up the capture. Harmless during or after `seal`, and when repeated."""
-        self.take()[1].close()
 
 
 class CopyStore:
@@ -64,7 +45,7 @@ class CopyStore:
         self._room = Room(root, limit, self.arrivals.discard_all)
         self._lock = threading.Lock()
         self._shelves: dict[JobId, Shelf] = {}
-        self._warmed: dict[JobId, Base] = {}
+        self._warmed: dict[JobId, Capture] = {}
         for directory in self._jobs_directory.iterdir():
             if re.match(JOB_ID_PATTERN, directory.name):
                 self.shelf(directory.name).recover()
@@ -96,41 +77,56 @@ class CopyStore:
         """A limit below what is used refuses new copies and deletes nothing."""
         self._room.limit = limit
 
-    def warm(self, job: JobId, base: Checkpoint | None) -> None:
-        """Call when a capture is near, so that the pause loads no library and waits for no disk."""
+    def warm(self, job: JobId, base: Checkpoint | None, directory: Path | None = None) -> None:
+        """Call when a capture is near, so that the pause loads no library and waits for no disk.
+
+        Given the running job's directory, it also gets a head start on that, which `cool` gives up.
+        """
         warm_up()
+        self.cool(job)
         shelf = self.shelf(job)
-        with suppress(OSError, NoCopy):  # the capture will report it
-            shelf.draft().close()
-        prepared = self._take_base(shelf, base)
-        if prepared is None:
-            return
-        with ExitStack() as cleanup, suppress(BadCopy), shelf.guarding(prepared.checkpoint):
-            cleanup.enter_context(prepared.reader)
-            prepared.preload()
+        with suppress(OSError, TidepoolError), ExitStack() as cleanup:  # the capture will report it
+            capture = Capture(shelf, base, self.used(job))
+            cleanup.callback(capture.close)
+            capture.prepare(directory)
             with self._lock:
-                listed = prepared.checkpoint in shelf.listed(Standing.VERIFIED)
-                if listed and self._warmed.setdefault(job, prepared) is prepared:
+                if capture.is_against(base) and self._warmed.setdefault(job, capture) is capture:
                     cleanup.pop_all()
 
-    def capture(self, job: JobId, directory: Path, base: Checkpoint | None) -> Capture:
-        """The part inside the pause: copies out what differs from `base`, or all if that is not here.
+    def cool(self, job: JobId) -> None:
+        """Frees what `warm` holds: processes, the job's files, and slots that a drop or a fold would free."""
+        with self._lock:
+            warmed = self._warmed.pop(job, None)
+        if warmed:
+            warmed.close()
 
+    def begin_capture(self, job: JobId, directory: Path, base: Checkpoint | None) -> Capture:
+        """The part inside the pause: secures what differs from `base`, or all if that is not here.
+
+        Let the job go on, and then call `settle` at once: until that returns, it may have to wait to write.
         FIFOs are kept, empty; sockets and devices are left out. Raises `NoRoom` or `TooLarge`.
         """
-        shelf = self.shelf(job)
-        with full_disk_as_no_room(), ExitStack() as cleanup:
-            prepared = self._take_base(shelf, base)
-            if prepared:
-                cleanup.enter_context(prepared.reader)
-            scan = Scan(cleanup.enter_context(shelf.draft()), prepared)
-            try:
-                scan.run(directory)
-                return Capture(shelf, scan, cleanup.pop_all())
-            except BadCopy as error:
-                assert prepared is not None  # nothing else is read from the store
-                shelf.set_aside(prepared.checkpoint, error)
-        return self.capture(job, directory, None)
+        with self._lock:
+            capture = self._warmed.pop(job, None)
+        if capture and not capture.is_against(base):
+            capture.close()
+            capture = None
+        with full_disk_as_no_room():
+            capture = capture or Capture(self.shelf(job), base, self.used(job))
+        try:
+            capture.secure(directory)
+        except BadCopy:
+            return self.begin_capture(job, directory, None)
+        return capture
+
+    def capture(self, job: JobId, directory: Path, base: Checkpoint | None) -> Capture:
+        """`begin_capture` and `settle` in one, for a directory that stays still throughout."""
+        capture = self.begin_capture(job, directory, base)
+        try:
+            capture.settle()
+        except BadCopy:
+            return self.capture(job, directory, None)
+        return capture
 
     def seal(self, capture: Capture, epoch: int, number: int, extra: bytes = b"") -> Sealed:
         """After the pause: hashes, encodes, syncs and lists the version. Always closes the capture.
@@ -138,6 +134,7 @@ class CopyStore:
         The root covers `extra` (up to 64 KiB). Raises `NoRoom`, `TooLarge`, or `BadCopy` if the disk has
         damaged the capture; a bad base is then set aside, and the next capture is a whole one.
         """
+        capture.settle()
         scan, cleanup = capture.take()
         with full_disk_as_no_room(), cleanup:
             if scan is None or capture.shelf.deleted:
@@ -169,14 +166,14 @@ class CopyStore:
     def drop(self, job: JobId, checkpoint: Checkpoint) -> None:
         """Deletes one version, if it is here. Those who are reading it finish undisturbed."""
         if shelf := self._shelves.get(job):
-            self._cool(job)
+            self.cool(job)
             shelf.drop(checkpoint)
 
     def drop_job(self, job: JobId) -> None:
         """Deletes all of a job. A capture or a transfer that is still arriving fails with `NoCopy`."""
         if shelf := self._shelves.get(job):
             shelf.delete()
-            self._cool(job)
+            self.cool(job)
             self.arrivals.discard(shelf)
             with self._lock:
                 if self._shelves.get(job) is shelf:
@@ -195,20 +192,3 @@ class CopyStore:
         if shelf := self._shelves.get(job):
             return shelf
         raise NoCopy(f"This host has no copy of job {job[:40]}.")
-
-    def _take_base(self, shelf: Shelf, base: Checkpoint | None) -> Base | None:
-        with self._lock:
-            warmed = self._warmed.pop(shelf.job, None)
-        if warmed and warmed.checkpoint == base and base in shelf.listed(Standing.VERIFIED):
-            return warmed
-        if warmed:
-            warmed.reader.close()
-        reader = shelf.open_if_verified(base)
-        return Base(reader) if reader else None
-
-    def _cool(self, job: JobId) -> None:
-        """A warmed base pins its slots, which a drop or a fold is about to free."""
-        with self._lock:
-            warmed = self._warmed.pop(job, None)
-        if warmed:
-            warmed.reader.close()

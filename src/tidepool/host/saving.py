@@ -35,7 +35,6 @@ class Save(ExitStack):
         self._place = place
         self._order = order
         self._shelf = place.services.shelf
-        self._used_before = self._shelf.store.used(place.job)
         self._taken: tuple[store.Capture, OutputPositions] | None = None
         self._trouble = "The job would not stay stopped."
 
@@ -53,7 +52,7 @@ class Save(ExitStack):
         place = self._place
 
         def capture() -> store.Capture:
-            taken = self._shelf.store.capture(place.job, place.directory, self._order.base)
+            taken = self._shelf.store.begin_capture(place.job, place.directory, self._order.base)
             self.callback(taken.close)
             return taken
 
@@ -72,8 +71,10 @@ class Save(ExitStack):
         place, order = self._place, self._order
         if self._taken:
             capture, positions = self._taken
-            output, receipts = await place.spool.upload(order.epoch, positions, order.committed)
             try:
+                with self._shelf.noticing_damage(place.job):
+                    pause_seconds += await in_thread(capture.settle)
+                output, receipts = await place.spool.upload(order.epoch, positions, order.committed)
                 # Whatever the store comes to list, the core must hear of, or nobody would delete it.
                 return await uninterrupted(self._seal(capture, output, receipts, pause_seconds))
             except (NoRoom, NoCopy, BadCopy) as error:
@@ -100,7 +101,7 @@ class Save(ExitStack):
             ran_seconds=order.ran_seconds,
             end=order.end,
         )
-        copy = shelf.describe(order.job, sealed.checkpoint, self._used_before)
+        copy = shelf.describe(order.job, sealed.checkpoint, capture.used_before)
         self._place.services.tell(events.Captured(order.job, order.ticket, proposal, copy))
 
 

@@ -22,6 +22,7 @@ from tidepool.model.job import Cause, Checkpoint, Outcome, Stream
 log = logging.getLogger(__name__)
 
 _HOST_IS_FULL = (errno.ENOSPC, errno.EDQUOT, errno.ENOMEM)
+FREQUENT_SECONDS = 5.0  # with safe points closer than this, letting one pass costs little
 
 
 class Worker:
@@ -31,7 +32,7 @@ class Worker:
         self._tasks: set[asyncio.Task[None]] = set()
         self._sandbox: Sandbox | None = None
         self._killing: asyncio.Future[None] | None = None
-        self._prepared = self._due = self._killed = False
+        self._prepared = self._due = self._warming = self._killed = False
         self._paused_at = 0.0
         self._may_go_on = asyncio.Event()
 
@@ -103,10 +104,12 @@ class Worker:
             if isinstance(event, Outcome):
                 self._stop(event)
                 break
-            self._paused_at = time.monotonic()
-            self._may_go_on.clear()
-            self._services.tell(events.SafePoint(self.place.job, self.place.ticket))
-            await self._may_go_on.wait()
+            previous, self._paused_at = self._paused_at, time.monotonic()
+            # Once the store is warm, the pause will be far shorter.
+            if event.exited or not self._warming or self._paused_at - previous > FREQUENT_SECONDS:
+                self._may_go_on.clear()
+                self._services.tell(events.SafePoint(self.place.job, self.place.ticket))
+                await self._may_go_on.wait()
             if not self._killed:
                 await sandbox.resume()
         await self._kill()
@@ -134,14 +137,16 @@ class Worker:
         return sandbox
 
     async def _show_due(self, order: effects.SetDue) -> None:
+        self._warming = order.base is not None
         await self._warm(order.base)
+        self._warming = False
         if self._sandbox and self._due:
             self._sandbox.set_due(True)
 
     async def _warm(self, base: Checkpoint | None) -> None:
         shelf = self._services.shelf
         with shelf.noticing_damage(self.place.job):
-            await in_thread(shelf.store.warm, self.place.job, base)
+            await in_thread(shelf.store.warm, self.place.job, base, self.place.directory)
 
     async def _save(self, order: effects.Capture) -> None:
         assert self._sandbox is not None
@@ -178,6 +183,7 @@ class Worker:
             if self._tasks:
                 await asyncio.wait(self._tasks)
             await self._kill()  # it may have been starting
+            await in_thread(self._services.shelf.store.cool, self.place.job)
             await in_thread(remove_tree, self.place.folder)
         except OSError as error:
             log.warning("Job %s: cannot remove %s: %s", self.place.job, self.place.folder, error)

@@ -1,0 +1,240 @@
+"""Compares a file with the base, and writes the pages that differ into a draft.
+
+Only content is compared, never times, because a write through `mmap` need not change them. Changed pages
+go straight to free slots of the heap, unsynced, so memory does not grow with the amount of change.
+"""
+
+from __future__ import annotations
+
+import errno
+import os
+import threading
+from bisect import bisect_left
+from collections.abc import Iterator
+from contextlib import suppress
+from dataclasses import dataclass
+
+from tidepool.checkpoint.arrays import (
+    BLOCK,
+    BLOCK_PAGES,
+    PAGE,
+    Array,
+    batches,
+    block_pages,
+    consecutive_runs,
+    find,
+    in_parallel,
+    np,
+)
+from tidepool.checkpoint.manifest import place_keys
+from tidepool.checkpoint.version import Draft, Reader, Table, gets_new_home
+
+CHUNK_BLOCKS = 60  # compared at a time by one thread
+CHUNK_PAGES = CHUNK_BLOCKS * BLOCK_PAGES
+_THREADS = 2  # more only queue for the interpreter's lock
+
+
+def warm_up() -> None:
+    """Imports numpy, which takes ten times as long as a small pause."""
+    np.unique(np.zeros(1))
+
+
+class Base:
+    """A version made ready for comparing: it finds the file that a new one probably descends from."""
+
+    def __init__(self, reader: Reader) -> None:
+        self.reader = reader
+        self.checkpoint = reader.manifest.checkpoint
+        self._children: dict[tuple[int, bytes], int] = {}
+        self._parents = [0] * len(reader.manifest.entries)
+        parents: list[int] = []
+        large = []
+        for index, entry in enumerate(reader.manifest.entries):
+            del parents[entry.depth :]
+            if parents:
+                self._children[parents[-1], entry.name] = entry.same_as or index
+                self._parents[index] = parents[-1]
+            parents.append(index)
+            if entry.size > BLOCK:
+                large.append((entry.size, -entry.mtime_ns, index))
+        self._large = sorted(large)
+        self.buffers: list[Array] = []
+
+    def child(self, parent: int, name: bytes) -> int:
+        return self._children.get((parent, name), -1)
+
+    def nearest_in_size(self, size: int) -> int:
+        """A guess for a file with a new name: the newest of that size. A wrong guess only costs time."""
+        at = bisect_left(self._large, (size,))
+        near = [*self._large[max(at - 1, 0) : at], *self._large[at : at + 1]]
+        return min(near, key=lambda file: abs(file[0] - size))[2] if near else -1
+
+    def files_of_at_least(self, size: int) -> list[int]:
+        """The largest comes first."""
+        return [index for length, _, index in reversed(self._large) if length >= size]
+
+    def path(self, index: int) -> list[bytes]:
+        names = []
+        while index:
+            names.append(self.reader.manifest.entries[index].name)
+            index = self._parents[index]
+        return names[::-1]
+
+    def preload(self, but: Array) -> None:
+        """Caches the pages of all other rows, so that the pause waits neither for the disk nor for memory."""
+        size = min(CHUNK_PAGES, int(self.reader.manifest.page_counts.sum()))
+        if size == CHUNK_PAGES:
+            self.buffers = [np.ones((size, PAGE), np.uint8) for _ in range(2 * _THREADS)]
+        buffer = np.empty((size, PAGE), np.uint8)
+        for rows in self.reader.batches(np.setdiff1d(np.arange(len(self.reader.manifest)), but)):
+            slots = self.reader.table.slots[rows]
+            self.reader.file.read(slots[slots != 0], buffer)
+
+
+@dataclass
+class Blocks:
+    """Some captured blocks. Those that are all zeros are still among them."""
+
+    owners: Array  # the index of each one's entry
+    positions: Array
+    sources: Array  # the row of the base that each was compared with, or -1
+    table: Table
+
+    @classmethod
+    def join(cls, parts: list[Blocks]) -> Blocks:
+        none = np.zeros(0, np.int64)
+        parts = [*parts, cls(none, np.zeros(0, "<u4"), none, Table.blank(0))]
+        columns = [(p.owners, p.positions, p.sources, p.table.slots, p.table.homes) for p in parts]
+        owners, positions, sources, slots, homes = map(np.concatenate, zip(*columns, strict=True))
+        return cls(owners, positions, sources, Table(slots, homes))
+
+    def take(self, rows: Array) -> Blocks:
+        return Blocks(self.owners[rows], self.positions[rows], self.sources[rows], self.table.take(rows))
+
+
+class Comparer:
+    def __init__(self, draft: Draft, base: Base | None) -> None:
+        self.draft = draft
+        self.base = base
+        self._buffers = threading.local()
+
+    def inherit(self, owners: Array, formers: Array, positions: Array) -> Blocks:
+        """Those blocks as the base has them. `formers` are entries of the base, or -1."""
+        if not self.base:
+            return Blocks(owners, positions, np.full(len(owners), -1), Table.blank(len(owners)))
+        reader = self.base.reader
+        sources = find(reader.manifest.places, place_keys(formers, positions))
+        return Blocks(owners, positions, sources, reader.table.take(sources))
+
+    def inherit_file(self, owner: int, former: int, positions: Array) -> Blocks:
+        return self.inherit(np.full(len(positions), owner), np.full(len(positions), former), positions)
+
+    def update_from_pages(self, blocks: Blocks, pages: Array, page_counts: Array) -> None:
+        """Makes inherited blocks describe `pages`, which are the first so many pages of each."""
+        given = np.arange(BLOCK_PAGES) < page_counts[:, None]
+        blocks.table.slots[~given] = 0
+        differs = np.empty(len(pages), bool)
+        self._compare(blocks.table.slots[given], pages, differs)
+        self._keep(blocks.table, pages, given, differs)
+
+    def update_from_file(self, blocks: Blocks, descriptor: int, size: int, places: Array) -> None:
+        """Makes inherited blocks describe those at `places` in a file."""
+        differs = np.ones((len(places), BLOCK_PAGES), bool)
+
+        def compare_chunk(start: int) -> None:
+            rows = slice(start, start + CHUNK_BLOCKS)
+            pages = _read_runs(descriptor, size, places[rows], BLOCK, self._buffer("new"))
+            self._compare(blocks.table.slots[rows].reshape(-1), pages, differs[rows].reshape(-1))
+
+        chunks = np.unique(np.flatnonzero(blocks.sources >= 0) // CHUNK_BLOCKS) * CHUNK_BLOCKS
+        in_parallel(compare_chunk, chunks.tolist(), _THREADS)
+        # Reading the changed pages again is cheaper than having the comparing threads keep them.
+        counts = differs.sum(axis=1, dtype=np.int8)
+        changed = np.flatnonzero(counts)
+        for rows in batches(changed, counts[changed], CHUNK_PAGES - BLOCK_PAGES, CHUNK_PAGES):
+            table, flags = blocks.table.take(rows), differs[rows]
+            present = flags | (table.slots != 0)
+            given = flags | present & gets_new_home(table.homes, present.sum(axis=1), counts[rows])[:, None]
+            wanted = block_pages(places[rows].astype(np.int64))[given]
+            pages = _read_runs(descriptor, size, wanted, PAGE, self._buffer("new", len(wanted)))
+            self._keep(table, pages, given, flags[given])
+            blocks.table.put(rows, table)
+
+    def _compare(self, slots: Array, pages: Array, differs: Array) -> None:
+        """Sets `differs` for the pages that are not what `slots` hold."""
+        former = self.draft.file.read(slots, self._buffer("former", len(slots)))
+        (pages.view(np.uint64) != former.view(np.uint64)).any(axis=1, out=differs)
+        # Stored zeros are never taken for unchanged, since a page that the disk has lost reads as zeros too.
+        differs |= are_zeros(former, among=slots != 0)
+
+    def _keep(self, table: Table, pages: Array, given: Array, differs: Array) -> None:
+        """Updates `table`, which comes from the base, to describe `pages`, which are those in `given`."""
+        zeros = are_zeros(pages, among=differs)
+        table.slots[given] *= ~zeros
+        changed = np.zeros_like(given)
+        changed[given] = differs & ~zeros
+        if changed.any():
+            self.draft.store(table, pages, given, changed)
+
+    def _buffer(self, use: str, pages: int = 0) -> Array:
+        """Each thread reuses its own, because touching new memory costs as much as comparing it."""
+        buffers: dict[str, Array] = vars(self._buffers)
+        if use not in buffers and self.base:
+            with suppress(IndexError):
+                buffers[use] = self.base.buffers.pop()
+        if use not in buffers or len(buffers[use]) < pages:
+            buffers[use] = np.empty((max(pages + BLOCK_PAGES, CHUNK_PAGES), PAGE), np.uint8)
+        return buffers[use]
+
+
+def are_zeros(pages: Array, among: Array) -> Array:
+    words = pages.view(np.uint64)
+    zeros: Array = among & (words[:, 0] == 0)
+    if zeros.any():
+        zeros &= (words[:, PAGE // 16] | words[:, -1]) == 0
+        zeros[zeros] = ~words[zeros].any(axis=1)
+    return zeros
+
+
+def data_positions(descriptor: int, size: int, at_most: int) -> Array:
+    """The first so many blocks that are not wholly in a hole."""
+    starts, lengths, room = [], [], at_most
+    for extent in _data_extents(descriptor, size):
+        starts.append(extent.start - (at_most - room))
+        lengths.append(min(len(extent), room))
+        room -= lengths[-1]
+        if not room:
+            break
+    positions: Array = (np.repeat(starts, np.array(lengths, int)) + np.arange(at_most - room)).astype("<u4")
+    return positions
+
+
+def _data_extents(descriptor: int, size: int) -> Iterator[range]:
+    offset = 0
+    while offset < size:
+        try:
+            start = os.lseek(descriptor, offset, os.SEEK_DATA)
+        except OSError as error:
+            if error.errno != errno.ENXIO:
+                raise
+            return
+        stop = os.lseek(descriptor, start, os.SEEK_HOLE)
+        if stop <= start or start >= size:
+            raise OSError("A file changed while it was being read")
+        extent = range(start // BLOCK, -(-min(stop, size) // BLOCK))
+        yield extent
+        offset = extent.stop * BLOCK
+
+
+def _read_runs(descriptor: int, size: int, places: Array, unit: int, buffer: Array) -> Array:
+    """Reads the units at those places in a file, as pages. What lies past its end is zeros."""
+    content = buffer.reshape(-1)
+    view, starts = content.data, places.tolist()
+    for start, stop in consecutive_runs(places):
+        offset, wanted = starts[start] * unit, (stop - start) * unit
+        length = os.preadv(descriptor, [view[start * unit : stop * unit]], offset)
+        if length < wanted:
+            if length != max(size - offset, 0):
+                raise OSError("A file changed while it was being read")
+            content[start * unit + length : stop * unit] = 0
+    return buffer[: len(places) * unit // PAGE]

@@ -1,0 +1,106 @@
+"""The life of one capture: `prepare` before the pause, `secure` in it, and `settle` after it."""
+
+from __future__ import annotations
+
+import logging
+import threading
+from collections.abc import Iterator
+from contextlib import ExitStack, closing, contextmanager
+from pathlib import Path
+
+from tidepool.checkpoint.arrays import np
+from tidepool.checkpoint.capture import Scan
+from tidepool.checkpoint.compare import Base, Comparer
+from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom
+from tidepool.checkpoint.head_start import HeadStart, open_busy_files
+from tidepool.checkpoint.room import full_disk_as_no_room
+from tidepool.checkpoint.shelf import Shelf, Standing
+from tidepool.model.job import Checkpoint
+
+log = logging.getLogger(__name__)
+
+
+class Capture:
+    """Pass it to `CopyStore.seal`, or close it. A step that fails closes it."""
+
+    def __init__(self, shelf: Shelf, base: Checkpoint | None, used_before: int) -> None:
+        self.shelf = shelf
+        self.used_before = used_before  # by the job, on this host's disk
+        self._lock = threading.RLock()
+        self._early: HeadStart | None = None
+        self._scan: Scan | None = None
+        with ExitStack() as cleanup:
+            reader = shelf.open_if_verified(base)
+            self._base = Base(cleanup.enter_context(reader)) if reader else None
+            self._comparer = Comparer(cleanup.enter_context(shelf.draft()), self._base)
+            self._cleanup = cleanup.pop_all()
+
+    def is_against(self, base: Checkpoint | None) -> bool:
+        """Whether it has that base, and the base is still good."""
+        return bool(
+            self._base and self._base.checkpoint == base and base in self.shelf.listed(Standing.VERIFIED)
+        )
+
+    def prepare(self, directory: Path | None) -> None:
+        if not self._base:
+            return
+        with self._step():
+            if directory and self.shelf.may_defer:
+                self._get_head_start(directory, self._base)
+            self._base.preload(but=self._early.blocks.sources if self._early else np.zeros(0, int))
+
+    def secure(self, directory: Path) -> None:
+        with self._step():
+            scan = Scan(self._comparer, self._early, may_lease=self.shelf.may_defer)
+            self._early = None
+            self._scan = self._cleanup.enter_context(closing(scan))
+            scan.run(directory)
+
+    def settle(self) -> float:
+        """Does what the pause left, and returns the most seconds that the job can have waited for it.
+
+        Raises `NoRoom`, `BadCopy` if the base is, or `NoCopy` if the job changed a file first.
+        """
+        try:
+            with self._step():
+                return self._scan.settle() if self._scan else 0.0
+        except (NoRoom, NoCopy):
+            self.shelf.may_defer = False  # or every later capture might be lost in the same way
+            raise
+
+    def take(self) -> tuple[Scan | None, ExitStack]:
+        """Only the first caller gets anything, so that `close` cannot pull pages from under `seal`."""
+        with self._lock:
+            scan, self._scan = self._scan, None
+            return scan, self._cleanup.pop_all()
+
+    def close(self) -> None:
+        """Gives up the capture. Harmless during or after `seal`, and when repeated."""
+        self.take()[1].close()
+
+    def _get_head_start(self, directory: Path, base: Base) -> None:
+        """It writes to a draft of its own, so that one that fails leaves nothing behind."""
+        with ExitStack() as cleanup:
+            scratch = cleanup.enter_context(self.shelf.draft())
+            if not (files := open_busy_files(directory, base, scratch.cleanup)):
+                return
+            comparer = Comparer(cleanup.enter_context(self.shelf.draft()), base)
+            try:
+                self._early = HeadStart(comparer, files, scratch, self.shelf.directory)
+            except (OSError, NoRoom) as error:
+                log.info("Job %s: no head start on its checkpoint: %s", self.shelf.job, error)
+                return
+            self._comparer = comparer
+            self._cleanup.push(cleanup.pop_all())
+
+    @contextmanager
+    def _step(self) -> Iterator[None]:
+        with self._lock, full_disk_as_no_room(), ExitStack() as on_failure:
+            on_failure.callback(self.close)
+            try:
+                yield
+            except BadCopy as error:
+                assert self._base is not None  # nothing else is read from the store
+                self.shelf.set_aside(self._base.checkpoint, error)
+                raise
+            on_failure.pop_all()
