@@ -161,6 +161,7 @@ class Transfers:
     def _admit_in_turn(self, flow: Flow[Cargo], order: Transfer) -> bool:
         """Guests do not queue, so room is kept for the job that has been refused longest."""
         now, refused = self._desk.now, self._refused
+        self.grant()  # room that has just come free goes first to the transfers that queued for it
         is_first = next(iter(refused), None) == order.job
         if is_first:
             self.dismiss_guest(KEPT_ROOM)
