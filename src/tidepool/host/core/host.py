@@ -86,7 +86,7 @@ class HostCore:
 
     @property
     def instance_bytes(self) -> int:
-        """The disk that is set aside for directories and their inputs. The rest of the offer is the store's."""
+        """What is set aside for directories and their inputs. The rest of the offer is the store's."""
         return self._capacity.instance_bytes
 
     def has_any_of(self, job: JobId) -> bool:
@@ -229,6 +229,7 @@ class HostCore:
             share.must_report = True
         elif fault := self._transfer_fault(share, order, sending):
             self._effects.append(TransferFailed(order.job, order.id, fault))
+            share.must_report |= fault is TransferFault.BAD_SOURCE  # or it would be asked for that copy again
         else:
             copies.transfers[order.id] = order
             self._effects.append(SendCopy(order) if sending else ReceiveCopy(order))

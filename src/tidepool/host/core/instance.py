@@ -28,6 +28,7 @@ SLOW_END_SECONDS = 20.0  # an end that takes longer than this to upload is also 
 SUCCESS_DOUBT_SECONDS = 0.25
 FAILURE_DOUBT_SECONDS = 1.0
 CAPTURE_RETRY_SECONDS = 5.0
+LATE_SECONDS = 0.25
 RARE_GAP_INTERVALS = 0.5  # taking safe points this far apart at most doubles the rate of saves
 ASSUMED_INTERVAL_SECONDS = 120.0  # until a controller names one
 
@@ -57,6 +58,7 @@ class Instance:
         self._inputs_bytes = order.spec.inputs.size if order.spec.inputs and not self.origin else 0
         self._started_at: float | None = None
         self._stopped_at = inf
+        self._kill_at: float | None = None
 
         self._number = self.origin.number if self.origin else 0  # of the latest capture
         self._capturing = False
@@ -201,13 +203,19 @@ class Instance:
     def _run(self, record: JobRecord, now: float) -> None:
         assert self._started_at is not None
         limit = record.time_limit
-        if limit is not None and self._has_come(self._started_at + limit - record.ran_seconds, now):
+        if limit is not None and self._is_past(self._started_at + limit - record.ran_seconds, now):
             self._effects.append(Kill(self.job, self.ticket))
             self._finish(Outcome(Cause.TIME_LIMIT), now)
         elif not self._due_shown and self._can_capture(now):
             self._due_shown = self._has_come(self._wanted_at(), now)
             if self._due_shown:
                 self._effects.append(SetDue(self.job, self.ticket, record.checkpoint))
+
+    def _is_past(self, limit: float, now: float) -> bool:
+        """An agent that was paused over the limit first hears whether the command ended meanwhile."""
+        if self._kill_at is None and self._has_come(limit, now):
+            self._kill_at = now + LATE_SECONDS if now > limit + LATE_SECONDS else now
+        return self._kill_at is not None and self._has_come(self._kill_at, now)
 
     def _finish(self, outcome: Outcome, now: float) -> None:
         self.phase = Phase.FINISHING
