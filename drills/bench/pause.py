@@ -25,6 +25,7 @@ from typing import Any, TypeVar, cast
 
 from drills.bench.datapath import JOB, MIB, push
 from tidepool.checkpoint.store import CopyStore
+from tidepool.host import footprint
 from tidepool.host.core import effects, events
 from tidepool.host.runtime.process import ProcessRuntime
 from tidepool.host.shelf import Shelf
@@ -168,6 +169,7 @@ def main() -> None:
     options = parser.parse_args()
     if options.repeats < 1 or not all(0 < mib <= options.mib for mib in options.changed):
         parser.error("--repeats must be at least 1, and --changed from 1 to --mib")
+    footprint.use_one_heap()  # as the agent does
     rounds = [f"{style}:{mib}" for mib in options.changed for style in options.styles] * options.repeats
     with tempfile.TemporaryDirectory(dir=options.scratch) as top:
         asyncio.run(measure(Path(top), options.mib, rounds, options.push))
