@@ -44,6 +44,8 @@ def commit(ledger, writes):
 def durable_state(core):
     """All that must survive a restart, the indexes included."""
     jobs = core._jobs
+    families = [jobs.numbered(number) for each in jobs.portfolios.values() for number in each.numbers]
+    records = {each.job_id(task): jobs.record(each, task) for each in families for task in each.records}
     return {
         "users": core.reports.users(),
         "members": [core.members.of_role(role) for role in Role],
@@ -51,14 +53,15 @@ def durable_state(core):
         "offers": core.sites._directory.offers,
         "appointments": core._postings.appointments,
         "families": {
-            name: (family.submission, family.records, family.counts, family.removed, family.stored_bytes)
-            for name, family in jobs.families.items()
+            each.number: (each.submission, each.counts, each.removed, each.stored_bytes) for each in families
         },
-        "histories": {
-            record.id: jobs._histories.of(record.id)
-            for family in jobs.families.values()
-            for record in family.records.values()
-            if record
+        "unpacked": set(jobs.families),
+        "records": records,
+        "histories": {job: jobs._histories.of(job) for job, record in records.items() if record},
+        "portfolios": {
+            user: (each.numbers, each.keys, +each.inputs)
+            for user, each in jobs.portfolios.items()
+            if each.numbers
         },
         "campuses": {campus: set(ids) for campus, ids in jobs.on_campus.items() if ids},
         "lines": {
@@ -170,7 +173,9 @@ class Pool:
         return self.core.storage.record(job)
 
     def status(self, job):
-        return self.core.reports.status(self.core._jobs.families[job.partition(".")[0]].submission.user, job)
+        return self.core.reports.status(
+            self.core._jobs.numbered(int(job.partition(".")[0])).submission.user, job
+        )
 
     def change(self, job, action, campus=None, version=None):
         """Returns the refusal, or "" if the change was applied."""

@@ -21,11 +21,10 @@ class _Line:
         self.places: set[int] = set()
         self._heap: list[int] = []
 
-    def add(self, place: int) -> None:
-        if place in self.places:
-            return
-        self.places.add(place)
-        heapq.heappush(self._heap, place)
+    def add(self, places: Collection[int]) -> None:
+        self.places.update(places)
+        for place in places:
+            heapq.heappush(self._heap, place)
         if len(self._heap) > 2 * len(self.places):
             self._heap = sorted(self.places)
 
@@ -66,11 +65,11 @@ class FairQueue(Generic[Kind]):
     def count_slots(self, user: UserName, change: int) -> None:
         self._standing(user).slots += change
 
-    def add(self, user: UserName, kind: Kind, place: int) -> None:
+    def add(self, user: UserName, kind: Kind, *places: int) -> None:
         lines = self._lines.setdefault(user, {})
         if kind not in lines:
             lines[kind] = _Line()
-        lines[kind].add(place)
+        lines[kind].add(places)
 
     def discard(self, user: UserName, kind: Kind, place: int) -> None:
         lines = self._lines.get(user, {})

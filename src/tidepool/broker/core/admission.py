@@ -15,9 +15,11 @@ from tidepool.broker.core.settings import Clock, Settings
 from tidepool.broker.core.storage import Storage
 from tidepool.model import limits
 from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.flavours import Flavour, choose_flavour
 from tidepool.model.fleet import Offer
 from tidepool.model.ids import JobId, UserName, task_of
 from tidepool.model.job import JobState
+from tidepool.model.spec import VM, JobSpec
 from tidepool.model.units import format_size
 from tidepool.model.views import RerunRequest, SubmitRequest, Submitted
 from tidepool.policy.fair_share import FairQueue
@@ -51,6 +53,8 @@ def _why_unsuited(demand: Demand, offers: Collection[Offer]) -> str:
         return f"no host has the architecture {demand.architecture}"
     if not any(demand.runtime in offer.runtimes for offer in offers):
         return f"no host has the runtime {demand.runtime}"
+    if demand.flavour and not any(demand.flavour in offer.flavours for offer in offers):
+        return f"no host has virtual machines of the flavour {demand.flavour}"
     for label in demand.labels:
         if not any(label in offer.labels for offer in offers):
             return f"no host has the label {label}"
@@ -94,26 +98,29 @@ class Admission:
         """Submits the failed jobs afresh, under a new id with the same task numbers (rule 1)."""
         family, record = self._jobs.owned(user, job)
         spec = family.submission.spec
-        asked = Submission(user, spec, self._clock.wall, request.key, rerun_of=job)
+        asked = Submission(
+            user, spec, self._clock.wall, request.key, rerun_of=job, lender=family.submission.lender
+        )
         if repeat := self._repeat_of(asked):
             return repeat
-        records = [record] if record else family.records.values()
-        failed = [each for each in records if each and each.state is JobState.FAILED]
+        tasks = [task_of(record.id)] if record else family.records
+        failed = [task for task in tasks if family.state_of(task) is JobState.FAILED]
         if not failed:
             raise TidepoolError(
                 Code.CONFLICT, f"Nothing in {job} has failed, so there is nothing to run again."
             )
-        only = to_bitmap((task_of(each.id) for each in failed), spec.array) if spec.array else None
+        only = to_bitmap(failed, spec.array) if spec.array else None
         return self._admit(replace(asked, only=only), len(failed))
 
     def _repeat_of(self, submission: Submission) -> Submitted | None:
         if submission.key is None:
             return None
         limits.check_key(submission.key)
-        family = self._jobs.portfolios[submission.user].keys.get(submission.key)
-        if family is None:
+        number = self._jobs.portfolios[submission.user].keys.get(submission.key)
+        if number is None:
             return None
-        if (family.submission.spec, family.submission.rerun_of) != (submission.spec, submission.rerun_of):
+        family = self._jobs.numbered(number)
+        if not _is_repeated_by(family.submission, submission):
             raise TidepoolError(
                 Code.CONFLICT,
                 f"The key {submission.key!r} belongs to job {family.number}, which is different. "
@@ -122,18 +129,49 @@ class Admission:
         return Submitted(str(family.number), len(family.tasks), repeated=True)
 
     def _admit(self, submission: Submission, count: int) -> Submitted:
+        submission = self._bound(submission)
         user, spec = submission.user, submission.spec
         demand = Demand.of(spec, spec.needs)
         self._accounts.get(user)
         require_offered(demand, self._directory)
-        if spec.inputs:
-            self._storage.require_inputs(user, spec.inputs)
+        for bundle, owner in submission.uploads.items():
+            self._storage.require_inputs(owner, bundle)
         self._require_queue_room(user, demand, count)
         self._outbox.boundary()
         family = self._jobs.add(submission)
-        if spec.inputs:
-            self._storage.unpin(user, spec.inputs.digest)
+        for bundle, owner in submission.uploads.items():
+            if owner == user:
+                self._storage.unpin(user, bundle.digest)
         return Submitted(str(family.number), count)
+
+    def _bound(self, submission: Submission) -> Submission:
+        """A VM gets its flavour and its image for good, so that any host that suits it can resume it."""
+        spec, lender = submission.spec, submission.lender
+        if spec.flavour:
+            submission = replace(submission, spec=(spec := replace(spec, flavour=None)))
+        if spec.runtime != VM:
+            return submission
+        flavour, image = self._flavour_for(spec), spec.software or self._storage.default_image
+        if image is None:
+            raise TidepoolError(
+                Code.INVALID,
+                "This pool has no default image. Make one with `tidepool image build DIR`, and name it "
+                "with --image DIR. An administrator can make it the default: `tidepool image default DIR`.",
+            )
+        if image == self._storage.default_image:
+            lender = self._storage.image_lender
+        return replace(submission, spec=replace(spec, flavour=flavour, software=image), lender=lender)
+
+    def _flavour_for(self, spec: JobSpec) -> Flavour:
+        demand = Demand.of(spec, spec.needs)
+        require_offered(demand, self._directory)
+        hosts: Counter[Flavour] = Counter()
+        for offer, count in self._directory.offers.items():
+            if demand.met_by(offer):
+                hosts.update(dict.fromkeys(offer.flavours, count))
+        if not hosts:
+            raise TidepoolError(Code.INVALID, "No host has offered virtual machines yet. Hosts need QEMU.")
+        return choose_flavour(hosts)
 
     def _require_queue_room(self, user: UserName, demand: Demand, count: int) -> None:
         for whose, counts, limit in (
@@ -157,6 +195,13 @@ class Admission:
                 f"Your queued jobs ask for {len(kinds):,} different sizes and labels, which is the limit. "
                 "Round the sizes up, or try again when some have started.",
             )
+
+
+def _is_repeated_by(first: Submission, again: Submission) -> bool:
+    """Apart from what the broker filled in."""
+    software = again.spec.software or (first.spec.software if first.lender else None)
+    spec = replace(again.spec, flavour=first.spec.flavour, software=software)
+    return (first.spec, first.rerun_of) == (spec, again.rerun_of)
 
 
 def _waiting(counts: Counter[JobState]) -> int:

@@ -59,8 +59,8 @@ class Control:
             self._jobs.remove_task(family, record)
             return Affected(job, 1)
         self._jobs.remove_family(family)
-        if inputs := family.submission.spec.inputs:
-            self._storage.drop_if_unused(user, inputs.digest)
+        for bundle, owner in family.submission.uploads.items():
+            self._storage.drop_if_unused(owner, bundle.digest)
         return Affected(job, left)
 
     def finish_sweeps(self) -> None:
@@ -103,7 +103,7 @@ class Control:
 
     def _sweep_records(self, family: Family, sweep: Sweep) -> None:
         for record in list(family.records.values()):
-            if record:
+            if isinstance(record, JobRecord):
                 self._change(family, record, sweep)
         self._outbox.boundary()
         self._jobs.amend(family, replace(family.submission, sweep=None))

@@ -50,7 +50,7 @@ class BrokerCore:
         members = self.members = Members(snapshot, outbox)
         directory = Directory(snapshot, outbox, members.of_role(Role.HOST))
         histories = Histories(snapshot, outbox, directory, clock)
-        jobs = self._jobs = Jobs(snapshot, outbox, queue, histories)
+        jobs = self._jobs = Jobs(snapshot, outbox, queue, histories, settings.volume_jobs)
         storage = Storage(snapshot, outbox, jobs, accounts, directory, clock, settings.inputs_pin_seconds)
         dispatcher = self._dispatcher = Dispatcher(outbox, jobs, queue, directory, clock, settings)
         postings = Postings(snapshot, outbox, members, directory, jobs, dispatcher, clock, settings)
@@ -94,6 +94,7 @@ class BrokerCore:
             self._dispatcher.tick()
             self.storage.expire_pins()
             self._jobs.purge()
+            self._jobs.archive.pack()
 
     def drain(self) -> list[Batch]:
         """Dispatches what can be, and returns all that has been decided since the last call."""

@@ -142,7 +142,7 @@ class Dispatcher:
 
     def _dispatch(self, campus: CampusName, demand: Demand, place: int) -> None:
         number, task = split_place(place)
-        family = self._jobs.families[str(number)]
+        family = self._jobs.numbered(number)
         old = self._jobs.record(family, family.next_of_rest() if task == REST else task)
         assert old is not None
         self._outbox.boundary()

@@ -6,8 +6,8 @@ from collections.abc import Iterable, Sequence
 from msgspec import Struct
 
 from tidepool.broker.core.directory import Demand
-from tidepool.broker.core.schema import Submission
-from tidepool.model.ids import JobId
+from tidepool.broker.core.schema import Submission, Table
+from tidepool.model.ids import Digest, JobId, UserName
 from tidepool.model.job import JobRecord, JobState
 from tidepool.model.spec import Resources
 from tidepool.model.views import ReleaseRequest
@@ -44,13 +44,49 @@ def raised(
     return larger, time_limit and max(time_limit, limits.time_limit or 0)
 
 
+def stored_bytes(record: JobRecord) -> int:
+    output = record.output
+    return output.stdout.length + output.stderr.length + (record.results.size if record.results else 0)
+
+
+class Group(Struct, frozen=True, array_like=True, gc=False):
+    """What the jobs of one volume have in common."""
+
+    user: UserName
+    state: JobState
+    array: int | None  # None for single jobs
+    demand: Demand | None = None  # if they are queued
+
+    def job_id(self, member: int) -> JobId:
+        return str(member) if self.array is None else f"{self.array}.{member}"
+
+
+class Volume(Struct, frozen=True, eq=False, gc=False):
+    """Dormant jobs in one record of the ledger. See `archive`."""
+
+    group: Group
+    members: tuple[int, ...]  # the tasks of the array, or the numbers of single jobs
+    keys: tuple[str | None, ...]  # of single jobs, one each
+    inputs: tuple[Digest, ...]  # of those single jobs that have any
+    stored_bytes: int
+    rows: bytes  # compressed
+
+    @property
+    def state(self) -> JobState:
+        return self.group.state
+
+    @property
+    def key(self) -> str:
+        return Table.VOLUME.key(self.group.job_id(self.members[0]))
+
+
 class Family(Struct, eq=False, gc=False):
     """Hidden from the cycle collector, whose pass over a million of them would stall the broker."""
 
     number: int
     submission: Submission
     tasks: Sequence[int]
-    records: dict[int, JobRecord | None] = {}  # None for a removed task
+    records: dict[int, JobRecord | Volume | None] = {}  # None for a removed task
     recorded: dict[JobState, int] = {}  # how many of those are in each state
     removed: int = 0
     stored_bytes: int = 0  # of output and results

@@ -1,5 +1,7 @@
 """Each job's instances and how they ended. It has its own keys, so that a save never rewrites it."""
 
+from collections.abc import Callable
+
 import msgspec
 from msgspec.structs import replace
 
@@ -20,13 +22,15 @@ _decode = msgspec.msgpack.Decoder(list[InstanceView]).decode
 
 class Histories:
     def __init__(self, snapshot: Snapshot, outbox: Outbox, directory: Directory, clock: Clock) -> None:
-        self._encoded = snapshot.raw(Table.HISTORY)
+        self.encoded = snapshot.raw(Table.HISTORY)
+        self.archived: Callable[[JobId], bytes | None] = lambda job: None
         self._outbox = outbox
         self._directory = directory
         self._clock = clock
 
     def of(self, job: JobId) -> list[InstanceView]:
-        return _decode(self._encoded[job]) if job in self._encoded else []
+        encoded = self.encoded.get(job) or self.archived(job)
+        return _decode(encoded) if encoded else []
 
     def killed_on(self, record: JobRecord) -> list[HostName]:
         """Those of the record's faults that were kills, not failed starts."""
@@ -62,7 +66,7 @@ class Histories:
         self._store(new, list(instances.values()))
 
     def forget(self, job: JobId) -> None:
-        if self._encoded.pop(job, None):
+        if self.encoded.pop(job, None):
             self._outbox.delete(Table.HISTORY.key(job))
 
     def _started(self, placement: Placement, resumed_from: int) -> InstanceView:
@@ -75,5 +79,5 @@ class Histories:
             # The first stays, because it says when the job started.
             instances.remove(next(each for each in instances[1:] if each.ended_at is not None))
             encoded = msgspec.msgpack.encode(instances)
-        self._encoded[record.id] = encoded
+        self.encoded[record.id] = encoded
         self._outbox.put_encoded(Table.HISTORY.key(record.id), encoded)

@@ -9,8 +9,9 @@ from itertools import islice
 
 import msgspec
 
+from tidepool.broker.core.archive import Archive
 from tidepool.broker.core.directory import Demand
-from tidepool.broker.core.family import REST, Family, queue_place
+from tidepool.broker.core.family import REST, Family, Volume, queue_place, stored_bytes
 from tidepool.broker.core.history import Histories
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.schema import Snapshot, Submission, Table
@@ -34,7 +35,7 @@ class Portfolio:
     """All that one user has."""
 
     numbers: list[int] = field(default_factory=list)  # of their submissions, ascending
-    keys: dict[str, Family] = field(default_factory=dict)
+    keys: dict[str, int] = field(default_factory=dict)
     counts: Counter[JobState] = field(default_factory=Counter)
     inputs: Counter[Digest] = field(default_factory=Counter)  # how many submissions name each bundle
     stored_bytes: int = 0  # of output and results
@@ -44,30 +45,44 @@ def looked_after_by(record: JobRecord) -> CampusName | None:
     return None if record.state in FINAL_STATES else record.campus
 
 
-def stored_bytes(record: JobRecord) -> int:
-    output = record.output
-    return output.stdout.length + output.stderr.length + (record.results.size if record.results else 0)
+def _remains(family: Family) -> Iterator[JobId | Volume]:
+    for task, entry in family.records.items():
+        if not isinstance(entry, Volume):
+            yield family.job_id(task)
+        elif entry.members[0] == task:
+            yield entry
 
 
 class Jobs:
     def __init__(
-        self, snapshot: Snapshot, outbox: Outbox, queue: FairQueue[Demand], histories: Histories
+        self,
+        snapshot: Snapshot,
+        outbox: Outbox,
+        queue: FairQueue[Demand],
+        histories: Histories,
+        volume_jobs: int,
     ) -> None:
         self._outbox = outbox
         self._queue = queue
         self._histories = histories
-        self.families: dict[JobId, Family] = {}
+        self.families: dict[JobId, Family] = {}  # except the single jobs that are archived
+        self.archive = Archive(outbox, histories, self.families, volume_jobs)
         self.portfolios: defaultdict[UserName, Portfolio] = defaultdict(Portfolio)
         self.counts: Counter[JobState] = Counter()
         self.on_campus: defaultdict[CampusName, dict[JobId, Family]] = defaultdict(dict)
         self.queue_grew = False  # since dispatch last looked
-        self._orphans: list[Iterator[JobId]] = []  # records of removed submissions, still to be deleted
+        self._orphans: list[Iterator[JobId | Volume]] = []  # of removed submissions, still to be deleted
         self._load(snapshot)
+
+    def numbered(self, number: int) -> Family:
+        family = self._family(str(number))
+        assert family is not None
+        return family
 
     def find(self, job: JobId) -> tuple[Family, JobRecord] | None:
         number, dot, index = job.partition(".")
-        family = self.families.get(number)
-        if family is None or family.is_array != bool(dot) or not _is_job_id(job):
+        family = self._family(number) if _is_job_id(job) else None
+        if family is None or family.is_array != bool(dot):
             return None
         task = int(index or 0)
         record = self.record(family, task) if task in family.records or family.has(task) else None
@@ -93,7 +108,8 @@ class Jobs:
     def record(self, family: Family, task: int) -> JobRecord | None:
         """The task's record, made up if it is one of the rest. None if it was removed."""
         if task in family.records:
-            return family.records[task]
+            entry = family.records[task]
+            return self.archive.record(entry, task) if isinstance(entry, Volume) else entry
         submission, floors = family.submission, self._outbox.floors
         return JobRecord(
             family.job_id(task),
@@ -109,7 +125,7 @@ class Jobs:
         """True only of an id that was issued and is gone."""
         if not _is_job_id(job):
             return False
-        family = self.families.get(submission_of(job))
+        family = self._family(submission_of(job))
         if family is None:
             return int(submission_of(job)) <= self._outbox.last_issued(SUBMISSION_COUNTER)
         return "." in job and family.state_of(task_of(job)) is None
@@ -155,35 +171,51 @@ class Jobs:
     def remove_family(self, family: Family) -> None:
         """One write removes a submission whose jobs are all over. `purge` deletes their records later."""
         name, submission = str(family.number), family.submission
+        if not family.is_array:
+            self.archive.unpack(family, 0)
+        self.archive.forget(family)
         portfolio = self.portfolios[submission.user]
         del self.families[name]
         del portfolio.numbers[bisect.bisect_left(portfolio.numbers, family.number)]
         if submission.key is not None:
             del portfolio.keys[submission.key]
-        if submission.spec.inputs:
-            portfolio.inputs[submission.spec.inputs.digest] -= 1
+        for bundle, owner in submission.uploads.items():
+            self.portfolios[owner].inputs[bundle.digest] -= 1
         portfolio.stored_bytes -= family.stored_bytes
         portfolio.counts.subtract(family.counts)
         self.counts.subtract(family.counts)
-        self._orphans.append(map(family.job_id, family.records))
+        self._orphans.append(_remains(family))
         self._outbox.delete(Table.SUBMISSION.key(name))
         self._outbox.note_change(f"{name}.*")
 
     def purge(self) -> None:
         budget = PURGES_PER_TICK
         while self._orphans and budget:
-            for job in islice(self._orphans[-1], budget):
+            for orphan in islice(self._orphans[-1], budget):
                 budget -= 1
                 self._outbox.boundary()
-                self._outbox.delete(Table.JOB.key(job))
-                self._histories.forget(job)
+                if isinstance(orphan, Volume):
+                    self._outbox.delete(orphan.key)
+                else:
+                    self._outbox.delete(Table.JOB.key(orphan))
+                    self._histories.forget(orphan)
             if budget:
                 self._orphans.pop()
+
+    def _family(self, name: JobId) -> Family | None:
+        return self.families.get(name) or self.archive.family(int(name))
 
     def _load(self, snapshot: Snapshot) -> None:
         for name, submission in snapshot.rows(Table.SUBMISSION, Submission):
             self._admit(Family.of(int(name), submission))
-        orphans = []
+        orphans: list[JobId | Volume] = []
+        for _, volume in snapshot.rows(Table.VOLUME, Volume):
+            if volume.group.array is None or str(volume.group.array) in self.families:
+                self._admit_volume(volume)
+            else:
+                orphans.append(volume)
+        for portfolio in self.portfolios.values():
+            portfolio.numbers.sort()
         for job, value in sorted(snapshot.raw(Table.JOB).items()):
             family = self.families.get(submission_of(job))
             if family is None:
@@ -200,11 +232,33 @@ class Jobs:
         self.families[str(family.number)] = family
         portfolio.numbers.append(family.number)
         if submission.key is not None:
-            portfolio.keys[submission.key] = family
-        if submission.spec.inputs:
-            portfolio.inputs[submission.spec.inputs.digest] += 1
+            portfolio.keys[submission.key] = family.number
+        for bundle, owner in submission.uploads.items():
+            self.portfolios[owner].inputs[bundle.digest] += 1
+
+    def _admit_volume(self, volume: Volume) -> None:
+        group, members = volume.group, volume.members
+        portfolio = self.portfolios[group.user]
+        self.archive.shelve(volume)
+        self.counts[group.state] += len(members)
+        portfolio.counts[group.state] += len(members)
+        portfolio.stored_bytes += volume.stored_bytes
+        if group.array is not None:
+            family = self.families[str(group.array)]
+            family.recorded[group.state] = family.recorded.get(group.state, 0) + len(members)
+            family.stored_bytes += volume.stored_bytes
+            return
+        portfolio.numbers += members
+        portfolio.keys.update(
+            {key: n for key, n in zip(volume.keys, members, strict=True) if key is not None}
+        )
+        portfolio.inputs.update(volume.inputs)
+        if group.demand:
+            self._queue.add(group.user, group.demand, *[queue_place(number, REST) for number in members])
+            self.queue_grew = True
 
     def _swap(self, family: Family, task: int, old: JobRecord, new: JobRecord | None) -> None:
+        self.archive.unpack(family, task)
         if task not in family.records:
             self._count_state(family, family.submission.rest, -1)
             if family.rest_count == 1:
@@ -243,6 +297,8 @@ class Jobs:
                 self._queue.count_slots(record.user, change)
         elif record.state is JobState.QUEUED:
             self._line_up(family, family.demand(record.needs), task, change)
+        elif record.state in FINAL_STATES:
+            self.archive.count(family, task, record.state, None, change)
 
     def _count_state(self, family: Family, state: JobState, change: int) -> None:
         self.portfolios[family.submission.user].counts[state] += change
@@ -253,6 +309,8 @@ class Jobs:
         self.portfolios[family.submission.user].stored_bytes += change
 
     def _line_up(self, family: Family, demand: Demand, task: int, change: int) -> None:
+        if task == REST and not family.is_array:
+            self.archive.count(family, 0, JobState.QUEUED, demand, change)
         if change > 0:
             self._queue.add(family.submission.user, demand, queue_place(family.number, task))
             self.queue_grew = True

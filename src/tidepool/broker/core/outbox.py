@@ -111,6 +111,11 @@ class Outbox:
         if len(self._batch.writes) >= CUT_AT_WRITES or self._bytes >= CUT_AT_BYTES:
             self._seal()
 
+    def cut(self) -> None:
+        """A boundary before a step that needs a whole batch."""
+        if self._batch.writes:
+            self._seal()
+
     def drain(self) -> list[Batch]:
         if self._batch.writes or self._post or self._batch.closes or self._batch.tails:
             self._seal()

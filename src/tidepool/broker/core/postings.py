@@ -136,6 +136,6 @@ class Postings:
         jobs = tuple(
             JobNews(record, family.submission.spec)
             for job, family in self._jobs.on_campus[campus].items()
-            if (record := family.records[task_of(job)])
+            if (record := self._jobs.record(family, task_of(job)))
         )
         return Assign(self.plans(), tuple(self._directory.lines.values()), jobs)

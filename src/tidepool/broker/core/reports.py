@@ -80,7 +80,7 @@ class Reports:
         end = len(numbers) if after is None else bisect.bisect_left(numbers, int(submission_of(after)))
 
         def view(position: int) -> JobView | None:
-            family = self._jobs.families[str(numbers[position])]
+            family = self._jobs.numbered(numbers[position])
             if state and state not in family.counts:
                 return None
             record = None if family.is_array else self._jobs.record(family, 0)

@@ -38,6 +38,7 @@ class Table(StrEnum):
     SUBMISSION = "submission"  # id: Submission
     JOB = "job"  # id: JobRecord, or nil for a task that was removed from its array
     HISTORY = "history"  # job id: InstanceViews
+    VOLUME = "volume"  # its first job's id: Volume, in place of its jobs' rows in the last three
 
     def key(self, name: str) -> str:
         return f"{self._value_}/{name}"
@@ -81,6 +82,7 @@ class Inputs(Struct, frozen=True):
     number: int  # of the upload; never reused, so a late deletion cannot hit a later upload
     bundle: Bundle
     whole: bool = False
+    is_default_image: bool = False  # which keeps it, and lets any user's job name it
 
 
 class Sweep(Struct, frozen=True):
@@ -102,6 +104,13 @@ class Submission(Struct, frozen=True, omit_defaults=True, gc=False):
     rest: JobState = JobState.QUEUED  # of the jobs without a record
     limits: ReleaseRequest | None = None  # that those were released with
     sweep: Sweep | None = None  # begun on its records, which may take many batches
+    lender: UserName | None = None  # who uploaded its software, if that was the pool's default image
+
+    @property
+    def uploads(self) -> dict[Bundle, UserName]:
+        """The bundles that it keeps in the vault, and whose each is."""
+        spec = self.spec
+        return {each: (each == spec.software and self.lender) or self.user for each in spec.bundles()}
 
 
 def is_oversized(row: Struct) -> bool:

@@ -14,6 +14,7 @@ class Settings:
     restore_grace_seconds: float = 3.0  # for a waiting restore to take an opening
     hand_back_seconds: float = 1.0  # before a campus is offered a kind of job that it handed back
     inputs_pin_seconds: float = 3600.0  # for an upload to be named by a submission
+    volume_jobs: int = 64  # dormant jobs to a volume; all their rows must fit in one write
 
     @property
     def max_queued_per_user(self) -> int:
