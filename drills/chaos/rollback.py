@@ -17,6 +17,10 @@ async def bring_back_old_ledger(world: World, random: Random, within: float) -> 
     await sleep(random.uniform(0, within / 2))
     backup = dict(world.ledger.pairs)
     await sleep(random.uniform(0, within / 2))
+    put_back(world, backup)
+
+
+def put_back(world: World, backup: dict[str, bytes]) -> None:
     world.note("fault: an old ledger comes back", "")
     world.oracle.ledger_went_back = True
     world.ledger.pairs = backup

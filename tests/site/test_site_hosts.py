@@ -2,10 +2,11 @@ import pytest
 from msgspec.structs import replace
 
 from drills.chaos.disk import Disk
-from drills.chaos.layout import Desktop, grid
+from drills.chaos.layout import MIB, Desktop, grid
 from drills.chaos.machine import Machine
 from drills.chaos.program import Program
 from tests.chaos.scripted import LONG, Pool
+from tidepool.host.core.events import Wake
 from tidepool.model.job import Cause
 
 SHORT = Program(steps=5)
@@ -51,7 +52,7 @@ def test_a_host_whose_upload_is_refused_after_a_takeover_is_not_benched():
     stale.resume()
     pool.until(lambda: "not the runner" in pool.starts(job)[0].mishap)
     pool.heal()
-    pool.until(lambda: pool.host(stale.node).state != "silent")
+    pool.until(lambda: pool.host(stale.node).state.in_touch)
     assert not benched(pool)
 
 
@@ -128,3 +129,25 @@ def test_a_full_holder_is_passed_over_and_used_again_when_it_has_room():
     full.disk.is_full = False
     pool.until_saved(job, 40)
     assert full in pool.holders(job)
+
+
+def test_a_holder_with_room_for_only_a_delta_goes_on_taking_them():
+    big = replace(LONG, size=32 * MIB)
+    tight = Desktop("tight", "north", "north-z", spare_disk=-80 * MIB)  # 48 MiB, and no room to run a job
+    pool = Pool((*grid("north", 2, 1), tight))
+    job = pool.saved_job(big)
+    for _ in range(3):
+        pool.until_saved(job, 10)
+
+
+def test_a_job_that_ended_in_time_while_its_agent_was_paused_has_not_passed_its_limit():
+    pool = Pool(grid("north", 1, 1))
+    job = pool.submit(Program(steps=10, safe_every=0), time_limit=15.0)
+    pool.until_state(job, "running")
+    pool.run(1)
+    agent = pool.runner(job).agent
+    agent.process.pause()
+    agent.process.run(agent.tell, Wake())  # its alarm is heard before the command's exit
+    pool.run(30)
+    agent.process.resume()
+    pool.until_state(job, "succeeded", 30)

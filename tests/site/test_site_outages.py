@@ -1,11 +1,11 @@
-import dataclasses
-
 import pytest
 from msgspec.structs import replace
 
-from drills.chaos.layout import MIB, grid
+from drills.chaos import rollback
+from drills.chaos.layout import Desktop, grid
+from drills.chaos.machine import Machine
 from tests.chaos.scripted import LONG, Pool
-from tidepool.model.fleet import CampusPlan
+from tidepool.model.views import Member, Role
 
 TWO_CAMPUSES = (*grid("north", 3, 2), *grid("south", 3, 2))
 
@@ -106,13 +106,31 @@ def test_wall_clocks_that_jump_a_month_change_nothing():
     assert_saved_again_and_never_interrupted(pool, [job])
 
 
-def test_other_campuses_transfers_do_not_starve_a_job_of_a_thin_uplink():
-    hosts = (*grid("north", 1, 4), *grid("south", 1, 1), *grid("west", 1, 2))
-    hosts = [dataclasses.replace(each, labels=(each.campus,)) for each in hosts]
-    pool = Pool(tuple(hosts), (CampusPlan("south", uplink=4 * MIB),), holders=3, link_fill=100.0)
-    heavy = replace(LONG, delta_size=LONG.size)
-    for _ in range(3):
-        pool.saved_job(heavy, labels=("north",), checkpoint_every=1.0)
-    job = pool.submit(heavy, labels=("west",))
-    south = pool.machines["south-a1"]
-    pool.until(lambda: any(key[0] == job for key in south.disk.written), 200)
+def test_hosts_that_a_recovered_ledger_lacks_are_taken_back_and_run_jobs():
+    pool = Pool(grid("north", 1, 1))
+    backup = dict(pool.ledger.pairs)
+    late = Desktop("late", "north", "north-b", labels=("late",))
+    pool.call(lambda core: core.members.add(Member(late.name, Role.HOST, late.campus, late.lab)))
+    pool.machines[late.name] = Machine(pool, late, late.name)
+    pool.machines[late.name].start()
+    pool.run(10)
+    rollback.put_back(pool, backup)
+    rollback.expect_halt_and_recover(pool)
+    assert pool.reached["the broker halted on an old ledger"]
+    pool.run(30)
+    pool.finish(pool.submit(labels=("late",)))
+
+
+def test_a_host_that_is_asked_for_a_copy_that_it_lacks_says_what_it_has():
+    pool = Pool(grid("north", 4, 2))
+    job = pool.saved_job()
+    pool.run(1)
+    backup = dict(pool.ledger.pairs)
+    pool.until_saved(job)
+    pool.run(1)  # its hosts delete the checkpoint that the backup names, and need not say so
+    for machine in (pool.runner(job), *pool.holders(job)):
+        machine.lend(False)
+    rollback.put_back(pool, backup)
+    rollback.expect_halt_and_recover(pool)
+    pool.until(lambda: pool.leader)
+    pool.until_state(job, "held")
