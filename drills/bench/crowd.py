@@ -25,7 +25,6 @@ FEWEST_LABS = 3  # on a campus, so that every campus can save at home
 DOOMED_LAB = "anchor-big"
 RARE_LAB = "beacon-1"
 DOOMED_HOSTS = 300  # or a fifth of its campus, if that is fewer
-HOSTS_A_PROCESS = 1000  # a process's handshakes wait for each other, which real hosts' would not
 FIRST_LAB_IP = 256  # counted from the pool's network, past its servers
 
 
@@ -58,7 +57,8 @@ def empty_fleet(campuses: dict[str, dict[str, int]]) -> Fleet:
 class Crowd:
     """The doomed lab has a process of its own, so that stopping that process silences it."""
 
-    def __init__(self, pool: LocalPool, campuses: dict[str, dict[str, int]]) -> None:
+    def __init__(self, pool: LocalPool, campuses: dict[str, dict[str, int]], imitators: int) -> None:
+        self._imitators = imitators
         self.size = sum(sum(labs.values()) for labs in campuses.values())
         self.doomed_hosts = sum(labs.get(DOOMED_LAB, 0) for labs in campuses.values())
         self._folder = pool.path
@@ -71,7 +71,7 @@ class Crowd:
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
         doomed = [lab for lab in self._orders if lab.name == DOOMED_LAB]
         others = sorted((lab for lab in self._orders if lab not in doomed), key=lambda lab: lab.hosts)
-        count = -(-self.size // HOSTS_A_PROCESS)
+        count = min(self._imitators, len(others))
         try:
             for index, labs in enumerate([doomed, *(others[start::count] for start in range(count))]):
                 arguments = (labs, self._folder / f"crowd{index}", self._log(index))

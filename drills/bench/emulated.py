@@ -3,14 +3,18 @@
     python -m drills.bench.emulated [--hosts 4000] [--queued N] [--singles N] [--brokers 3] [TRIAL...]
 
 The queued jobs ask for a label that one busy host has, so they wait while half the pool is free.
+With too few cores the imitated hosts wait for each other's handshakes, and so really do fall silent.
 Every start and save that a host saw is checked at the end.
 """
 
 import argparse
+import os
+import random
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 
 from drills.bench.crowd import DOOMED_LAB, Crowd, empty_fleet, labs_of
 from drills.bench.gauges import (
@@ -35,12 +39,13 @@ from tidepool.local.pool import LocalPool
 from tidepool.model.ids import JobId
 from tidepool.model.job import JobState
 from tidepool.model.spec import JobSpec
-from tidepool.model.views import Role
+from tidepool.model.views import JobView, Role
 
 USERS = 100
-SAVE_EVERY_SECONDS = 60.0
+SHORTEST_INTERVAL, LONGEST_INTERVAL = 30.0, 90.0  # between saves; each user asks for another
+STEADY_SECONDS = 30.0
 OUTAGE_SECONDS = 40.0
-SETTLE_SECONDS = 12.0  # longer than a controller doubts itself, so that a false death would show
+SETTLE_SECONDS = 8.0  # longer than a controller doubts itself, so that a false death would show
 BIGGEST_CAMPUS = "anchor"
 WAITING = JobSpec(("true",), labels=(RARE_LABEL,))
 
@@ -52,6 +57,7 @@ class Bench:
         self.admin = connect(pool)
         self.users = [f"user{number}" for number in range(USERS)]
         self.running = crowd.size // 2
+        self._arrays: dict[str, JobId] = {}  # each user's running jobs
 
     def fill(self, queued: int, singles: int) -> None:
         seconds, _ = timed(self._wait_for_hosts)
@@ -65,20 +71,23 @@ class Bench:
         began = time.time()
         for index, user in enumerate(self.users):
             if count := len(range(index, self.running - 1, USERS)):
+                interval = random.uniform(SHORTEST_INTERVAL, LONGEST_INTERVAL)
                 with connect(self.pool, user) as client:
-                    client.submit(JobSpec(("work",), array=count, checkpoint_every=SAVE_EVERY_SECONDS))
+                    self._arrays[user] = client.submit(
+                        JobSpec(("work",), array=count, checkpoint_every=interval)
+                    )
         wait_until("every start", lambda: len(self._jobs_with("start")) == self.running, every=1)
         show(f"{self.running:,} jobs started", f"{self.crowd.sightings('start')[-1].at - began:.1f} s")
         wait_until("every first save", lambda: len(self._jobs_with("save")) >= self.running - 1, every=1)
         require(self.admin.pool().jobs.get(JobState.QUEUED, 0) == queued, "the rest are queued")
+        time.sleep(SHORTEST_INTERVAL)  # first saves come in one wave, and later ones steadily
 
     def steady(self) -> None:
-        """Over one whole interval between saves, since the jobs began together."""
         leader, began = leader_of(self.pool), time.time()
         servers = {node.name: pid_of(self.pool, node) for node in self.pool.with_role(Role.SITE)}
         servers["leader"] = pid_of(self.pool, leader)
         servers.update(zip(["its etcd"], process_tree.children(servers["leader"]), strict=False))
-        used = cores_used([*servers.values(), *self.crowd.pids], SAVE_EVERY_SECONDS)
+        used = cores_used([*servers.values(), *self.crowd.pids], STEADY_SECONDS)
         each = (
             f"{name.removesuffix('-site')} {cores:.1%} {resident_mib(pid):.0f}"
             for (name, pid), cores in zip(servers.items(), used, strict=False)
@@ -91,7 +100,7 @@ class Bench:
 
     def answers(self) -> None:
         with connect(self.pool, self.users[0]) as client:
-            array = next(client.jobs()).id
+            array = self._arrays[self.users[0]]
             show("status call", spread([timed(lambda: client.status(array))[0] for _ in range(200)]))
             show("submit call", spread([timed(lambda: client.submit(WAITING))[0] for _ in range(200)]))
         waits = []
@@ -133,16 +142,12 @@ class Bench:
         self._lose("Biggest controller killed", f"{BIGGEST_CAMPUS}-site", BIGGEST_CAMPUS)
 
     def outage(self) -> None:
-        servers, began = [node.name for node in self.pool.with_role(Role.BROKER, Role.SITE)], time.time()
-        self.pool.pause(*servers)
-        time.sleep(OUTAGE_SECONDS)
-        self.pool.resume(*servers)
-        resumed = time.time()
-        saved = self._wait_for_saves(resumed, "")
-        everyone = time.time() - resumed
-        self._show_false_deaths(
-            "All servers paused 40 s", began, f"saves {saved:.1f} s after, every job by {everyone:.0f} s"
-        )
+        servers = [node.name for node in self.pool.with_role(Role.BROKER, Role.SITE)]
+        with self._harmless("After all servers paused 40 s") as figures:
+            self.pool.pause(*servers)
+            time.sleep(OUTAGE_SECONDS)
+            self.pool.resume(*servers)
+            figures += self._recovery(time.time(), "")
 
     def check(self) -> None:
         starts, saves = self.crowd.sightings("start"), self.crowd.sightings("save")
@@ -155,11 +160,9 @@ class Bench:
             if each.kind == "start":
                 require(each.checkpoint >= latest[each.job], f"{each.job} resumed from its latest checkpoint")
             latest[each.job] = max(latest[each.job], each.checkpoint)
-        for user in self.users[: self.running - 1]:
-            with connect(self.pool, user) as client:
-                for view in client.tasks(next(client.jobs(state=JobState.RUNNING)).id):
-                    require(view.saved_checkpoint >= latest[view.id], f"{view.id} has kept what it saved")
-                    require(len({holder.lab for holder in view.holders}) >= 2, f"{view.id} is in two labs")
+        for view in self._running_jobs():
+            require(view.saved_checkpoint >= latest[view.id], f"{view.id} has kept what it saved")
+            require(len({holder.lab for holder in view.holders}) >= 2, f"{view.id} is saved in two labs")
         show("Checked", f"{len(starts):,} starts and {len(saves):,} saves")
 
     def _queue(self, user: str, count: int, singles: int) -> None:
@@ -169,26 +172,42 @@ class Bench:
                 client.submit(JobSpec(WAITING.command, labels=WAITING.labels, array=count - singles))
 
     def _lose(self, title: str, server: str, campus: str) -> None:
-        with trickle(self.pool, WAITING) as submissions:
-            began = time.time()
-            self.pool.kill(server)
-            saved = self._wait_for_saves(time.time(), campus)
-        self._show_false_deaths(
-            title, began, f"submissions {longest_gap(submissions):.1f} s, saves {saved:.1f} s"
-        )
+        with self._harmless(title) as figures:
+            with trickle(self.pool, WAITING) as submissions:
+                self.pool.kill(server)
+                figures += self._recovery(time.time(), campus)
+            figures.append(f"submissions {longest_gap(submissions):.1f} s")
         self.pool.start(server)
 
-    def _wait_for_saves(self, since: float, campus: str) -> float:
-        """Until each of the campus's jobs has saved again. Returns how long the first save took."""
-        jobs = {each.job for each in self.crowd.sightings("save") if each.host.startswith(campus)}
-        wait_until("every job to save again", lambda: jobs <= self._jobs_with("save", since), every=1)
+    def _recovery(self, since: float, campus: str) -> list[str]:
+        """How soon the campus's saves flowed again, and how soon all hosts were back."""
         in_flight = since + 0.5  # news that was on its way says nothing of the successor
-        return next(s.at for s in self.crowd.sightings("save", in_flight) if s.job in jobs) - since
 
-    def _show_false_deaths(self, title: str, since: float, figures: str) -> None:
-        self._wait_for_hosts()
+        def first_save() -> Sighting | None:
+            saves = self.crowd.sightings("save", in_flight)
+            return next((each for each in saves if each.host.startswith(campus)), None)
+
+        figures = [f"saves {wait_until('a save', first_save, every=1).at - since:.1f} s"]
         time.sleep(SETTLE_SECONDS)
-        show(title, f"{figures}, {len(self.crowd.sightings('start', since))} needless starts")
+        self._wait_for_hosts()
+        greetings = self.crowd.sightings("hello", since)
+        return figures + [f"hosts back {each.at - since:.0f} s" for each in greetings[-1:]]
+
+    @contextmanager
+    def _harmless(self, title: str) -> Iterator[list[str]]:
+        """Shows a fault's figures, with what it did to healthy jobs. A start on trial interrupts nothing."""
+        began, figures = time.time(), list[str]()
+        epochs = {view.id: view.epoch for view in self._running_jobs()}
+        yield figures
+        time.sleep(SETTLE_SECONDS)
+        interrupted = sum(view.epoch != epochs[view.id] for view in self._running_jobs())
+        starts = len(self.crowd.sightings("start", began))
+        show(title, f"{', '.join(figures)}; {starts} needless starts, {interrupted} jobs interrupted")
+
+    def _running_jobs(self) -> Iterator[JobView]:
+        for user, array in self._arrays.items():
+            with connect(self.pool, user) as client:
+                yield from client.tasks(array)
 
     def _wait_for_hosts(self) -> None:
         def all_ready() -> bool:
@@ -228,6 +247,7 @@ def main() -> None:
     parser.add_argument("--queued", type=int, default=1_000_000)
     parser.add_argument("--singles", type=int, default=0, help="of those, how many are not in arrays")
     parser.add_argument("--brokers", type=int, default=3)
+    parser.add_argument("--imitators", type=int, default=os.cpu_count(), help="processes for the hosts")
     options = parser.parse_args()
     if unknown := set(options.trials) - set(TRIALS):
         parser.error(f"there is no trial called {min(unknown)}")
@@ -235,7 +255,7 @@ def main() -> None:
         parser.error(f"--queued must be a multiple of {USERS}, and no less than --singles")
     campuses = labs_of(options.hosts)
     with local_pool(empty_fleet(campuses), options.brokers) as pool:
-        crowd = Crowd(pool, campuses)
+        crowd = Crowd(pool, campuses, options.imitators)
         with crowd.running():
             bench = Bench(pool, crowd)
             bench.fill(options.queued, options.singles)

@@ -20,6 +20,7 @@ from tidepool import process_tree
 from tidepool.client import Client
 from tidepool.config.fleet_file import Fleet
 from tidepool.local.bring_up import bring_up
+from tidepool.local.launcher import LOG_FILE
 from tidepool.local.plan import Node, new_plan
 from tidepool.local.pool import LocalPool
 from tidepool.model.errors import TidepoolError
@@ -40,12 +41,17 @@ def local_pool(fleet: Fleet, brokers: int = 1) -> Iterator[LocalPool]:
         pool = bring_up(Path(folder), replace(new_plan(fleet), brokers=brokers))
         try:
             yield pool
+        except Exception:
+            for node in pool.nodes:
+                if pool.process(node) is None:
+                    print(f"{node.name} is not running:", (pool.folder(node) / LOG_FILE).read_text()[-2000:])
+            raise
         finally:
             pool.kill(*(node.name for node in pool.nodes))
 
 
 def connect(pool: LocalPool, user: str | None = None) -> Client:
-    return Client(pool.client_file, patience=PATIENCE_SECONDS, as_user=user)
+    return Client(pool.client_file, as_user=user)
 
 
 def leader_of(pool: LocalPool) -> Node:

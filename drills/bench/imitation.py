@@ -7,6 +7,7 @@ rate at both ends.
 
 import asyncio
 import gc
+import logging
 import secrets
 import time
 from collections.abc import Sequence
@@ -14,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack, closing
 from math import inf
 from pathlib import Path
-from typing import BinaryIO, Literal
+from typing import BinaryIO, Literal, TypeAlias
 
 import aiohttp
 import msgspec
@@ -57,6 +58,8 @@ RARE_LABEL = "rare"
 BRIEF = ("brief",)  # the command of a job that succeeds at once
 ENROLMENTS_AT_ONCE = 4
 
+Kind: TypeAlias = Literal["hello", "start", "save"]
+
 
 class LabOrder(Struct, frozen=True):
     name: LabName
@@ -68,9 +71,9 @@ class LabOrder(Struct, frozen=True):
 
 
 class Sighting(Struct, frozen=True, array_like=True):
-    """One line of a process's log: an instance started from a checkpoint, or its runner heard of a save."""
+    """One line of a process's log: a host connected, started an instance, or heard that its save counted."""
 
-    kind: Literal["start", "save"]
+    kind: Kind
     at: float  # Unix time
     host: HostName
     job: JobId
@@ -105,6 +108,7 @@ class ImitatedHost:
         return self._core.is_busy
 
     def hello(self) -> Hello:
+        self._note("hello", "", 0, 0)
         known = self._memory.known
         return self._core.hello(self._port, known.generation, known.stamp, time.monotonic())
 
@@ -185,7 +189,7 @@ class ImitatedHost:
         self._copies.add((job, checkpoint))
         return events.Copy(checkpoint, STATE_BYTES, added)
 
-    def _note(self, kind: Literal["start", "save"], job: JobId, epoch: int, checkpoint: int) -> None:
+    def _note(self, kind: Kind, job: JobId, epoch: int, checkpoint: int) -> None:
         sighting = Sighting(kind, time.time(), self._core.name, job, epoch, checkpoint)
         self._log.write(msgspec.json.encode(sighting) + b"\n")
 
@@ -194,6 +198,7 @@ def imitate(labs: Sequence[LabOrder], folder: Path, log: Path) -> None:
     """Enrols the labs' hosts, and runs them until this process is killed."""
     gc.disable()  # one pass over thousands of hosts would delay all their beats at once
     folder.mkdir()
+    logging.basicConfig(filename=folder / "hosts.log")
     enrolled = [(lab, _enrol(lab, folder)) for lab in labs]
     with log.open("ab", buffering=0) as file:
         uvloop.run(_run(enrolled, folder, file))
