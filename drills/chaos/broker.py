@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any
 from drills.chaos.network import End
 from drills.chaos.process import Process, Reply, sleep
 from drills.chaos.vault import NOTARY
-from tidepool.broker.core import Batch, BrokerCore, LinkId, Settings
+from tidepool.broker.core import Batch, BrokerCore, LinkId
 from tidepool.broker.reign import TICK_SECONDS
 from tidepool.broker.sites import SILENT_BEATS
 from tidepool.model.errors import Code, TidepoolError
@@ -32,6 +32,10 @@ class Ledger:
         self.lease_ends = 0.0
         self.doubtful_share = 0.0  # of writes whose outcome the broker never learns
         self._on_write = on_write
+
+    def reread(self) -> BrokerCore:
+        """What a new leader would know."""
+        return BrokerCore(self.pairs.items(), "reader", NOTARY, now=0.0, wall=0.0)
 
     def write(self, term: str, batch: Batch) -> bool:
         if term != self.term:
@@ -88,7 +92,7 @@ class Reign:
             world.ledger.pairs.items(),
             self.term,
             NOTARY,
-            Settings(max_queued=world.layout.max_queued),
+            world.layout.settings,
             now=process.now,
             wall=world.wall(process.node),
         )

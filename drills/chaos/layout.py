@@ -3,6 +3,7 @@
 from dataclasses import dataclass, field
 from random import Random
 
+from tidepool.broker.core import Settings
 from tidepool.model.fleet import CampusPlan, LabPlan, Offer
 from tidepool.model.spec import Resources
 from tidepool.policy.tuning import Tuning
@@ -35,7 +36,7 @@ class Layout:
     plans: tuple[CampusPlan, ...] = ()
     brokers: int = 1
     tuning: Tuning = field(default_factory=Tuning)
-    max_queued: int = 1000
+    settings: Settings = field(default_factory=Settings)
 
     @property
     def campuses(self) -> list[str]:
@@ -69,9 +70,8 @@ def random_layout(random: Random, *, may_move_jobs: bool) -> Layout:
         evacuate_seconds=random.choice((20.0, 60.0)),
         thin_interval_seconds=random.choice((8.0, 600.0)) if may_move_jobs else 1e9,
     )
-    return Layout(
-        tuple(desktops), tuple(plans), random.choice((1, 3)), tuning, random.choice((3, 1000, 1000))
-    )
+    settings = Settings(max_queued=random.choice((3, 1000, 1000)), volume_jobs=random.choice((2, 1000)))
+    return Layout(tuple(desktops), tuple(plans), random.choice((1, 3)), tuning, settings)
 
 
 def _desktop(random: Random, campus: str, lab: str, number: int) -> Desktop:

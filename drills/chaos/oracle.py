@@ -72,7 +72,11 @@ class Oracle:
         parcels = (message.items for _, message in batch.messages if isinstance(message, ToCampus))
         told = [item.record for items in parcels for item in items if isinstance(item, JobNews)]
         for key, value in batch.writes.items():
-            if key.startswith("job/") and value and (last := _decode_record(value)):
+            if (
+                key.startswith("job/")
+                and (last := self._read(key, value))
+                and last != self.records.get(last.id)
+            ):
                 since = self.records[last.id].version if last.id in self.records else -1
                 steps = {each.version: each for each in told if each.id == last.id}
                 for version in sorted(each for each in steps if since < each < last.version):
@@ -150,6 +154,11 @@ class Oracle:
                 host == run.machine.desktop.name and key[0] == run.job for host, key in self._damaged
             )
             self._require(rotten, "rule 11", f"{run.machine.node} stopped {run.job} while it was the runner")
+
+    def _read(self, key: str, value: bytes | None) -> JobRecord | None:
+        """A row that is deleted may have been packed into a volume."""
+        record: JobRecord | None = _decode_record(value) if value else None
+        return record or self._world.ledger.reread().storage.record(key.removeprefix("job/"))
 
     def _take(self, new: JobRecord) -> None:
         self._world.log("ledger", new)

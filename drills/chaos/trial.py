@@ -68,7 +68,7 @@ def _run(world: World, random: Random, *, old_ledger: bool) -> None:
     _expect_none(world, "progress", lambda: audit.unfinished(world, users), FINISH_SECONDS)
     if old_ledger:
         return
-    users.check_nothing_was_invented()
+    users.check_the_ledger_has_their_jobs()
     if not world.run_until(lambda: not any(audit.leaks(world)), 60.0, step=2.0):
         world.note("something was left until the next resync", next(audit.leaks(world)))
     _expect_none(world, "leak", lambda: audit.leaks(world), 2 * RESYNC_SECONDS)

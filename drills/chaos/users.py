@@ -67,11 +67,14 @@ class Users:
                     await self._resolve(user, view)
             await sleep(5.0)
 
-    def check_nothing_was_invented(self) -> None:
-        recorded = {
-            key.partition("/")[2] for key in self._world.ledger.pairs if key.startswith("submission/")
-        }
+    def check_the_ledger_has_their_jobs(self) -> None:
+        recorded = self._recorded()
         require(recorded <= self._acknowledged, "P4", "a job exists that no submission was answered with")
+        require(recorded >= set(map(submission_of, self.owners)), "P4", "an acknowledged job has vanished")
+
+    def _recorded(self) -> set[JobId]:
+        reports = self._world.ledger.reread().reports
+        return {view.id for user in USERS for view in reports.jobs(user).jobs}
 
     def _later(self, seconds: float, work: Callable[..., object], *arguments: object) -> None:
         async def act() -> None:
@@ -101,7 +104,7 @@ class Users:
             world.note(f"submission refused: {answer.code}")
             return
         went_back = world.oracle.ledger_went_back
-        require(went_back or f"submission/{answer}" in world.ledger.pairs, "P4", f"{answer} is not durable")
+        require(went_back or answer in self._recorded(), "P4", f"{answer} is not durable")
         require(went_back or answer not in self._acknowledged, "P4", f"the id {answer} was given twice")
         self._acknowledged.add(answer)
         await sleep(random.choice((0.0, 20.0)))

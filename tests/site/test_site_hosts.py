@@ -8,6 +8,7 @@ from drills.chaos.program import Program
 from tests.chaos.scripted import LONG, Pool
 from tidepool.host.core.events import Wake
 from tidepool.model.job import Cause
+from tidepool.model.spec import Bundle
 
 SHORT = Program(steps=5)
 
@@ -51,6 +52,7 @@ def test_a_host_whose_upload_is_refused_after_a_takeover_is_not_benched():
     pool.until(lambda: pool.runner(job) is not stale)
     stale.resume()
     pool.until(lambda: "not the runner" in pool.starts(job)[0].mishap)
+    pool.run(10)  # so that it comes back on a new connection, with that end in its hello
     pool.heal()
     pool.until(lambda: pool.host(stale.node).state.in_touch)
     assert not benched(pool)
@@ -151,3 +153,12 @@ def test_a_job_that_ended_in_time_while_its_agent_was_paused_has_not_passed_its_
     pool.run(30)
     agent.process.resume()
     pool.until_state(job, "succeeded", 30)
+
+
+def test_jobs_that_share_inputs_start_side_by_side_on_one_host():
+    pool = Pool((Desktop("big", "north", "north-a", slots=3),))
+    inputs = Bundle("0" * 64, 4 * MIB)
+    number = pool.call(lambda core: core.storage.open_inputs("ada", inputs))
+    pool.call(lambda core: core.storage.finish_inputs("ada", inputs.digest, number))
+    array = pool.submit(array=3, inputs=inputs)
+    pool.until(lambda: pool.status(array).counts == {"running": 3}, 15)
