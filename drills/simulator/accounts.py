@@ -24,6 +24,8 @@ class Account:
     task: Task
     submitted_at: float
     started_at: float | None = None
+    saves: int = 0
+    saving_seconds: float = 0.0  # from each safe point to its commit
     eligible_at: float | None = None
     finished_at: float | None = None
     kept: float = 0.0  # seconds of work; brought up to date when a run stops or is cut short

@@ -35,6 +35,7 @@ class Run:
     started_at: float = inf
     work: float = 0.0  # as of `since`
     since: float = inf  # infinite while it does not run
+    captured_at: float = 0.0
     paused_seconds: float = 0.0
     stalled_seconds: float = 0.0
     stopped_at: float = inf
@@ -236,6 +237,7 @@ class Desktop:
         state, work = run.account.task.state, run.work_at(now)
         changed = int(run.account.batch.delta(work - float(effect.base.root))) if effect.base else state
         pause = around.costs.pause(state, changed)
+        run.captured_at = now
         if effect.end is None:
             run.work, run.since = work, now + pause
             run.paused_seconds += pause

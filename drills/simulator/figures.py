@@ -77,6 +77,7 @@ def figures(
         / 1e6
         / max(kept_hours, 1e-9),
         "saves": accounts.saves,
+        "saves_by_class": {kind.name: saves_of(jobs, kind.name) for kind in scenario.jobs},
         "restores": {
             cause: restores_after(accounts, cause) for cause in sorted({r.cause for r in accounts.restores})
         },
@@ -107,6 +108,16 @@ def lost_share(job: Account, now: float, drained: bool) -> float:
     if job.eligible_at is None or (drained and job.finished_at is None):
         return 1.0
     return 1 - job.kept / (end_of(job, now) - job.eligible_at)
+
+
+def saves_of(jobs: list[Account], kind: str) -> dict[str, float]:
+    jobs = [job for job in jobs if job.batch.kind.name == kind]
+    if not (saves := sum(job.saves for job in jobs)):
+        return {}
+    return {
+        "interval_seconds": sum(job.kept for job in jobs) / saves,
+        "seconds_to_commit": sum(job.saving_seconds for job in jobs) / saves,
+    }
 
 
 def restores_after(accounts: Accounts, cause: str) -> dict[str, float | None]:

@@ -77,7 +77,10 @@ class Observer:
         holders = [self._desktops[name] for name in record.holders]
         labs = {holder.lab for holder in holders if _has(holder, record)}
         assert len(labs) >= 2, f"{record} is saved without copies in two labs"
-        self._book_pauses(self._official[record.id], now)
+        run = self._official[record.id]
+        run.account.saves += 1
+        run.account.saving_seconds += now - run.captured_at
+        self._book_pauses(run, now)
 
     def _book_pauses(self, run: Run, now: float) -> None:
         self._accounts.lose(Part.PAUSES, run.paused_seconds, now)

@@ -2,13 +2,16 @@
 
 Alone, a job loses least at the interval sqrt(2 x cost / hazard). Jobs that share a link lose least in sum
 when each one's interval is proportional to the root of its delta, so each link keeps the sum of those roots
-(its `weight`), and the interval that just fills it follows in closed form. Nothing has to converge.
+(its `weight`), and the interval that just fills it follows in closed form. A job that saves less often
+than that counts only for the part of its allowance that it uses, which leaves the rest to the others.
 """
 
 from math import sqrt
 
 from tidepool.policy.links import Link
 from tidepool.policy.tuning import Tuning
+
+LEAST_USE = 0.2  # so that a link that was idle notices a rise in its load
 
 
 def weight_of(delta_bytes: int) -> float:
@@ -18,6 +21,10 @@ def weight_of(delta_bytes: int) -> float:
 def wanted_interval(pause_seconds: float, hazard: float, asked: float | None, tuning: Tuning) -> float:
     best = sqrt(2 * (pause_seconds + tuning.save_cost_seconds) / hazard)
     return min(best, asked or best, tuning.longest_interval_seconds)
+
+
+def use_of_allowance(affordable: float, interval: float) -> float:
+    return max(LEAST_USE, min(1.0, affordable / interval)) if affordable else 1.0
 
 
 def affordable_interval(weight: float, tightest: Link, tuning: Tuning) -> float:

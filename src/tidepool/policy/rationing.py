@@ -14,6 +14,7 @@ from tidepool.policy.links import Link
 LEAST_SHARE = 0.2  # of the rate that it could use, for a transfer to start or be sped up
 TRICKLE_SHARE = 0.02  # what a transfer keeps when it makes way, so that neither end thinks it stalled
 BRIEF_SECONDS = 0.1  # a small transfer takes about this long at any rate, so it is granted no more
+OVERTAKING_RATIO = 5  # a transfer makes way for one that is this much smaller
 LEAST_RATE = 1 << 20
 
 Cargo = TypeVar("Cargo")
@@ -41,6 +42,11 @@ class Flow(Generic[Cargo]):
         self.rate = 0
         self.closed = False
 
+    def yields_to(self, other: "Flow[Cargo]") -> bool:
+        if self.fixed or self.rank[0] is Worth.RESTORE:
+            return False
+        return other.rank[0] is Worth.RESTORE or other.size * OVERTAKING_RATIO < self.size
+
 
 class Rationing(Generic[Cargo]):
     def __init__(self) -> None:
@@ -59,11 +65,11 @@ class Rationing(Generic[Cargo]):
     def admit(self, flow: Flow[Cargo], rate: int) -> bool:
         """Make room now for a transfer that another controller has granted, if that can be done."""
         flow.fixed = True
-        if any(link.spare + self._yieldable(link, Worth.RESTORE) < rate for link in flow.links):
+        if any(link.spare + self._yieldable(link, flow) < rate for link in flow.links):
             return False
         for link in flow.links:
             link.owed_bytes += flow.size
-            self._make_way(link, rate, Worth.RESTORE)
+            self._make_way(link, rate, flow)
         self._set_rate(flow, rate)
         return True
 
@@ -117,17 +123,15 @@ class Rationing(Generic[Cargo]):
 
     def _start(self, flow: Flow[Cargo]) -> Link | None:
         """Start the flow, or return the link that stops it."""
-        urgent = flow.rank[0] is Worth.RESTORE
         rate, tightest = flow.top_rate, flow.links[0]
         for link in flow.links:
-            room = link.spare + (self._yieldable(link, Worth.RESTORE) if urgent else 0)
-            if room < rate:
+            if link.spare < rate and (room := link.spare + self._yieldable(link, flow)) < rate:
                 rate, tightest = room, link
         if rate < flow.top_rate * LEAST_SHARE and tightest.granted:
             return tightest
-        if urgent:
-            for link in flow.links:
-                self._make_way(link, rate, Worth.RESTORE)
+        for link in flow.links:
+            if link.spare < rate:
+                self._make_way(link, rate, flow)
         self._set_rate(flow, max(1, int(rate)))
         return None
 
@@ -136,18 +140,18 @@ class Rationing(Generic[Cargo]):
         if not flow.fixed and flow.rate and gain >= max(1, flow.rate * LEAST_SHARE):
             self._set_rate(flow, flow.rate + int(gain))
 
-    def _givers(self, link: Link, to: Worth) -> list[tuple[Flow[Cargo], int]]:
-        """The flows on a link that must make way for that worth, each with the rate that it can give."""
+    def _givers(self, link: Link, to: Flow[Cargo]) -> list[tuple[Flow[Cargo], int]]:
+        """The flows on a link that must make way for that one, each with the rate that it can give."""
         return [
             (flow, max(0, flow.rate - 1 - int(flow.top_rate * TRICKLE_SHARE)))
             for flow in self._moving.get(link, ())
-            if flow.rank[0] > to and not flow.fixed
+            if flow.yields_to(to)
         ]
 
-    def _yieldable(self, link: Link, to: Worth) -> int:
+    def _yieldable(self, link: Link, to: Flow[Cargo]) -> int:
         return sum(rate for _, rate in self._givers(link, to))
 
-    def _make_way(self, link: Link, rate: float, to: Worth) -> None:
+    def _make_way(self, link: Link, rate: float, to: Flow[Cargo]) -> None:
         for flow, can_give in reversed(self._givers(link, to)):
             short = rate - link.spare
             if short <= 0:

@@ -1,6 +1,6 @@
 """Makes a candidate for a job: a host with a slot and a verified directory. Every start takes this path."""
 
-from tidepool.model.host_messages import Discard, InstanceReport, Phase, Prepare
+from tidepool.model.host_messages import Discard, InstanceReport, Phase
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.site_messages import Hold
 from tidepool.policy.rationing import Worth
@@ -55,7 +55,7 @@ class Candidates:
                 self.failed(job, host, instance.ending.outcome)
                 self.abandon(job)
             elif instance.phase is Phase.READY:
-                self._inputs.done(job, None if attempt.origin else host)
+                self._inputs.done(job, host)
                 return instance
         elif attempt.ticket or desk.now >= attempt.asked_at + ANSWER_SECONDS:
             job.shunned[host] = desk.now + RETRY_SECONDS
@@ -117,10 +117,8 @@ class Candidates:
         order = None
         if job.shuns(host, desk.now):
             self.abandon(job)
-        elif attempt.origin is None:
+        elif attempt.origin is None or host in sources:
             order = self._inputs.prepare(job, host)
-        elif host in sources:
-            order = Prepare(job.id, job.record, job.spec)
         elif not self._transfers.ship(job, attempt.origin, sources, host, Worth.RESTORE):
             job.shunned[host] = desk.now + RETRY_SECONDS
             self.abandon(job)

@@ -9,7 +9,7 @@ from itertools import chain, islice
 from math import inf
 
 from tidepool.model.fleet import HostState
-from tidepool.policy.cadence import affordable_interval
+from tidepool.policy.cadence import affordable_interval, weight_of
 from tidepool.site.desk import Desk
 from tidepool.site.fleet import Host, Lab
 from tidepool.site.job import Job
@@ -99,6 +99,10 @@ class Chooser:
                 and (host.has_base(job.id) or host.unbooked.free.disk >= job.size)
             )
 
+        def can_resume(host: Host) -> bool:
+            """Whole labs may lack a VM's flavour. They get its copies only if no lab as near has it."""
+            return will_do(host) and host.could_run(job.spec, job.record.needs)
+
         def cost(host: Host) -> float:
             # Jobs that fail together need different standbys, or their restores queue for one slot.
             rivals = sum(runner is not None and lab == runner.lab.name for lab in host.standby_for.values())
@@ -120,11 +124,12 @@ class Chooser:
 
         returned = [host for host in desk.present.get(job.id, ()) if host.has_base(job.id)]
         for labs in self._tiers(job, runner, taken, nearer_than):
-            if known := [host for host in returned if host.lab in labs and will_do(host)]:
-                return max(known, key=lambda host: max(c.number for c in host.holdings[job.id].copies))
-            for lab in sorted(labs, key=lab_cost):
-                if drawn := self._draw(lab.hosts, will_do):
-                    return min(drawn, key=cost)
+            for test in (can_resume, will_do) if job.spec.flavour else (will_do,):
+                if known := [host for host in returned if host.lab in labs and test(host)]:
+                    return max(known, key=lambda host: max(c.number for c in host.holdings[job.id].copies))
+                for lab in sorted(labs, key=lab_cost):
+                    if drawn := self._draw(lab.hosts, test):
+                        return min(drawn, key=cost)
         return None
 
     def _tiers(self, job: Job, runner: Host | None, taken: set[Lab], nearer_than: int) -> Iterator[list[Lab]]:
@@ -144,7 +149,7 @@ class Chooser:
         if sum(lab.in_touch > 0 for lab in desk.fleet.home_labs) < 2:
             return True  # one copy must cross it anyway, and the second is relayed on the far side
         first_copy_seconds = (uplink.owed_bytes + job.size) / uplink.budget
-        interval = affordable_interval(job.weight, uplink, desk.tuning)
+        interval = affordable_interval(weight_of(job.delta_size), uplink, desk.tuning)
         return max(first_copy_seconds, interval) <= max(job.interval, UPLINK_PATIENCE_SECONDS)
 
     def _draw(self, hosts: list[Host], will_do: Callable[[Host], bool]) -> list[Host]:

@@ -5,7 +5,7 @@ from zlib import crc32
 from tidepool.model.fleet import HostState
 from tidepool.model.job import Checkpoint, Proposal
 from tidepool.model.site_messages import Save, SetHolders
-from tidepool.policy.cadence import weight_of
+from tidepool.policy.cadence import use_of_allowance, weight_of
 from tidepool.policy.links import Link, path
 from tidepool.policy.rationing import Worth
 from tidepool.site.choosing import CLOSING, Chooser
@@ -79,7 +79,8 @@ class Copies:
             if sender:
                 route += path(sender, target)
                 sender = target if self._desk.tuning.relay else runner
-        job.route, job.weight = route, weight_of(job.delta_size)
+        job.route = route
+        job.weight = weight_of(job.delta_size) * use_of_allowance(job.affordable, job.interval)
         for link in route:
             link.weight += job.weight
 

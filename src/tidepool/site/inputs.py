@@ -1,12 +1,18 @@
-"""Where a new job's inputs come from, and how fast: a nearby host that has them, or else the vault."""
+"""Where a job's inputs and software come from, and how fast: a nearby host that has them, or else the vault.
+
+One host of a campus fetches them from the vault, and each host that has them serves one other at a time.
+So the hosts that have them double with each round, and the bytes cross the uplink once.
+"""
 
 from collections import OrderedDict, deque
+from itertools import islice
 
 from tidepool.model.host_messages import Prepare, ShareInputs
 from tidepool.model.ids import Digest
+from tidepool.model.spec import Bundle
 from tidepool.policy.links import path
 from tidepool.policy.rationing import LEAST_RATE
-from tidepool.site.desk import Desk
+from tidepool.site.desk import RETRY_SECONDS, Desk
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
 from tidepool.site.transfers import Transfers
@@ -20,52 +26,82 @@ class Inputs:
         self._desk = desk
         self._transfers = transfers
         self._cached_on: OrderedDict[Digest, deque[Host]] = OrderedDict()
-        self._fetchers: dict[Digest, Job] = {}  # one host fetches from the vault, and the rest wait for it
+        self._fetchers: dict[Digest, Job] = {}
         self._followers: dict[Digest, dict[Job, None]] = {}
         self._sharers: dict[Job, Host | None] = {}
+        self._lacking: dict[Job, list[Bundle]] = {}  # largest first: that one decides where all come from
 
     def prepare(self, job: Job, host: Host) -> Prepare | None:
-        """The order to start from the inputs, or None while the job waits its turn on the links."""
-        bundle = job.spec.inputs
-        if bundle is None or bundle.size < LEAST_RATE or host in self._cached_on.get(bundle.digest, ()):
+        """The order to make a candidate, or None while the job waits its turn on the links."""
+        # While it waited, another job may have brought them to this very host.
+        lacking = self._lacking[job] if job in self._sharers else self._lacked_by(host, job)
+        if not lacking:
             return Prepare(job.id, job.record, job.spec)
+        self._lacking[job], bundle = lacking, lacking[0]
         if job not in self._sharers:
             sharer = self._nearest(bundle.digest, host)
-            if sharer is None and self._fetchers.setdefault(bundle.digest, job) is not job:
+            if sharer is None and not self._may_use_vault(job, bundle.digest, host):
                 self._followers.setdefault(bundle.digest, {})[job] = None
+                self._desk.wake(job, self._desk.now + RETRY_SECONDS)
                 return None
+            self._followers.get(bundle.digest, {}).pop(job, None)
             self._sharers[job] = sharer
             links = path(sharer, host) if sharer else [duplex.inward for duplex in host.links]
-            self._transfers.reserve(job, links, bundle.size)
+            self._transfers.reserve(job, links, sum(each.size for each in lacking))
         rate, sharer = self._transfers.reserved_rate(job), self._sharers[job]
         if not rate:
             return None
         if sharer:
-            self._desk.order(sharer, ShareInputs(job.id, bundle.digest, host.name))
+            for each in lacking:
+                self._desk.order(sharer, ShareInputs(job.id, each.digest, host.name))
         return Prepare(job.id, job.record, job.spec, (sharer.peer,) if sharer else (), rate)
 
     def done(self, job: Job, arrived_on: Host | None) -> None:
         """The job's inputs have arrived on that host, or are no longer wanted."""
-        if job.spec.inputs is None:
+        if not (lacking := self._lacking.pop(job, None)):
             return
-        digest = job.spec.inputs.digest
+        digest = lacking[0].digest
         self._transfers.release(job)
         self._sharers.pop(job, None)
         if self._fetchers.get(digest) is job:
             del self._fetchers[digest]
-            self._desk.stirred.update(self._followers.pop(digest, {}))
+        self._wake_followers(job, digest)
         if arrived_on and arrived_on.local:
-            hosts = self._cached_on.setdefault(digest, deque(maxlen=HOSTS_REMEMBERED))
-            if arrived_on not in hosts:
-                hosts.append(arrived_on)
-            self._cached_on.move_to_end(digest)
-            if len(self._cached_on) > BUNDLES_REMEMBERED:
-                self._cached_on.popitem(last=False)
+            for bundle in lacking:
+                self._remember(bundle.digest, arrived_on)
+
+    def _lacked_by(self, host: Host, job: Job) -> list[Bundle]:
+        """Those that are large enough to ration."""
+        large = (each for each in job.spec.bundles(job.record.saved is not None) if each.size >= LEAST_RATE)
+        lacking = (each for each in large if host not in self._cached_on.get(each.digest, ()))
+        return sorted(lacking, key=lambda bundle: -bundle.size)
+
+    def _remember(self, digest: Digest, host: Host) -> None:
+        hosts = self._cached_on.setdefault(digest, deque(maxlen=HOSTS_REMEMBERED))
+        if host not in hosts:
+            hosts.append(host)
+        self._cached_on.move_to_end(digest)
+        if len(self._cached_on) > BUNDLES_REMEMBERED:
+            self._cached_on.popitem(last=False)
+
+    def _wake_followers(self, finished: Job, digest: Digest) -> None:
+        followers = self._followers.pop(digest, {})
+        followers.pop(finished, None)
+        for job in list(islice(followers, 2)):  # one for the sharer that is free again, and one for the new
+            del followers[job]
+            self._desk.stirred[job] = None
+        if followers:
+            self._followers[digest] = followers
+
+    def _peers(self, digest: Digest, host: Host) -> list[Host]:
+        return [
+            peer for peer in self._cached_on.get(digest, ()) if host.local and peer.in_touch and peer.address
+        ]
+
+    def _may_use_vault(self, job: Job, digest: Digest, host: Host) -> bool:
+        return not self._peers(digest, host) and self._fetchers.setdefault(digest, job) is job
 
     def _nearest(self, digest: Digest, host: Host) -> Host | None:
-        peers = [peer for peer in self._cached_on.get(digest, ()) if peer.in_touch and peer.address]
-        return min(
-            peers if host.local else [],
-            key=lambda peer: (peer.links[0].outward.backlog_seconds // 1, peer.lab is not host.lab),
-            default=None,
-        )
+        busy = set(self._sharers.values())
+        idle = (peer for peer in self._peers(digest, host) if peer not in busy)
+        return min(idle, key=lambda peer: peer.lab is not host.lab, default=None)

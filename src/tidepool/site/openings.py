@@ -28,7 +28,7 @@ def is_last_resort(desk: Desk) -> bool:
 
 def _saves_abroad(desk: Desk) -> bool:
     fleet = desk.fleet
-    return len(fleet.home_labs) < LABS_TO_SAVE_AT_HOME and any(lab.in_touch for lab in fleet.other_labs)
+    return len(fleet.home_labs) < LABS_TO_SAVE_AT_HOME and bool(fleet.other_labs)
 
 
 def _usual_size(desk: Desk) -> float:

@@ -130,10 +130,7 @@ class Transfers:
 
     def reserve(self, job: Job, links: list[Link], size: int) -> None:
         """Ask for a rate at which the job's host may fetch something itself. The grant stirs the job."""
-        is_brief = all(size < link.budget for link in links)
-        flow: Flow[Cargo] = Flow(
-            job, links, size, Worth.RESTORE if is_brief else Worth.REPAIR, self._desk.now
-        )
+        flow: Flow[Cargo] = Flow(job, links, size, Worth.RESTORE, self._desk.now)
         flow.fixed = True
         self._reserved[job] = flow
         self._rationing.request(flow)
