@@ -10,8 +10,10 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from tidepool.config.node_file import HostSettings, NodeFile
+from tidepool.files.bundle import read_manifest
 from tidepool.files.results import pack_results
 from tidepool.host import owner, peers, server
+from tidepool.host.inputs import Inputs
 from tidepool.host.memory import Known
 from tidepool.host.runtime.process import ProcessRuntime
 from tidepool.host.vault import VaultClient
@@ -66,8 +68,9 @@ class Visitor:
         self.heard = asyncio.Queue()
 
     async def says(self, kind, wanted=lambda message: True):
-        while not (isinstance(message := await self.heard.get(), kind) and wanted(message)):
-            pass
+        async with asyncio.timeout(60):  # uvloop swallows the exception that pytest's own timeout raises
+            while not (isinstance(message := await self.heard.get(), kind) and wanted(message)):
+                pass
         return message
 
     async def reaches(self, phase):
@@ -243,7 +246,7 @@ async def test_inputs_come_from_a_nearby_host_that_was_told_to_share_them(pool, 
 
     async def vault(self, method, path, body=None):
         from_vault.append(path)
-        return packed.blob(path.rpartition("/")[2])
+        return packed.blob(path.partition("?")[0].rpartition("/")[2])
 
     monkeypatch.setattr(VaultClient, "_request", vault)
     site, spec = await pool.controller(), replace(SPEC, inputs=packed.bundle)
@@ -260,6 +263,22 @@ async def test_inputs_come_from_a_nearby_host_that_was_told_to_share_them(pool, 
     first.channel.send(ShareInputs("7", packed.bundle.digest, "b"))
     assert await vault_requests(invited, (first.peer,)) == 0
     assert await vault_requests(uninvited, (first.peer,)) == everything > 0
+
+
+async def test_only_the_index_of_the_inputs_is_fetched_to_tell_what_has_changed(tmp_path):
+    (tmp_path / "given").mkdir()
+    (tmp_path / "given/data").write_text("given")
+    packed = pack_results(tmp_path / "given").packed
+
+    class Vault(VaultClient):
+        async def _request(self, method, path, body=None):
+            digest = path.partition("?")[0].rpartition("/")[2]
+            assert digest not in {part.digest for part in read_manifest(packed.bundle, packed.blob).data}
+            return packed.blob(digest)
+
+    inputs = Inputs(tmp_path / "cache", None, Vault(None, None), None)
+    index = await inputs.index(Prepare("7", QUEUED, replace(SPEC, inputs=packed.bundle)))
+    assert [entry.path for entry in index] == [b"data"]
 
 
 async def test_a_host_whose_sandbox_fails_names_the_fix_and_tries_again(pool, monkeypatch):

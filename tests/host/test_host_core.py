@@ -36,7 +36,7 @@ from tidepool.model.job import (
     Saved,
     Stamp,
 )
-from tidepool.model.spec import GIB, JobSpec, Resources
+from tidepool.model.spec import GIB, Bundle, JobSpec, Resources
 
 SUCCESS = Outcome(Cause.EXITED, 0)
 FIRST, SECOND, THIRD = (Checkpoint(1, number, f"root{number}") for number in (1, 2, 3))
@@ -267,6 +267,29 @@ def test_a_failed_capture_is_tried_again_under_the_same_number():
     assert host.step(events.CaptureFailed) + host.step(events.SafePoint) == "Continue"
     assert host.wait(CAPTURE_RETRY_SECONDS) + host.step(events.SafePoint) == "Capture"
     assert host.work[0].number == 1
+
+
+def test_a_failed_capture_is_reported_until_one_succeeds():
+    host = Script().run()
+    host.step(events.SafePoint)
+    host.step(events.CaptureFailed, "no room")
+    assert host.instance.trouble == "no room"
+    host.wait(CAPTURE_RETRY_SECONDS)
+    assert host.save(FIRST).instance.trouble == ""
+
+
+def test_inputs_count_against_the_disk_until_they_are_unpacked():
+    spec = JobSpec(("true",), inputs=Bundle("digest", 3 * GIB))
+    host = Script(disk=10 * GIB, spec=spec)
+    host.prepare()
+    assert (host.vitals.room.free.disk, host.core.instance_bytes) == (GIB, 9 * GIB)
+    host.step(events.Prepared)
+    assert (host.vitals.room.free.disk, host.core.instance_bytes) == (4 * GIB, 6 * GIB)
+
+    crowded = Script(disk=10 * GIB, spec=spec)
+    crowded.receive(FIRST, job="8", size=2 * GIB)
+    crowded.prepare()
+    assert crowded.instance.ending.outcome.cause is Cause.NO_ROOM
 
 
 def test_a_restore_does_not_reset_the_time_limit():

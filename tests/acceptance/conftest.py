@@ -1,0 +1,136 @@
+"""A real pool, driven by the commands that users have. Only polling goes through the Python client."""
+
+import os
+import subprocess
+import sys
+import time
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+import pytest
+
+from tidepool import process_tree
+from tidepool.client import Client
+from tidepool.local.pool import LocalPool
+
+RECORDER = Path(__file__).with_name("recorder.sh")
+PATIENCE_SECONDS = 120
+
+
+class World:
+    def __init__(self, folder, tidepool, stack, options):
+        self.folder, self.path = folder, folder / "pool"
+        self._tidepool, self._stack = tidepool, stack
+        tidepool("local", "up", self.path, *options)
+        self.pool = LocalPool.open(self.path)
+        stack.callback(self._end)
+        self.client = stack.enter_context(Client(self.pool.client_file))
+        self.hosts = [node.name for node in self.pool.nodes if node.role == "host"]
+
+    def run(self, *arguments, **options):
+        return self._tidepool(*arguments, config=self.pool.client_file, **options)
+
+    def begin(self, *arguments, **options):
+        """Runs a command in the background."""
+        command = [sys.executable, "-m", "tidepool.cli", *map(str, arguments)]
+        environment = os.environ | {"TIDEPOOL_CONFIG": str(self.pool.client_file)}
+        process = self._stack.enter_context(subprocess.Popen(command, env=environment, **options))
+        self._stack.callback(process.kill)
+        return process
+
+    def local(self, action, *names):
+        self.run("local", action, self.path, *names)
+
+    def node(self, name):
+        return self.path / "nodes" / name
+
+    def log(self, name):
+        return (self.node(name) / "node.log").read_text()
+
+    def leader(self):
+        return self.until(lambda: [node.name for node in self.pool.ps() if node.leader is True])[0]
+
+    def host(self, name):
+        return next(host for host in self.client.hosts() if host.name == name)
+
+    def job_processes(self, host):
+        """Everything under the host's agent, parents first."""
+        [node] = self.pool.select([host])
+        return process_tree.tree(self.pool.process(node).pid)[1:]
+
+    def submit(self, *arguments):
+        return self.run("submit", *arguments).stdout.strip()
+
+    def record(self, *flags, **variables):
+        """Submits recorder.sh, which runs until `finish`."""
+        settings = [f"--env={name}={value}" for name, value in variables.items()]
+        flags = ("-i", RECORDER, "--checkpoint-every", "1s", *flags, *settings)
+        return self.submit(*flags, "--", "sh", RECORDER.name)
+
+    def until(self, condition):
+        deadline = time.monotonic() + PATIENCE_SECONDS
+        while not (result := condition()):
+            assert time.monotonic() < deadline, list(self.client.jobs())
+            time.sleep(0.05)
+        return result
+
+    def status(self, job, condition=lambda view: True):
+        """The first status that meets the condition."""
+        return self.until(lambda: condition(view := self.client.status(job)) and view)
+
+    def next_save(self, job):
+        before = self.status(job).saved_checkpoint
+        return self.status(job, lambda view: view.saved_checkpoint > before and view.state == "running")
+
+    def saved(self, job):
+        return self.status(job, lambda view: view.saved_checkpoint)
+
+    def restored(self, job, before):
+        return self.status(job, lambda view: view.epoch > before.epoch and view.state == "running")
+
+    def instances(self, job):
+        return self.client.history(job).instances
+
+    def tell_to_finish(self, host):
+        for scratch in self.node(host).glob("data/work/*/scratch/tmp"):
+            with suppress(FileNotFoundError):
+                (scratch / "finish").touch()
+
+    def finish(self, job):
+        """Ends a recorder, checks that it shows one whole history, and returns its lines as words."""
+        self.status(job, lambda view: view.is_over or (view.host and self.tell_to_finish(view.host)))
+        self.run("wait", job)
+        self.run("fetch", job, self.folder / job)
+        output = self.run("logs", job).stdout
+        assert output == (self.folder / job / "record").read_text()
+        lines = [line.split() for line in output.splitlines()]
+        assert [int(line[0]) for line in lines] == list(range(1, len(lines) + 1))
+        assert [line for line in lines if line[2] == "end"] == [lines[-1]]
+        granted = {each.epoch: each.resumed_from for each in self.instances(job) if not each.on_trial}
+        assert all(granted[int(line[1])] == int(line[3]) for line in lines if line[2] == "start")
+        return lines
+
+    def _end(self):
+        self.pool.kill(*(node.name for node in self.pool.nodes))
+        for node in self.pool.nodes:
+            print(f"--- {node.name}\n{self.log(node.name)[-4000:]}")
+
+
+@pytest.fixture
+def up(tmp_path, tidepool):
+    """`up(*flags)` gives a `World` of one campus, by default with three labs of one host.
+
+    `up(labs=[...])` gives each lab that text from a fleet file.
+    """
+    with ExitStack() as stack:
+
+        def start(*flags, labs=3):
+            settings = [""] * labs if isinstance(labs, int) else labs
+            tables = (
+                f'[[campus.lab]]\nname = "lab{number}"\nhosts = 1\n{text}\n'
+                for number, text in enumerate(settings, 1)
+            )
+            (tmp_path / "fleet.toml").write_text('[[campus]]\nname = "campus1"\n' + "".join(tables))
+            return World(tmp_path, tidepool, stack, ("--fleet", tmp_path / "fleet.toml", *flags))
+
+        yield start

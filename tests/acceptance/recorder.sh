@@ -1,0 +1,24 @@
+# Writes numbered, random lines to both stdout and a file, so that any splice, gap or repeat shows as a
+# difference between them. A test steers it through /tmp, which is never saved.
+trap 'exit 0' TERM # as many programs do, and with its work unfinished
+
+say() {
+    lines=$((lines + 1))
+    echo "$lines $TIDEPOOL_EPOCH $*"
+    echo "$lines $TIDEPOOL_EPOCH $*" >>record
+}
+
+[ "$TIDEPOOL_EPOCH" != "${SILENT_EPOCH:-}" ] || exec sleep 1000
+[ -e ballast ] || head -c "${BALLAST:-0}" /dev/urandom >ballast
+lines=$(cat record 2>/dev/null | wc -l)
+say start "$TIDEPOOL_CHECKPOINT"
+until [ -e /tmp/finish ]; do
+    read -r noise </proc/sys/kernel/random/uuid
+    say "$noise"
+    if [ -z "${ONE_SAFE_POINT:-}" ] || [ "$lines" = 2 ]; then
+        printf x >&"$TIDEPOOL_FD"
+        read -r _ <&"$TIDEPOOL_FD"
+    fi
+    sleep 0.05
+done
+say end
