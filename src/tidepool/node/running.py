@@ -55,7 +55,14 @@ def locked(path: Path, holder: str = "A node") -> Iterator[None]:
         yield
 
 
+def _log_unless_only_a_lost_peer(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """uvloop calls it fatal when TLS has something to say to a peer that has gone, as after a long pause."""
+    if context["message"] != "Fatal error on SSL protocol" or not context["transport"].is_closing():
+        loop.default_exception_handler(context)
+
+
 async def _until_signalled(folder: Folder, entry: Entry) -> None:
+    asyncio.get_running_loop().set_exception_handler(_log_unless_only_a_lost_peer)
     node = asyncio.create_task(entry(folder))
 
     def stop() -> None:
