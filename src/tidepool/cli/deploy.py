@@ -12,6 +12,7 @@ from tidepool.cli.text import printable
 from tidepool.config.fleet_file import read_fleet
 from tidepool.config.node_file import BrokerSettings, NodeFile
 from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.flavours import Vms
 from tidepool.model.units import format_size
 from tidepool.model.views import JoinGrant, Role
 from tidepool.net.addresses import checked_address, checked_listen_address
@@ -217,6 +218,12 @@ def host() -> None:
 @click.option("--memory", type=SIZE, help="Memory to lend.  [default: three quarters]")
 @click.option("--disk", type=SIZE, help="Disk to lend.  [default: half of what is free]")
 @click.option("--label", "labels", multiple=True, help="Something that jobs can ask for. May be repeated.")
+@click.option(
+    "--vms",
+    type=click.Choice(Vms, case_sensitive=False),
+    default=Vms.EMULATED,
+    help="How to run virtual machines, if QEMU is installed.  [default: emulated]",
+)
 def host_join(directory: Path, join_token: str, name: str | None, listen: str, **lent: Any) -> None:
     """Make DIR a host's folder.
 

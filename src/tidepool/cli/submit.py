@@ -11,7 +11,7 @@ from tidepool.cli.progress import progress_bar
 from tidepool.cli.text import print_json
 from tidepool.client.job_file import JobFile, read_job_file, signal_name
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.spec import architecture_name
+from tidepool.model.spec import VM, architecture_name
 
 _COMMAND = "tidepool.command"
 
@@ -67,7 +67,9 @@ def _variable(text: str) -> tuple[str, str]:
 @click.option("--retries", type=int, metavar="N", help="After its own failures. A lost host uses none.")
 @click.option("--checkpoint-every", type=DURATION, help="By default the pool chooses.")
 @click.option("--checkpoint-signal", type=signal_name, metavar="SIGNAL", help="Sent when one is due.")
-@click.option("--runtime", metavar="NAME", help="Default: process.")
+@click.option("--runtime", metavar="NAME", help="process, the default, or vm.")
+@click.option("--software", type=click.Path(), metavar="DIR", help="A folder to see read-only at /software.")
+@click.option("--image", type=click.Path(), metavar="DIR", help="For a VM. Default: the pool's.")
 @click.option("--key", help="The same key gives the same job, however often it is submitted.")
 @json_option
 @click.pass_context
@@ -79,10 +81,14 @@ def submit(
     Flags win over the job file. Exits 3 if the pool is overloaded.
     """
     job = _job_file(files).overridden_by(_given(flags, ctx.meta[_COMMAND]))
-    spec = job.spec()
+    spec, software = job.spec(), job.software_folder()
     client = connect()
-    with progress_bar("Uploading", shown=bool(job.inputs)) as progress:
-        job_id = client.submit(spec, inputs=job.inputs, key=key, progress=progress)
+    if spec.runtime == VM and software is None:
+        from tidepool.cli.image import provide_default_image
+
+        provide_default_image(client)
+    with progress_bar("Uploading", shown=bool(job.inputs or software)) as progress:
+        job_id = client.submit(spec, inputs=job.inputs, software=software, key=key, progress=progress)
     if as_json:
         print_json({"id": job_id, "jobs": spec.array or 1})
     else:

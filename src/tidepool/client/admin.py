@@ -8,7 +8,8 @@ from tidepool.client.config import ClientConfig
 from tidepool.model import routes
 from tidepool.model.fleet import CampusPlan
 from tidepool.model.ids import Address, UserName
-from tidepool.model.routes import FleetRequest, JoinTokenRequest, Nothing, TokenRequest
+from tidepool.model.routes import FleetRequest, ImageRequest, JoinTokenRequest, Nothing, TokenRequest
+from tidepool.model.spec import Bundle
 from tidepool.model.views import JoinGrant, Member, UserRequest, UserView
 from tidepool.node.tokens import JoinToken
 
@@ -63,6 +64,10 @@ class Admin:
 
     def apply_fleet(self, campuses: Iterable[CampusPlan]) -> None:
         self._call(routes.APPLY_FLEET, FleetRequest(tuple(campuses)))
+
+    def set_default_image(self, image: Bundle) -> None:
+        """For every VM job that names none, from now on. Upload it first."""
+        self._call(routes.SET_DEFAULT_IMAGE, ImageRequest(image))
 
     def _brokers(self) -> tuple[Address, ...]:
         return self._call(routes.POOL, Nothing()).brokers or self._config.brokers

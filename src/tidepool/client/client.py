@@ -85,10 +85,17 @@ class Client:
         spec: JobSpec,
         *,
         inputs: Sequence[Path | str] = (),
+        software: Path | str | None = None,
         key: str | None = None,
         progress: Progress = _ignore,
     ) -> JobId:
-        """Upload the inputs and submit. The same key from the same user gives the same job."""
+        """Upload the inputs and the folder of software (for a VM, its image), and submit.
+
+        The same key from the same user gives the same job.
+        """
+        if software is not None:
+            check_spec(spec)
+            spec = structs.replace(spec, software=self.upload_folder(software, progress=progress))
         if inputs:
             check_spec(spec)
             spec = structs.replace(spec, inputs=self.upload(inputs, progress=progress))
@@ -119,6 +126,14 @@ class Client:
         from tidepool.client.vault import upload_inputs
 
         return upload_inputs(self._transport, input_sources(inputs), progress)
+
+    def upload_folder(self, folder: Path | str, *, progress: Progress = _ignore) -> Bundle:
+        if not os.path.isdir(folder):
+            raise TidepoolError(Code.INVALID, f"Software comes as a folder, and {folder} is not one.")
+        return self.upload([os.path.join(folder, "")], progress=progress)
+
+    def default_image(self) -> Bundle | None:
+        return self._call(routes.DEFAULT_IMAGE, Nothing()).image
 
     def status(self, job: JobId) -> JobView:
         return self._call(routes.STATUS, StatusQuery(), job)

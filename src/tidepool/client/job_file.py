@@ -9,9 +9,12 @@ from msgspec import Struct, structs
 from tidepool.client.inputs import CONTENTS, lands_as
 from tidepool.config.fields import Duration, Size, parsed_by
 from tidepool.config.reader import BadValue, read_toml
+from tidepool.image.layout import require_image
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.limits import check_spec
-from tidepool.model.spec import JobSpec, architecture_name
+from tidepool.model.spec import VM, JobSpec, architecture_name
+
+_FOLDERS = ("software", "image")
 
 
 def signal_name(text: str) -> str:
@@ -38,6 +41,8 @@ class JobFile(Struct, frozen=True):
     checkpoint_every: Duration | None = None
     checkpoint_signal: Annotated[str, parsed_by(signal_name)] | None = None
     runtime: str | None = None
+    software: str | None = None
+    image: str | None = None
 
     def overridden_by(self, flags: "JobFile") -> "JobFile":
         """Flags win. Their variables and inputs join the file's, and replace those of the same name."""
@@ -57,9 +62,22 @@ class JobFile(Struct, frozen=True):
         check_spec(spec)
         return spec
 
+    def software_folder(self) -> str | None:
+        """The one folder that goes with the job: its software, or for a VM its image."""
+        if self.runtime != VM and self.image is not None:
+            raise TidepoolError(Code.INVALID, 'Only a VM has an image. Add runtime = "vm".')
+        if self.runtime == VM and self.software is not None:
+            raise TidepoolError(
+                Code.INVALID, "A VM takes no `software`. Build it into the image, or send it as inputs."
+            )
+        if self.image is not None:
+            require_image(Path(self.image))
+        return self.image if self.runtime == VM else self.software
+
     def _settings(self) -> dict[str, Any]:
         settings = {key: value for key, value in structs.asdict(self).items() if value is not None}
-        del settings["inputs"]
+        for uploaded in ("inputs", *_FOLDERS):
+            settings.pop(uploaded, None)
         settings["env"] = {variable: str(value) for variable, value in self.env.items()}
         if self.command is not None:
             settings["command"] = tuple(map(str, self.command))
@@ -78,13 +96,22 @@ class _CheckedJobFile(JobFile, frozen=True):
                 check_spec(JobSpec(**{"command": ("true",), key: value}))
             except TidepoolError as error:
                 raise BadValue((key,), error.message) from None
+        for key in _FOLDERS:
+            if getattr(self, key) == "":
+                raise BadValue((key,), f"`{key}` is empty. Name a folder, or leave the line out.")
         if "" in self.inputs:
             raise BadValue(("inputs",), 'an input is empty. Write "." for all of the job file\'s folder.')
 
 
 def read_job_file(path: Path) -> JobFile:
-    """Its inputs are taken from the file's own folder."""
+    """Its paths are taken from the file's own folder."""
     job: JobFile = read_toml(path, _CheckedJobFile)
-    # Not pathlib, which drops the trailing slash or dot that means a folder's contents.
-    inputs = tuple(os.path.join(path.parent, os.path.expanduser(each)) for each in job.inputs)
-    return JobFile(**{**structs.asdict(job), "inputs": inputs})
+
+    def found(given: str) -> str:
+        # Not pathlib, which drops the trailing slash or dot that means a folder's contents.
+        return os.path.join(path.parent, os.path.expanduser(given))
+
+    settings = structs.asdict(job)
+    settings["inputs"] = tuple(map(found, job.inputs))
+    settings |= {key: found(settings[key]) for key in _FOLDERS if settings[key] is not None}
+    return JobFile(**settings)

@@ -10,6 +10,7 @@ from msgspec import Meta, Struct, field
 from tidepool.config.fields import Count, Name, Rate, Size, parsed_by
 from tidepool.config.reader import BadValue, Place, read_toml
 from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.flavours import Vms
 from tidepool.model.fleet import CampusPlan, LabPlan
 
 _CAMPUS = CampusPlan("")
@@ -45,6 +46,7 @@ class LabEntry(Struct, frozen=True):
     cores: Count | None = None
     memory: Size | None = None
     disk: Size | None = None
+    vms: Vms = Vms.EMULATED
 
 
 class CampusEntry(Struct, frozen=True):

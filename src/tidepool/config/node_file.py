@@ -6,6 +6,7 @@ from typing import Annotated
 from msgspec import Meta, Struct, field, json, structs
 
 from tidepool.config.fields import Count, HostAndPort, Name, Size, parsed_by
+from tidepool.model.flavours import Vms
 from tidepool.model.fleet import Offer
 from tidepool.model.limits import DEFAULT_MAX_QUEUED, DEFAULT_QUOTA_BYTES
 from tidepool.model.spec import Resources
@@ -29,6 +30,7 @@ class HostSettings(Struct, frozen=True):
     disk: Size
     labels: tuple[Name, ...] = ()
     architecture: Name = field(default_factory=platform.machine)
+    vms: Vms = Vms.EMULATED
 
     @property
     def offer(self) -> Offer:

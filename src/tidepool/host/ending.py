@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from contextlib import AsyncExitStack
 
 from tidepool.files.pack import Packed
 from tidepool.files.results import pack_results
@@ -21,9 +22,10 @@ NAMED_RESULTS = 10
 async def upload_end(place: Workplace, order: effects.UploadEnd) -> Ending:
     services, spec = place.services, place.order.spec
     output, receipts = await place.spool.upload(order.epoch, place.spool.positions(), order.committed)
-    async with services.runtime.job_files(spec, place.directory) as files:
-        given = await services.inputs.index(place.order)
+    given = await services.inputs.index(place.order)
+    async with AsyncExitStack() as lent:
         async with place.reading:
+            files = await lent.enter_async_context(services.runtime.job_files(place.launch(order.epoch)))
             packed, missing = await in_thread(pack_results, files, spec.results, given)
         results = await _upload_results(place, order.epoch, packed, output)
     return Ending(_judge(order.outcome, missing), output, receipts, results)

@@ -1,4 +1,4 @@
-"""A cache of input bundles, filled from nearby hosts where possible and otherwise from the vault."""
+"""A cache of jobs' inputs and software, filled from nearby hosts where possible, or else from the vault."""
 
 import asyncio
 from collections import OrderedDict
@@ -16,6 +16,7 @@ from tidepool.files.blobs import MAX_BLOB_BYTES, BlobFolder
 from tidepool.files.bundle import Entry, read_index
 from tidepool.files.unpack import unpack
 from tidepool.host.output import insist
+from tidepool.host.runtime.bubblewrap import give_to_jobs
 from tidepool.host.tasks import Spawn, in_thread
 from tidepool.host.vault import VaultClient
 from tidepool.model.errors import Code, TidepoolError
@@ -39,6 +40,8 @@ class _Cached:
     size: int
     blobs: BlobFolder
     users: int = 0
+    files: Path | None = None  # software, once it has been unpacked whole
+    unpacking: asyncio.Lock = field(default_factory=asyncio.Lock)
     filling: asyncio.Lock = field(default_factory=asyncio.Lock)
     guests: OrderedDict[HostName, None] = field(default_factory=OrderedDict)
 
@@ -57,6 +60,22 @@ class Inputs:
             async with self._using(bundle) as cached:
                 await self._download(order, bundle, cached)
                 await in_thread(unpack, bundle, cached.blobs.get, directory)
+
+    @asynccontextmanager
+    async def software(self, order: Prepare) -> AsyncIterator[Path | None]:
+        """Lends the job's software as a folder, which is unpacked once for all the jobs that name it."""
+        bundle = order.spec.software
+        if bundle is None:
+            yield None
+            return
+        async with self._using(bundle) as cached:
+            async with cached.unpacking:
+                if cached.files is None:
+                    await self._download(order, bundle, cached)
+                    files = cached.blobs.path / "files"
+                    await in_thread(_unpack_software, bundle, cached.blobs, files)
+                    cached.files, cached.size = files, 2 * bundle.size
+            yield cached.files
 
     async def index(self, order: Prepare) -> list[Entry]:
         """What the job was given, to tell what it has changed."""
@@ -149,6 +168,12 @@ class Inputs:
                 if response.status == 200 and 0 < (response.content_length or 0) <= MAX_BLOB_BYTES:
                     return await response.read()
         return None
+
+
+def _unpack_software(bundle: Bundle, blobs: BlobFolder, files: Path) -> None:
+    remove_tree(files)  # whatever a broken attempt left
+    unpack(bundle, blobs.get, files)
+    give_to_jobs(files)
 
 
 async def _remove(path: Path) -> None:

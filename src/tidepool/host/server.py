@@ -20,8 +20,8 @@ from tidepool.host import footprint, owner
 from tidepool.host.agent import Agent
 from tidepool.host.core import HostCore, events
 from tidepool.host.memory import Memory
+from tidepool.host.runtime.choice import Runtimes
 from tidepool.host.runtime.interface import Runtime
-from tidepool.host.runtime.process import ProcessRuntime
 from tidepool.host.shelf import verify_what_is_left
 from tidepool.host.tasks import in_thread
 from tidepool.model.errors import TidepoolError
@@ -39,10 +39,11 @@ async def run(folder: Folder) -> None:
     """Lends the host until it is cancelled."""
     footprint.use_one_heap()
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(THREADS))
-    offer, work, runtime = folder.host.offer, folder.data / "work", ProcessRuntime()
+    offer, work, runtime = folder.host.offer, folder.data / "work", Runtimes(folder.host.vms)
     memory = Memory(folder.data / "known.json")
     store = await in_thread(CopyStore, folder.data / "copies", offer.total.disk)
     await in_thread(_empty, work)
+    offer = await runtime.added_to(offer, work)
     copies = await verify_what_is_left(store)
     core = HostCore(folder.name, secrets.token_hex(8), offer, time.monotonic(), copies)
     problem = await _probe(runtime, work)

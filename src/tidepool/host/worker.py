@@ -11,13 +11,12 @@ from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.core import effects, events
 from tidepool.host.ending import upload_end
-from tidepool.host.runtime.interface import Launch, Sandbox
+from tidepool.host.runtime.interface import Sandbox
 from tidepool.host.saving import Save, restore
 from tidepool.host.tasks import in_thread, uninterrupted
 from tidepool.host.workplace import Workplace
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.ids import task_of
-from tidepool.model.job import Cause, Checkpoint, Outcome, Stream
+from tidepool.model.job import Cause, Checkpoint, Outcome
 
 log = logging.getLogger(__name__)
 
@@ -84,6 +83,7 @@ class Worker:
         place, services = self.place, self._services
         await services.shelf.open_for(place.job)
         await in_thread(place.directory.mkdir, parents=True)
+        place.software = await place.borrowed.enter_async_context(services.inputs.software(place.order))
         if origin := place.order.record.checkpoint:
             await restore(place, origin)
         else:
@@ -115,21 +115,8 @@ class Worker:
         await self._kill()
 
     async def _start(self, epoch: int) -> Sandbox:
-        place, record = self.place, self.place.order.record
-        number = record.checkpoint.number if record.checkpoint else 0
-        log.info("Job %s: starting epoch %d from checkpoint %d", place.job, epoch, number)
-        launch = Launch(
-            job=place.job,
-            task=task_of(place.job),
-            epoch=epoch,
-            checkpoint=number,
-            spec=place.order.spec,
-            limits=record.needs,
-            directory=place.directory,
-            scratch=place.folder / "scratch",
-            stdout=place.spool.path(Stream.STDOUT),
-            stderr=place.spool.path(Stream.STDERR),
-        )
+        launch = self.place.launch(epoch)
+        log.info("Job %s: starting epoch %d from checkpoint %d", launch.job, epoch, launch.checkpoint)
         self._sandbox = sandbox = await self._services.runtime.start(launch)
         sandbox.set_wanted(True)  # the core judges each one, by how rarely they come
         if self._due:
@@ -187,6 +174,7 @@ class Worker:
             await in_thread(remove_tree, self.place.folder)
         except OSError as error:
             log.warning("Job %s: cannot remove %s: %s", self.place.job, self.place.folder, error)
+        await self.place.borrowed.aclose()
 
 
 def _cause_of(error: TidepoolError | OSError, prepared: bool) -> Cause:

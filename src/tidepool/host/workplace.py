@@ -1,17 +1,19 @@
 """Where one instance lives, and what all of a host's instances share."""
 
 import asyncio
+from contextlib import AsyncExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
 from tidepool.host.inputs import Inputs
 from tidepool.host.output import Spool
-from tidepool.host.runtime.interface import Runtime
+from tidepool.host.runtime.interface import Launch, Runtime
 from tidepool.host.shelf import Shelf
 from tidepool.host.tasks import Spawn, Tell
 from tidepool.host.vault import VaultClient
 from tidepool.model.host_messages import Prepare
-from tidepool.model.ids import Ticket
+from tidepool.model.ids import Ticket, task_of
+from tidepool.model.job import Stream
 
 
 @dataclass(frozen=True)
@@ -36,3 +38,21 @@ class Workplace:
         self.spool = Spool(order.job, self.folder, order.record.output, services.vault)
         # Whoever reads the directory may briefly change its modes, which another reader must not see.
         self.reading = asyncio.Lock()
+        self.software: Path | None = None
+        self.borrowed = AsyncExitStack()  # given back when the instance is removed
+
+    def launch(self, epoch: int) -> Launch:
+        record = self.order.record
+        return Launch(
+            job=self.job,
+            task=task_of(self.job),
+            epoch=epoch,
+            checkpoint=record.checkpoint.number if record.checkpoint else 0,
+            spec=self.order.spec,
+            limits=record.needs,
+            directory=self.directory,
+            scratch=self.folder / "scratch",
+            stdout=self.spool.path(Stream.STDOUT),
+            stderr=self.spool.path(Stream.STDERR),
+            software=self.software,
+        )

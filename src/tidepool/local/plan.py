@@ -114,6 +114,7 @@ def _host_settings(lab: LabEntry) -> HostSettings:
         disk=lab.disk or lab.slots * slot.disk + _DISK_FOR_COPIES,
         labels=lab.labels,
         architecture=lab.architecture or platform.machine(),
+        vms=lab.vms,
     )
 
 

@@ -4,6 +4,7 @@ from enum import StrEnum
 
 from msgspec import Struct
 
+from tidepool.model.flavours import Flavour
 from tidepool.model.ids import Address, CampusName, HostName, LabName, RunId
 from tidepool.model.spec import JobSpec, Resources
 
@@ -35,12 +36,14 @@ class Offer(Struct, frozen=True):
     architecture: str
     labels: tuple[str, ...] = ()
     runtimes: tuple[str, ...] = ("process",)
+    flavours: tuple[Flavour, ...] = ()  # of virtual machine
 
     def suits(self, spec: JobSpec) -> bool:
         """Whether the job could run here, sizes aside."""
         return (
             spec.architecture == self.architecture
             and spec.runtime in self.runtimes
+            and (spec.flavour is None or spec.flavour in self.flavours)
             and all(label in self.labels for label in spec.labels)
         )
 

@@ -8,7 +8,7 @@ import msgspec
 
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import DIGEST_PATTERN, NAME_PATTERN
-from tidepool.model.spec import Bundle, JobSpec, Resources
+from tidepool.model.spec import VM, Bundle, JobSpec, Resources
 
 MAX_ARRAY = 1_000_000
 MAX_SPEC_BYTES = 128 << 10  # the command, the environment and the rest, encoded
@@ -32,7 +32,9 @@ USER_SHARE_OF_QUEUE = 0.75  # so that one user cannot shut the others out
 SMALL_QUEUE = 10_000  # one user may always queue this many, if the pool's limit allows
 MAX_KINDS_PER_USER = 1_000  # different sizes and labels among one user's queued jobs
 
-RUNTIMES = ("process", "vm")
+RUNTIMES = ("process", VM)
+MIN_VM_MEMORY_BYTES = 256 << 20
+MAX_VM_CORES = 255
 _CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\x9f]")
 _UNCATCHABLE_SIGNALS = ("SIGKILL", "SIGSTOP")
 
@@ -55,12 +57,15 @@ def check_spec(spec: JobSpec) -> None:
     check_name("architecture", spec.architecture)
     for label in spec.labels:
         check_name("label", label)
-    if spec.inputs:
-        check_bundle(spec.inputs)
-        if spec.inputs.size > spec.disk:
+    if spec.runtime == VM:
+        check_range("a VM's memory, in bytes,", spec.memory, MIN_VM_MEMORY_BYTES, MAX_SIZE_BYTES)
+        check_range("a VM's cores", spec.cores, 1, MAX_VM_CORES)
+    for bundle in spec.bundles():
+        check_bundle(bundle)
+    for what, given in (("inputs take", spec.inputs), ("software or image takes", spec.software)):
+        if given and given.size > spec.disk:
             raise _invalid(
-                f"The inputs take {spec.inputs.size:,} bytes, and the job's disk is {spec.disk:,}. "
-                "Ask for more disk."
+                f"The {what} {given.size:,} bytes, and the job's disk is {spec.disk:,}. Ask for more disk."
             )
 
 

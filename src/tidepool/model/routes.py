@@ -13,7 +13,7 @@ from tidepool.model.ids import CampusName, HostName, JobId
 from tidepool.model.job import JobState, Stream
 from tidepool.model.limits import MAX_PAGE
 from tidepool.model.problem import Problem
-from tidepool.model.spec import JobSpec
+from tidepool.model.spec import Bundle, JobSpec
 from tidepool.model.views import (
     Affected,
     History,
@@ -35,6 +35,7 @@ from tidepool.model.views import (
 MAX_BODY_BYTES = 1 << 20
 MAX_WAIT_SECONDS = 30
 MAX_BATCH = 100
+LEADER_HEADER = "Tidepool-Leader"  # on an answer that a follower passed on: the address that is quicker
 ACT_AS_HEADER = "Tidepool-User"  # lets an administrator see and control that user's jobs
 
 Wait: TypeAlias = Annotated[float, Meta(ge=0, le=MAX_WAIT_SECONDS)]
@@ -118,6 +119,14 @@ class FleetRequest(Request, frozen=True):
     campuses: tuple[CampusPlan, ...]
 
 
+class ImageRequest(Request, frozen=True):
+    image: Bundle  # which you have uploaded
+
+
+class DefaultImage(Struct, frozen=True):
+    image: Bundle | None
+
+
 class Users(Struct, frozen=True):
     users: tuple[UserView, ...]
 
@@ -164,6 +173,8 @@ REMOVE = Route("DELETE", _JOB, Nothing, Affected, "Forget what is over, with its
 HOSTS = Route("GET", "/v1/hosts", HostsQuery, HostPage, "List the hosts")
 POOL = Route("GET", "/v1/pool", Nothing, PoolView, "Show the campuses, links and queue")
 ME = Route("GET", "/v1/me", Nothing, UserView, "Show your quota and usage")
+DEFAULT_IMAGE = Route("GET", "/v1/image", Nothing, DefaultImage, "Show the image for VMs that name none")
+SET_DEFAULT_IMAGE = Route("POST", "/v1/image", ImageRequest, Nothing, "Set that image", admin=True)
 USERS = Route("GET", "/v1/users", Nothing, Users, "List the users", admin=True)
 SET_USER = Route("POST", "/v1/users", UserRequest, UserView, "Make or change a user", admin=True)
 ADD_TOKEN = Route("POST", _TOKENS, TokenRequest, UserView, "Give a user a token", admin=True)

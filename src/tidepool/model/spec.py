@@ -4,10 +4,12 @@ import platform
 
 from msgspec import Struct, field
 
+from tidepool.model.flavours import Flavour
 from tidepool.model.ids import Digest
 
 GIB = 1 << 30
 CHECKPOINT_EXIT_CODE = 85
+VM = "vm"
 _LINUX_NAMES = {"amd64": "x86_64", "x86-64": "x86_64", "arm64": "aarch64"}
 
 
@@ -18,7 +20,7 @@ def architecture_name(text: str) -> str:
 
 
 class Bundle(Struct, frozen=True):
-    """A set of files in the vault: a job's inputs or its results."""
+    """A set of files in the vault: a job's inputs, its software or its results."""
 
     digest: Digest
     size: int  # of the files once unpacked
@@ -50,7 +52,18 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     checkpoint_every: float | None = None
     checkpoint_signal: str | None = None  # such as "SIGUSR1"
     runtime: str = "process"
+    software: Bundle | None = None  # read-only, and never part of a checkpoint; for a VM, its image
+    flavour: Flavour | None = None  # of a VM; the broker chooses it at admission
 
     @property
     def needs(self) -> Resources:
         return Resources(self.memory, self.disk, self.cores)
+
+    def bundles(self, resuming: bool = False) -> list[Bundle]:
+        """What a host must fetch to start the job."""
+        return [bundle for bundle in (None if resuming else self.inputs, self.software) if bundle]
+
+    @property
+    def extra_disk(self) -> int:
+        """What a host keeps besides `disk`: the software, packed and unpacked, and a VM's memory."""
+        return (2 * self.software.size if self.software else 0) + (self.memory if self.runtime == VM else 0)

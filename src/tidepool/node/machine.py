@@ -5,6 +5,7 @@ import shutil
 from pathlib import Path
 
 from tidepool.config.node_file import HostSettings
+from tidepool.model.flavours import Vms
 from tidepool.model.limits import check_name
 from tidepool.model.spec import GIB, Resources
 
@@ -17,6 +18,7 @@ def host_settings(
     memory: int | None = None,
     disk: int | None = None,
     labels: tuple[str, ...] = (),
+    vms: Vms = Vms.EMULATED,
 ) -> HostSettings:
     """Every core, three quarters of the memory and half the free disk, in slots of the default job's size."""
     for label in labels:
@@ -28,7 +30,7 @@ def host_settings(
         nearest = next(path for path in (folder.absolute(), *folder.absolute().parents) if path.exists())
         disk = _whole_gigabytes(shutil.disk_usage(nearest).free // 2)
     slots = slots or max(1, min(cores, memory // Resources().memory))
-    return HostSettings(slots, cores, memory, disk, labels)
+    return HostSettings(slots, cores, memory, disk, labels, vms=vms)
 
 
 def _whole_gigabytes(size: int) -> int:

@@ -14,6 +14,8 @@ from tidepool.model.routes import (
     A,
     BatchAnswer,
     BatchRequest,
+    DefaultImage,
+    ImageRequest,
     LiveTail,
     Members,
     Nothing,
@@ -105,6 +107,11 @@ def _revoke_user(core: BrokerCore, _user: UserName, name: str, _request: Nothing
     return core.reports.user(name)
 
 
+def _set_default_image(core: BrokerCore, user: UserName, _subject: str, request: ImageRequest) -> Nothing:
+    core.storage.set_default_image(user, request.image)
+    return Nothing()
+
+
 def _act(route: Route[Q, Nothing], act: Callable[[BrokerCore, Q], object]) -> None:
     """Serve a route that has no answer."""
 
@@ -141,6 +148,8 @@ _step(
 _step(routes.HOSTS, lambda core, _, __, q: core.reports.hosts(campus=q.campus, after=q.after, limit=q.limit))
 _step(routes.POOL, lambda core, *_: core.reports.pool())
 _step(routes.ME, lambda core, user, *_: core.reports.user(user))
+_step(routes.DEFAULT_IMAGE, lambda core, *_: DefaultImage(core.storage.default_image))
+_step(routes.SET_DEFAULT_IMAGE, _set_default_image)
 _step(routes.USERS, lambda core, *_: Users(core.reports.users()))
 _step(routes.SET_USER, _set_user)
 _step(routes.ADD_TOKEN, _add_token)

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.schema import Snapshot, Table, is_oversized
+from tidepool.model.flavours import Flavour
 from tidepool.model.fleet import HostInfo, HostState, Offer, Room
 from tidepool.model.ids import CampusName, HostName, LabName
 from tidepool.model.spec import JobSpec, Resources
@@ -30,14 +31,21 @@ class Demand(Struct, frozen=True, cache_hash=True):
     architecture: str
     runtime: str
     labels: tuple[str, ...]
+    flavour: Flavour | None = None
 
     @classmethod
     def of(cls, spec: JobSpec, needs: Resources) -> "Demand":
-        return cls(needs, spec.architecture, spec.runtime, spec.labels)
+        return cls(needs, spec.architecture, spec.runtime, spec.labels, spec.flavour)
 
     def suited_by(self, offer: Offer) -> bool:
         return offer.suits(
-            JobSpec((), architecture=self.architecture, runtime=self.runtime, labels=self.labels)
+            JobSpec(
+                (),
+                architecture=self.architecture,
+                runtime=self.runtime,
+                labels=self.labels,
+                flavour=self.flavour,
+            )
         )
 
     def met_by(self, offer: Offer) -> bool:

@@ -47,8 +47,12 @@ class Storage:
         self._input_bytes: Counter[UserName] = Counter()
         self._pins: OrderedDict[tuple[UserName, Digest], float] = OrderedDict()  # soonest to expire first
         self._invitations: OrderedDict[tuple[JobId, HostName], None] = OrderedDict()
+        self.default_image: Bundle | None = None
+        self.image_lender: UserName = ""
         for name, inputs in snapshot.rows(Table.INPUTS, Inputs):
             user, _, digest = name.partition("/")
+            if inputs.is_default_image:
+                self.default_image, self.image_lender = inputs.bundle, user
             self._inputs[user, digest] = inputs
             self._input_bytes[user] += inputs.bundle.size
             if not jobs.portfolios[user].inputs[digest]:
@@ -78,14 +82,15 @@ class Storage:
             raise TidepoolError(Code.FORBIDDEN, f"{host} is not the runner of job {job[:80]}.")
         return record
 
-    def inputs_for(self, host: HostName, job: JobId) -> tuple[UserName, Bundle]:
+    def inputs_for(self, host: HostName, job: JobId, digest: Digest = "") -> tuple[UserName, Bundle]:
+        """One of the job's bundles, by default its first, and who uploaded it."""
         found = self._jobs.find(job)
         if found is None or not self._has_business(host, found[1]):
             raise TidepoolError(Code.FORBIDDEN, f"{host} has not been given job {job[:80]}.")
-        submission = found[0].submission
-        if submission.spec.inputs is None:
-            raise TidepoolError(Code.NOT_FOUND, f"Job {job} has no inputs.")
-        return submission.user, submission.spec.inputs
+        for bundle, owner in found[0].submission.uploads.items():
+            if digest in ("", bundle.digest):
+                return owner, bundle
+        raise TidepoolError(Code.NOT_FOUND, f"Job {job} has no such inputs.")
 
     def invite(self, host: HostName, job: JobId) -> None:
         """The job's controller has given work to a host on another campus."""
@@ -136,11 +141,26 @@ class Storage:
                 Code.INVALID, "The vault does not have these inputs. Upload the inputs again."
             )
 
+    def set_default_image(self, user: UserName, image: Bundle) -> None:
+        """Jobs that were given the one before it keep theirs."""
+        self.require_inputs(user, image)
+        self._outbox.boundary()
+        former, lender = self.default_image, self.image_lender
+        self.default_image, self.image_lender = image, user
+        self._store(user, image.digest, replace(self._inputs[user, image.digest], is_default_image=True))
+        if former and (former, lender) != (image, user):
+            demoted = replace(self._inputs[lender, former.digest], is_default_image=False)
+            self._store(lender, former.digest, demoted)
+            self.drop_if_unused(lender, former.digest)
+
     def unpin(self, user: UserName, digest: Digest) -> None:
         """A submission names the bundle, and keeps it from now on."""
         self._pins.pop((user, digest), None)
 
     def drop_if_unused(self, user: UserName, digest: Digest) -> None:
+        inputs = self._inputs.get((user, digest))
+        if inputs and inputs.is_default_image:
+            return
         if (user, digest) not in self._pins and not self._jobs.portfolios[user].inputs[digest]:
             del self._jobs.portfolios[user].inputs[digest]
             self._store(user, digest, None)

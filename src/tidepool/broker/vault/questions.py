@@ -63,9 +63,10 @@ class WriteForJob(_Question, frozen=True):
 class ReadInputs(_Question, frozen=True):
     host: HostName
     job: JobId
+    bundle: Digest = ""
 
     def put_to(self, core: BrokerCore) -> Answer:
-        user, bundle = core.storage.inputs_for(self.host, self.job)
+        user, bundle = core.storage.inputs_for(self.host, self.job, self.bundle)
         return Answer(Grant(_inputs_shelf(core, user, bundle.digest), bundle))
 
 

@@ -56,6 +56,7 @@ class Instance:
         self._effects = effects
         self._retries = order.spec.retries
         self._inputs_bytes = order.spec.inputs.size if order.spec.inputs and not self.origin else 0
+        self._extra_bytes = order.spec.extra_disk
         self._started_at: float | None = None
         self._stopped_at = inf
         self._kill_at: float | None = None
@@ -86,7 +87,7 @@ class Instance:
     def disk_bytes(self) -> int:
         """While its inputs are being unpacked, they are on the disk twice."""
         unpacking = self._inputs_bytes if self.phase is Phase.PREPARING else 0
-        return self.needs.disk + unpacking if self.has_directory else 0
+        return self.needs.disk + self._extra_bytes + unpacking if self.has_directory else 0
 
     def report(self, now: float) -> InstanceReport:
         ending = self._ending if self.phase is Phase.ENDED else None

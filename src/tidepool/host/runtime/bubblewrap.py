@@ -16,6 +16,7 @@ JOB_USER = 65533  # when the agent is root: Debian leaves it unassigned, while d
 
 WORK = "/work"
 CONTROL = "/run/tidepool"
+OWN_SOFTWARE = "/software"
 SOFTWARE = ("/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/etc/alternatives", "/etc/ld.so.cache")
 _ETC = {
     "passwd": "job:x:1000:1000:Tidepool job:/tmp:/bin/sh\n",
@@ -28,7 +29,10 @@ _ISOLATION = (
 )
 # Once it has dropped root, bubblewrap cannot reach under the agent's 0700 folder.
 _STAGE = Path("/mnt")
-_MOUNT_ON_STAGE = f'mount --bind "$1" "$2/work" && mount --rbind "$2" {_STAGE} && shift 2 && exec "$@"'
+_MOUNT_ON_STAGE = (
+    'mount --bind "$1" "$2/work" && { [ -z "$3" ] || mount --bind "$3" "$2/software"; } && '
+    f'mount --rbind "$2" {_STAGE} && shift 3 && exec "$@"'
+)
 
 
 def due_path(launch: Launch) -> Path:
@@ -38,7 +42,7 @@ def due_path(launch: Launch) -> Path:
 def environment(launch: Launch) -> dict[str, str]:
     """Reaches the job alone: bubblewrap and the sandbox's init never have it in their own."""
     defaults = {
-        "PATH": SYSTEM_PATH,
+        "PATH": f"{OWN_SOFTWARE}/bin:{SYSTEM_PATH}" if launch.software else SYSTEM_PATH,
         "HOME": "/tmp",
         "USER": "job",
         "LANG": "C.UTF-8",
@@ -63,7 +67,7 @@ def environment(launch: Launch) -> dict[str, str]:
 def prepare(launch: Launch) -> None:
     """Fills the scratch folder with all that the sandbox mounts from it."""
     remove_tree(launch.scratch)
-    for name in ("tmp", "shm", "work"):
+    for name in ("tmp", "shm", "work", "software"):
         (launch.scratch / name).mkdir(parents=True)
     package = f"{_site_packages()}/tidepool"
     order = (list(launch.spec.command), environment(launch), MAX_PROCESSES)
@@ -73,30 +77,39 @@ def prepare(launch: Launch) -> None:
         f"{package}/__init__.py": b"",
         f"{package}/guest.py": (files("tidepool") / "guest.py").read_bytes(),
     } | {name: text.encode() for name, text in _ETC.items()}
-    for name, content in contents.items():
+    for name, content in (contents | launch.control_files).items():
         path = launch.scratch / "control" / name
         path.parent.mkdir(parents=True, exist_ok=True)
         path.write_bytes(content)
+    give_to_jobs(launch.scratch)
+    give_to_jobs(launch.directory)
+
+
+def give_to_jobs(folder: Path) -> None:
     if os.geteuid() == 0:
-        hand_over(launch.scratch, JOB_USER)
-        hand_over(launch.directory, JOB_USER)
+        hand_over(folder, JOB_USER)
 
 
 def command(bwrap: str, launch: Launch, descriptors: list[int]) -> list[str]:
     """Each program in the chain executes the next, so that bubblewrap is the agent's own child."""
     init = [PYTHON, "-I", "-S", f"{CONTROL}/init.py", f"{CONTROL}/order", *map(str, descriptors)]
     directory, scratch = launch.directory.absolute(), launch.scratch.absolute()
+    software = launch.software and launch.software.absolute()
     if os.geteuid() != 0:
-        return [bwrap, *_ISOLATION, *_mounts(directory, scratch), *init]
+        return [bwrap, *_ISOLATION, *_mounts(directory, scratch, software, launch.devices), *init]
+    groups = ",".join(str(group) for device in launch.devices if (group := device.stat().st_gid))
+    mounts = _mounts(_STAGE / "work", _STAGE, software and _STAGE / "software", launch.devices)
     return [
         *("unshare", "--mount", "sh", "-c", _MOUNT_ON_STAGE, "sh", str(directory), str(scratch)),
-        *("setpriv", f"--reuid={JOB_USER}", f"--regid={JOB_USER}", "--clear-groups"),
-        *(bwrap, *_ISOLATION, *_mounts(_STAGE / "work", _STAGE), *init),
+        str(software or ""),
+        *("setpriv", f"--reuid={JOB_USER}", f"--regid={JOB_USER}"),
+        f"--groups={groups}" if groups else "--clear-groups",
+        *(bwrap, *_ISOLATION, *mounts, *init),
     ]
 
 
-def _mounts(directory: Path, scratch: Path) -> list[str]:
-    arguments = []
+def _mounts(directory: Path, scratch: Path, software: Path | None, devices: tuple[Path, ...]) -> list[str]:
+    arguments = ["--ro-bind", str(software), OWN_SOFTWARE] if software else []
     for path in SOFTWARE:
         arguments += ["--ro-bind-try", path, path]
     for name in _ETC:
@@ -105,6 +118,7 @@ def _mounts(directory: Path, scratch: Path) -> list[str]:
         *arguments,
         *("--proc", "/proc", "--dev", "/dev", "--ro-bind", f"{scratch}/control", CONTROL),
         *("--bind", f"{scratch}/tmp", "/tmp", "--bind", f"{scratch}/shm", "/dev/shm"),
+        *(word for device in map(str, devices) for word in ("--dev-bind", device, device)),
         *("--bind", str(directory), WORK, "--chdir", "/"),
         *("--remount-ro", "/dev", "--remount-ro", "/"),  # or they would be memory that no limit counts
     ]

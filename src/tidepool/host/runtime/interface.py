@@ -16,7 +16,7 @@ Call everything from the main thread's event loop: a sandbox dies with the threa
 
 from collections.abc import Awaitable, Callable
 from contextlib import AbstractAsyncContextManager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Protocol
 
@@ -39,6 +39,9 @@ class Launch:
     scratch: Path  # the runtime's own: made by `start`, removed by `kill`
     stdout: Path  # made if missing, and only ever appended to
     stderr: Path
+    software: Path | None = None  # the spec's, unpacked; shared with other jobs, so never written
+    control_files: dict[str, bytes] = field(default_factory=dict)  # for a runtime that builds on another
+    devices: tuple[Path, ...] = ()  # likewise
 
 
 @dataclass(frozen=True)
@@ -106,8 +109,8 @@ class Runtime(Protocol):
     ) -> None:
         """Makes the empty `directory` a new job's state. `unpack` writes the inputs into an empty folder."""
 
-    def job_files(self, spec: JobSpec, directory: Path) -> AbstractAsyncContextManager[Path]:
-        """Lends a folder with the files of a job that has ended, to take its results from."""
+    def job_files(self, launch: Launch) -> AbstractAsyncContextManager[Path]:
+        """Lends a folder with the files of a job that has ended. Entering it may change the directory."""
 
     async def start(self, launch: Launch) -> Sandbox:
         """Starts the instance. A failure to start is the sandbox's first event, not an exception."""

@@ -35,11 +35,7 @@ class ProcessRuntime:
 
     async def probe(self, folder: Path) -> None:
         _check_machine(folder)
-        trial = Path(tempfile.mkdtemp(prefix="probe-", dir=folder))
-        try:
-            outcome = await self._try_job(trial)
-        finally:
-            await asyncio.to_thread(remove_tree, trial)
+        outcome = await self.try_job(JobSpec(("true",)), folder)
         if outcome.cause is Cause.LOST:
             raise _unfit(f"{outcome.detail}. Free some, and try again.")
         if outcome != Outcome(Cause.EXITED, 0):
@@ -52,18 +48,25 @@ class ProcessRuntime:
     ) -> None:
         await unpack(directory)
 
-    def job_files(self, spec: JobSpec, directory: Path) -> AbstractAsyncContextManager[Path]:
-        return nullcontext(directory)
+    def job_files(self, launch: Launch) -> AbstractAsyncContextManager[Path]:
+        return nullcontext(launch.directory)
 
     async def start(self, launch: Launch) -> Sandbox:
         return ProcessSandbox(shutil.which("bwrap") or "/usr/bin/bwrap", launch)
 
-    async def _try_job(self, trial: Path) -> Outcome:
-        spec = JobSpec(("true",))
+    async def try_job(self, spec: JobSpec, folder: Path, devices: tuple[Path, ...] = ()) -> Outcome:
+        """Runs a short command of our own, and leaves nothing of it in `folder`."""
+        trial = Path(tempfile.mkdtemp(prefix="probe-", dir=folder))
+        try:
+            return await self._try_in(trial, spec, devices)
+        finally:
+            await asyncio.to_thread(remove_tree, trial)
+
+    async def _try_in(self, trial: Path, spec: JobSpec, devices: tuple[Path, ...]) -> Outcome:
         work, scratch, stdout, stderr = (trial / name for name in ("work", "scratch", "stdout", "stderr"))
         work.mkdir()
         sandbox = await self.start(
-            Launch(JobId("probe"), 0, 1, 0, spec, spec.needs, work, scratch, stdout, stderr)
+            Launch(JobId("probe"), 0, 1, 0, spec, spec.needs, work, scratch, stdout, stderr, devices=devices)
         )
         try:
             outcome = await sandbox.next_event()

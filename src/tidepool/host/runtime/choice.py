@@ -1,0 +1,45 @@
+"""All of a host's runtimes behind one interface. Each job gets the one that it names."""
+
+from collections.abc import Awaitable, Callable
+from contextlib import AbstractAsyncContextManager
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from tidepool.host.runtime.interface import Launch, Runtime, Sandbox
+from tidepool.host.runtime.process import ProcessRuntime
+from tidepool.host.runtime.vm.runtime import VmRuntime
+from tidepool.model.flavours import Vms
+from tidepool.model.fleet import Offer
+from tidepool.model.spec import VM, JobSpec
+
+
+class Runtimes:
+    """Implements `Runtime`."""
+
+    def __init__(self, vms: Vms) -> None:
+        self._vms = vms
+        self._process = ProcessRuntime()
+        self._vm = VmRuntime(kvm=vms is Vms.KVM)
+
+    async def added_to(self, offer: Offer, folder: Path) -> Offer:
+        """The offer, with the virtual machines that this host can run."""
+        flavours = () if self._vms is Vms.OFF else await self._vm.flavours(folder)
+        return replace(offer, runtimes=(*offer.runtimes, VM), flavours=flavours) if flavours else offer
+
+    async def probe(self, folder: Path) -> None:
+        await self._process.probe(folder)
+
+    async def lay_inputs(
+        self, spec: JobSpec, directory: Path, unpack: Callable[[Path], Awaitable[None]]
+    ) -> None:
+        await self._for(spec).lay_inputs(spec, directory, unpack)
+
+    def job_files(self, launch: Launch) -> AbstractAsyncContextManager[Path]:
+        return self._for(launch.spec).job_files(launch)
+
+    async def start(self, launch: Launch) -> Sandbox:
+        return await self._for(launch.spec).start(launch)
+
+    def _for(self, spec: JobSpec) -> Runtime:
+        return self._vm if spec.runtime == VM else self._process

@@ -1,0 +1,167 @@
+"""Process 1 of a guest, run by the image's own Python: it lays out the inputs, runs the job, and packs up.
+
+It knows nothing of checkpoints. It tells the host how far it has come with lines on the status port.
+"""
+
+import json
+import os
+import socket
+import subprocess
+import threading
+import time
+from pathlib import Path
+from typing import Any
+
+DISK, PARCEL = "/dev/vdb", "/dev/vdd"
+JOB_USER = 1000
+OFFERS = 3  # the job's descriptor for safe points
+RESTART_CODE = 85
+LOOK_SECONDS = 0.5
+FORMAT = ("-q", "-m0", "-Jsize=16", "-O^resize_inode,sparse_super2", "-Elazy_itable_init,lazy_journal_init")
+
+
+def run(*command: str) -> None:
+    subprocess.run(command, check=True, env={"PATH": "/usr/sbin:/usr/bin"})
+
+
+def mount(source: str, target: str, *options: str) -> None:
+    os.makedirs(target, exist_ok=True)
+    run("busybox", "mount", *options, source, target)
+
+
+def open_port(name: str) -> int:
+    """The kernel learns the ports' names a moment after it finds their device."""
+    while True:
+        for label in Path("/sys/class/virtio-ports").glob("*/name"):
+            if label.read_text().strip() == name:
+                return os.open(f"/dev/{label.parent.name}", os.O_WRONLY)
+        time.sleep(0.05)
+
+
+def mount_disk() -> None:
+    mount(DISK, "/mnt", "-t", "ext4", "-o", "noatime,discard,noinit_itable")
+    for name, target in (("work", "/work"), ("tmp", "/tmp"), ("var-tmp", "/var/tmp")):
+        os.makedirs(f"/mnt/{name}", exist_ok=True)
+        os.chown(f"/mnt/{name}", JOB_USER, JOB_USER)
+        mount(f"/mnt/{name}", target, "-o", "bind")
+
+
+def furnish() -> None:
+    mount("shm", "/dev/shm", "-t", "tmpfs", "-o", "size=100%")
+    mount("pts", "/dev/pts", "-t", "devpts")
+    for name, target in (("fd", "fd"), ("stdin", "fd/0"), ("stdout", "fd/1"), ("stderr", "fd/2")):
+        os.symlink(f"/proc/self/{target}", f"/dev/{name}")
+    socket.sethostname("tidepool")
+    run("busybox", "ip", "link", "set", "lo", "up")
+    # What is still only in memory when a job is cut short is missing from its results.
+    Path("/proc/sys/vm/dirty_expire_centisecs").write_text("500")
+
+
+def unpack_inputs() -> None:
+    run("tar", "--extract", "--file", PARCEL, "--directory", "/work", "--warning=no-timestamp")
+    run("busybox", "blkdiscard", PARCEL)
+    os.sync()
+    Path("/proc/sys/vm/drop_caches").write_text("3")  # or checkpoints would hold the inputs twice
+
+
+def pack_results() -> None:
+    run("tar", "--create", "--file", PARCEL, "--format=posix", "--sparse", "--directory", "/work", ".")
+    run("sync", PARCEL)
+
+
+def carry(name: str) -> "tuple[int, subprocess.Popen[bytes]]":
+    """A pipe to a port. Unlike the port, it can be opened again as /dev/stdout, and takes whole writes."""
+    ours, theirs = os.pipe()
+    os.fchmod(theirs, 0o622)
+    return theirs, subprocess.Popen(["/bin/cat"], stdin=ours, stdout=open_port(name))
+
+
+def answer_offers() -> None:
+    """So that a job written for the process runtime runs unchanged."""
+    ours, theirs = socket.socketpair()
+    os.dup2(theirs.fileno(), OFFERS)
+
+    def answer() -> None:
+        while offers := ours.recv(4096):
+            ours.sendall(b"\n" * len(offers))
+
+    threading.Thread(target=answer, daemon=True).start()
+
+
+def ran_out_of_memory() -> bool:
+    return "\noom_kill 0\n" not in Path("/proc/vmstat").read_text()
+
+
+def run_job(order: "dict[str, Any]", stdout: int, stderr: int) -> "list[object]":
+    """How it ended, as a kind and its particulars."""
+    try:
+        job = subprocess.Popen(
+            order["command"],
+            env=order["environment"],
+            cwd="/work",
+            stdin=subprocess.DEVNULL,
+            stdout=stdout,
+            stderr=stderr,
+            pass_fds=[OFFERS],
+            user=JOB_USER,
+            group=JOB_USER,
+            start_new_session=True,
+        )
+    except OSError as error:
+        return ["cannot_start", f"cannot run {order['command'][0]!r}: {error.strerror}"]
+    code = wait_for(job.pid)
+    subprocess.run(["/bin/sh", "-c", "kill -KILL -1 2>/dev/null"], user=JOB_USER, check=False)
+    return ["out_of_memory"] if ran_out_of_memory() else ["exited", code]
+
+
+def wait_for(job: int) -> "int | None":
+    """Also collects orphans. None as soon as the kernel has killed anything for want of memory."""
+    while not ran_out_of_memory():
+        pid, status = os.waitpid(-1, os.WNOHANG)
+        if pid == job:
+            return os.waitstatus_to_exitcode(status)
+        if pid == 0:
+            time.sleep(LOOK_SECONDS)
+    return None
+
+
+def live(status: int) -> "list[object]":
+    order = json.loads(Path("/run/tidepool/order").read_text())
+    run("mke2fs", "-t", "ext4", *FORMAT, DISK)
+    mount_disk()
+    furnish()
+    unpack_inputs()
+    answer_offers()
+    (stdout, first), (stderr, second) = carry("stdout"), carry("stderr")
+    report(status, ["started"])
+    while (ending := run_job(order, stdout, stderr)) == ["exited", RESTART_CODE]:
+        pass
+    for pipe, carrier in ((stdout, first), (stderr, second)):
+        os.close(pipe)
+        if carrier.wait():
+            raise RuntimeError("some of the job's output was lost")
+    return ending
+
+
+def report(status: int, news: "list[object]") -> None:
+    os.write(status, json.dumps(news).encode() + b"\n")
+
+
+def main() -> None:
+    os.dup2(0, OFFERS)  # keeps the number free
+    os.umask(0o022)
+    mount("proc", "/proc", "-t", "proc")
+    mount("sys", "/sys", "-t", "sysfs")
+    status = open_port("status")
+    if "tidepool.salvage" in Path("/proc/cmdline").read_text().split():
+        mount_disk()
+        ending: list[object] = ["exited", 0]
+    else:
+        ending = live(status)
+    pack_results()
+    report(status, ending)
+    threading.Event().wait()  # the host ends the guest
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,257 @@
+"""The command that a VM's sandbox runs, with the host's own Python. To the sandbox it is an ordinary job.
+
+It drives QEMU, and offers a safe point whenever one is due: it stops the guest, writes the devices' state
+beside the memory and the disk, and passes on all the output so far. Its directory holds:
+
+    inputs/   until the first start packs them into the parcel
+    memory    the guest's, mapped by QEMU
+    disk      the guest's /work and /tmp
+    orders    a tar file with the guest's init and the job's command
+    parcel    a drive that takes a tar file of the inputs in, and later one of /work out
+    devices   QEMU's own state at the latest safe point
+    status, console   what the guest has said
+    results/  made whole at the end, when the files that are no longer needed go
+    ending    how it ended
+
+Whatever the guest wrote is parsed here and not in the agent, because here it is still in the sandbox.
+"""
+
+import ctypes
+import json
+import os
+import re
+import signal
+import socket
+import subprocess
+import sys
+import time
+from pathlib import Path
+from typing import Any
+
+from tidepool import guest
+
+LOOK_SECONDS = 0.1
+REST_SECONDS = 1.0  # after a safe point, in case it was let pass and one is still due
+READ_BYTES = 1 << 20
+PUNCH_HOLE = 3  # FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE
+MIB = 1 << 20
+LOG = Path("/tmp/qemu.log")
+PAUSES = Path("/tmp/pauses")  # in seconds, from stopping the guest until it runs again
+
+Ending = tuple[str, "int | None", str]  # a cause, an exit code and a detail
+
+libc = ctypes.CDLL(None)
+libc.fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64]
+
+
+class Failure(Exception):
+    pass
+
+
+class Stream:
+    """QEMU writes output to a file, which never makes it wait.
+
+    With a pipe or a socket it may finish a write after the devices are saved, and so spoil the checkpoint.
+    """
+
+    def __init__(self, path: str, onward: int) -> None:
+        self._file = os.open(path, os.O_RDWR | os.O_CREAT | os.O_TRUNC, 0o600)
+        self._onward = onward
+        self._passed = 0
+
+    def pass_on(self) -> None:
+        """Only what is there now, so that a flood cannot put off a safe point."""
+        end = os.fstat(self._file).st_size
+        while self._passed < end:
+            self._passed += os.write(self._onward, os.pread(self._file, READ_BYTES, self._passed))
+            libc.fallocate(self._file, PUNCH_HOLE, 0, self._passed // MIB * MIB)
+
+
+class Qemu:
+    def __init__(self, command: "list[str]") -> None:
+        self._socket, theirs = socket.socketpair()
+        control = ("-chardev", f"socket,id=qmp,fd={theirs.fileno()}", "-mon", "chardev=qmp,mode=control")
+        with theirs, LOG.open("wb") as log:
+            self.process = subprocess.Popen(
+                [*command, *control], stdout=log, stderr=log, pass_fds=[theirs.fileno()]
+            )
+        self._answers = self._socket.makefile("rb")
+
+    def greet(self) -> None:
+        self.ask("qmp_capabilities")
+        # The memory is already in a file, so a migration carries only the devices.
+        self.ask("migrate-set-capabilities", capabilities=[{"capability": "x-ignore-shared", "state": True}])
+        self.ask("migrate-set-parameters", **{"max-bandwidth": 1 << 40})  # type: ignore[arg-type]
+
+    def ask(self, command: str, descriptors: "tuple[int, ...]" = (), **arguments: object) -> Any:
+        request = json.dumps({"execute": command, "arguments": arguments}).encode()
+        socket.send_fds(self._socket, [request], descriptors)
+        for line in self._answers:
+            answer = json.loads(line)
+            if "error" in answer:
+                raise Failure(f"{command}: {answer['error']['desc']}")
+            if "return" in answer:
+                return answer["return"]
+        raise ConnectionError("QEMU has gone")
+
+    def save_devices(self) -> None:
+        self._migrate("migrate", "wb")
+
+    def load_devices(self) -> None:
+        self._migrate("migrate-incoming", "rb")
+
+    def end(self) -> None:
+        self.process.kill()
+        self.process.wait()
+
+    def _migrate(self, command: str, mode: str) -> None:
+        with open("devices", mode) as file:
+            self.ask("getfd", (file.fileno(),), fdname="devices")
+        self.ask(command, uri="fd:devices")
+        while (progress := self.ask("query-migrate")).get("status") != "completed":
+            if progress.get("status") in ("failed", "cancelled"):
+                raise Failure(f"{command}: {progress.get('error-desc', 'failed')}")
+            time.sleep(0.001)
+        while self.ask("query-status")["status"] in ("finish-migrate", "inmigrate"):
+            time.sleep(0.001)
+
+
+def run(*command: str) -> None:
+    done = subprocess.run(command, capture_output=True, check=False)
+    if done.returncode:
+        raise Failure(done.stderr.decode(errors="replace").strip()[-300:] or f"{command[0]} was killed")
+
+
+def remove(*names: str) -> None:
+    for name in names:
+        if os.path.isdir(name):
+            run("chmod", "-R", "u+rwX", name)
+    run("rm", "-rf", *names)
+
+
+def make_drives(order: "dict[str, Any]") -> None:
+    owner = ("--owner=1000", "--group=1000", "--numeric-owner")
+    run("tar", "--create", "--file=orders", "--format=ustar", *owner, f"--directory={order['orders']}", ".")
+    run("tar", "--create", "--file=parcel", "--format=posix", "--sparse", *owner, "--directory=inputs", ".")
+    remove("inputs")
+    run("truncate", f"--size={order['drive_bytes']}", "disk", "parcel")
+
+
+def take_results() -> None:
+    remove("memory", "disk", "devices", "unpacking")
+    os.mkdir("unpacking")
+    run("tar", "--extract", "--file=parcel", "--preserve-permissions", "--directory=unpacking")
+    os.chmod("unpacking", 0o700)
+    os.rename("unpacking", "results")
+    remove("parcel")
+
+
+def last_words(path: Path) -> str:
+    with path.open("rb") as file:
+        file.seek(max(path.stat().st_size - 16_384, 0))
+        return file.read().decode(errors="replace")
+
+
+def guests_ending() -> "Ending | None":
+    lines = last_words(Path("status")).split("\n")[:-1]
+    kind, *particulars = json.loads(lines[-1] if lines else '["booting"]')
+    if kind == "cannot_start":
+        return "cannot_start", 127, particulars[0]
+    if kind == "out_of_memory":
+        return "exited", 137, f"the guest ran out of its {os.path.getsize('memory') // MIB} MB of memory"
+    if kind != "exited":
+        return None
+    code = particulars[0]
+    if code >= 0:
+        return "exited", code, ""
+    name = signal.Signals(-code).name if -code in set(signal.Signals) else f"signal {-code}"
+    return "exited", 128 - code, f"crashed with {name}"
+
+
+def why_qemu_ended(code: int, resuming: bool) -> Ending:
+    if code < 0:
+        return "killed", 128 - code, f"QEMU was killed by signal {-code}"
+    if code > 0:
+        complaint = f"QEMU failed: {last_words(LOG).strip()[-300:]}"
+        return ("host_fault", None, complaint) if resuming else ("cannot_start", 127, complaint)
+    if panic := re.search(r"Kernel panic - not syncing: (.*)", last_words(Path("console"))):
+        return "exited", 134, f"the guest panicked: {panic[1].strip()[:200]}"
+    return "killed", 137, "the guest was switched off"
+
+
+def check_disk(limit: int) -> "Ending | None":
+    used = os.stat("disk").st_blocks * 512
+    if used <= limit:
+        return None
+    return "disk_limit", None, f"used {used // MIB} MB of disk, over its limit of {limit // MIB} MB"
+
+
+def offer_safe_point(qemu: Qemu, streams: "list[Stream]") -> None:
+    began = time.monotonic()
+    qemu.ask("stop")
+    qemu.save_devices()
+    for stream in streams:
+        stream.pass_on()
+    guest.safe_point()
+    qemu.ask("cont")
+    with PAUSES.open("a") as pauses:
+        print(f"{time.monotonic() - began:.4f}", file=pauses)
+
+
+def watch(qemu: Qemu, streams: "list[Stream]", disk_limit: int) -> "Ending | None":
+    """None if QEMU ends first."""
+    rested_at = 0.0
+    while qemu.process.poll() is None:
+        for stream in streams:
+            stream.pass_on()
+        if ending := guests_ending():
+            qemu.ask("stop")  # which also delivers the output that the guest has handed over
+            qemu.end()
+            take_results()
+            return ending
+        if ending := check_disk(disk_limit):
+            return ending
+        if time.monotonic() >= rested_at and guest.due():
+            offer_safe_point(qemu, streams)
+            rested_at = time.monotonic() + REST_SECONDS
+        time.sleep(LOOK_SECONDS)
+    return None
+
+
+def live(order: "dict[str, Any]") -> Ending:
+    if order["salvage"] and not os.path.exists("disk"):  # it was cut short with its files in the parcel
+        take_results()
+        return "exited", 0, ""
+    if order["salvage"]:
+        remove("memory", "devices", "status", "console")
+    elif os.path.exists("inputs"):
+        make_drives(order)
+    resuming = os.path.exists("devices")
+    streams = [Stream("/tmp/stdout", 1), Stream("/tmp/stderr", 2)]
+    qemu = Qemu([*order["qemu"], *(["-incoming", "defer"] if resuming else [])])
+    try:
+        qemu.greet()
+        if resuming:
+            qemu.load_devices()
+        qemu.ask("cont")
+        ending = watch(qemu, streams, order["disk_limit"])
+    except ConnectionError:
+        qemu.process.wait()
+        ending = None
+    finally:
+        qemu.end()
+    for stream in streams:
+        stream.pass_on()
+    return ending or why_qemu_ended(qemu.process.returncode, resuming)
+
+
+def main() -> None:
+    try:
+        ending = live(json.loads(Path(sys.argv[1]).read_text()))
+    except Exception as error:  # a traceback would land in the job's stderr
+        ending = "host_fault", None, f"the virtual machine failed: {error}"
+    Path("ending").write_text(json.dumps(ending))
+
+
+if __name__ == "__main__":
+    main()

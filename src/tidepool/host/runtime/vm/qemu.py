@@ -1,0 +1,78 @@
+"""The virtual machines that a host can run, and the command that starts one."""
+
+import asyncio
+import platform
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+from tidepool.host.runtime import bubblewrap
+from tidepool.image.layout import INITRD, KERNEL, ROOT
+from tidepool.model.flavours import Flavour
+
+PROGRAM = "qemu-system-x86_64"
+OLDEST_VERSION = (7, 2)
+KVM_DEVICE = Path("/dev/kvm")
+EMULATED_CPU = "Nehalem"  # the oldest that today's binary packages for Python accept
+# With AVX2, and one for each maker, because a running guest cannot move between them.
+KVM_CPUS = {"GenuineIntel": "Haswell-noTSX", "AuthenticAMD": "EPYC"}
+
+# A paused or starved guest must not take its clock for broken, and a panic must end QEMU.
+_KERNEL_OPTIONS = "console=ttyS0 quiet panic=-1 oops=panic no_timer_check nosoftlockup"
+_BARE = (
+    *("-nodefaults", "-no-user-config", "-nic", "none", "-display", "none", "-no-reboot", "-S"),
+    *("-sandbox", "on,obsolete=deny,elevateprivileges=deny,spawn=deny,resourcecontrol=deny"),
+)
+
+
+async def machine_type() -> str | None:
+    """The installed QEMU's newest, so that it names QEMU's version too. None if that is missing or old."""
+    program = shutil.which(PROGRAM, path=bubblewrap.SYSTEM_PATH)
+    if program is None or platform.machine() != "x86_64":
+        return None
+    answer = await asyncio.to_thread(
+        subprocess.run, [program, "--version"], capture_output=True, text=True, check=False
+    )
+    found = re.search(r"version (\d+)\.(\d+)", answer.stdout)
+    if found is None or (int(found[1]), int(found[2])) < OLDEST_VERSION:
+        return None
+    return f"pc-q35-{found[1]}.{found[2]}"
+
+
+def kvm_cpu() -> str | None:
+    maker = re.search(r"vendor_id\s*: (\w+)", Path("/proc/cpuinfo").read_text())
+    return KVM_CPUS.get(maker[1]) if maker else None
+
+
+def bare_command(flavour: Flavour) -> list[str]:
+    """A stopped machine with no devices. With `enforce`, it fails unless the host has all of that CPU."""
+    accelerator, cpu = (
+        ("kvm", f"{flavour.cpu},enforce") if flavour.uses_kvm else ("tcg,tb-size=64", flavour.cpu)
+    )
+    return [PROGRAM, "-machine", flavour.machine, "-accel", accelerator, "-cpu", cpu, *_BARE]
+
+
+def command(flavour: Flavour, memory_mib: int, cores: int, salvage: bool) -> list[str]:
+    """To be run in the job's directory. The guest finds its drives by their order."""
+    image = bubblewrap.OWN_SOFTWARE
+    drives = (f"{image}/{ROOT},readonly=on", "disk", "orders,readonly=on", "parcel")
+    arguments = [
+        *bare_command(flavour),
+        *("-smp", str(cores), "-m", f"{memory_mib}M", "-machine", "memory-backend=memory"),
+        *("-object", f"memory-backend-file,id=memory,size={memory_mib}M,mem-path=memory,share=on"),
+        *("-kernel", f"{image}/{KERNEL}", "-initrd", f"{image}/{INITRD}"),
+        *("-append", _KERNEL_OPTIONS + (" tidepool.salvage" if salvage else "")),
+        *("-chardev", "file,id=console,path=console,append=on", "-serial", "chardev:console"),
+        *("-device", "virtio-serial-pci", "-device", "virtio-rng-pci"),
+        *("-device", "virtio-balloon-pci,free-page-reporting=on"),  # freed memory becomes holes
+    ]
+    for drive in drives:  # nothing is synced: only a checkpoint has to outlive the host
+        arguments += [
+            "-drive",
+            f"file={drive},format=raw,if=virtio,cache=unsafe,discard=unmap,file.locking=off",
+        ]
+    for port, path in (("stdout", "/tmp/stdout"), ("stderr", "/tmp/stderr"), ("status", "status")):
+        arguments += ["-chardev", f"file,id={port},path={path},append=on"]
+        arguments += ["-device", f"virtserialport,chardev={port},name={port}"]
+    return arguments

@@ -1,0 +1,1 @@
+"""Guest images for virtual machines. See docs/vms.md."""

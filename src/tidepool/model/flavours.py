@@ -1,0 +1,33 @@
+"""Kinds of virtual machine. A guest can be resumed only by the kind that started it."""
+
+from collections import Counter
+from enum import StrEnum
+
+from msgspec import Struct
+
+
+class Flavour(Struct, frozen=True, order=True, array_like=True):
+    machine: str  # QEMU's machine type, which carries its version
+    accelerator: str  # "kvm", or "tcg" for emulation
+    cpu: str
+
+    @property
+    def uses_kvm(self) -> bool:
+        return self.accelerator == "kvm"
+
+    def __str__(self) -> str:
+        return f"{self.machine}/{self.accelerator}/{self.cpu}"
+
+
+class Vms(StrEnum):
+    """How far a host goes in running virtual machines, if it has QEMU."""
+
+    OFF = "off"
+    EMULATED = "emulated"
+    KVM = "kvm"  # where it works, and emulation as well
+
+
+def choose_flavour(hosts: Counter[Flavour]) -> Flavour:
+    """KVM is far quicker, but a flavour that few hosts have leaves a lost job nowhere to go."""
+    common = [flavour for flavour, count in hosts.items() if 2 * count >= max(hosts.values())]
+    return max(common, key=lambda flavour: (flavour.uses_kvm, hosts[flavour], flavour))
