@@ -32,8 +32,9 @@ class Scripted(BaseHTTPRequestHandler):
             self.wfile.write(b'HTTP/1.1 200 OK\r\nContent-Length: 99\r\n\r\n{"id": "1", "jobs": 1}')
         elif step != HANG_UP:
             answer = json.dumps(step[1]).encode()
+            hint = b"".join(b"Tidepool-Leader: 127.0.0.1:%d\r\n" % port for port in step[2:])
             self.wfile.write(
-                b"HTTP/1.1 %d X\r\nContent-Length: %d\r\n\r\n%s" % (step[0], len(answer), answer)
+                b"HTTP/1.1 %d X\r\n%sContent-Length: %d\r\n\r\n%s" % (step[0], hint, len(answer), answer)
             )
 
     do_POST = do_GET
@@ -80,6 +81,15 @@ def client_of(folder):
     yield connect
     for client in clients:
         client.close()
+
+
+def test_a_client_moves_to_the_leader_that_a_follower_names(broker, client_of, monkeypatch):
+    monkeypatch.setattr(transport, "HEAD_START_SECONDS", 60)
+    leader = broker(SUBMITTED, SUBMITTED)
+    follower = broker((*SUBMITTED, 1), (*SUBMITTED, leader.server_port))  # the first is not in its file
+    client = client_of(follower, leader)
+    assert [client.submit(SPEC) for _ in range(4)] == ["7"] * 4
+    assert (len(follower.seen), len(leader.seen)) == (2, 2)
 
 
 def test_a_lost_acknowledgement_is_repeated_elsewhere_with_the_same_key(broker, client_of):

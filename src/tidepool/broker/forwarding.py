@@ -8,6 +8,7 @@ from aiohttp import web
 
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address
+from tidepool.net.addresses import LEADER_HEADER
 from tidepool.net.identity import Role, tls_name
 
 FORWARDED = "Tidepool-Forwarded"
@@ -59,6 +60,7 @@ class Forwarder:
             allow_redirects=False,
         ) as response:
             answer = {name: value for name, value in response.headers.items() if _travels(name)}
+            answer[LEADER_HEADER] = str(self._leader)
             return web.Response(status=response.status, headers=answer, body=await response.read())
 
     def _no_leader(self) -> TidepoolError:

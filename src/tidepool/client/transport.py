@@ -22,6 +22,7 @@ from tidepool.client.config import ClientConfig
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address
 from tidepool.model.problem import Problem
+from tidepool.net.addresses import LEADER_HEADER
 from tidepool.net.identity import Role, tls_name
 from tidepool.net.tls import visitor_context
 
@@ -145,6 +146,7 @@ class Transport:
             connection.close()
         else:
             self._idle.append(connection)
+        self._prefer(answer.headers.get(LEADER_HEADER))
         if response.status < 400:
             return response
         error = _error_in(response)
@@ -157,6 +159,12 @@ class Transport:
             return self._idle.pop()
         except IndexError:
             return None
+
+    def _prefer(self, leader: Address | None) -> None:
+        """Only once, so that a leader out of this client's reach does not cost a handshake for each call."""
+        if leader in self._brokers[1:]:
+            self._brokers = sorted(self._brokers, key=lambda broker: broker != leader)
+            self.close()
 
     def _shun(self, address: Address) -> None:
         self._brokers = sorted(self._brokers, key=lambda broker: broker == address)

@@ -6,6 +6,7 @@ import re
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address
 
+LEADER_HEADER = "Tidepool-Leader"  # on an answer that a follower passed on: the address that is quicker
 _ADDRESS = re.compile(r"(?:\[([0-9A-Fa-f:.]+)\]|([A-Za-z0-9][A-Za-z0-9.-]{0,252})):([0-9]{1,5})")
 
 
