@@ -94,9 +94,12 @@ class Bench:
         )
         show("Share of a core, and MiB", ", ".join(each))
         saves = len(self.crowd.sightings("save", began)) / (time.time() - began)
-        cost = sum(used[: len(servers)]) / self.crowd.size * 1e6
+        cost = sum(used[: len(self.pool.with_role(Role.SITE))]) / self.crowd.size * 1e6
         busiest = max(used[len(servers) :])
-        show("Steady", f"{cost:.0f} µs/s a host, {saves:.0f} saves/s, busiest imitator {busiest:.0%}")
+        show(
+            "Steady",
+            f"controllers {cost:.0f} µs/s a host, {saves:.0f} saves/s, busiest imitator {busiest:.0%}",
+        )
 
     def answers(self) -> None:
         with connect(self.pool, self.users[0]) as client:

@@ -1,5 +1,6 @@
 """The trials of `waits` that concern the queue: filling it, reading it and getting past it."""
 
+import json
 import multiprocessing
 import os
 import subprocess
@@ -30,6 +31,7 @@ NO_HOSTS = regular_fleet(campuses=1, labs=0)
 SUBMIT_SECONDS = 4.0
 PROCESSES, THREADS = 4, 12  # of the many clients
 REPEATS = 7
+SWEEP_JOBS = 300
 
 
 def submissions() -> None:
@@ -86,6 +88,23 @@ def arrays() -> None:
             )
 
 
+def sweep() -> None:
+    """Reading back a finished array, as whole commands."""
+    with local_pool(regular_fleet(1, 3, 2), brokers=3) as pool, connect(pool) as client:
+        spec = JobSpec(("sh", "-c", "echo $TIDEPOOL_TASK | tee answer"), array=SWEEP_JOBS)
+        array, folder = client.submit(spec), pool.path / "fetched"
+        require(client.wait(array, timeout=300).state is JobState.SUCCEEDED, "the array succeeded")
+        answers = [f"{task}\n" for task in range(SWEEP_JOBS)]
+        logs, printed = _command(pool, "logs", array)
+        require(printed == "".join(answers), "the output is each job's, in order")
+        history, printed = _command(pool, "history", array, "--json")
+        require(len(json.loads(printed)) == SWEEP_JOBS, "each job has a history")
+        fetch, _ = _command(pool, "fetch", array, str(folder))
+        fetched = [(folder / f"{array}.{task}" / "answer").read_text() for task in range(SWEEP_JOBS)]
+        require(fetched == answers, "the results are each job's")
+        show(f"An array of {SWEEP_JOBS}", f"logs {logs:.2f} s, history {history:.2f} s, fetch {fetch:.2f} s")
+
+
 def _command(pool: LocalPool, *arguments: str) -> tuple[float, str]:
     command = [TIDEPOOL, *arguments]
     environment = os.environ | {"TIDEPOOL_CONFIG": str(pool.client_file)}
@@ -114,4 +133,4 @@ def newcomer() -> None:
         show("A newcomer behind 100,000", f"got slot number {', '.join(map(str, sorted(places)))}")
 
 
-TRIALS = (submissions, arrays, newcomer)
+TRIALS = (submissions, arrays, sweep, newcomer)

@@ -2,16 +2,19 @@
 
 import sys
 from collections.abc import Iterable
+from itertools import chain
 from pathlib import Path
 
 import click
 
 from tidepool.cli import EXIT_FAILED
+from tidepool.cli.ahead import ahead
 from tidepool.cli.describe import headline
 from tidepool.cli.options import DURATION, complete_job, connect, json_option
 from tidepool.cli.progress import progress_bar
 from tidepool.cli.text import counted, note, print_json
 from tidepool.client import Client, Code, JobState, JobView, Stream, TidepoolError
+from tidepool.client.client import Progress
 
 EXIT_TIMED_OUT = 124
 LIVE_SECONDS = 0.5
@@ -33,7 +36,12 @@ def logs(job: str, follow: bool, stderr: bool, live: bool) -> None:
     """
     client = connect(endless=follow)
     stream = Stream.STDERR if stderr else Stream.STDOUT
-    for view in _jobs_of(client, client.status(job)):
+
+    def beginning(view: JobView) -> bytes:
+        has_any = view.output.head(stream).length and not (follow and live)
+        return client.output(view.id, stream, 0).data if has_any else b""
+
+    for view, begun in ahead(beginning, _jobs_of(client, client.status(job))):
         if view.id != job:
             if not (view.epoch or follow):
                 continue
@@ -41,7 +49,7 @@ def logs(job: str, follow: bool, stderr: bool, live: bool) -> None:
         if follow and live:
             _follow_live(client, view.id, stream)
         else:
-            _print_output(client, view, stream, follow=follow, live=live)
+            _print_output(client, view, stream, begun, follow=follow, live=live)
 
 
 @click.command()
@@ -84,15 +92,13 @@ def fetch(job: str, directory: Path, overwrite: bool) -> None:
     paths = unfinished = 0
     whole = client.status(job)
     with progress_bar("Downloading") as progress:
-        for view in _jobs_of(client, whole):
-            if view is whole:
-                paths += len(client.fetch(job, directory, overwrite=overwrite, progress=progress))
-            elif not view.is_over:
-                unfinished += 1
-            elif view.results:
-                paths += len(
-                    client.fetch(view.id, directory / view.id, overwrite=overwrite, progress=progress)
-                )
+        if whole.counts is None:
+            paths = len(client.fetch(job, directory, overwrite=overwrite, progress=progress))
+        else:
+            tasks = list(client.tasks(job))
+            unfinished = sum(not task.is_over for task in tasks)
+            sizes = {task.id: task.results.size for task in tasks if task.is_over and task.results}
+            paths = _fetch_each(client, sizes, directory, overwrite, progress)
     note(f"Fetched {counted(paths, 'result')} into {directory}." if paths else f"{job} has no results.")
     if unfinished:
         raise TidepoolError(
@@ -100,6 +106,16 @@ def fetch(job: str, directory: Path, overwrite: bool) -> None:
         )
     if whole.state is not JobState.SUCCEEDED:
         note(headline(whole))
+
+
+def _fetch_each(
+    client: Client, sizes: dict[str, int], directory: Path, overwrite: bool, progress: Progress
+) -> int:
+    paths, done, total = 0, 0, sum(sizes.values())
+    for job, fetched in ahead(lambda job: client.fetch(job, directory / job, overwrite=overwrite), sizes):
+        paths, done = paths + len(fetched), done + sizes[job]
+        progress(done, total)
+    return paths
 
 
 def _jobs_of(client: Client, view: JobView) -> Iterable[JobView]:
@@ -118,9 +134,13 @@ def _trouble(view: JobView) -> str:
     return f"{view.id} has {states}; `tidepool status {view.id}` says why. Still waiting."
 
 
-def _print_output(client: Client, view: JobView, stream: Stream, *, follow: bool, live: bool) -> None:
+def _print_output(
+    client: Client, view: JobView, stream: Stream, begun: bytes, *, follow: bool, live: bool
+) -> None:
     length, ends_a_line = 0, True
-    for data in client.logs(view.id, stream, follow=follow):
+    is_whole = view.is_over and len(begun) == view.output.head(stream).length
+    rest = () if is_whole else client.logs(view.id, stream, offset=len(begun), follow=follow)
+    for data in chain([begun] if begun else [], rest):
         click.echo(data, nl=False)
         length, ends_a_line = length + len(data), data.endswith(b"\n")
     if live:

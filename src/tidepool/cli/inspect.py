@@ -6,6 +6,7 @@ from itertools import islice
 
 import click
 
+from tidepool.cli.ahead import ahead
 from tidepool.cli.describe import details, history_table, job_table
 from tidepool.cli.options import complete_job, connect, json_option, user_option
 from tidepool.cli.text import note, print_json
@@ -64,7 +65,7 @@ def history(job: str, as_json: bool, user: str | None) -> None:
     client = connect(user)
     is_array = client.status(job).counts is not None
     jobs = [task.id for task in client.tasks(job) if task.epoch] if is_array else [job]
-    histories = [client.history(each) for each in jobs]
+    histories = [found for _, found in ahead(client.history, jobs)]
     if as_json:
         print_json(histories if is_array else histories[0])
     elif any(each.instances for each in histories):
