@@ -8,6 +8,7 @@ import time
 import pytest
 
 from tidepool.client import Client
+from tidepool.host import vault
 from tidepool.model.errors import TidepoolError
 
 SITE = "campus1-site"
@@ -41,8 +42,9 @@ def test_no_job_restarts_when_the_servers_are_away_for_longer_than_any_request_w
     job = world.record()
     [record] = world.node(world.saved(job).host).glob("data/work/*/state/record")
     world.local(fault, "broker1", SITE)
-    goal = record.read_text().count("\n") + 640  # at least 32 s of its work
-    world.until(lambda: record.read_text().count("\n") > goal)
+    time.sleep(vault.PATIENCE_SECONDS + 5)  # the fault itself: no request of a host's waits longer
+    size = record.stat().st_size
+    world.until(lambda: record.stat().st_size > size)
     world.local(repair, "broker1", SITE)
     world.next_save(job)
     world.finish(job)
