@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 
+from tidepool.broker.vault.replicas import Replicas
 from tidepool.broker.vault.upkeep import scrub
 from tidepool.client.vault import fetch_results, upload_inputs
 from tidepool.files.results import pack_results
@@ -28,6 +29,18 @@ async def test_a_receipt_means_a_majority_has_the_segment(three):
     [receipt] = await three.print(three.host(via=["b2"]), job, b"hello")
     assert holders(three, receipt.after.digest) == {"b1", "b2"}
     assert three.notary.made_segment(job, receipt)
+
+
+async def test_a_wiped_broker_fetches_a_chain_ahead_of_its_reader(three, monkeypatch):
+    job, host, head = three.run_job(), three.host(via=["b1"]), None
+    for number in range(40):
+        head = (await three.print(host, job, b"%d," % number, head))[-1].after
+    await three.stop("b3", wipe=True)
+    await three.start("b3")
+    steps, fetch_ahead = [], Replicas.fetch_ahead
+    monkeypatch.setattr(Replicas, "fetch_ahead", lambda *args: steps.append(args) or fetch_ahead(*args))
+    assert await three.read("b3", job, head) == b"".join(b"%d," % number for number in range(40))
+    assert len(steps) < 10
 
 
 async def test_a_minority_gives_no_receipt(three, tmp_path):

@@ -81,6 +81,7 @@ class Contents:
             heads += await self._replicas.off_loop(self._replicas.disk.walk_back, shelf, heads[-1], offset)
             if heads[-1].length > offset:
                 blob = await self._replicas.read(shelf, heads[-1].digest)
+                await self._replicas.fetch_ahead(shelf, heads[-1], offset)
                 heads.append(segments.head_before(heads[-1], blob))
         return heads[::-1]
 

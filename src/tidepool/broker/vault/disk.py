@@ -5,6 +5,7 @@ import os
 import shutil
 from collections.abc import Collection, Iterable, Iterator
 from contextlib import suppress
+from math import inf
 from pathlib import Path
 
 from tidepool import durable
@@ -64,11 +65,11 @@ class Disk:
             self._settle(shelf)
         return lacking
 
-    def walk_back(self, shelf: Shelf, head: Head, length: int) -> list[Head]:
+    def walk_back(self, shelf: Shelf, head: Head, length: int, most: float = inf) -> list[Head]:
         """The heads before `head`, down to one no longer than `length`, or until a segment is not here."""
-        folder, heads = self.folder(shelf), []
+        folder, heads = self.folder(shelf), list[Head]()
         with suppress(TidepoolError):
-            while head.length > length:
+            while head.length > length and len(heads) < most:
                 head = segments.head_before(head, folder.header(head.digest))
                 heads.append(head)
         return heads

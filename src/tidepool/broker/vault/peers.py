@@ -18,6 +18,7 @@ from tidepool.net.identity import Role, tls_name
 
 BLOB_SECONDS = 60.0
 MESSAGE_SECONDS = 10.0
+CHAIN_HINTS = 256  # the most heads in one answer about a chain
 
 T = TypeVar("T")
 Listing: TypeAlias = list[tuple[Shelf, list[Annotated[Digest, Meta(pattern=DIGEST_PATTERN)]]]]

@@ -9,6 +9,7 @@ import logging
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Coroutine
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
 from typing import Any, ParamSpec, TypeVar
 
@@ -19,9 +20,11 @@ from tidepool.broker.vault.shelf import Shelf
 from tidepool.files import blobs
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Digest
+from tidepool.model.job import Head
 
 DISK_THREADS = 16
 SENDS_PER_PEER = 16
+FETCHES_AT_ONCE = 16
 BACKLOG_BYTES = 256 << 20  # waiting for one peer; past this it is left to catch up later
 LEAST_CHARGE_BYTES = 64 << 10
 READ_HEAD_START_SECONDS = 0.5
@@ -116,8 +119,27 @@ class Replicas:
         except TidepoolError as error:
             return await self._recover(shelf, digest, error)
 
+    async def fetch_ahead(self, shelf: Shelf, head: Head, length: int) -> None:
+        """Brings in the segments that a peer says lead to `head`, many at a time. Its word is only a hint."""
+        question = (shelf, head, length)
+        attempts = (partial(peer.post, "chain", question, list[Head]) for peer in self._likeliest_first())
+        with suppress(TidepoolError):
+            hints = await first_success(attempts, READ_HEAD_START_SECONDS)
+            wanted = [hint.digest for hint in hints if hint.length > length]
+            lacking = iter(await self.off_loop(self.disk.lacking, shelf, wanted))
+
+            async def fetch() -> None:
+                with suppress(TidepoolError):
+                    for digest in lacking:
+                        await self.read(shelf, digest)
+
+            await asyncio.gather(*(fetch() for _ in range(FETCHES_AT_ONCE)))
+
+    def _likeliest_first(self) -> list[Peer]:
+        return sorted(self.peers.current(), key=lambda peer: peer.name != self._last_source)
+
     async def _recover(self, shelf: Shelf, digest: Digest, own_failure: TidepoolError) -> bytes:
-        peers = sorted(self.peers.current(), key=lambda peer: peer.name != self._last_source)
+        peers = self._likeliest_first()
         try:
             attempts = (partial(self._fetch, peer, shelf, digest) for peer in peers)
             blob = await first_success(attempts, READ_HEAD_START_SECONDS)
