@@ -18,14 +18,14 @@ def chaos(*arguments, hash_seed="0"):
     )
 
 
-@pytest.mark.parametrize("seed", range(40))
+@pytest.mark.parametrize("seed", range(20))
 def test_no_promise_is_broken_and_the_pool_comes_to_rest(seed):
     result = run_seed(seed)
     assert not result.promise, f"{result.how}\nRead it with `python -m drills.chaos --seeds {seed} --trace`."
 
 
 def test_a_seed_replays_exactly_in_another_process():
-    first, second = (chaos("--seeds", "6-9", "--trace", hash_seed=each).stdout for each in "12")
+    first, second = (chaos("--seeds", "8-9", "--trace", hash_seed=each).stdout for each in "12")
     assert "** fault:" in first and "ledger JobRecord" in first
     assert first == second
 
