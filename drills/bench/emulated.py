@@ -179,7 +179,7 @@ class Bench:
             with trickle(self.pool, WAITING) as submissions:
                 self.pool.kill(server)
                 figures += self._recovery(time.time(), campus)
-            figures.append(f"submissions {longest_gap(submissions):.1f} s")
+            figures.append(f"submissions {longest_gap(submissions.moments):.1f} s")
         self.pool.start(server)
 
     def _recovery(self, since: float, campus: str) -> list[str]:

@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
@@ -24,7 +24,7 @@ from tidepool.local.launcher import LOG_FILE
 from tidepool.local.plan import Node, new_plan
 from tidepool.local.pool import LocalPool
 from tidepool.model.errors import TidepoolError
-from tidepool.model.ids import JobId
+from tidepool.model.ids import JobId, UserName
 from tidepool.model.spec import JobSpec
 from tidepool.model.views import Role
 
@@ -32,6 +32,7 @@ T = TypeVar("T")
 
 TIDEPOOL = str(Path(sys.executable).with_name("tidepool"))
 PATIENCE_SECONDS = 300.0
+OUTAGE_PATIENCE_SECONDS = 120.0
 SUBMIT_EVERY_SECONDS = 0.02
 
 
@@ -51,12 +52,17 @@ def local_pool(fleet: Fleet, brokers: int = 1) -> Iterator[LocalPool]:
 
 
 def connect(pool: LocalPool, user: str | None = None) -> Client:
-    return Client(pool.client_file, as_user=user)
+    return Client(pool.client_file, patience=OUTAGE_PATIENCE_SECONDS, as_user=user)
 
 
 def leader_of(pool: LocalPool) -> Node:
     brokers = pool.with_role(Role.BROKER)
     return wait_until("a leader", lambda: next((b for b in brokers if pool.broker_state(b).leader), None))
+
+
+def wait_for_brokers(pool: LocalPool) -> None:
+    brokers = pool.with_role(Role.BROKER)
+    wait_until("the brokers", lambda: all(pool.broker_state(broker).ready for broker in brokers))
 
 
 def pid_of(pool: LocalPool, node: Node) -> int:
@@ -93,8 +99,8 @@ def cpu_seconds(pid: int) -> float:
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
-def resident_mib(pid: int) -> float:
-    return int(process_tree.read_fields(f"/proc/{pid}/status")["VmRSS"].split()[0]) / 1024
+def resident_mib(pid: int, part: str = "VmRSS") -> float:
+    return int(process_tree.read_fields(f"/proc/{pid}/status")[part].split()[0]) / 1024
 
 
 def cores_used(pids: Sequence[int], seconds: float) -> list[float]:
@@ -120,12 +126,16 @@ def show(measure: str, figure: str) -> None:
     print(f"{measure}: {figure} [load {os.getloadavg()[0]:.0f}]", flush=True)
 
 
+class Trickle(NamedTuple):
+    user: UserName
+    jobs: list[JobId]
+    moments: list[float]  # the Unix time of each answer
+
+
 @contextmanager
-def trickle(pool: LocalPool, spec: JobSpec) -> Iterator[list[float]]:
-    """Keeps submitting, and gives the Unix time of each answer. Afterwards each job must exist, once."""
-    user = f"trickle{time.time_ns()}"
-    moments: list[float] = []
-    jobs: list[JobId] = []
+def trickle(pool: LocalPool, spec: JobSpec) -> Iterator[Trickle]:
+    """Keeps submitting as a new user. Afterwards each job must exist, once."""
+    user, jobs, moments = trickled = Trickle(f"trickle{time.time_ns()}", [], [])
     stop = threading.Event()
 
     def submit(client: Client) -> None:
@@ -140,7 +150,7 @@ def trickle(pool: LocalPool, spec: JobSpec) -> Iterator[list[float]]:
         submitting = thread.submit(submit, client)
         try:
             wait_until("a first submission", lambda: moments or submitting.done())
-            yield moments
+            yield trickled
         finally:
             stop.set()
         submitting.result()

@@ -28,6 +28,7 @@ from drills.bench.gauges import (
     show,
     spread,
     trickle,
+    wait_for_brokers,
     wait_until,
 )
 from drills.bench.patient import Patient, seconds_lost, starts_in
@@ -137,15 +138,11 @@ def failover() -> None:
                     pool.kill(victim.name)
                     time.sleep(SETTLE_SECONDS)
                 save_gaps.append(max(longest_gap([*moments, time.time()]) for moments in saves))
-                submission_gaps.append(longest_gap(submissions))
+                submission_gaps.append(longest_gap(submissions.moments))
                 pool.start(victim.name)
-                wait_until("the brokers", lambda: _brokers_are_ready(pool))
+                wait_for_brokers(pool)
         show(f"Leading {role} killed, gap in a job's saves", spread(save_gaps))
         show(f"Leading {role} killed, gap in submissions", spread(submission_gaps))
-
-
-def _brokers_are_ready(pool: LocalPool) -> bool:
-    return all(pool.broker_state(broker).ready for broker in pool.with_role(Role.BROKER))
 
 
 @contextmanager
@@ -175,24 +172,28 @@ def _busy(pool: LocalPool, client: Client) -> Iterator[list[list[float]]]:
 
 
 def reclaim() -> None:
-    """Timed from the start of the whole command."""
-    with local_pool(regular_fleet(1, 1, 1)) as pool, connect(pool) as client:
+    with local_pool(regular_fleet(1, 1, 1)) as pool, connect(pool) as client, ThreadPoolExecutor() as threads:
         (host,) = pool.with_role(Role.HOST)
         folder, job = pool.folder(host), client.submit(HOG)
         command = [TIDEPOOL, "host", "reclaim", str(folder)]
-        stopped, gone = [], []
-        for _ in range(REPEATS):
-            hog = wait_until("the job", lambda: _hog_under(pid_of(pool, host)))
-            began = time.monotonic()
-            with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL):
+        ways: dict[str, Callable[[], object]] = {
+            "The owner's wish": lambda: owner.reclaim(folder),
+            "`host reclaim`": lambda: subprocess.run(command, capture_output=True, check=True),
+        }
+        for title, way in ways.items():
+            stopped, gone = [], []
+            for _ in range(REPEATS):
+                hog = wait_until("the job", lambda: _hog_under(pid_of(pool, host)))
+                began, reclaiming = time.monotonic(), threads.submit(way)
                 wait_until("the job to be killed", partial(_is_ending, hog), every=0.002)
                 stopped.append(time.monotonic() - began)
-                processes.wait_until_gone([hog], 30)
+                require(not processes.wait_until_gone([hog], 30), "the job has gone")
                 gone.append(time.monotonic() - began)
-            owner.lend(folder)
+                reclaiming.result()
+                owner.lend(folder)
+            show(f"{title} to the job killed", spread(stopped))
+            show(f"{title} to its 1 GiB freed", spread(gone))
         require(client.status(job).retries_used == 0, "a reclaim is not the job's failure")
-    show("`host reclaim` to the job killed", spread(stopped))
-    show("`host reclaim` to its 1 GiB freed", spread(gone))
 
 
 def _hog_under(agent: int) -> processes.Process | None:
@@ -234,7 +235,10 @@ def idle() -> None:
 def _show_idle(title: str, pid: int) -> None:
     time.sleep(TRIM_EVERY_SECONDS)
     (cores,) = cores_used([pid], 20)
-    show(title, f"{resident_mib(pid):.1f} MiB, {cores:.2%} of a core")
+    show(
+        title,
+        f"{resident_mib(pid):.1f} MiB ({resident_mib(pid, 'RssAnon'):.1f} private), {cores:.2%} of a core",
+    )
 
 
 TRIALS: dict[str, Callable[[], None]] = {
