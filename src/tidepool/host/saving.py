@@ -101,6 +101,8 @@ class Save(ExitStack):
             ran_seconds=order.ran_seconds,
             end=order.end,
         )
+        facts = (order.job, order.number, pause, sealed.size, sealed.delta_size)
+        log.info("Job %s: captured checkpoint %d in a pause of %.3f s: %d bytes, delta %d", *facts)
         copy = shelf.describe(order.job, sealed.checkpoint, capture.used_before)
         self._place.services.tell(events.Captured(order.job, order.ticket, proposal, copy))
 

@@ -110,7 +110,7 @@ class VaultClient:
             blob = await nearby(digest) if nearby else None
             if blob is None or not await asyncio.to_thread(_kept, folder, digest, blob):
                 nearby = None
-                blob = await self._request("GET", f"/vault/jobs/{job}/inputs/{digest}")
+                blob = await self._request("GET", f"/vault/jobs/{job}/inputs/{digest}?bundle={bundle.digest}")
                 await asyncio.to_thread(folder.put, digest, blob)
             received += len(blob)
 
@@ -128,7 +128,7 @@ class VaultClient:
             except TidepoolError as error:
                 if error.code is not Code.UNAVAILABLE or time.monotonic() >= give_up:
                     raise
-            self._move_on_from(address)
+            await self._move_on_from(address)
             await asyncio.sleep(random.uniform(pause / 2, pause))
             pause = min(2 * pause, LONGEST_PAUSE_SECONDS)
 
@@ -140,10 +140,25 @@ class VaultClient:
             self._favourite = random.choice(brokers)
         return self._favourite
 
-    def _move_on_from(self, address: Address) -> None:
-        brokers = self._brokers()
-        if self._favourite == address and address in brokers:
-            self._favourite = brokers[(brokers.index(address) + 1) % len(brokers)]
+    async def _move_on_from(self, address: Address) -> None:
+        """Never to a silent broker: the leader that was just lost is often why this one could not serve."""
+        if self._favourite == address:
+            self._favourite = await self._first_to_answer_besides(address) or address
+
+    async def _first_to_answer_besides(self, address: Address) -> Address | None:
+        async def ping(other: Address) -> Address | None:
+            return other if await self._answers(other) else None
+
+        pings = [asyncio.create_task(ping(other)) for other in self._brokers() if other != address]
+        try:
+            for answer in asyncio.as_completed(pings):
+                if other := await answer:
+                    return other
+            return None
+        finally:
+            for task in pings:
+                task.cancel()
+            await asyncio.gather(*pings, return_exceptions=True)
 
     async def _attempt(self, address: Address, method: str, path: str, body: bytes | None) -> bytes:
         request = asyncio.create_task(self._exchange(address, method, path, body, REQUEST_SECONDS))
@@ -163,10 +178,8 @@ class VaultClient:
         """A deadline cannot tell a paused broker from a slow link, but a ping to each broker can."""
         while True:
             await asyncio.sleep(PING_AFTER_SECONDS)
-            if not await self._answers(address):
-                for other in self._brokers():
-                    if other != address and await self._answers(other):
-                        return other
+            if not await self._answers(address) and (other := await self._first_to_answer_besides(address)):
+                return other
 
     async def _answers(self, address: Address) -> bool:
         with suppress(TidepoolError):

@@ -8,7 +8,7 @@ from contextlib import asynccontextmanager, nullcontext
 import msgspec
 from aiohttp import web
 
-from tidepool.broker.vault.peers import Listing
+from tidepool.broker.vault.peers import CHAIN_HINTS, Listing
 from tidepool.broker.vault.questions import (
     Authenticate,
     Brokers,
@@ -25,7 +25,7 @@ from tidepool.files import wire
 from tidepool.files.blobs import MAX_BLOB_BYTES
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JOB_ID_PATTERN, JobId
-from tidepool.model.job import Stream
+from tidepool.model.job import Head, Stream
 from tidepool.net.http import require_member
 from tidepool.net.identity import Role
 
@@ -58,6 +58,7 @@ def routes(vault: Vault) -> list[web.RouteDef]:
         web.post("/vault/peer/ask", peer.ask),
         web.post("/vault/peer/vouch", peer.vouch),
         web.post("/vault/peer/compare", peer.compare),
+        web.post("/vault/peer/chain", peer.chain),
         web.post("/vault/peer/run", peer.run),
     ]
 
@@ -91,9 +92,8 @@ class _Public:
         return await self._download(request, ReadResults(_token(request), _job(request)))
 
     async def get_inputs(self, request: web.Request) -> web.StreamResponse:
-        return await self._download(
-            request, ReadInputs(require_member(request, Role.HOST).name, _job(request))
-        )
+        host, bundle = require_member(request, Role.HOST).name, request.query.get("bundle", "")
+        return await self._download(request, ReadInputs(host, _job(request), bundle))
 
     async def put_segment(self, request: web.Request) -> web.Response:
         grant, brokers = await self._for_runner(request)
@@ -174,6 +174,11 @@ class _Peer:
     async def compare(self, request: web.Request) -> web.Response:
         listing = await self._listing(request)
         return _json(await self._off_loop(lambda: [self._disk.lacking(*line) for line in listing]))
+
+    async def chain(self, request: web.Request) -> web.Response:
+        self._admit(request)
+        shelf, head, length = wire.parse(await _body(request), tuple[Shelf, Head, int])
+        return _json(await self._off_loop(self._disk.walk_back, shelf, head, length, CHAIN_HINTS))
 
     async def run(self, request: web.Request) -> web.Response:
         self._admit(request)

@@ -36,7 +36,7 @@ READ_BYTES = 1 << 20
 PUNCH_HOLE = 3  # FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE
 MIB = 1 << 20
 LOG = Path("/tmp/qemu.log")
-PAUSES = Path("/tmp/pauses")  # in seconds, from stopping the guest until it runs again
+PAUSES = Path("/tmp/pauses")  # a line for each: seconds until the guest ran again, and bytes in use
 
 Ending = tuple[str, "int | None", str]  # a cause, an exit code and a detail
 
@@ -179,8 +179,12 @@ def why_qemu_ended(code: int, resuming: bool) -> Ending:
     return "killed", 137, "the guest was switched off"
 
 
+def bytes_in(file: str) -> int:
+    return os.stat(file).st_blocks * 512
+
+
 def check_disk(limit: int) -> "Ending | None":
-    used = os.stat("disk").st_blocks * 512
+    used = bytes_in("disk")
     if used <= limit:
         return None
     return "disk_limit", None, f"used {used // MIB} MB of disk, over its limit of {limit // MIB} MB"
@@ -195,7 +199,7 @@ def offer_safe_point(qemu: Qemu, streams: "list[Stream]") -> None:
     guest.safe_point()
     qemu.ask("cont")
     with PAUSES.open("a") as pauses:
-        print(f"{time.monotonic() - began:.4f}", file=pauses)
+        print(f"{time.monotonic() - began:.6f}", bytes_in("memory") + bytes_in("disk"), file=pauses)
 
 
 def watch(qemu: Qemu, streams: "list[Stream]", disk_limit: int) -> "Ending | None":
