@@ -9,20 +9,21 @@ from tidepool.broker.core.directory import Demand
 from tidepool.broker.core.schema import Submission, Table
 from tidepool.model.ids import Digest, JobId, UserName
 from tidepool.model.job import JobRecord, JobState
+from tidepool.model.limits import MAX_ARRAY
 from tidepool.model.spec import Resources
 from tidepool.model.views import ReleaseRequest
 
-_TASK_BITS = 30
-REST = (1 << _TASK_BITS) - 1  # in the queue, the rest stand behind the tasks that have had a turn
+_PLACES = MAX_ARRAY + 1  # for each submission; odd, so that single jobs' places spread over a hash table
+REST = MAX_ARRAY  # in the queue, the rest stand behind the tasks that have had a turn
 _ONE_TASK = range(1)
 
 
 def queue_place(number: int, task: int) -> int:
-    return number << _TASK_BITS | task
+    return number * _PLACES + task
 
 
 def split_place(place: int) -> tuple[int, int]:
-    return place >> _TASK_BITS, place & REST
+    return divmod(place, _PLACES)
 
 
 def to_bitmap(tasks: Iterable[int], size: int) -> bytes:
