@@ -31,6 +31,7 @@ from drills.bench.gauges import (
     submit_singly,
     timed,
     trickle,
+    wait_for_brokers,
     wait_until,
 )
 from drills.bench.imitation import BRIEF, RARE_LABEL, Sighting
@@ -181,6 +182,7 @@ class Bench:
                 figures += self._recovery(time.time(), campus)
             figures.append(f"submissions {longest_gap(submissions.moments):.1f} s")
         self.pool.start(server)
+        wait_for_brokers(self.pool)
 
     def _recovery(self, since: float, campus: str) -> list[str]:
         """How soon the campus's saves flowed again, and how soon all hosts were back."""

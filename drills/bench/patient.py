@@ -1,5 +1,6 @@
 """One real job for faults to be tried on. Its own committed output says when each instance ran."""
 
+import itertools
 import json
 import zlib
 from pathlib import Path
@@ -14,6 +15,7 @@ from tidepool.model.views import JobView
 
 STATE_BYTES = 64 << 20
 STEP_SECONDS = 0.1
+HOLE_SECONDS = 1.0
 CHANGE_SECONDS = 60.0  # about 3% of the state changes in two seconds
 
 
@@ -60,4 +62,6 @@ def starts_in(lines: list[dict[str, str]]) -> list[dict[str, str]]:
 
 
 def seconds_lost(lines: list[dict[str, str]]) -> float:
-    return float(lines[-1]["time"]) - float(lines[0]["time"]) - int(lines[-1]["step"]) * STEP_SECONDS
+    """All the holes in the job's history, which are work that was lost or time that it stood still."""
+    gaps = (float(later["time"]) - float(earlier["time"]) for earlier, later in itertools.pairwise(lines))
+    return sum(gap - STEP_SECONDS for gap in gaps if gap > HOLE_SECONDS)
