@@ -1,6 +1,7 @@
 """Whole agents, with real sandboxes, stores and TLS, under a controller that the test plays."""
 
 import asyncio
+import threading
 from contextlib import AsyncExitStack
 
 import aiohttp
@@ -9,6 +10,7 @@ import pytest
 from aiohttp import web
 from msgspec.structs import replace
 
+from tidepool.checkpoint.store import Capture
 from tidepool.config.node_file import HostSettings, NodeFile
 from tidepool.files.bundle import read_manifest
 from tidepool.files.results import pack_results
@@ -35,7 +37,18 @@ from tidepool.model.host_messages import (
     Vitals,
     Welcome,
 )
-from tidepool.model.job import Cause, JobRecord, JobState, Placement, Saved, Stamp, Stream
+from tidepool.model.job import (
+    Cause,
+    Head,
+    JobRecord,
+    JobState,
+    Placement,
+    ResultsReceipt,
+    Saved,
+    SegmentReceipt,
+    Stamp,
+    Stream,
+)
 from tidepool.model.spec import GIB, JobSpec
 from tidepool.net.channel import SMALL_FRAME_BYTES, accept
 from tidepool.net.http import client_session, serve
@@ -78,8 +91,8 @@ class Visitor:
             await self.says(Holding, lambda held: held.instance and held.instance.phase is phase)
         ).instance
 
-    async def run(self, record):
-        self.channel.send(Prepare("7", record, SPEC))
+    async def run(self, record, spec=SPEC):
+        self.channel.send(Prepare("7", record, spec))
         epoch = record.last_epoch + 1
         runner = Placement(self.peer.name, (await self.reaches(Phase.READY)).ticket, epoch)
         record = replace(record, version=record.version + 1, runner=runner, epoch=epoch, last_epoch=epoch)
@@ -201,6 +214,32 @@ async def test_a_stopped_job_is_reported_lost(pool, how):
     assert (await host.reaches(Phase.ENDED)).ending.outcome.cause is Cause.LOST
     await pool.stop("a")
     assert list((pool.path / "a/data/work").iterdir()) == []
+
+
+async def test_a_job_that_ends_while_its_capture_settles_is_both_captured_and_ended(pool, monkeypatch):
+    results_are_in = threading.Event()
+    settle = Capture.settle
+
+    def slow_settle(capture):
+        results_are_in.wait(1.0)
+        return settle(capture)
+
+    async def upload_output(self, job, epoch, stream, before, file, start, end, uploaded):
+        return [SegmentReceipt(stream, before, Head(end, "a" * 64), "seal")]
+
+    async def upload_results(self, job, epoch, packed, uploaded):
+        results_are_in.set()
+        return ResultsReceipt(packed.bundle, "seal")
+
+    monkeypatch.setattr(Capture, "settle", slow_settle)
+    monkeypatch.setattr(VaultClient, "upload_output", upload_output)
+    monkeypatch.setattr(VaultClient, "upload_results", upload_results)
+    host = await pool.start("a", await pool.controller())
+    await host.run(QUEUED, JobSpec(("sh", "-c", "echo a; printf x >&3; read _ <&3; echo b")))
+    ended = await host.reaches(Phase.ENDED)
+    assert (ended.ending.outcome.cause, ended.ending.output.stdout.length) == (Cause.EXITED, 4)
+    if ended.proposal is None:
+        await host.says(Holding, lambda held: held.copies)
 
 
 async def test_a_peer_is_let_in_only_for_an_order_that_names_it(pool, monkeypatch):

@@ -21,7 +21,8 @@ NAMED_RESULTS = 10
 
 async def upload_end(place: Workplace, order: effects.UploadEnd) -> Ending:
     services, spec = place.services, place.order.spec
-    output, receipts = await place.spool.upload(order.epoch, place.spool.positions(), order.committed)
+    async with place.spool.turn:
+        output, receipts = await place.spool.upload(order.epoch, place.spool.positions(), order.committed)
     given = await services.inputs.index(place.order)
     async with AsyncExitStack() as lent:
         async with place.reading:

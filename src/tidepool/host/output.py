@@ -52,7 +52,7 @@ class Spool:
         self._vault = vault
         self._uploaded = start
         self._receipts: list[SegmentReceipt] = []
-        self._uploading = asyncio.Lock()
+        self.turn = asyncio.Lock()  # taken as soon as positions are noted, so that uploads keep their order
 
     def path(self, stream: Stream) -> Path:
         return self._folder / stream
@@ -63,16 +63,15 @@ class Spool:
     async def upload(
         self, epoch: int, positions: OutputPositions, committed: Output
     ) -> tuple[Output, tuple[SegmentReceipt, ...]]:
-        """Returns the heads at `positions`, which must not go back, and the receipts from `committed` on."""
-        async with self._uploading:
-            await self._extend(epoch, Stream.STDOUT, positions.stdout)
-            await self._extend(epoch, Stream.STDERR, positions.stderr)
-            self._receipts = [
-                receipt
-                for receipt in self._receipts
-                if receipt.after.length > committed.head(receipt.stream).length
-            ]
-            return self._uploaded, tuple(self._receipts)
+        """Returns the heads at `positions`, and the receipts from `committed` on. Hold `turn`."""
+        await self._extend(epoch, Stream.STDOUT, positions.stdout)
+        await self._extend(epoch, Stream.STDERR, positions.stderr)
+        self._receipts = [
+            receipt
+            for receipt in self._receipts
+            if receipt.after.length > committed.head(receipt.stream).length
+        ]
+        return self._uploaded, tuple(self._receipts)
 
     def tail(self, stream: Stream, after: int) -> tuple[int, bytes]:
         """The last bytes past that offset of the job's whole stream, and where they begin. Blocks."""

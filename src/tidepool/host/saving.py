@@ -72,9 +72,10 @@ class Save(ExitStack):
         if self._taken:
             capture, positions = self._taken
             try:
-                with self._shelf.noticing_damage(place.job):
-                    pause_seconds += await in_thread(capture.settle)
-                output, receipts = await place.spool.upload(order.epoch, positions, order.committed)
+                async with place.spool.turn:  # the job may end while the capture settles
+                    with self._shelf.noticing_damage(place.job):
+                        pause_seconds += await in_thread(capture.settle)
+                    output, receipts = await place.spool.upload(order.epoch, positions, order.committed)
                 # Whatever the store comes to list, the core must hear of, or nobody would delete it.
                 return await uninterrupted(self._seal(capture, output, receipts, pause_seconds))
             except (NoRoom, NoCopy, BadCopy) as error:
