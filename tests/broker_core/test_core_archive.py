@@ -110,3 +110,21 @@ def test_a_leader_that_dies_between_any_two_writes_loses_no_job_however_large():
         commit(pool.ledger, batch.writes)
         assert [view.id for view in build(pool.ledger).reports.jobs("ada").jobs] == jobs[::-1]
     assert build(pool.ledger).reports.status("ada", jobs[1]).state is JobState.HELD
+
+
+@pytest.mark.parametrize("kind", ["inputs", "software"])
+def test_a_new_leader_keeps_the_uploads_of_packed_jobs_until_the_last_is_removed(kind):
+    pool = Pool(volume_jobs=2)
+    pool.checking = False
+    storage = pool.core.storage
+    storage.finish_inputs("ada", BUNDLE.digest, number := storage.open_inputs("ada", BUNDLE))
+    jobs = [pool.submit(**{kind: BUNDLE}) for _ in range(2)]
+    pool.wait(1)
+    assert rows(pool, "volume")
+    pool.restart()
+    pool.wait(2 * pool.settings.inputs_pin_seconds)
+    for job in jobs:
+        assert not pool.core.storage.inputs_dropped("ada", BUNDLE.digest, number)
+        pool.core.control.cancel("ada", job)
+        pool.core.control.remove("ada", job)
+    assert pool.core.storage.inputs_dropped("ada", BUNDLE.digest, number)

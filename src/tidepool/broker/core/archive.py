@@ -170,8 +170,8 @@ class Archive:
         if not pile:
             del self._piles[group]
         keys = tuple(each.key for each in singles)
-        inputs = tuple(each.spec.inputs.digest for each in singles if each.spec.inputs)
-        volume = Volume(group, tuple(contents), keys, inputs, stored, _compress(_encode(contents)))
+        uploads = tuple((owner, bundle.digest) for each in singles for bundle, owner in each.uploads.items())
+        volume = Volume(group, tuple(contents), keys, uploads, stored, _compress(_encode(contents)))
         self._outbox.put(volume.key, volume)
         self.shelve(volume)
 

@@ -68,7 +68,7 @@ class Volume(Struct, frozen=True, eq=False, gc=False):
     group: Group
     members: tuple[int, ...]  # the tasks of the array, or the numbers of single jobs
     keys: tuple[str | None, ...]  # of single jobs, one each
-    inputs: tuple[Digest, ...]  # of those single jobs that have any
+    uploads: tuple[tuple[UserName, Digest], ...]  # that single jobs keep in the vault, with their owners
     stored_bytes: int
     rows: bytes  # compressed
 

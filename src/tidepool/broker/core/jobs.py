@@ -252,7 +252,8 @@ class Jobs:
         portfolio.keys.update(
             {key: n for key, n in zip(volume.keys, members, strict=True) if key is not None}
         )
-        portfolio.inputs.update(volume.inputs)
+        for owner, digest in volume.uploads:
+            self.portfolios[owner].inputs[digest] += 1
         if group.demand:
             self._queue.add(group.user, group.demand, *[queue_place(number, REST) for number in members])
             self.queue_grew = True
