@@ -98,21 +98,22 @@ def _interrupt(
 
 
 def pause() -> None:
-    """Restoring is the cheaper way for the job with little unsaved work, and waiting for the other."""
+    """Restoring would cost the unsaved work and a start. Waiting would cost the whole pause."""
     with small_pool() as (pool, client), ThreadPoolExecutor() as threads:
 
-        def suffer(patient: Patient, unsaved: float) -> str:
-            view = patient.next_save()
+        def suffer(patient: Patient, delay: float) -> str:
+            patient.next_save()
+            time.sleep(delay)
+            view = client.status(patient.id)
             assert view.host
-            time.sleep(unsaved)
             pool.pause(view.host)
             time.sleep(PAUSE_SECONDS)
             pool.resume(view.host)
             patient.next_save()
-            return f"{seconds_lost(patient.finish()):.1f} s with {unsaved:.0f} s unsaved"
+            return f"{seconds_lost(patient.finish()):.1f} s with {view.at_risk_seconds:.1f} s unsaved"
 
         patients = [Patient(client, pool.path, 60.0) for _ in range(2)]
-        show("Cost of a host's 40 s pause", ", ".join(threads.map(suffer, patients, (5.0, 50.0))))
+        show("Cost of a host's 40 s pause", ", ".join(threads.map(suffer, patients, (1.0, 10.0))))
 
 
 def outage() -> None:
