@@ -78,9 +78,10 @@ def _host_row(host: HostInfo) -> tuple[object, ...]:
     remark = host.reason or (UNDIALLABLE if host.state.in_touch and host.address is None else None)
     if offer is None:
         return *place, None, None, None, None, None, remark
+    vms = {"vm:kvm" if flavour.uses_kvm else "vm:emulated" for flavour in offer.flavours}
     busy = f"{offer.slots - host.room.slots}/{offer.slots}" if host.room and host.state.in_touch else None
     sizes = offer.total.cores, format_size(offer.total.memory), format_size(offer.total.disk)
-    return *place, busy, *sizes, ",".join((offer.architecture, *offer.labels)), remark
+    return *place, busy, *sizes, ",".join((offer.architecture, *offer.labels, *sorted(vms))), remark
 
 
 def _campus_row(campus: CampusView) -> tuple[object, ...]:

@@ -138,9 +138,10 @@ class VmSandbox:
 def _monitors_launch(launch: Launch, salvage: bool) -> Launch:
     flavour, limits = launch.spec.flavour, launch.limits
     assert flavour is not None, "the broker binds every VM job to one"
-    memory = MIN_VM_MEMORY_BYTES if salvage else _guests_memory(launch)
+    # The spec's size and not the limits, which a release may raise: a guest resumes only as it booted.
+    memory, cores = (MIN_VM_MEMORY_BYTES, 1) if salvage else (launch.spec.memory, launch.spec.cores)
     order = {
-        "qemu": qemu.command(flavour, memory // MIB, limits.cores, salvage),
+        "qemu": qemu.command(flavour, memory // MIB, cores, salvage),
         "orders": f"{bubblewrap.CONTROL}/orders",
         "drive_bytes": max(limits.disk * DRIVE_TIMES_LIMIT // MIB * MIB, SMALLEST_DRIVE_BYTES),
         "disk_limit": limits.disk * (DRIVE_TIMES_LIMIT if salvage else 1),
@@ -166,13 +167,6 @@ def _monitors_launch(launch: Launch, salvage: bool) -> Launch:
         control_files=control,
         devices=_devices(flavour),
     )
-
-
-def _guests_memory(launch: Launch) -> int:
-    """A guest keeps the size that it booted with, even if its job is released with another."""
-    with suppress(FileNotFoundError):
-        return (launch.directory / "memory").lstat().st_size
-    return launch.limits.memory
 
 
 def _guests_environment(launch: Launch) -> dict[str, str]:

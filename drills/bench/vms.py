@@ -1,0 +1,188 @@
+"""Puts unmodified programs in virtual machines through five host losses and a 40 s pause.
+
+    python -m drills.bench.vms [--image DIR] [--save-every 10] [--mib 96] [--steps 2500] [PROGRAM...]
+
+Each runs twice in one local pool, with 2 GB of memory and 6 GB of disk: once undisturbed, and once with the
+faults. The output and results must be the same. It reports the pauses and deltas, and needs what
+`tidepool image build` needs. Guests are emulated.
+"""
+
+import argparse
+import lzma
+import random
+import re
+import statistics
+import tempfile
+import time
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from math import exp
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from drills.bench.gauges import connect, local_pool, require, show, spread, timed, wait_until
+from drills.jobs import plain
+from tidepool.client import Client
+from tidepool.image.build import build_image
+from tidepool.local.launcher import LOG_FILE
+from tidepool.local.plan import regular_fleet
+from tidepool.local.pool import LocalPool
+from tidepool.model.ids import JobId
+from tidepool.model.job import JobState, Stream
+from tidepool.model.spec import VM, JobSpec
+from tidepool.model.views import JobView
+
+MIB = 1 << 20
+FAULTS = ("kill", "kill", "kill", "pause", "kill", "kill")
+PAUSE_SECONDS = 40.0
+PLAIN_MEGABYTES = 330  # which with the guest's own comes to about half a gigabyte
+REFERENCE_CLASSES = ((150, 600), (600, 300), (2000, 30))  # the reference pool's: MB at most, and seconds
+_CAPTURED = r"Job {}: captured checkpoint (\d+) in a pause of [\d.]+ s: (\d+) bytes, delta (\d+)"
+
+
+class Trial:
+    """One program's two jobs."""
+
+    def __init__(self, name: str, pool: LocalPool, client: Client, spec: JobSpec, given: Path) -> None:
+        self.name, self._pool, self._client = name, pool, client
+        self.calm = client.submit(replace(spec, checkpoint_every=None), inputs=[given])
+        self.job = client.submit(spec, inputs=[given])
+        self.outages: list[float] = []
+
+    def disturb(self) -> None:
+        wait_until("output", lambda: self._view().output_bytes, seconds=900)  # so its state has grown
+        for fault in FAULTS:
+            self._next_save()
+            view = self._next_save()
+            assert view.host is not None
+            began = time.monotonic()
+            (self._pool.kill if fault == "kill" else self._pool.pause)(view.host)
+            self._running_after(view.epoch)
+            self.outages.append(time.monotonic() - began)
+            if fault == "kill":
+                self._pool.start(view.host)
+            else:
+                time.sleep(max(began + PAUSE_SECONDS - time.monotonic(), 0))
+                self._pool.resume(view.host)
+            show(self.name, f"{fault} {view.host} at checkpoint {view.saved_checkpoint}")
+        for job in (self.job, self.calm):
+            view = self._client.wait(job, timeout=3600)
+            require(view.state is JobState.SUCCEEDED, f"{job} succeeded ({view.reason})")
+
+    def check(self, scratch: Path) -> bytes:
+        """Returns the output."""
+        calm, disturbed = (self._all_of(job, scratch / job) for job in (self.calm, self.job))
+        require(calm == disturbed, f"{self.name} gave the undisturbed output and results")
+        require(len(self._client.history(self.calm).instances) == 1, f"{self.calm} was undisturbed")
+        origins = [each.resumed_from for each in self._client.history(self.job).instances]
+        require(sum(map(bool, origins)) >= len(FAULTS), f"{self.job} resumed after each fault")
+        show(self.name, f"{len(calm['stdout']):,} bytes of output, identical; resumed from {origins}")
+        show(f"{self.name}, from a fault until it runs again", spread(self.outages))
+        return calm["stdout"]
+
+    def _all_of(self, job: JobId, folder: Path) -> dict[str, bytes]:
+        results = {name: (folder / name).read_bytes() for name in self._client.fetch(job, folder)}
+        return results | {stream: b"".join(self._client.logs(job, stream)) for stream in Stream}
+
+    def _view(self) -> JobView:
+        view = self._client.status(self.job)
+        require(not view.is_over, f"{self.name} outlasted the faults ({view.state}: {view.reason})")
+        return view
+
+    def _running_after(self, epoch: int) -> None:
+        wait_until(
+            "a restore", lambda: (view := self._view()).epoch > epoch and view.state is JobState.RUNNING
+        )
+
+    def _next_save(self) -> JobView:
+        before = self._view().saved_checkpoint
+        return wait_until(
+            "a save", lambda: view if (view := self._view()).saved_checkpoint > before else None
+        )
+
+
+def read_pauses(pool: LocalPool, found: defaultdict[JobId, set[tuple[float, int]]]) -> None:
+    """The monitors time them whole: the agent sees only its own part."""
+    for scratch in pool.path.glob("nodes/*/data/work/*/scratch"):
+        with suppress(OSError, TypeError):
+            job = re.search(
+                rb'"TIDEPOOL_JOB":"(\d+)"', (scratch / "control/orders/tidepool/order").read_bytes()
+            )
+            assert job is not None
+            for seconds, used in re.findall(r"(\S+) (\d+)\n", (scratch / "tmp/pauses").read_text()):
+                found[job[1].decode()].add((float(seconds), int(used)))
+
+
+def show_costs(trial: Trial, pool: LocalPool, pauses: set[tuple[float, int]]) -> None:
+    logs = "".join((pool.folder(node) / LOG_FILE).read_text() for node in pool.nodes)
+    captures = sorted(tuple(map(int, each)) for each in re.findall(_CAPTURED.format(trial.job), logs))
+    sizes, deltas = ([each[column] / MIB for each in captures[1:]] for column in (1, 2))
+    seconds, used = zip(*pauses, strict=True)
+    within = sum(pause <= 0.4 for pause in seconds)
+    show(f"{trial.name}, pause", f"{spread(seconds)}; {within} of them 0.4 s or less")
+    show(
+        f"{trial.name}, in use", f"median {statistics.median(used) / MIB:.0f} MB, most {max(used) / MIB:.0f}"
+    )
+    show(f"{trial.name}, first copy", f"median {statistics.median(sizes):.0f} MB, most {max(sizes):.0f}")
+    show(f"{trial.name}, delta", f"median {statistics.median(deltas):.1f} MB, most {max(deltas):.1f}")
+
+
+def write_text(path: Path, size: int) -> None:
+    chance = random.Random(1)
+    words = [chance.randbytes(chance.randint(1, 5)).hex() for _ in range(50_000)]
+    with path.open("w") as file:
+        while file.tell() < size:
+            print(*chance.choices(words, k=1000), file=file)
+
+
+def run(options: argparse.Namespace, scratch: Path) -> None:
+    if options.image is None:
+        options.image = scratch / "image"
+        show("Building the image", f"{timed(lambda: build_image(options.image))[0]:.0f} s")
+    write_text(text := scratch / "text", options.mib * MIB)
+    programs = {
+        "xz": (("xz", "-8", "--stdout", "text"), text),
+        "python": (("python3", "plain.py", str(PLAIN_MEGABYTES), str(options.steps)), Path(plain.__file__)),
+    }
+    with local_pool(regular_fleet(1, 3, 2)) as pool, connect(pool) as client, ThreadPoolExecutor() as threads:
+        client.admin.set_default_image(client.upload_folder(options.image))
+        trials = [
+            Trial(
+                name, pool, client, JobSpec(command, runtime=VM, checkpoint_every=options.save_every), given
+            )
+            for name, (command, given) in programs.items()
+            if name in (options.programs or programs)
+        ]
+        pauses: defaultdict[JobId, set[tuple[float, int]]] = defaultdict(set)
+        disturbing = [threads.submit(trial.disturb) for trial in trials]
+        while not all(each.done() for each in disturbing):
+            read_pauses(pool, pauses)
+            time.sleep(0.2)
+        for trial, disturbed in zip(trials, disturbing, strict=True):
+            show_costs(trial, pool, pauses[trial.job])
+            disturbed.result()
+            output = trial.check(scratch)
+            if trial.name == "xz":
+                require(lzma.decompress(output) == text.read_bytes(), "xz's output unpacks to its input")
+    assumed = (most * (1 - exp(-options.save_every / seconds)) for most, seconds in REFERENCE_CLASSES)
+    show("The reference pool's deltas at this interval", ", ".join(f"{size:.1f} MB" for size in assumed))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("programs", nargs="*", help="xz, python, or by default both")
+    parser.add_argument("--image", type=Path, help="by default one is built")
+    parser.add_argument("--save-every", type=float, default=10.0, help="seconds")
+    parser.add_argument("--mib", type=int, default=96, help="of text for xz; enough to outlast the faults")
+    parser.add_argument("--steps", type=int, default=2500, help="of 0.1 s for the script; likewise")
+    options = parser.parse_args()
+    if not {"xz", "python"}.issuperset(options.programs):
+        parser.error("the programs are xz and python")
+    with tempfile.TemporaryDirectory(prefix="tidepool-vms-") as scratch:
+        run(options, Path(scratch))
+
+
+if __name__ == "__main__":
+    main()

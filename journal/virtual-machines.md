@@ -1,0 +1,50 @@
+# Virtual machines
+
+A process job must save its own state. A VM lifts that, at the price of checkpointing memory. Figures are from a
+32-core AMD EPYC VM that other work kept at a load of 60 to 130, with QEMU 7.2 under emulation. KVM was not tried.
+
+## Who drives QEMU
+| Option | Verdict |
+|---|---|
+| The agent speaks QMP to a sandboxed QEMU | Not built. It needs a second copy of all that tells a shutdown from a failure, and the agent would parse what a guest wrote. |
+| A monitor inside the sandbox, which offers safe points as any job does | Chosen. Freezing, limits, output and rule 12 are the process runtime's, and the VM's `Sandbox` only translates the outcome. |
+
+The price is that the monitor runs at idle priority, so on a busy host its part of the pause is slow.
+
+## What was learnt before building it
+Throwaway trials, with one guest that wrote numbered lines as fast as it could:
+
+| Tried | Result |
+|---|---|
+| Memory in a shared file, and a migration with `x-ignore-shared` | 427 KB of device state at any size of memory, saved in 4.6 ms. 40 restores in a row were byte-exact. |
+| Output on a socket | With a slow reader, a save reported success and could not be loaded: QEMU finished a write to the guest's ring after the devices were saved. No hash can catch that. So QEMU writes to files, and the monitor passes them on. |
+| The host's `/usr` over 9p or virtiofs | Both mount, and both forbid migration. Hence images. |
+| No free-page reporting | Freed memory stayed in the file: 388 MB in use, against 150 MB with it. |
+
+## Files in and out
+| Option | Verdict |
+|---|---|
+| `mke2fs -d` and `debugfs` on the host | Not tried. A hostile file system would be parsed by tools on every desktop, and unchanged inputs must come back with their links and nanoseconds, or they count as results. |
+| A tar file on a drive of its own, packed and unpacked at both ends | Chosen. The drive is among the state, so a checkpoint is good at any moment, even during the boot or the packing. |
+
+A guest that is cut short has packed nothing. Packing in `kill` would keep an owner waiting, so a second guest
+boots on the disk afterwards. The drive is 8 times the limit and the monitor counts its blocks: with a drive of the
+exact size the job would fail on a full disk, where a process job is held and can be released with more.
+
+## Flavours
+A record could have been bound at the first claim, which would let a queued job take any host. But every index of
+the queue and the hosts is keyed by the spec, and an array would be spread over flavours of very different speeds. So
+the broker binds the spec at admission, and `Offer.suits` does the rest. The cost is that a queued job ignores free
+hosts of other flavours. The machine type is QEMU's newest, so it changes with QEMU's version: that forbids moves that
+might work, since none across versions has been tried. KVM waits to be switched on, because it gives hostile code a large
+interface to the owner's kernel.
+
+## Images
+An image is a folder that is large, shared and read-only, which is also what a process job's own software is. So there
+is one mechanism, a second bundle on the spec. The pool's default is one administrator's upload with a mark on it, which
+jobs of any user may name.
+
+mmdebstrap builds it, because unpacking packages by hand skips their scripts, and those choose a BLAS and compile
+Python's library. The guest's init is not in the image: the host sends it at the first boot, so images do not age with
+Tidepool. It is Python and not shell, which costs a start-up under emulation but tells a signal from an exit code and can
+answer safe points.

@@ -1,0 +1,138 @@
+"""How the broker binds a VM to a flavour and an image, and what a job file may say of them."""
+
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from tests.broker_core.harness import OFFER, Pool, refused
+from tidepool.client.job_file import JobFile
+from tidepool.host.runtime.choice import Runtimes
+from tidepool.host.runtime.vm import qemu
+from tidepool.image.build import build_image
+from tidepool.model.errors import Code
+from tidepool.model.flavours import Flavour, Vms, choose_flavour
+from tidepool.model.job import Cause
+from tidepool.model.spec import Bundle, JobSpec
+from tidepool.model.views import RerunRequest, SubmitRequest
+
+OLD, NEW = (Flavour(f"pc-q35-{version}", "tcg", "Nehalem") for version in ("7.2", "10.0"))
+KVM = Flavour("pc-q35-7.2", "kvm", "EPYC")
+IMAGE, OTHER_IMAGE = Bundle("a" * 64, 100), Bundle("b" * 64, 200)
+
+
+def offering(*flavours):
+    return replace(OFFER, runtimes=("process", "vm"), flavours=flavours)
+
+
+def upload(pool, user, bundle):
+    number = pool.core.storage.open_inputs(user, bundle)
+    pool.core.storage.finish_inputs(user, bundle.digest, number)
+    return number
+
+
+@pytest.fixture
+def pool():
+    """With a default image that bob uploaded."""
+    pool = Pool()
+    pool.report("north", "north-a1", "north-b1", "north-c1", offer=offering(OLD))
+    pool.report("south", "south-a1", offer=offering(NEW))
+    upload(pool, "bob", IMAGE)
+    pool.core.storage.set_default_image("bob", IMAGE)
+    pool.flush()
+    return pool
+
+
+@pytest.mark.parametrize(
+    ("hosts", "chosen"), [({OLD: 10, KVM: 5}, KVM), ({OLD: 10, KVM: 4}, OLD), ({OLD: 2, NEW: 3}, NEW)]
+)
+def test_kvm_is_chosen_only_if_enough_hosts_could_resume_the_job(hosts, chosen):
+    assert choose_flavour(Counter(hosts)) == chosen
+
+
+def test_a_vm_is_bound_at_admission_and_then_suits_only_hosts_of_its_flavour(pool):
+    spec = pool.core.reports.spec("ada", pool.submit(runtime="vm", flavour=KVM))
+    assert (spec.flavour, spec.software) == (OLD, IMAGE)
+    suited = [offer.suits(spec) for offer in (offering(KVM, OLD), offering(NEW), OFFER)]
+    assert suited == [True, False, False]
+    assert pool.open("south", 5) == []
+    assert len(pool.open("north", 5)) == 1
+
+
+def test_a_repeated_submission_is_the_same_job_whatever_has_changed_since(pool):
+    request = SubmitRequest(JobSpec(("work",), runtime="vm"), "key")
+    first = pool.core.admission.submit("ada", request)
+    pool.report("north", "north-a1", "north-b1", "north-c1", offer=offering(NEW))
+    upload(pool, "bob", OTHER_IMAGE)
+    pool.core.storage.set_default_image("bob", OTHER_IMAGE)
+    assert pool.core.admission.submit("ada", request).id == first.id
+    different = replace(request, spec=replace(request.spec, software=OTHER_IMAGE))
+    refused(Code.CONFLICT, pool.core.admission.submit, "ada", different)
+
+
+def test_a_default_image_is_kept_while_it_is_the_default_or_any_job_has_it(pool):
+    pool.restart()
+    pool.wait(7200)
+    storage, job = pool.core.storage, pool.submit(runtime="vm")
+    number = storage.inputs_number("bob", IMAGE.digest)
+    upload(pool, "bob", OTHER_IMAGE)
+    storage.set_default_image("bob", OTHER_IMAGE)
+    pool.wait(7200)
+    assert not storage.inputs_dropped("bob", IMAGE.digest, number)
+    assert storage.used("ada") == 0
+    pool.core.control.cancel("ada", job)
+    pool.core.control.remove("ada", job)
+    assert storage.inputs_dropped("bob", IMAGE.digest, number)
+    assert storage.used("bob") == OTHER_IMAGE.size
+
+
+def test_a_rerun_keeps_its_image_after_the_default_has_changed(pool):
+    job = pool.running(runtime="vm")
+    pool.end(job, Cause.EXITED, 1)
+    upload(pool, "bob", OTHER_IMAGE)
+    pool.core.storage.set_default_image("bob", OTHER_IMAGE)
+    again = pool.core.admission.rerun("ada", job, RerunRequest()).id
+    assert pool.core.reports.spec("ada", again).software == IMAGE
+
+
+def test_only_the_default_image_may_be_another_users_and_hosts_read_only_what_the_job_names(pool):
+    upload(pool, "bob", OTHER_IMAGE)
+    refused(Code.INVALID, pool.submit, runtime="vm", software=OTHER_IMAGE)
+    refused(Code.INVALID, pool.submit, software=OTHER_IMAGE)
+    job = pool.running(runtime="vm")
+    assert pool.core.storage.inputs_for("north-b1", job, IMAGE.digest) == ("bob", IMAGE)
+    refused(Code.NOT_FOUND, pool.core.storage.inputs_for, "north-b1", job, OTHER_IMAGE.digest)
+
+
+def test_a_vm_is_refused_with_the_reason_if_it_could_not_run():
+    pool = Pool()
+    assert "no host has the runtime vm" in refused(Code.INVALID, pool.submit, runtime="vm")
+    pool.report("north", "north-a1", offer=offering(OLD))
+    assert "tidepool image build" in refused(Code.INVALID, pool.submit, runtime="vm")
+    assert "a VM's memory" in refused(Code.INVALID, pool.submit, runtime="vm", memory=64 << 20)
+
+
+def test_a_job_file_cannot_mix_up_images_and_software(tmp_path):
+    for job, cause in (
+        (JobFile(image=str(tmp_path)), "Only a VM"),
+        (JobFile(runtime="vm", software=str(tmp_path)), "takes no `software`"),
+        (JobFile(runtime="vm", image=str(tmp_path)), "is not a guest image"),
+    ):
+        assert cause in refused(Code.INVALID, job.software_folder)
+
+
+def test_a_build_that_cannot_work_changes_nothing(tmp_path, monkeypatch):
+    refused(Code.CONFLICT, build_image, tmp_path)
+    refused(Code.INVALID, build_image, tmp_path / "image", ["python3,--mode=root"])
+    monkeypatch.setenv("PATH", "")
+    assert "apt install mmdebstrap" in refused(Code.UNFIT_MACHINE, build_image, tmp_path / "image")
+    assert list(tmp_path.iterdir()) == []
+
+
+async def test_a_host_offers_vms_only_if_it_has_qemu_and_is_allowed(tmp_path, monkeypatch):
+    offer = await Runtimes(Vms.EMULATED).added_to(OFFER, tmp_path)
+    assert "vm" in offer.runtimes
+    assert [flavour.uses_kvm for flavour in offer.flavours] == [False]
+    assert await Runtimes(Vms.OFF).added_to(OFFER, tmp_path) == OFFER
+    monkeypatch.setattr(qemu, "PROGRAM", "no-such-qemu")
+    assert await Runtimes(Vms.EMULATED).added_to(OFFER, tmp_path) == OFFER
