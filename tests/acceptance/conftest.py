@@ -91,14 +91,14 @@ class World:
     def instances(self, job):
         return self.client.history(job).instances
 
-    def tell_to_finish(self, host):
+    def tell_to_finish(self, job, host):
         for scratch in self.node(host).glob("data/work/*/scratch/tmp"):
             with suppress(FileNotFoundError):
-                (scratch / "finish").touch()
+                (scratch / f"finish-{job}").touch()
 
     def finish(self, job):
         """Ends a recorder, checks that it shows one whole history, and returns its lines as words."""
-        self.status(job, lambda view: view.is_over or (view.host and self.tell_to_finish(view.host)))
+        self.status(job, lambda view: view.is_over or (view.host and self.tell_to_finish(job, view.host)))
         self.run("wait", job)
         self.run("fetch", job, self.folder / job)
         output = self.run("logs", job).stdout

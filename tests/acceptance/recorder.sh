@@ -12,10 +12,10 @@ say() {
 [ -e ballast ] || head -c "${BALLAST:-0}" /dev/urandom >ballast
 lines=$(cat record 2>/dev/null | wc -l)
 say start "$TIDEPOOL_CHECKPOINT"
-until [ -e /tmp/finish ]; do
+until [ -e "/tmp/finish-$TIDEPOOL_JOB" ]; do
     read -r noise </proc/sys/kernel/random/uuid
     say "$noise"
-    if [ -z "${ONE_SAFE_POINT:-}" ] || [ "$lines" = 2 ]; then
+    if [ -z "${ONE_SAFE_POINT:-}" ] || [ "$lines" = 2 ] || [ "$TIDEPOOL_EPOCH" != 1 ]; then
         printf x >&"$TIDEPOOL_FD"
         read -r _ <&"$TIDEPOOL_FD"
     fi

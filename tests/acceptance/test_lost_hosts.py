@@ -22,12 +22,12 @@ def rot(world, host, job):
 @pytest.mark.parametrize("exits", [False, True])
 def test_a_woken_instance_commits_nothing_and_is_stopped(up, exits):
     world = up(labs=4)
-    job = world.record()
+    job = world.record(ONE_SAFE_POINT=1) if exits else world.record()  # or a refused save ends it first
     stale = world.saved(job)
     world.local("pause", stale.host)
     successor = world.restored(job, stale)
     if exits:  # before any controller can tell it of the takeover
-        world.tell_to_finish(stale.host)
+        world.tell_to_finish(job, stale.host)
         world.local("pause", SITE)
         world.local("resume", stale.host)
         world.until(lambda: "stopped (exited)" in world.log(stale.host))

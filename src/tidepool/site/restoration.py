@@ -173,7 +173,9 @@ class Restoration:
     def _may_be_straggling(self, job: Job, lost: Host) -> bool:
         """After a long outage of the servers hosts try only now and then, so some come back late."""
         desk = self._desk
-        straggling = lost.since <= desk.settled_at and desk.now < desk.stragglers_until
+        doubted_at = desk.stragglers_until - desk.tuning.straggler_seconds
+        has_found_us = job.started_at is not None and job.started_at > doubted_at
+        straggling = not has_found_us and lost.since <= desk.settled_at and desk.now < desk.stragglers_until
         if straggling:
             desk.wake(job, desk.stragglers_until)
         return straggling
