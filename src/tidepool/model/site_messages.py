@@ -64,7 +64,10 @@ Action: TypeAlias = Save | Claim | SetHolders | Note | End | Hold | HandBack
 
 
 class Change(Message, frozen=True):
-    """Applied only to that version of the record. Always answered with a `JobNews` that has `answers` set."""
+    """Applied only to that version of the record. Answered with a `JobNews` that has `answers` set.
+
+    One for a removed job needs no answer: only a final job is removed, and its campus was sent that record.
+    """
 
     job: JobId
     version: int
