@@ -23,7 +23,7 @@ CAMPUS_SHARES = {"anchor": 1400, "beacon": 1000, "cove": 750, "dune": 500, "eddy
 LAB_SIZES = (24, 40, 60, 100)
 FEWEST_LABS = 3  # on a campus, so that every campus can save at home
 DOOMED_LAB = "anchor-big"
-RARE_LAB = "beacon-1"
+RARE_LAB = "anchor-1"
 DOOMED_HOSTS = 300  # or a fifth of its campus, if that is fewer
 FIRST_LAB_IP = 256  # counted from the pool's network, past its servers
 

@@ -15,6 +15,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from itertools import islice
 
 from drills.bench.crowd import DOOMED_LAB, Crowd, empty_fleet, labs_of
 from drills.bench.gauges import (
@@ -253,12 +254,13 @@ def main() -> None:
     parser.add_argument("--singles", type=int, default=0, help="of those, how many are not in arrays")
     parser.add_argument("--brokers", type=int, default=3)
     parser.add_argument("--imitators", type=int, default=os.cpu_count(), help="processes for the hosts")
+    parser.add_argument("--campuses", type=int, help="run only this many of the six, biggest first")
     options = parser.parse_args()
     if unknown := set(options.trials) - set(TRIALS):
         parser.error(f"there is no trial called {min(unknown)}")
     if options.queued % USERS or options.singles > options.queued:
         parser.error(f"--queued must be a multiple of {USERS}, and no less than --singles")
-    campuses = labs_of(options.hosts)
+    campuses = dict(islice(labs_of(options.hosts).items(), options.campuses))
     with local_pool(empty_fleet(campuses), options.brokers) as pool:
         crowd = Crowd(pool, campuses, options.imitators)
         with crowd.running():
