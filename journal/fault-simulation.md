@@ -1,0 +1,117 @@
+# Seeded faults against the product's own cores
+
+## The problem
+
+The promises rest on three cores that talk across links that break, and most of the ways to get that wrong need two or
+three faults within milliseconds of each other. A drill on real processes meets a few dozen faults in five minutes and cannot
+be repeated. So `drills/chaos/` runs `BrokerCore`, `ControllerCore` and `HostCore` in imitated shells on virtual time.
+
+```sh
+python -m drills.chaos --seeds 0-999 --jobs 8 --reached   # exits 1 if a seed fails; counts the rare events
+python -m drills.chaos --seeds 17 --trace                 # every fault, message and write of one seed
+```
+
+A seed draws a pool (one to three campuses, one to four labs each, tight disks, undialable and multi-slot hosts), a
+tuning, a workload and some of 31 kinds of fault. The faults run for 90 s. Two seeds in ten fail only servers, and one in ten
+brings back an old ledger. A seed replays exactly, but only against the same code: any change of policy changes every run.
+So each finding below has a scripted test in `tests/site/`, which was seen to fail with its fix taken out.
+
+## What is checked
+
+| When | Check |
+|---|---|
+| Each ledger write | Every holder really has a whole, synced copy, in two labs besides the runner. Committed output extends what was there, is the runner's, and equals what the checkpoint's instance had printed. Each grant descends from the saved checkpoint. A job is blamed only for its own failure, and given up only if no known host has a copy. Restores come before new jobs. |
+| Each act of a host | An epoch starts once, after its grant is durable, from the bytes that were captured. A trial shows nothing. No saved checkpoint is deleted, and no runner is stopped without the ledger's word. |
+| Each answer to a user | An acknowledged job is durable, a key gives one job, and a read lies between the ledger at the question and at the answer. |
+| With only servers failing | No executing job loses its epoch. |
+| After the faults | Held jobs' copies are repaired, running jobs save, nothing stalls for 130 s, and every job ends. No copy, candidate, booking or link share is left, and the pool falls quiet. |
+| After an old ledger | The broker halts if any node has a stamp that it lacks, and every job ends after a recovery. |
+
+## Choices
+
+- **The oracle reads disks and instances, not reports.** Each line that a job prints names its ticket, and a job's state is all
+  that it has printed. A splice or a wrong origin is then a plain comparison.
+- **The shells keep the real timings.** The backoffs, beats and probes are the agent's and the controller's own. Finding 7 exists only
+  because a host's backoff can outlast a controller's settling time.
+- **Faults strike around changes in flight.** With faults at random times, 8,000 seeds passed once findings 1 to 9 were fixed. Aiming
+  faults at the hosts of a change in flight, and adding tight disks, firewalls and late enrolments, found 11 to 15 within 3,000.
+- **Finishing is too weak a test of liveness.** The first version asked only that jobs end and nothing leak, and found 1 to 3. A job that never saves
+  ends all the same. So some jobs now linger until they have been seen to save, and stalls and wrong blame are failures too.
+
+## Findings
+
+None broke P1 to P4. Seeds are those of the code at the time.
+
+| | Seed | What happened | Fix |
+|---|---|---|---|
+| 1 | 257 | A slot booked for another campus's restore stayed booked for good if the job then came to this campus. | The booking lapses unless the job's attempt is on that host. |
+| 2 | 6 | A revoked host's holdings were kept, and looked through, for ever. | They are forgotten. |
+| 3 | 291 | Each failed probe of an undialable host was announced to every campus. | Only a change is. |
+| 4 | 95 | A stale instance's refused upload counted as its host's fault, and benched it. | It is a lost instance. |
+| 5 | many | An agent that was back within seconds of a power cut was told that it was a clone, and to delete its folder. | Only if the earlier run goes on beating. |
+| 6 | 1940 | A job was handed back while its candidate's host was silent. Nobody discarded the candidate, and on a full pool it kept its own job out for ever. | A host gives up a candidate whose job is in the queue. |
+| 7 | 1435 | After a long outage of the servers, a healthy host came back later than the settling time and had lost its job. | A runner that was silent while the controller settled has `straggler_seconds` before it is replaced for good. Its trial starts as before. |
+| 8 | 668 | A job was held as having lost every copy, while a holder that had been replaced during its absence still had one. | The record lists `former_holders` until the next save. |
+| 9 | 2991 | One campus's transfers kept another's uplink full, and a third's job was refused for ten minutes. | Room is kept for the guest that has been refused longest. |
+| 10 | scripted | A trial that could not start counted as ended, was promoted at once, and displaced a paused runner. | Such a trial is lost, and the job then waits out its runner without trials. |
+| 11 | 139 | After a recovery a controller went on choosing hosts that the ledger no longer knew. | It starts the campus afresh, and the hosts are taken back. |
+| 12 | 901 | A holder with less than a whole checkpoint free refused every delta. | An order carries the size that is expected. |
+| 13 | 2454 | Guests that followed on from each other jumped the campus's own queue for a link. | The queue is served first. |
+| 14 | 2583 | A job that had ended in time failed, because its paused agent heard the time limit before the exit. | A late alarm waits a moment. |
+| 15 | 99 | After a recovery a host was asked for ever for a copy that it had rightly deleted. | It answers with its holding. |
+| 16 | 25 | A job that waited for shared inputs was given its own host as their source, which crashed the controller. | What a host lacks is worked out again after the wait. |
+
+Five failures were the simulation's own. A candidate made during a shutdown was not marked as struck by it. A user's repeated
+request lowered a quota after the faults. Copies that had been set aside counted as copies. The imitated store had no limit, which
+also meant that a job with no room anywhere was expected to save. And the oracle missed a grant that shared one write with a hold.
+
+## The checks can fail
+
+`tests/chaos/mutants.py` takes out one safeguard at every layer that enforces it. The tests catch each with one scripted story.
+
+| Removed | Caught as | In random seeds, of 100 |
+|---|---|---|
+| The epoch check, on the host, the vault, the controller and the broker | P3 | 25, and 13 more that hang or crash |
+| The second lab, in the choice of holders and both checks | P1 | 53 |
+| The store's sync | P1 | 87 |
+| Verification | P2 | 1 |
+| Committing output with its checkpoint | Rule 2 | 87 |
+| Stopping the output at the safe point | Rule 2 | 68 |
+
+Verification is the weak one: a copy must rot and be restored from before the next save replaces it.
+
+## Runs
+
+With every fix in place, seeds 0 to 9,999 all passed: 465 hours of pool time, in under seven minutes on ten shared cores.
+The tests run seeds 0 to 19. How often the faults bit:
+
+| Event | Times | Seeds |
+|---|---|---|
+| A checkpoint was proposed for saving | 172,226 | 8,281 |
+| A write's outcome was unknown | 7,964 | 3,174 |
+| A deposed leader's write was refused | 6,675 | 2,618 |
+| A trial was claimed for a silent runner | 4,717 | 1,817 |
+| A job was stranded | 1,605 | 529 |
+| A rotten copy was found | 1,098 | 484 |
+| The broker halted on an old ledger | 769 | 769 |
+| A job lost every copy | 251 | 171 |
+| A candidate's copy failed verification | 208 | 136 |
+
+An earlier 600 seeds ran all but 12 of the statements in the controller's core and all but 20 in the host's. They reached few of the
+broker's refusals, because a correct controller does not provoke them; the broker's own tests do.
+
+## What it cannot see
+
+- The shells, the copy store, the vault's replicas, etcd and the sandbox are imitated. Rules 4 and 14, and rule 15 for ledger members,
+  are tested elsewhere. The syncs and the verification that the mutants remove are the imitated store's.
+- A copy that is destroyed after its host has vouched for it is excused, since nothing could know.
+- After an old ledger, only the halt, progress and the integrity of what is started are checked.
+- Pools have a few dozen hosts at most, and runs last minutes, so scrubbing, learnt timetables and the effects of scale are not reached.
+  Clones appear only in a scripted test. Real transfers share a link's rate; imitated ones each get what they were granted.
+- Where copies go beyond two labs (rule 3's "wherever the pool allows") is policy, and is checked only in a scripted test.
+
+## Left open
+
+- With three holders, a new third holder never gets its first copy if that takes longer than the interval, since each save cancels it.
+- A surplus copy of the saved checkpoint is never evicted. If copies fill every host that suits a job, the job waits.
+- A copy or a candidate on another campus whose last news was lost stays until the next resync, at most five minutes.
