@@ -44,8 +44,9 @@ def test_a_lone_broker_keeps_what_it_acknowledged_through_kills(brokers):
     pool.check_nothing_is_lost()
 
 
-def test_a_lone_broker_on_an_old_disk_halts_until_it_is_recovered(brokers):
-    pool = brokers(1, hosts=1)  # a controller is given stamps only for a campus that has hosts
+@pytest.mark.parametrize("hosts", [0, 1])
+def test_a_lone_broker_on_an_old_disk_halts_until_it_is_recovered(brokers, hosts):
+    pool = brokers(1, hosts)
     pool.submit(3)
     old = pool.photograph("broker1")
     pool.pool.kill("broker1")

@@ -1,12 +1,13 @@
 """A real broker, with the test in its controller's place."""
 
+import asyncio
 from contextlib import asynccontextmanager
 
 import pytest
 
 from tidepool.model.errors import TidepoolError
 from tidepool.model.host_messages import Beat
-from tidepool.model.site_messages import FromCampus, Roster, SiteHello, ToSite
+from tidepool.model.site_messages import FromCampus, Roster, SiteHello, ToSite, Witness
 from tidepool.net.channel import connect
 from tidepool.net.http import client_session
 from tidepool.net.identity import Role, tls_name
@@ -36,7 +37,21 @@ async def dial(pool, name=SITE):
 async def test_a_controller_gets_the_roster_and_beats_until_it_falls_silent(pool):
     async with dial(pool) as channel:
         channel.send(HELLO)
-        assert {type(message) async for message in channel} == {Roster, Beat}
+        assert {type(message) async for message in channel} == {Roster, Witness, Beat}
+
+
+async def test_a_controller_gets_the_stamp_of_a_write_that_concerns_no_campus(pool):
+    async with dial(pool) as channel:
+        channel.send(HELLO)
+        sequences = []
+        async for message in channel:
+            channel.send(Beat())
+            if isinstance(message, Witness):
+                sequences.append(message.stamp.sequence)
+                if len(sequences) == 3:
+                    break
+                await asyncio.to_thread(pool.submit, 1)
+    assert sequences[0] < sequences[1] < sequences[2]
 
 
 async def test_bad_messages_end_only_their_own_connection(pool):

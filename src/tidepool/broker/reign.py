@@ -12,6 +12,7 @@ from tidepool.broker.ledger.interface import WRITE_BYTES, WRITE_RECORDS, Term, T
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.host_messages import Tail
 from tidepool.model.ids import JobId, submission_of
+from tidepool.model.job import Stamp
 from tidepool.model.site_messages import ToSite
 from tidepool.net.channel import Channel
 
@@ -25,6 +26,7 @@ class Reign:
     def __init__(self, core: BrokerCore, term: Term) -> None:
         self.links: dict[LinkId, Channel[Any, ToSite]] = {}
         self.tails: dict[str, asyncio.Future[Tail]] = {}  # by the id of the question
+        self.stamp: Stamp | None = None  # of the latest durable write
         self.over = False
         self._core = core
         self._term = term
@@ -105,7 +107,7 @@ class Reign:
         if self._broken:
             return
         self._committing, self._uncommitted = self._uncommitted, []
-        groups = list(_grouped(self._core.drain()))
+        groups, stamp = list(_grouped(self._core.drain())), self._core.stamp()
         if self._committing and not groups:
             await self._term.confirm()
         for group in groups:
@@ -115,6 +117,7 @@ class Reign:
                 await self._term.confirm()
             for batch in group:
                 self._speak(batch)
+        self.stamp = stamp
         for waiter in self._committing:
             if not waiter.done():
                 waiter.set_result(None)

@@ -12,6 +12,7 @@ from tidepool.broker.reign import Reign
 from tidepool.broker.tasks import first_of
 from tidepool.model.errors import TidepoolError
 from tidepool.model.host_messages import Beat
+from tidepool.model.job import Stamp
 from tidepool.model.site_messages import (
     SITE_BEAT_SECONDS,
     SITE_SILENCE_SECONDS,
@@ -19,6 +20,7 @@ from tidepool.model.site_messages import (
     FromSite,
     SiteHello,
     ToSite,
+    Witness,
 )
 from tidepool.net.channel import LARGE_FRAME_BYTES, Channel, accept
 from tidepool.net.http import require_member
@@ -48,6 +50,7 @@ class _Link:
         self._channel = channel
         self._id: LinkId | None = None
         self._beats_unheard = 0
+        self._shown: Stamp | None = None
 
     async def run(self) -> None:
         try:
@@ -69,6 +72,7 @@ class _Link:
             case SiteHello() if self._id is None:
                 self._id = core.sites.connect(self._channel.peer.name, message)
                 self._reign.links[self._id] = self._channel
+                self._show_stamp()
                 log.info("Controller %s has connected", self._channel.peer.name)
             case FromCampus() if self._id is not None:
                 core.sites.receive(self._id, message)
@@ -82,7 +86,15 @@ class _Link:
             await asyncio.sleep(SITE_BEAT_SECONDS)
             self._beats_unheard += 1
             self._channel.send(Beat(SITE_BEAT_SECONDS))
+            self._show_stamp()
         self._channel.abort("it has gone silent")
+
+    def _show_stamp(self) -> None:
+        """Many writes, such as a queued job's, lead to no order that could carry their stamp (rule 15)."""
+        stamp = self._reign.stamp
+        if stamp and stamp != self._shown and self._id is not None and not self._reign.halted:
+            self._shown = stamp
+            self._channel.send(Witness(stamp))
 
 
 def _disconnect(link: LinkId, core: BrokerCore) -> None:

@@ -105,7 +105,7 @@ class Tell(Message, frozen=True):
 
 
 class Witness(Message, frozen=True):
-    """The stamp that a host has shown. It goes up before anything else that the host said."""
+    """Going up, the stamp that a host has shown, ahead of all else that it said. Going down, the latest."""
 
     stamp: Stamp
 
@@ -190,4 +190,4 @@ class Roster(Message, frozen=True):
 
 
 FromSite: TypeAlias = SiteHello | Beat | FromCampus
-ToSite: TypeAlias = Roster | Beat | ToCampus
+ToSite: TypeAlias = Roster | Beat | Witness | ToCampus

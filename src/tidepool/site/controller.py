@@ -12,7 +12,16 @@ from tidepool.model.fleet import HostState
 from tidepool.model.host_messages import IDLE_BEAT_SECONDS, Beat, FromHost, Hello, ToHost, TurnAway, Welcome
 from tidepool.model.ids import Address, CampusName, HostName, LabName
 from tidepool.model.job import Stamp
-from tidepool.model.site_messages import Assign, Directory, FromCampus, Roster, SiteHello, Stranger, ToCampus
+from tidepool.model.site_messages import (
+    Assign,
+    Directory,
+    FromCampus,
+    Roster,
+    SiteHello,
+    Stranger,
+    ToCampus,
+    Witness,
+)
 from tidepool.policy.liveness import CHECK_SECONDS, Liveness
 from tidepool.policy.tuning import Tuning
 from tidepool.site.campus import CampusCore
@@ -97,10 +106,13 @@ class ControllerCore:
         if self._orphaned_at is None:
             self._orphaned_at = now
 
-    def from_broker(self, message: Roster | ToCampus, now: float) -> None:
+    def from_broker(self, message: Roster | Witness | ToCampus, now: float) -> None:
         self._notice_lag(now)
         if isinstance(message, Roster):
             self._take_roster(message)
+            return
+        if isinstance(message, Witness):
+            self._witness(message.stamp)
             return
         name = message.campus
         if not any(

@@ -19,6 +19,7 @@ from tidepool.broker.core.settings import Clock, Settings
 from tidepool.broker.core.sites import Sites
 from tidepool.broker.core.storage import Storage
 from tidepool.broker.notary import Notary
+from tidepool.model.job import Stamp
 from tidepool.model.views import Role
 from tidepool.policy.fair_share import FairQueue
 
@@ -83,6 +84,10 @@ class BrokerCore:
 
     def require_running(self) -> None:
         self._outbox.require_running()
+
+    def stamp(self) -> Stamp:
+        """Of the write that makes durable all that has been decided so far."""
+        return self._outbox.stamp()
 
     def set_time(self, now: float, wall: float) -> None:
         self._clock.now = now
