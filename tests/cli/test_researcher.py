@@ -50,6 +50,17 @@ def test_a_sweep_is_summed_up_fetched_and_has_its_failures_run_again(run, tmp_pa
     assert run("logs", "-f", run("rerun", array).stdout.strip()).stdout == "1\n3\n"
 
 
+def test_a_link_among_one_jobs_results_does_not_lead_the_fetch_of_an_array_elsewhere(run, tmp_path):
+    (elsewhere := tmp_path / "elsewhere").mkdir()
+    array = run("submit", "--array", 1, "--", "touch", "made").stdout.strip()
+    linker = run("submit", "--", "ln", "-s", elsewhere, f"{array}.0").stdout.strip()
+    for job in (array, linker):
+        run("wait", job)
+    run("fetch", linker, "out")
+    assert "Remove the link" in run("fetch", array, "out", check=False).stderr
+    assert not any(elsewhere.iterdir())
+
+
 def test_live_output_is_marked_and_kept_apart_from_what_is_committed(run, pool):
     script = (
         f"echo saved; until [ -e $TIDEPOOL_DUE ]; do sleep .05; done; {SAFE_POINT}; echo risky; sleep 999"
