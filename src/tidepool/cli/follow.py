@@ -111,6 +111,9 @@ def fetch(job: str, directory: Path, overwrite: bool) -> None:
 def _fetch_each(
     client: Client, sizes: dict[str, int], directory: Path, overwrite: bool, progress: Progress
 ) -> int:
+    for job in sizes:
+        if (directory / job).is_symlink():  # an earlier job's result, perhaps
+            raise TidepoolError(Code.CONFLICT, f"Remove the link {directory / job}, which is in the way.")
     paths, done, total = 0, 0, sum(sizes.values())
     for job, fetched in ahead(lambda job: client.fetch(job, directory / job, overwrite=overwrite), sizes):
         paths, done = paths + len(fetched), done + sizes[job]
