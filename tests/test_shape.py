@@ -1,0 +1,89 @@
+"""The code has the shape that docs/architecture.md describes."""
+
+import ast
+import re
+from functools import cache
+from graphlib import TopologicalSorter
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).parents[1]
+SOURCE = ROOT / "src" / "tidepool"
+MODULES = {
+    ".".join(path.relative_to(SOURCE.parent).with_suffix("").parts).removesuffix(".__init__"): path
+    for path in sorted(SOURCE.rglob("*.py"))
+}
+
+CORES = ("model", "policy", "broker.core", "broker.replication.cold_start", "site.controller", "host.core")
+# A name with a dot allows only that part of its module.
+WITHOUT_IO = {
+    *("__future__", "bisect", "collections", "contextlib", "dataclasses", "enum", "fractions", "functools"),
+    *("heapq", "hmac", "itertools", "logging", "math", "operator", "re", "statistics", "typing", "zlib"),
+    *("datetime", "pathlib.PurePosixPath", "platform", "random.Random", "signal", "zoneinfo"),
+    *("blake3", "msgspec", "zstandard"),
+}
+
+
+@cache
+def imports_of(module):
+    """Dotted names, those imported inside functions included."""
+    names = set()
+    for node in ast.walk(ast.parse(MODULES[module].read_text())):
+        if isinstance(node, ast.Import):
+            names.update(alias.name for alias in node.names)
+        elif isinstance(node, ast.ImportFrom):
+            assert not node.level, f"{module} has a relative import"
+            names.update(f"{node.module}.{alias.name}" for alias in node.names)
+    return names
+
+
+def is_under(name, parent):
+    return f"{name}.".startswith(f"{parent}.")
+
+
+def ours_in(module):
+    ours = (name for name in imports_of(module) if is_under(name, "tidepool"))
+    return {name if name in MODULES else name.rpartition(".")[0] for name in ours}
+
+
+def package_of(module):
+    return module.split(".")[1]
+
+
+def rows_of_the_table():
+    section = (
+        (ROOT / "docs" / "architecture.md").read_text().partition("| Package of")[2].partition("\n\n")[0]
+    )
+    return [re.findall(r"`(\w+)(?:/|\.py)`", line.split("|")[1]) for line in section.splitlines()[2:]]
+
+
+@pytest.mark.parametrize("core", CORES)
+def test_a_core_imports_no_io_however_indirectly(core):
+    reached = [module for module in MODULES if is_under(module, f"tidepool.{core}")]
+    assert reached
+    for module in reached:
+        reached += sorted(ours_in(module) - set(reached))
+        allowed = ("tidepool", *WITHOUT_IO)
+        others = [name for name in imports_of(module) if not any(is_under(name, each) for each in allowed)]
+        assert not others, f"{module} imports {others}"
+
+
+def test_the_table_names_every_package_once():
+    named = [package for row in rows_of_the_table() for package in row]
+    assert sorted(named) == sorted({package_of(module) for module in MODULES if module != "tidepool"})
+
+
+def test_imports_run_down_the_table():
+    depths = {package: depth for depth, row in enumerate(rows_of_the_table()) for package in row}
+    wrong = [
+        f"{module} imports {other}"
+        for module in MODULES
+        for other in sorted(ours_in(module) - {"tidepool"})
+        if package_of(other) != package_of(module) and depths[package_of(other)] <= depths[package_of(module)]
+    ]
+    assert not wrong
+
+
+def test_no_modules_import_each_other_in_a_circle():
+    TopologicalSorter({module: ours_in(module) for module in MODULES}).prepare()
