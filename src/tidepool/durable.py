@@ -4,6 +4,8 @@ import os
 import tempfile
 from pathlib import Path
 
+from tidepool.model.formats import Format
+
 TEMPORARY_PREFIX = ".writing-"  # what a crash leaves behind; safe to delete at start-up
 
 
@@ -35,3 +37,13 @@ def write_file(path: Path, content: bytes, mode: int = 0o600) -> None:
         Path(temporary).unlink(missing_ok=True)
         raise
     sync_directory(path.parent)
+
+
+def open_versioned_directory(path: Path, kind: Format) -> None:
+    """Makes it if it is new. One of another version is refused, untouched."""
+    marker = path / "format"
+    if marker.exists():
+        kind.require(marker.read_text(errors="replace"))
+    else:
+        make_directory(path)
+        write_file(marker, b"%d\n" % kind.version)

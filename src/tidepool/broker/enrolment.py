@@ -5,14 +5,13 @@ from collections.abc import Callable, Mapping
 import msgspec
 from aiohttp import web
 
-from tidepool.broker.api.errors import json_response
 from tidepool.broker.core import BrokerCore
 from tidepool.broker.leadership import Leadership
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address
 from tidepool.model.views import Member, UserRequest
 from tidepool.net.addresses import checked_address
-from tidepool.net.http import require_member
+from tidepool.net.http import bearer_token, json_response, require_member
 from tidepool.net.identity import Identity, Role
 from tidepool.node.authority import checked_public_key, public_key_of
 from tidepool.node.create import certify, fingerprint
@@ -39,7 +38,7 @@ def enrolment_routes(
     keys = folder.pool_keys()
 
     async def enrol(request: web.Request) -> web.Response:
-        secret = request.headers.get("Authorization", "").removeprefix("Bearer ")
+        secret = bearer_token(request)
         asked = await _read_request(request)
 
         def admit(core: BrokerCore) -> tuple[Member, tuple[Address, ...]]:

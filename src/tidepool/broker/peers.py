@@ -10,14 +10,13 @@ import msgspec
 from aiohttp import web
 from msgspec import Struct
 
-from tidepool.broker.api.errors import json_response
 from tidepool.broker.replication.cold_start import Rest
 from tidepool.durable import write_file
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
 from tidepool.model.ids import Address
 from tidepool.net.addresses import checked_address
-from tidepool.net.http import require_member
+from tidepool.net.http import json_response, require_member
 from tidepool.net.identity import Role, tls_name
 from tidepool.node.folder import Folder
 

@@ -12,7 +12,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from tidepool.broker import peers, sites
-from tidepool.broker.api.errors import errors_as_json, json_response
+from tidepool.broker.api.errors import errors_as_json
 from tidepool.broker.api.mount import api_routes
 from tidepool.broker.core import BrokerCore, Settings
 from tidepool.broker.enrolment import enrolment_routes, seed_new_pool
@@ -33,7 +33,7 @@ from tidepool.broker.vault.service import Vault
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address
 from tidepool.net.addresses import split_address
-from tidepool.net.http import client_session, serve
+from tidepool.net.http import client_session, json_response, serve
 from tidepool.net.identity import Role
 from tidepool.net.tls import client_context, server_context
 from tidepool.node.folder import Folder

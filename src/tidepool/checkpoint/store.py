@@ -16,10 +16,11 @@ from tidepool.checkpoint.restore import restore
 from tidepool.checkpoint.room import Room, full_disk_as_no_room
 from tidepool.checkpoint.seal import Sealed, seal
 from tidepool.checkpoint.shelf import Shelf, Standing
-from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.errors import TidepoolError
 from tidepool.model.formats import Format
 from tidepool.model.ids import JOB_ID_PATTERN, JobId
 from tidepool.model.job import Checkpoint
+from tidepool.model.limits import check_job_id
 
 __all__ = ["Capture", "CopyStore", "Sealed"]
 
@@ -30,13 +31,8 @@ class CopyStore:
 
     def __init__(self, root: Path, limit: int) -> None:
         """Opens or makes the store, which takes at most `limit` bytes. What it finds is unverified."""
-        marker = root / "format"
-        if marker.exists():
-            Format.COPY_STORE.require(marker.read_text(errors="replace"))
-        else:
-            durable.make_directory(root)
-            root.chmod(0o700)
-            durable.write_file(marker, b"%d\n" % Format.COPY_STORE.version)
+        durable.open_versioned_directory(root, Format.COPY_STORE)
+        root.chmod(0o700)
         self._jobs_directory = root / "jobs"
         durable.make_directory(self._jobs_directory)
         for directory in (root, self._jobs_directory):  # a run that was killed may have left them unsynced
@@ -181,8 +177,7 @@ class CopyStore:
 
     def shelf(self, job: JobId) -> Shelf:
         """For `transfer`, like `existing_shelf` and `arrivals`."""
-        if not re.match(JOB_ID_PATTERN, job):
-            raise TidepoolError(Code.INVALID, f"{job[:40]!r} is not a job id.")
+        check_job_id(job)
         with self._lock:
             if job not in self._shelves:
                 self._shelves[job] = Shelf(job, self._jobs_directory / job, self._room)

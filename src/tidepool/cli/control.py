@@ -7,8 +7,9 @@ from typing import Any
 import click
 
 from tidepool.cli.options import DURATION, SIZE, complete_job, connect, json_option, user_option
-from tidepool.cli.text import counted, note, print_json
+from tidepool.cli.text import note, print_json
 from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.units import counted
 
 jobs_argument = click.argument("jobs", nargs=-1, required=True, metavar="JOB...", shell_complete=complete_job)
 

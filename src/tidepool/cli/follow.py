@@ -12,9 +12,10 @@ from tidepool.cli.ahead import ahead
 from tidepool.cli.describe import headline
 from tidepool.cli.options import DURATION, complete_job, connect, json_option
 from tidepool.cli.progress import progress_bar
-from tidepool.cli.text import counted, note, print_json
+from tidepool.cli.text import note, print_json
 from tidepool.client import Client, Code, JobState, JobView, Stream, TidepoolError
 from tidepool.client.client import Progress
+from tidepool.model.units import counted
 
 EXIT_TIMED_OUT = 124
 LIVE_SECONDS = 0.5

@@ -7,9 +7,9 @@ import msgspec
 
 from tidepool.cli.describe import tally
 from tidepool.cli.options import connect, json_option
-from tidepool.cli.text import counted, fields, print_json, table
+from tidepool.cli.text import fields, print_json, table
 from tidepool.model.fleet import HostInfo
-from tidepool.model.units import format_rate, format_size
+from tidepool.model.units import counted, format_rate, format_size
 from tidepool.model.views import CampusView, UserView
 
 UNDIALLABLE = "peers cannot dial it, so it holds no copies"

@@ -19,10 +19,6 @@ def note(message: str) -> None:
     click.echo(printable(message), err=True)
 
 
-def counted(count: int, noun: str) -> str:
-    return f"{count:,} {noun}{'' if count == 1 else 's'}"
-
-
 def fields(rows: Iterable[tuple[str, object]]) -> str:
     """One labelled line for each value that is not empty."""
     return "\n".join(f"{label:<10} {_cell(value)}" for label, value in rows if value not in (None, ""))

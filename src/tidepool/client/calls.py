@@ -1,6 +1,5 @@
 """Typed calls to the routes of `model.routes`."""
 
-import re
 from collections.abc import Iterable, Iterator
 from urllib.parse import urlencode
 
@@ -8,8 +7,8 @@ import msgspec
 
 from tidepool.client.transport import Transport
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.ids import JOB_ID_PATTERN, UserName
-from tidepool.model.limits import check_name
+from tidepool.model.ids import UserName
+from tidepool.model.limits import check_job_id, check_name
 from tidepool.model.routes import ACT_AS_HEADER, MAX_BATCH, MAX_BODY_BYTES, A, BatchRequest, Q, Route
 from tidepool.model.views import Request, SubmitRequest
 
@@ -71,8 +70,8 @@ def _encode(request: Request) -> bytes:
 
 
 def _path(template: str, subject: str) -> str:
-    if "{job}" in template and not re.match(JOB_ID_PATTERN, subject):
-        raise TidepoolError(Code.INVALID, f"{subject[:80]!r} is not a job id, such as 17 or 17.3.")
+    if "{job}" in template:
+        check_job_id(subject)
     if "{name}" in template:
         check_name("name", subject)
     return template.format(job=subject, name=subject)

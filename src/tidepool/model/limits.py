@@ -7,7 +7,7 @@ from pathlib import PurePosixPath
 import msgspec
 
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.ids import DIGEST_PATTERN, NAME_PATTERN
+from tidepool.model.ids import DIGEST_PATTERN, JOB_ID_PATTERN, NAME_PATTERN
 from tidepool.model.spec import VM, Bundle, JobSpec, Resources
 
 MAX_ARRAY = 1_000_000
@@ -85,6 +85,11 @@ def check_needs(needs: Resources, time_limit: float | None) -> None:
 def check_key(key: str) -> None:
     if not 0 < len(key) <= MAX_KEY_CHARACTERS or not key.isprintable():
         raise _invalid(f"A key must be 1 to {MAX_KEY_CHARACTERS} printable characters.")
+
+
+def check_job_id(job: str) -> None:
+    if not re.match(JOB_ID_PATTERN, job):
+        raise _invalid(f"{job[:80]!r} is not a job id, such as 17 or 17.3.")
 
 
 def check_name(what: str, name: str) -> None:

@@ -115,3 +115,7 @@ def _refusal(text: str, kind: str, *units: str) -> TidepoolError:
     examples = " or ".join(f'"{bare[1] if bare else 2}{unit}"' for unit in units)
     problem = "has no unit" if bare else f"is not a {kind}"
     return TidepoolError(Code.INVALID, f"{text[:60]!r} {problem}. Write a {kind} such as {examples}.")
+
+
+def counted(count: int, noun: str) -> str:
+    return f"{count:,} {noun}{'' if count == 1 else 's'}"

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import re
 import socket
 import ssl
 from collections.abc import AsyncIterator, Callable
@@ -9,6 +10,7 @@ from contextlib import asynccontextmanager
 from typing import Any
 
 import aiohttp
+import msgspec
 from aiohttp import web
 
 from tidepool.model.errors import Code, TidepoolError
@@ -20,6 +22,7 @@ from tidepool.net.identity import Identity, Role, identity_in
 CONNECT_SECONDS = 10.0
 READ_SECONDS = 60.0
 _SHUTDOWN_SECONDS = 0.2  # every request can be repeated, so little is gained by waiting for one
+_BEARER = re.compile(r"(?i:bearer) +([!-~]{1,200})")
 
 
 @asynccontextmanager
@@ -88,3 +91,14 @@ def require_member(request: web.BaseRequest, *roles: Role) -> Identity:
     if identity is None or identity.role not in roles:
         raise web.HTTPForbidden(text=f"Only a {' or '.join(roles)} of this pool may ask for this.")
     return identity
+
+
+def bearer_token(request: web.BaseRequest) -> str:
+    match = _BEARER.fullmatch(request.headers.get("Authorization", ""))
+    if not match:
+        raise TidepoolError(Code.UNAUTHENTICATED, "Send your token as `Authorization: Bearer TOKEN`.")
+    return match[1]
+
+
+def json_response(value: object, status: int = 200) -> web.Response:
+    return web.Response(body=msgspec.json.encode(value), status=status, content_type="application/json")

@@ -1,17 +1,13 @@
 """Every refusal leaves as JSON with a stable code."""
 
-import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.problem import HTTP_STATUS, Problem
+from tidepool.net.http import json_response
 
 _CODES = {404: Code.NOT_FOUND, 413: Code.TOO_LARGE}
-
-
-def json_response(value: object, status: int = 200) -> web.Response:
-    return web.Response(body=msgspec.json.encode(value), status=status, content_type="application/json")
 
 
 @web.middleware

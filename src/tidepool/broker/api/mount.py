@@ -6,14 +6,14 @@ from typing import Any
 from aiohttp import web
 
 from tidepool.broker.api.call import Call
-from tidepool.broker.api.errors import json_response
 from tidepool.broker.api.handlers import HANDLERS
 from tidepool.broker.api.openapi import describe_api
-from tidepool.broker.api.requests import acting_as, arguments_of, bearer_token, subject_of
+from tidepool.broker.api.requests import acting_as, arguments_of, subject_of
 from tidepool.broker.api.throttle import Throttle
 from tidepool.broker.leadership import Leadership
 from tidepool.broker.vault.service import Vault
 from tidepool.model.routes import ROUTES, Route
+from tidepool.net.http import bearer_token, json_response
 
 
 def api_routes(leadership: Leadership, vault: Vault) -> list[web.RouteDef]:

@@ -1,29 +1,15 @@
 """Reads an HTTP request into its route's types, or refuses it."""
 
 import asyncio
-import re
 
 import msgspec
 from aiohttp import web
 
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.ids import JOB_ID_PATTERN
-from tidepool.model.limits import check_name
+from tidepool.model.limits import check_job_id, check_name
 from tidepool.model.routes import ACT_AS_HEADER, MAX_BODY_BYTES, A, Q, Route
 
 BODY_SECONDS = 30.0
-
-_BEARER = re.compile(r"(?i:bearer) +([!-~]{1,200})")
-_JOB_ID = re.compile(JOB_ID_PATTERN)
-
-
-def bearer_token(request: web.Request) -> str:
-    match = _BEARER.fullmatch(request.headers.get("Authorization", ""))
-    if not match:
-        raise TidepoolError(
-            Code.UNAUTHENTICATED, "Send the token from your client file as `Authorization: Bearer TOKEN`."
-        )
-    return match[1]
 
 
 def acting_as(request: web.Request) -> str | None:
@@ -38,8 +24,8 @@ def subject_of(request: web.Request) -> str:
         check_name("name", name)
         return name
     job = request.match_info.get("job", "")
-    if job and not _JOB_ID.match(job):
-        raise TidepoolError(Code.INVALID, f"{job[:80]!r} is not a job id, such as 17 or 17.3.")
+    if job:
+        check_job_id(job)
     return job
 
 

@@ -7,13 +7,10 @@ from tidepool.broker.core.directory import Demand, Directory
 from tidepool.broker.core.dispatch import Dispatcher
 from tidepool.model.fleet import HostState
 from tidepool.model.ids import UserName
+from tidepool.model.units import counted
 from tidepool.policy.fair_share import FairQueue
 
 _OUT_OF_REACH = "on a campus with no site controller"
-
-
-def counted(number: int, noun: str) -> str:
-    return f"{number:,} {noun}{'' if number == 1 else 's'}"
 
 
 class Waits:

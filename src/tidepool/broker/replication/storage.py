@@ -23,7 +23,7 @@ from tidepool.broker.ledger.sqlite import SqliteLedger
 from tidepool.broker.replication.cluster import Cluster
 from tidepool.broker.replication.cold_start import Disk
 from tidepool.broker.replication.process import MemberStopped, make_credentials, running_etcd
-from tidepool.durable import make_directory, sync_directory, write_file
+from tidepool.durable import make_directory, open_versioned_directory, sync_directory, write_file
 from tidepool.model.formats import Format
 from tidepool.model.ids import Address
 from tidepool.net.http import client_session
@@ -48,12 +48,7 @@ class Storage:
         self.etcd = self.directory / "etcd"
         self._learner = self.etcd / "learner"
         self._salvaged = self.directory / "salvaged"
-        version = self.directory / "format"
-        if version.exists():
-            Format.LEDGER.require(version.read_text())
-        else:
-            make_directory(self.directory)
-            write_file(version, f"{Format.LEDGER.version}\n".encode())
+        open_versioned_directory(self.directory, Format.LEDGER)
 
     async def salvage(self, brokers: dict[Address, str]) -> Salvage | None:
         """The furthest ledger on this disk. `brokers` are the seats of one that was in SQLite."""

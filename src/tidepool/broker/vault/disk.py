@@ -25,12 +25,7 @@ SETTLED_SHELVES = 4096
 
 class Disk:
     def __init__(self, directory: Path, reserve: int | None = None) -> None:
-        marker = directory / "format"
-        if marker.exists():
-            Format.VAULT.require(marker.read_text(errors="replace"))
-        else:
-            durable.make_directory(directory)
-            durable.write_file(marker, f"{Format.VAULT.version}\n".encode())
+        durable.open_versioned_directory(directory, Format.VAULT)
         self._users = directory / "users"
         durable.make_directory(self._users)
         if reserve is None:

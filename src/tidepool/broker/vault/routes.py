@@ -5,7 +5,6 @@ import re
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, nullcontext
 
-import msgspec
 from aiohttp import web
 
 from tidepool.broker.vault.peers import CHAIN_HINTS, Listing
@@ -24,9 +23,10 @@ from tidepool.broker.vault.shelf import Section, Shelf
 from tidepool.files import wire
 from tidepool.files.blobs import MAX_BLOB_BYTES
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.ids import JOB_ID_PATTERN, JobId
+from tidepool.model.ids import JobId
 from tidepool.model.job import Head, Stream
-from tidepool.net.http import require_member
+from tidepool.model.limits import check_job_id
+from tidepool.net.http import bearer_token, json_response, require_member
 from tidepool.net.identity import Role
 
 LARGE_BODY_BYTES = 256 << 10  # smaller ones, such as most saves' output, never wait behind larger
@@ -35,7 +35,6 @@ DOWNLOADS = 128
 STALL_SECONDS = 15.0
 BODY_SECONDS = 300.0
 SEND_BYTES = 256 << 10
-MAX_TOKEN_CHARACTERS = 200
 
 _DIGEST = "{digest:[0-9a-f]{64}}"
 _BUNDLE = "{bundle:[0-9a-f]{64}}"
@@ -76,20 +75,20 @@ class _Public:
         self._downloads = asyncio.Semaphore(DOWNLOADS)
 
     async def offer_inputs(self, request: web.Request) -> web.Response:
-        token = _token(request)
+        token = bearer_token(request)
         await self._vault.authority.ask(Authenticate(token))
         async with self._upload(request) as blob:
-            return _json(await self._vault.offer_inputs(token, request.match_info["bundle"], blob))
+            return json_response(await self._vault.offer_inputs(token, request.match_info["bundle"], blob))
 
     async def put_inputs_part(self, request: web.Request) -> web.Response:
         bundle, digest = request.match_info["bundle"], request.match_info["digest"]
-        grant, brokers = await self._vault.authority.grant(WriteInputs(_token(request), bundle))
+        grant, brokers = await self._vault.authority.grant(WriteInputs(bearer_token(request), bundle))
         async with self._upload(request) as blob:
             await self._vault.put_part(grant.shelf, brokers, bundle, digest, blob)
-        return _json({})
+        return json_response({})
 
     async def get_results(self, request: web.Request) -> web.StreamResponse:
-        return await self._download(request, ReadResults(_token(request), _job(request)))
+        return await self._download(request, ReadResults(bearer_token(request), _job(request)))
 
     async def get_inputs(self, request: web.Request) -> web.StreamResponse:
         host, bundle = require_member(request, Role.HOST).name, request.query.get("bundle", "")
@@ -100,13 +99,13 @@ class _Public:
         stream, digest = Stream(request.match_info["stream"]), request.match_info["digest"]
         other = _number(request, "other")
         async with self._upload(request) as blob:
-            return _json(await self._vault.put_segment(grant, brokers, stream, digest, blob, other))
+            return json_response(await self._vault.put_segment(grant, brokers, stream, digest, blob, other))
 
     async def offer_results(self, request: web.Request) -> web.Response:
         grant, brokers = await self._for_runner(request)
         digest, output = request.match_info["digest"], _number(request, "output")
         async with self._upload(request) as blob:
-            return _json(await self._vault.offer_results(grant, brokers, digest, blob, output))
+            return json_response(await self._vault.offer_results(grant, brokers, digest, blob, output))
 
     async def put_results_part(self, request: web.Request) -> web.Response:
         grant, brokers = await self._for_runner(request)
@@ -114,7 +113,7 @@ class _Public:
         output = _number(request, "output")
         async with self._upload(request) as blob:
             await self._vault.put_results_part(grant, brokers, bundle, digest, blob, output)
-        return _json({})
+        return json_response({})
 
     async def _for_runner(self, request: web.Request) -> tuple[Grant, Brokers]:
         host = require_member(request, Role.HOST).name
@@ -160,29 +159,29 @@ class _Peer:
         await self._off_loop(
             self._disk.put, _shelf(request), request.match_info["digest"], await _body(request)
         )
-        return _json({})
+        return json_response({})
 
     async def ask(self, request: web.Request) -> web.Response:
         self._admit(request)
         question: Question = wire.parse(await _body(request), Question)  # type: ignore[arg-type]
-        return _json(await self._vault.authority.answer(question))
+        return json_response(await self._vault.authority.answer(question))
 
     async def vouch(self, request: web.Request) -> web.Response:
         listing = await self._listing(request)
-        return _json(await self._off_loop(lambda: [self._disk.vouch(*line) for line in listing]))
+        return json_response(await self._off_loop(lambda: [self._disk.vouch(*line) for line in listing]))
 
     async def compare(self, request: web.Request) -> web.Response:
         listing = await self._listing(request)
-        return _json(await self._off_loop(lambda: [self._disk.lacking(*line) for line in listing]))
+        return json_response(await self._off_loop(lambda: [self._disk.lacking(*line) for line in listing]))
 
     async def chain(self, request: web.Request) -> web.Response:
         self._admit(request)
         shelf, head, length = wire.parse(await _body(request), tuple[Shelf, Head, int])
-        return _json(await self._off_loop(self._disk.walk_back, shelf, head, length, CHAIN_HINTS))
+        return json_response(await self._off_loop(self._disk.walk_back, shelf, head, length, CHAIN_HINTS))
 
     async def run(self, request: web.Request) -> web.Response:
         self._admit(request)
-        return _json(self._vault.catch_up.run_id)
+        return json_response(self._vault.catch_up.run_id)
 
     async def _listing(self, request: web.Request) -> Listing:
         self._admit(request)
@@ -193,20 +192,8 @@ class _Peer:
             raise TidepoolError(Code.FORBIDDEN, "That broker is not a current one of this pool.")
 
 
-def _json(value: object) -> web.Response:
-    return web.Response(body=msgspec.json.encode(value), content_type="application/json")
-
-
-def _token(request: web.Request) -> str:
-    scheme, _, token = request.headers.get("Authorization", "").partition(" ")
-    if scheme.lower() != "bearer" or not token.isascii() or len(token) > MAX_TOKEN_CHARACTERS:
-        raise TidepoolError(Code.UNAUTHENTICATED, "Send your token as `Authorization: Bearer TOKEN`.")
-    return token
-
-
 def _job(request: web.Request) -> JobId:
-    if not re.match(JOB_ID_PATTERN, request.match_info["job"]):
-        raise TidepoolError(Code.INVALID, "A job's id looks like 17, or 17.3 in an array.")
+    check_job_id(request.match_info["job"])
     return request.match_info["job"]
 
 
