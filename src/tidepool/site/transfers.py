@@ -22,6 +22,7 @@ SHUN_SECONDS = {
 BREAKS_FORGIVEN = 2  # a broken transfer resumes, so the same pair is worth another try
 OVERDUE_SECONDS = 1.0
 REPEAT_SECONDS = 30.0
+FAILOVER_RETRY_SECONDS = 0.5  # an order is dropped until the other campus has found the new leader too
 KEPT_ROOM = ""  # stands among the guests' ids
 
 
@@ -205,7 +206,7 @@ class Transfers:
     def _nudge_at(self, shipment: Shipment, ordered_at: float) -> float:
         flow = shipment.flow
         if flow.fixed:
-            return ordered_at + RETRY_SECONDS
+            return ordered_at + (FAILOVER_RETRY_SECONDS if self._desk.unsettled else RETRY_SECONDS)
         throttled = flow.top_rate < min(link.budget for link in flow.links)
         return ordered_at + (OVERDUE_SECONDS if throttled else REPEAT_SECONDS)
 
