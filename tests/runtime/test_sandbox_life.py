@@ -385,3 +385,11 @@ async def test_a_failed_probe_names_the_apparmor_step_where_it_applies(tmp_path,
 async def test_a_probe_refuses_a_folder_that_jobs_could_read():
     with pytest.raises(TidepoolError, match="jobs can read"):
         await process.ProcessRuntime().probe(Path("/usr/local/tidepool"))
+
+
+async def test_a_job_starts_again_in_a_directory_deeper_than_a_path_can_name(start):
+    script = "import os\nfor _ in range(30): os.makedirs('d' * 200, exist_ok=True); os.chdir('d' * 200)"
+    first = await start(["python3", "-c", script])
+    assert (await first.finish()).exit_code == 0
+    second = await start(["python3", "-c", f"{script}\nopen('file', 'w')"], work=first.work)
+    assert await second.finish() == Outcome(Cause.EXITED, 0)

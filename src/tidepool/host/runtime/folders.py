@@ -2,8 +2,11 @@
 
 import os
 import stat
+import sys
 from collections.abc import Iterator
 from pathlib import Path
+
+from tidepool.checkpoint import tree
 
 
 def walk(root: Path) -> Iterator[tuple[str, os.stat_result]]:
@@ -22,7 +25,8 @@ def walk(root: Path) -> Iterator[tuple[str, os.stat_result]]:
 
 def hand_over(root: Path, user: int) -> None:
     """Gives a tree that no job is using to another user, with its modes unchanged."""
-    for path, status in walk(root):
-        os.chown(path, user, user, follow_symlinks=False)
+    for depth, parent, name, status in tree.walk(root, sys.maxsize):  # which reaches any depth
+        path, directory = (name, parent) if depth else (os.fsencode(root), None)
+        os.chown(path, user, user, dir_fd=directory, follow_symlinks=False)
         if status.st_mode & (stat.S_ISUID | stat.S_ISGID):  # chown clears these
-            os.chmod(path, stat.S_IMODE(status.st_mode))
+            os.chmod(path, stat.S_IMODE(status.st_mode), dir_fd=directory)
