@@ -135,17 +135,6 @@ def test_an_ordinary_user_saves_what_the_job_made_unreadable(runner, work):
     as_ordinary_user(scenario)
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give files away")
-def test_a_restore_can_belong_to_another_user(runner, work, tmp_path):
-    (work / "folder").mkdir()
-    (work / "folder/file").write_text("x")
-    (tmp_path / "outside").touch()
-    (work / "link").symlink_to(tmp_path / "outside")
-    runner.materialise(JOB, save(runner, work, 1), tmp_path / "out", (NOBODY, NOBODY))
-    assert {path.lstat().st_uid for path in [tmp_path / "out", *(tmp_path / "out").rglob("*")]} == {NOBODY}
-    assert (tmp_path / "outside").stat().st_uid == 0
-
-
 def test_a_tree_deeper_than_any_path_or_descriptor_limit(runner, work, tmp_path, monkeypatch):
     monkeypatch.chdir(work)
     for _ in range(3000):

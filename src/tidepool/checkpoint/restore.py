@@ -20,20 +20,19 @@ _THREADS = 2  # one hashes while the other writes; the kernel lets only one writ
 _CREATE = os.O_WRONLY | os.O_CREAT | os.O_EXCL | os.O_NOFOLLOW
 
 
-def restore(reader: Reader, directory: Path, owner: tuple[int, int] | None) -> None:
+def restore(reader: Reader, directory: Path) -> None:
     directory.mkdir(0o700, parents=True, exist_ok=True)
     if any(directory.iterdir()):
         raise TidepoolError(Code.CONFLICT, f"{directory} is not empty. Restore into a new directory.")
     with closing(Cursor(directory, stat.S_IRWXU)) as cursor:
-        _Builder(reader, cursor, owner).build(directory)
+        _Builder(reader, cursor).build(directory)
 
 
 class _Builder:
-    def __init__(self, reader: Reader, cursor: Cursor, owner: tuple[int, int] | None) -> None:
+    def __init__(self, reader: Reader, cursor: Cursor) -> None:
         self._reader = reader
         self._manifest = reader.manifest
         self._cursor = cursor
-        self._owner = owner
         self._next_row = 0
         self._ahead: dict[int, memoryview] = {}  # verified content of small files to come, by row
 
@@ -68,8 +67,6 @@ class _Builder:
     def _set_metadata(self, entry: Entry, descriptor: int) -> None:
         os.utime(descriptor, ns=(entry.mtime_ns, entry.mtime_ns))
         os.fchmod(descriptor, entry.mode)
-        if self._owner:
-            os.fchown(descriptor, *self._owner)
 
     def _make_special(self, parent: int, entry: Entry) -> None:
         if entry.kind is Kind.SYMLINK:
@@ -78,8 +75,6 @@ class _Builder:
             os.mkfifo(entry.name, 0o600, dir_fd=parent)
             os.chmod(entry.name, entry.mode, dir_fd=parent)
         os.utime(entry.name, ns=(entry.mtime_ns, entry.mtime_ns), dir_fd=parent, follow_symlinks=False)
-        if self._owner:
-            os.chown(entry.name, *self._owner, dir_fd=parent, follow_symlinks=False)
 
     def _make_file(self, parent: int, entry: Entry) -> None:
         first = self._next_row

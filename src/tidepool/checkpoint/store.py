@@ -140,17 +140,15 @@ class CopyStore:
             except FileNotFoundError:
                 raise NoCopy("The job was dropped while its capture was being sealed.") from None
 
-    def materialise(
-        self, job: JobId, checkpoint: Checkpoint, directory: Path, owner: tuple[int, int] | None = None
-    ) -> bytes:
+    def materialise(self, job: JobId, checkpoint: Checkpoint, directory: Path) -> bytes:
         """Writes a version into an empty or new directory, verifying it whole, and returns its `extra`.
 
-        `owner` is a uid and a gid. Raises `NoCopy`, `NoRoom`, or `BadCopy` once the copy has been set
-        aside. After any failure the directory is the caller's to remove, as `tree.remove_tree` can.
+        Raises `NoCopy`, `NoRoom`, or `BadCopy` once the copy has been set aside. After any failure the
+        directory is the caller's to remove, as `tree.remove_tree` can.
         """
         shelf = self.existing_shelf(job)
         with full_disk_as_no_room(), shelf.open(checkpoint) as reader, shelf.guarding(checkpoint):
-            restore(reader, directory, owner)
+            restore(reader, directory)
         shelf.credit(checkpoint)
         return reader.manifest.extra
 
