@@ -1,6 +1,6 @@
 """Puts unmodified programs in virtual machines through five host losses and a 40 s pause.
 
-    python -m drills.bench.vms [--image DIR] [--save-every 10] [--mib 96] [--steps 2500] [PROGRAM...]
+    python -m drills.bench.vms [--image DIR] [--save-every 10] [--mib 32] [--steps 2500] [PROGRAM...]
 
 Each runs twice in one local pool, with 2 GB of memory and 6 GB of disk: once undisturbed, and once with the
 faults. The output and results must be the same. It reports the pauses and deltas, and needs what
@@ -37,7 +37,7 @@ from tidepool.model.views import JobView
 MIB = 1 << 20
 FAULTS = ("kill", "kill", "kill", "pause", "kill", "kill")
 PAUSE_SECONDS = 40.0
-PLAIN_MEGABYTES = 330  # which with the guest's own comes to about half a gigabyte
+PLAIN_MEGABYTES = 380  # which with the guest's own comes to about half a gigabyte
 REFERENCE_CLASSES = ((150, 600), (600, 300), (2000, 30))  # the reference pool's: MB at most, and seconds
 _CAPTURED = r"Job {}: captured checkpoint (\d+) in a pause of [\d.]+ s: (\d+) bytes, delta (\d+)"
 
@@ -175,7 +175,7 @@ def main() -> None:
     parser.add_argument("programs", nargs="*", help="xz, python, or by default both")
     parser.add_argument("--image", type=Path, help="by default one is built")
     parser.add_argument("--save-every", type=float, default=10.0, help="seconds")
-    parser.add_argument("--mib", type=int, default=96, help="of text for xz; enough to outlast the faults")
+    parser.add_argument("--mib", type=int, default=32, help="of text for xz; enough to outlast the faults")
     parser.add_argument("--steps", type=int, default=2500, help="of 0.1 s for the script; likewise")
     options = parser.parse_args()
     if not {"xz", "python"}.issuperset(options.programs):

@@ -3,8 +3,10 @@
 It knows nothing of checkpoints. It tells the host how far it has come with lines on the status port.
 """
 
+import ctypes
 import json
 import os
+import re
 import socket
 import subprocess
 import threading
@@ -17,6 +19,9 @@ JOB_USER = 1000
 OFFERS = 3  # the job's descriptor for safe points
 RESTART_CODE = 85
 LOOK_SECONDS = 0.5
+STARVED_KIB = 8192
+STARVED_LOOKS = 10
+LOCK_WHAT_IS_TOUCHED = 7  # MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT
 FORMAT = ("-q", "-m0", "-Jsize=16", "-O^resize_inode,sparse_super2", "-Elazy_itable_init,lazy_journal_init")
 
 
@@ -92,6 +97,12 @@ def ran_out_of_memory() -> bool:
     return "\noom_kill 0\n" not in Path("/proc/vmstat").read_text()
 
 
+def is_starved() -> bool:
+    """The kernel kills nothing while it can drop a program's code and reread it, perhaps for ever."""
+    available = re.search(r"MemAvailable: +(\d+)", Path("/proc/meminfo").read_text())
+    return available is not None and int(available[1]) < STARVED_KIB
+
+
 def run_job(order: "dict[str, Any]", stdout: int, stderr: int) -> "list[object]":
     """How it ended, as a kind and its particulars."""
     try:
@@ -111,16 +122,18 @@ def run_job(order: "dict[str, Any]", stdout: int, stderr: int) -> "list[object]"
         return ["cannot_start", f"cannot run {order['command'][0]!r}: {error.strerror}"]
     code = wait_for(job.pid)
     subprocess.run(["/bin/sh", "-c", "kill -KILL -1 2>/dev/null"], user=JOB_USER, check=False)
-    return ["out_of_memory"] if ran_out_of_memory() else ["exited", code]
+    return ["out_of_memory"] if code is None or ran_out_of_memory() else ["exited", code]
 
 
 def wait_for(job: int) -> "int | None":
-    """Also collects orphans. None as soon as the kernel has killed anything for want of memory."""
-    while not ran_out_of_memory():
+    """Also collects orphans. None as soon as memory has run out."""
+    starved_looks = 0
+    while starved_looks < STARVED_LOOKS and not ran_out_of_memory():
         pid, status = os.waitpid(-1, os.WNOHANG)
         if pid == job:
             return os.waitstatus_to_exitcode(status)
         if pid == 0:
+            starved_looks = starved_looks + 1 if is_starved() else 0
             time.sleep(LOOK_SECONDS)
     return None
 
@@ -132,6 +145,7 @@ def live(status: int) -> "list[object]":
     furnish()
     unpack_inputs()
     answer_offers()
+    ctypes.CDLL(None).mlockall(LOCK_WHAT_IS_TOUCHED)  # so that we can still act when memory runs out
     (stdout, first), (stderr, second) = carry("stdout"), carry("stderr")
     report(status, ["started"])
     while (ending := run_job(order, stdout, stderr)) == ["exited", RESTART_CODE]:

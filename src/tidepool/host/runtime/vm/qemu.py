@@ -18,8 +18,11 @@ EMULATED_CPU = "Nehalem"  # the oldest that today's binary packages for Python a
 # With AVX2, and one for each maker, because a running guest cannot move between them.
 KVM_CPUS = {"GenuineIntel": "Haswell-noTSX", "AuthenticAMD": "EPYC"}
 
-# A paused or starved guest must not take its clock for broken, and a panic must end QEMU.
-_KERNEL_OPTIONS = "console=ttyS0 quiet panic=-1 oops=panic no_timer_check nosoftlockup"
+_KERNEL_OPTIONS = (
+    "console=ttyS0 quiet panic=-1 oops=panic "  # a panic ends QEMU
+    "no_timer_check nosoftlockup "  # a paused or starved guest must not take its clock for broken
+    "transparent_hugepage=madvise sysctl.vm.compaction_proactiveness=0"  # pages that move would be sent again
+)
 _BARE = (
     *("-nodefaults", "-no-user-config", "-nic", "none", "-display", "none", "-no-reboot", "-S"),
     *("-sandbox", "on,obsolete=deny,elevateprivileges=deny,spawn=deny,resourcecontrol=deny"),

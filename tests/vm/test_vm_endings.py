@@ -1,0 +1,198 @@
+"""Every way for a guest to end, and restores under a flood of output. Each boots a guest, so CI skips them:
+
+tidepool image build /tmp/image && TIDEPOOL_TEST_IMAGE=/tmp/image pytest tests/vm
+"""
+
+import asyncio
+import os
+import shutil
+import signal
+import subprocess
+from contextlib import asynccontextmanager
+from itertools import count
+from pathlib import Path
+
+import pytest
+
+from tidepool import process_tree
+from tidepool.host.runtime.interface import Launch, SafePoint
+from tidepool.host.runtime.vm.runtime import VmRuntime
+from tidepool.image.layout import KERNEL, ROOT
+from tidepool.model.job import Cause, Outcome
+from tidepool.model.spec import JobSpec
+
+IMAGE = os.environ.get("TIDEPOOL_TEST_IMAGE")
+MIB = 1 << 20
+RUNTIME = VmRuntime()
+
+pytestmark = pytest.mark.skipif(not IMAGE, reason="TIDEPOOL_TEST_IMAGE names no image")
+
+
+@pytest.fixture
+async def prepare(tmp_path):
+    """Gives the launch of a new job, or with `state` of one that resumes from a copy of that."""
+    (flavour,) = await RUNTIME.flavours(tmp_path)
+    numbers = count()
+
+    async def prepare(command, lay=lambda folder: None, state=None, image=IMAGE, **options):
+        words = ("sh", "-c", command) if isinstance(command, str) else command
+        spec = JobSpec(words, runtime="vm", flavour=flavour, memory=256 * MIB, **options)
+        folder = tmp_path / f"job{next(numbers)}"
+        folder.mkdir(0o700)
+        paths = [folder / name for name in ("state", "scratch", "stdout", "stderr")]
+        if state:
+            subprocess.run(["cp", "-a", "--sparse=always", state, paths[0]], check=True)
+        else:
+            paths[0].mkdir()
+            await RUNTIME.lay_inputs(spec, paths[0], lambda into: asyncio.to_thread(lay, into))
+        return Launch("1.4", 4, 1, 0, spec, spec.needs, *paths, software=Path(image))
+
+    return prepare
+
+
+@asynccontextmanager
+async def running(launch):
+    sandbox = await RUNTIME.start(launch)
+    try:
+        yield sandbox
+    finally:
+        await sandbox.kill()
+
+
+async def finish(launch):
+    async with running(launch) as sandbox:
+        return await sandbox.next_event()
+
+
+async def wait_for_output(launch):
+    while not (launch.stdout.exists() and launch.stdout.stat().st_size):
+        await asyncio.sleep(0.05)
+
+
+def facts(folder):
+    return {
+        path.relative_to(folder): (
+            (status := path.lstat()).st_mode,
+            status.st_mtime_ns,
+            status.st_nlink if path.is_file() else 0,
+            path.read_bytes() if path.is_file() else None,
+        )
+        for path in folder.rglob("*")
+    }
+
+
+async def test_inputs_come_back_exactly_as_they_went_in(prepare, tmp_path):
+    def lay(folder):
+        (folder / "a folder/é").mkdir(parents=True)
+        (folder / "a folder/file\n").write_text("text")
+        (folder / "link").symlink_to("a folder")
+        os.link(folder / "a folder/file\n", folder / "twin")
+        with (folder / "sparse").open("wb") as file:
+            file.truncate(8 * MIB)
+        (folder / "a folder").chmod(0o555)
+        given.update(facts(folder))
+
+    given = {}
+    launch = await prepare("true", lay)
+    assert await finish(launch) == Outcome(Cause.EXITED, 0)
+    async with RUNTIME.job_files(launch) as files:
+        assert facts(files) == given
+
+
+async def test_a_job_written_for_the_process_runtime_runs_unchanged(prepare):
+    script = """
+        [ -e once ] || { touch once; echo first; sleep 1000 & exit 85; }
+        printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD
+        python3 -c 'from tidepool import guest; guest.safe_point(); print(guest.due())'
+        echo $TIDEPOOL_JOB $TIDEPOOL_TASK $SEED $(id -un) $(pwd) $(nproc) $(ls /sys/class/net)
+        echo complaint >/dev/stderr
+        kill -SEGV $$
+    """
+    launch = await prepare(script, env={"SEED": "7"}, cores=2)
+    assert await finish(launch) == Outcome(Cause.EXITED, 139, "crashed with SIGSEGV")
+    assert launch.stdout.read_text() == "first\nFalse\n1.4 4 7 job /work 2 lo\n"
+    assert launch.stderr.read_text() == "complaint\n"
+
+
+async def test_a_missing_command_cannot_start(prepare):
+    outcome = await finish(await prepare(("no-such-program",)))
+    assert outcome == Outcome(
+        Cause.CANNOT_START, 127, "cannot run 'no-such-program': No such file or directory"
+    )
+
+
+async def test_running_out_of_memory_ends_the_job_even_if_only_a_child_died(prepare):
+    launch = await prepare("touch made; tail /dev/zero; exit 0")
+    assert await finish(launch) == Outcome(Cause.EXITED, 137, "the guest ran out of its 256 MB of memory")
+    async with RUNTIME.job_files(launch) as files:
+        assert os.listdir(files) == ["made"]
+
+
+async def test_files_larger_than_memory_are_no_lack_of_memory(prepare):
+    launch = await prepare("head -c 600M /dev/zero >large; cat large large | wc -c; rm large")
+    assert await finish(launch) == Outcome(Cause.EXITED, 0)
+    assert int(launch.stdout.read_text()) == 1200 * MIB
+
+
+async def test_memory_that_the_guest_frees_leaves_its_state(prepare):
+    launch = await prepare(
+        "head -c 120M /dev/urandom >/dev/shm/x; echo full; sleep 2; rm /dev/shm/x; sleep 60"
+    )
+    async with running(launch):
+        await wait_for_output(launch)
+        memory = launch.directory / "memory"
+        full = memory.stat().st_blocks * 512
+        async with asyncio.timeout(120):
+            while memory.stat().st_blocks * 512 > full - 60 * MIB:
+                await asyncio.sleep(0.1)
+
+
+async def test_passing_the_disk_limit_is_named(prepare):
+    outcome = await finish(await prepare("yes >large", disk=100 * MIB))
+    assert outcome.cause is Cause.DISK_LIMIT
+    assert "over its limit of 100 MB" in outcome.detail
+
+
+@pytest.mark.parametrize(
+    ("damaged", "cause", "words"),
+    [(ROOT, Cause.EXITED, "the guest panicked: "), (KERNEL, Cause.CANNOT_START, "QEMU failed: ")],
+)
+async def test_a_broken_image_ends_the_job_with_the_reason(prepare, tmp_path, damaged, cause, words):
+    image = shutil.copytree(IMAGE, tmp_path / "image")
+    (image / damaged).write_bytes(bytes(4096))
+    launch = await prepare("true", image=image)
+    outcome = await finish(launch)
+    assert outcome.cause is cause and outcome.exit_code and outcome.detail.startswith(words)
+    async with RUNTIME.job_files(launch) as files:
+        assert os.listdir(files) == []
+
+
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGTERM])
+async def test_a_killed_guest_is_no_success_and_its_files_are_salvaged(prepare, number):
+    launch = await prepare("echo kept >made; sync; echo ready; sleep 1000")
+    async with running(launch) as sandbox:
+        await wait_for_output(launch)
+        ours = process_tree.tree(os.getpid())
+        (qemu,) = (pid for pid in ours if Path(f"/proc/{pid}/comm").read_text().startswith("qemu"))
+        os.kill(qemu, number)
+        assert (await sandbox.next_event()).cause is Cause.KILLED
+    async with RUNTIME.job_files(launch) as files:
+        assert (files / "made").read_text() == "kept\n"
+    assert launch.stdout.read_text() == "ready\n"
+
+
+async def test_no_byte_is_lost_or_repeated_over_twenty_restores_in_a_flood(prepare):
+    launch, output = await prepare("seq 1000000000"), b""
+    for _ in range(20):
+        async with running(launch) as sandbox:
+            await wait_for_output(launch)
+            sandbox.set_due(True)
+            assert await sandbox.next_event() == SafePoint()
+            positions = await sandbox.freeze()
+            successor = await prepare("seq 1000000000", state=launch.directory)
+            assert await sandbox.stayed_frozen()
+        output += launch.stdout.read_bytes()[: positions.stdout]
+        shutil.rmtree(launch.directory)
+        launch = successor
+    lines = output.split(b"\n")[:-1]
+    assert len(lines) > 20 and lines == [b"%d" % number for number in range(1, len(lines) + 1)]
