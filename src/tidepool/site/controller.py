@@ -30,6 +30,7 @@ from tidepool.site.fleet import Host
 Connection: TypeAlias = Hashable  # whatever the shell uses to tell connections apart
 
 ORPHAN_SECONDS = 10.0  # without a broker for this long, another controller may have been given our campuses
+CROWD_HOSTS = 20  # connecting between two checks; a healthy host may be waiting behind so many handshakes
 CLONE = (
     "Another running agent has this host's name and key. If this machine was cloned from an image, "
     "delete its node folder and run `tidepool host join` with a new name."
@@ -87,6 +88,7 @@ class ControllerCore:
         self._appointed: dict[CampusName, tuple[int, Stamp]] = {}  # kept while there is no broker
         self._sessions: dict[HostName, Session] = {}
         self._open: dict[Connection, Session] = {}
+        self._callers: set[HostName] = set()  # since the last check
         self._liveness = Liveness(now)
         self._stamp: Stamp | None = None
         self._orphaned_at: float | None = now
@@ -149,6 +151,7 @@ class ControllerCore:
     ) -> None:
         """`name`, `campus` and `lab` come from its certificate. `address` is where peers would dial it."""
         self._notice_lag(now)
+        self._callers.add(name)
         core = self._campuses.get(campus)
         host = core.host(name) if core else None
         self._witness(hello.stamp)
@@ -222,6 +225,9 @@ class ControllerCore:
     def _check(self, now: float) -> None:
         self._check_at = now + CHECK_SECONDS
         self._notice_lag(now)
+        if len(self._callers) >= CROWD_HOSTS:
+            self._doubt(now)
+        self._callers.clear()
         if self._orphaned_at is not None:
             self._doubt(now)
             if now > self._orphaned_at + ORPHAN_SECONDS:

@@ -4,6 +4,9 @@ import asyncio
 import logging
 import random
 import time
+from collections import deque
+from collections.abc import Callable
+from functools import partial
 from typing import Any, assert_never
 
 import aiohttp
@@ -20,10 +23,11 @@ from tidepool.model.site_messages import (
     Roster,
     ToSite,
 )
-from tidepool.net.addresses import join_address, split_address
+from tidepool.net.addresses import join_address
 from tidepool.net.channel import SMALL_FRAME_BYTES, Channel, accept, connect
 from tidepool.net.http import client_session, require_member, serve
 from tidepool.net.identity import Role, tls_name
+from tidepool.net.knock import knock
 from tidepool.net.tls import client_context, server_context
 from tidepool.node.folder import Folder
 from tidepool.node.servers import ask_for_servers
@@ -37,7 +41,8 @@ PROBE_SECONDS = 3.0
 REPROBE_SECONDS = 30.0
 REDIAL_SECONDS = 0.2
 ASK_SECONDS = 1.0
-MESSAGES_BEFORE_YIELD = 64
+REPORTS_A_TURN = 100  # of the loop, so that a wave of work delays no beat
+REPORTS_AHEAD = 64  # that one host may have waiting
 
 log = logging.getLogger(__name__)
 
@@ -54,7 +59,7 @@ async def run(folder: Folder) -> None:
 
 class Controller:
     def __init__(self, folder: Folder, session: aiohttp.ClientSession, tasks: asyncio.TaskGroup) -> None:
-        self._source = (folder.source_ip, 0) if folder.source_ip else None
+        self._source_ip = folder.source_ip
         self._session = session
         self._tasks = tasks
         self._core = ControllerCore(folder.address, Tuning(), random.Random(), time.monotonic())
@@ -64,6 +69,7 @@ class Controller:
         self._leaderless = asyncio.Event()
         self._leaderless.set()
         self._stirred = asyncio.Event()
+        self._backlog: deque[Callable[[float], object]] = deque()  # in order of arrival; each takes the time
         self._bug: Exception | None = None
 
     async def act(self) -> None:
@@ -74,6 +80,8 @@ class Controller:
         loop = asyncio.get_running_loop()
         while self._bug is None:
             self._stirred.clear()
+            for _ in range(min(len(self._backlog), REPORTS_A_TURN)):
+                self._backlog.popleft()(time.monotonic())
             for effect in self._core.drain(time.monotonic(), time.time()):
                 match effect:
                     case ToConnection(channel, message):
@@ -88,6 +96,9 @@ class Controller:
                         self._tasks.create_task(self._probe(effect))
                     case _:
                         assert_never(effect)
+            if self._backlog:
+                await asyncio.sleep(0)
+                continue
             timer = loop.call_later(max(0.001, self._core.next_wake - time.monotonic()), self._stirred.set)
             await self._stirred.wait()
             timer.cancel()
@@ -103,44 +114,55 @@ class Controller:
             except Exception as bug:  # aiohttp would only log it, and leave the core half changed
                 self._bug = bug
             finally:
-                self._core.host_disconnected(channel, time.monotonic())
-                self._stirred.set()
+                self._defer(partial(self._core.host_disconnected, channel))
         return channel.response
 
     async def _listen_to_host(self, channel: Channel[FromHost, ToHost]) -> None:
         peer, loop = channel.peer, asyncio.get_running_loop()
-        greeted = False
+        greeted, reports = False, 0
         async with asyncio.timeout(HELLO_SECONDS) as deadline:
             renew_at = 0.0
             while batch := await channel.receive_batch():
                 for count, message in enumerate(batch, 1):
-                    if greeted:
+                    if greeted and isinstance(message, Beat):  # answered with others, at the next drain
                         self._core.from_host(channel, message, time.monotonic())
+                    elif greeted:
+                        self._defer(partial(self._core.from_host, channel, message))
+                        reports += 1
                     elif isinstance(message, Hello) and 0 < message.port < 1 << 16:
                         greeted = True
                         address = join_address(channel.peer_ip, message.port)
                         self._core.host_connected(
                             channel, peer.name, peer.campus, address, message, time.monotonic(), peer.lab
                         )
+                        self._stirred.set()
                     else:
                         channel.close("the first message must be a hello with a port")
                         return
-                    if count % MESSAGES_BEFORE_YIELD == 0:
-                        await asyncio.sleep(0)
-                if len(batch) > 1 or not isinstance(batch[0], Beat):  # beats wait, to be answered together
-                    self._stirred.set()
+                    if reports == REPORTS_AHEAD or count % REPORTS_AHEAD == 0:
+                        reports = 0
+                        await self._catch_up()
                 if loop.time() > renew_at:
                     renew_at = loop.time() + ABANDON_SECONDS / 2
                     deadline.reschedule(loop.time() + ABANDON_SECONDS)
+
+    def _defer(self, event: Callable[[float], object]) -> None:
+        self._backlog.append(event)
+        self._stirred.set()
+
+    async def _catch_up(self) -> None:
+        reached = asyncio.Event()
+        self._defer(lambda _: reached.set())
+        await reached.wait()
 
     async def _probe(self, probe: Probe) -> None:
         assert isinstance(probe.connection, Channel)
         while True:
             was_open = not probe.connection.closed
-            failure = await self._knock(probe.address)
+            failure = await knock(probe.address, self._source_ip, PROBE_SECONDS)
             if failure is None and not was_open:  # a killed process closes its sockets one by one
                 await asyncio.sleep(0.02)
-                failure = await self._knock(probe.address)
+                failure = await knock(probe.address, self._source_ip, PROBE_SECONDS)
             refused = isinstance(failure, ConnectionRefusedError) and not was_open
             self._core.probed(probe, accepted=failure is None, refused=refused, now=time.monotonic())
             self._stirred.set()
@@ -149,17 +171,6 @@ class Controller:
             await asyncio.sleep(REPROBE_SECONDS)
             if probe.connection.closed:
                 return
-
-    async def _knock(self, address: Address) -> OSError | None:
-        try:
-            async with asyncio.timeout(PROBE_SECONDS):
-                transport, _ = await asyncio.get_running_loop().create_connection(
-                    asyncio.Protocol, *split_address(address), local_addr=self._source
-                )
-        except OSError as error:
-            return error
-        transport.close()
-        return None
 
     async def _beat(self) -> None:
         while True:
