@@ -15,6 +15,8 @@ LEAST_SHARE = 0.2  # of the rate that it could use, for a transfer to start or b
 TRICKLE_SHARE = 0.02  # what a transfer keeps when it makes way, so that neither end thinks it stalled
 BRIEF_SECONDS = 0.1  # a small transfer takes about this long at any rate, so it is granted no more
 OVERTAKING_RATIO = 5  # a transfer makes way for one that is this much smaller
+OVERDUE_FACTOR = 8  # times as long as it would take alone; then others make way for it, so none starves
+OVERDUE_FLOOR_SECONDS = 10.0
 LEAST_RATE = 1 << 20
 
 Cargo = TypeVar("Cargo")
@@ -28,7 +30,18 @@ class Worth(IntEnum):
 
 
 class Flow(Generic[Cargo]):
-    __slots__ = ("cargo", "closed", "fixed", "links", "rank", "rate", "size", "top_rate")
+    __slots__ = (
+        "cargo",
+        "closed",
+        "fixed",
+        "links",
+        "overdue",
+        "overdue_at",
+        "rank",
+        "rate",
+        "size",
+        "top_rate",
+    )
 
     def __init__(self, cargo: Cargo, links: list[Link], size: int, worth: Worth, since: float) -> None:
         self.cargo = cargo
@@ -39,13 +52,17 @@ class Flow(Generic[Cargo]):
         # Small ones go first, which saves the most work for each byte, but age wins in the end.
         self.rank = (worth, since + 2 * size / line_rate)
         self.fixed = False  # its rate was agreed with another controller, and cannot change
+        self.overdue_at = since + OVERDUE_FLOOR_SECONDS + OVERDUE_FACTOR * size / line_rate
+        self.overdue = False
         self.rate = 0
         self.closed = False
 
     def yields_to(self, other: "Flow[Cargo]") -> bool:
         if self.fixed or self.rank[0] is Worth.RESTORE:
             return False
-        return other.rank[0] is Worth.RESTORE or other.size * OVERTAKING_RATIO < self.size
+        if other.rank[0] is Worth.RESTORE or (other.overdue and not self.overdue):
+            return True
+        return other.size * OVERTAKING_RATIO < self.size
 
 
 class Rationing(Generic[Cargo]):
@@ -92,6 +109,17 @@ class Rationing(Generic[Cargo]):
         flow.top_rate = min(link.budget for link in flow.links)
         self._speed_up(flow)
 
+    def hasten(self, flow: Flow[Cargo]) -> None:
+        flow.overdue = True
+        if not flow.rate:
+            self._start(flow)  # its place in a queue lapses if it starts
+        elif not flow.fixed:
+            room = (link.spare + self._yieldable(link, flow) for link in flow.links)
+            if (gain := int(min(flow.top_rate - flow.rate, *room))) > 0:
+                for link in flow.links:
+                    self._make_way(link, gain, flow)
+                self._set_rate(flow, flow.rate + gain)
+
     def grant(self) -> list[Flow[Cargo]]:
         """The flows whose rate has been set or changed since the last call."""
         eased, self._eased = self._eased, {}
@@ -102,7 +130,7 @@ class Rationing(Generic[Cargo]):
             self._serve_queue(link)
         arrived, self._arrived = self._arrived, []
         for flow in sorted(arrived, key=lambda flow: flow.rank):
-            if not flow.closed and (blocker := self._start(flow)):
+            if not (flow.closed or flow.rate) and (blocker := self._start(flow)):
                 self._wait(flow, blocker)
         changed, self._changed = self._changed, {}
         return [flow for flow in changed if not flow.closed]
@@ -111,7 +139,7 @@ class Rationing(Generic[Cargo]):
         queue = self._waiting.get(link)
         while queue:
             flow = queue[0][2]
-            blocker = None if flow.closed else self._start(flow)
+            blocker = None if flow.closed or flow.rate else self._start(flow)
             if blocker is link:
                 return
             heapq.heappop(queue)
@@ -145,7 +173,7 @@ class Rationing(Generic[Cargo]):
         return [
             (flow, max(0, flow.rate - 1 - int(flow.top_rate * TRICKLE_SHARE)))
             for flow in self._moving.get(link, ())
-            if flow.yields_to(to)
+            if flow is not to and flow.yields_to(to)
         ]
 
     def _yieldable(self, link: Link, to: Flow[Cargo]) -> int:

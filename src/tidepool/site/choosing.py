@@ -83,7 +83,12 @@ class Chooser:
         return AT_HOME if lab.campus == self._desk.fleet.campus else ABROAD
 
     def holder(
-        self, job: Job, runner: Host | None, beside: Sequence[Host], nearer_than: int = OWN_LAB + 1
+        self,
+        job: Job,
+        runner: Host | None,
+        beside: Sequence[Host],
+        nearer_than: int = OWN_LAB + 1,
+        standby: bool = False,
     ) -> Host | None:
         """A host for one more copy, in a lab that has none of the others."""
         desk = self._desk
@@ -95,6 +100,7 @@ class Chooser:
                 host.state is HostState.READY
                 and host.address is not None
                 and host is not runner
+                and (not standby or host.has_slot_for(job.spec, job.record.needs))
                 and not job.shuns(host, desk.now)
                 and (host.has_base(job.id) or host.unbooked.free.disk >= job.size)
             )

@@ -8,7 +8,7 @@ from tidepool.model.site_messages import Save, SetHolders
 from tidepool.policy.cadence import use_of_allowance, weight_of
 from tidepool.policy.links import Link, path
 from tidepool.policy.rationing import Worth
-from tidepool.site.choosing import CLOSING, Chooser
+from tidepool.site.choosing import ABROAD, CLOSING, Chooser
 from tidepool.site.desk import RETRY_SECONDS, Desk
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
@@ -100,21 +100,53 @@ class Copies:
         for host in job.targets or desk.named(job.record.holders):
             if host is not runner and self._will_stay(job, host) and all(host.lab is not k.lab for k in kept):
                 kept.append(host)
-        del kept[desk.tuning.holders :]
-        while len(kept) < desk.tuning.holders and (chosen := chooser.holder(job, runner, kept)):
+        wanted = self._holders_wanted(job)
+        del kept[wanted:]
+        while len(kept) < wanted and (chosen := chooser.holder(job, runner, kept)):
             kept.append(chosen)
         if len(kept) < 2:
             desk.wake(job, desk.now + RETRY_SECONDS)
-        for index, host in enumerate(kept):
-            distance = chooser.distance(host.lab, runner)
-            leaving = distance != CLOSING or desk.now >= leave_at(job, host, desk)
-            if distance and leaving and host not in self._transfers.of(job):
-                others = kept[:index] + kept[index + 1 :]
-                kept[index] = chooser.holder(job, runner, others, nearer_than=distance) or host
+        elif job.proposal is None and not self._transfers.of(job):
+            self._improve(job, runner, kept)
         if kept != job.targets:
             self._set_targets(
                 job, sorted(kept, key=lambda host: (not host.local, host.lab.link.outward.pressure)), runner
             )
+
+    def _holders_wanted(self, job: Job) -> int:
+        """One more is added ahead of a rush, for a job whose links can bear it."""
+        desk = self._desk
+        rush_is_near = desk.rushes.next_after(desk.now) < desk.now + 2 * job.interval
+        return desk.tuning.holders + (desk.tuning.spare_before_rushes and rush_is_near and not job.slowed_by)
+
+    def _improve(self, job: Job, runner: Host | None, kept: list[Host]) -> None:
+        """Swap one holder for a better. It keeps the saved copy meanwhile, so this is done between saves."""
+        desk, chooser = self._desk, self._chooser
+        for index, host in enumerate(kept):
+            distance = chooser.distance(host.lab, runner)
+            if distance and (distance != CLOSING or desk.now >= leave_at(job, host, desk)):
+                others = kept[:index] + kept[index + 1 :]
+                if better := chooser.holder(job, runner, others, nearer_than=distance):
+                    kept[index] = better
+                    return
+        if self._lacks_standby(job, kept):
+            better = chooser.holder(job, runner, kept[:-1], nearer_than=ABROAD, standby=True)
+            kept[-1] = better or kept[-1]
+
+    def _lacks_standby(self, job: Job, kept: list[Host]) -> bool:
+        """Whether a restore would have to fetch its copy, though there are slots and time to spare."""
+        desk = self._desk
+        if any(host in host.lab.free for host in kept) or job.attempt or job.record.trial:
+            return False
+        labs = desk.fleet.home_labs
+        roomy = sum(lab.free_slots for lab in labs) > desk.tuning.standby_free_share * sum(
+            lab.slots for lab in labs
+        )
+        return (
+            roomy
+            and job.record.runner is not None
+            and job.size / kept[0].links[0].inward.budget < job.interval / 2
+        )
 
     def _will_stay(self, job: Job, host: Host) -> bool:
         desk = self._desk

@@ -80,6 +80,7 @@ class Transfers:
             shipment.flow.top_rate /= 2 ** min(self._busy.get(job.id, (0, 0.0))[0], 3)
         self._rationing.request(shipment.flow)
         self._shipments.setdefault(job.id, {})[target] = shipment
+        desk.wake(job, max(shipment.flow.overdue_at, desk.now + OVERDUE_SECONDS))
         desk.watch(job, source)
         desk.watch(job, target)
         return True
@@ -94,8 +95,10 @@ class Transfers:
                 self._close(shipment, tell=not (source.local and target.local))
             elif not (source.in_touch and target.in_touch) or job.record.has_outlived(shipment.checkpoint):
                 self.cancel(shipment)
-            elif shipment.ordered_at is not None:
-                self._nudge(shipment, shipment.ordered_at)
+            else:
+                self._hasten(shipment)
+                if shipment.ordered_at is not None:
+                    self._nudge(shipment, shipment.ordered_at)
 
     def cancel(self, shipment: Shipment) -> None:
         self._close(shipment, tell=True)
@@ -202,6 +205,13 @@ class Transfers:
         desk.order(source, order)
         shipment.ordered_at = desk.now
         desk.wake(job, self._nudge_at(shipment, desk.now))
+
+    def _hasten(self, shipment: Shipment) -> None:
+        flow, now = shipment.flow, self._desk.now
+        if now >= flow.overdue_at and flow.rank[0] is not Worth.SPARE:
+            flow.overdue_at = now + REPEAT_SECONDS / 3
+            self._rationing.hasten(flow)
+        self._desk.wake(shipment.job, max(flow.overdue_at, now + OVERDUE_SECONDS))
 
     def _nudge_at(self, shipment: Shipment, ordered_at: float) -> float:
         flow = shipment.flow

@@ -1,0 +1,1 @@
+"""Scheduling designs that lost. journal/lost-time.md has their figures."""

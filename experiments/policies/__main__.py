@@ -1,0 +1,14 @@
+"""python -m experiments.policies DESIGN SCENARIO.toml [the simulator's options]"""
+
+import sys
+
+from drills.simulator.__main__ import main
+from experiments.policies import abroad, clear_links
+
+DESIGNS = {"abroad": abroad.install, "clear-links": clear_links.install}
+
+if __name__ == "__main__":
+    if len(sys.argv) < 2 or sys.argv[1] not in DESIGNS:
+        sys.exit(f"Name a design first: {', '.join(DESIGNS)}.")
+    DESIGNS[sys.argv[1]]()
+    main(sys.argv[2:])
