@@ -1,5 +1,6 @@
 """One run of a host's shell around `HostCore`."""
 
+from collections.abc import Callable
 from math import inf
 from typing import TYPE_CHECKING, assert_never
 
@@ -77,10 +78,11 @@ class Agent:
             self.tell(events.CopyDamaged(*key))
         return state
 
-    def has_room_for(self, job: str, size: int) -> bool:
+    def has_room_for(self, job: str, size: int, counts: Callable[[Key], bool] = lambda key: True) -> bool:
         """As the store judges it. Each copy of a job after its first shares most of its blocks."""
         used, jobs = 0, set()
-        for each, whole in [*((key[0], state.size) for key, state in self.disk.written.items()), (job, size)]:
+        kept = [(key[0], state.size) for key, state in self.disk.written.items() if counts(key)]
+        for each, whole in [*kept, (job, size)]:
             used += whole // SHARING if each in jobs else whole
             jobs.add(each)
         return not self.disk.is_full and used <= self.core.offer.total.disk - self.core.instance_bytes

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 
+from drills.chaos.disk import Key
 from drills.chaos.machine import Machine
 from drills.chaos.process import sleep
 from drills.chaos.users import Users
@@ -65,7 +66,9 @@ def unrepaired(world: World, users: Users) -> list[str]:
         if record.state is JobState.HELD and record.saved:
             key = (record.id, record.saved.checkpoint)
             keepers = [
-                each for each in world.machines.values() if key in each.disk.written and not each.is_revoked
+                each
+                for each in world.machines.values()
+                if key in each.disk.written and key in each.disk.synced and not each.is_revoked
             ]
             possible = [
                 each for each in _with_room(world, record.id, record.saved.size) if each.desktop.dialable
@@ -102,8 +105,13 @@ def leaks(world: World) -> Iterator[str]:
 
 
 def _with_room(world: World, job: str, size: int) -> list[Machine]:
+    """A copy that the ledger has outlived is no excuse, since the pool is free to delete it."""
+
+    def is_needed(key: Key) -> bool:
+        return not world.oracle.records[key[0]].has_outlived(key[1])
+
     usable = (machine for machine in world.machines.values() if not machine.is_revoked)
-    return [machine for machine in usable if machine.agent and machine.agent.has_room_for(job, size)]
+    return [each for each in usable if each.agent and each.agent.has_room_for(job, size, is_needed)]
 
 
 def _kept_by(campus: CampusCore) -> Iterator[str]:
