@@ -1,0 +1,21 @@
+import pytest
+
+from drills.chaos.layout import grid
+from tests.chaos.scripted import Pool
+
+
+@pytest.mark.parametrize(("callers", "is_restored"), [(5, True), (100, False)])
+def test_silence_counts_for_nothing_while_a_crowd_connects(callers, is_restored):
+    pool = Pool(grid("north", 4, 26))
+    job = pool.saved_job()
+    idle = [each for each in pool.machines.values() if each is not pool.runner(job)]
+    crowd = [each for each in idle if each not in pool.holders(job)][:callers]
+    for machine in crowd:
+        machine.kill()
+    pool.run(10)
+    pool.runner(job).pause()
+    for machine in crowd:
+        machine.start()
+    pool.run(5)
+    assert (len(pool.starts(job)) == 2) is is_restored
+    pool.until(lambda: len(pool.starts(job)) == 2)
