@@ -1,0 +1,83 @@
+"""Virtual machines and software through a real pool. Its hosts emulate their guests, as by default."""
+
+import json
+import random
+import time
+
+import pytest
+
+from tidepool.client import Client, JobState
+from tidepool.config.fleet_file import CampusEntry, Fleet, LabEntry
+from tidepool.model.flavours import Vms
+
+# Its sum lives only in memory, and a restart from the beginning would show as a second random name.
+COUNTER = """
+import os, sys, time
+name, total = os.urandom(8).hex(), int(open("start").read())
+print(name, file=sys.stderr, flush=True)
+for step in range(200):
+    total += step
+    print(name, step, total, flush=True)
+    time.sleep(0.1)
+open("total", "w").write(str(total))
+sys.exit(3)
+"""
+
+
+def saved_with_output(client, job):
+    while not ((view := client.status(job)).saved_checkpoint and view.output.stdout.length):
+        assert not view.is_over, view.reason
+        time.sleep(0.05)
+    return view
+
+
+@pytest.mark.timeout(500)
+def test_a_program_with_no_checkpoint_code_outlives_its_host(start_pool, tidepool, tmp_path):
+    labs = [LabEntry(f"lab{number}", hosts=1) for number in range(3)]
+    pool = start_pool(fleet=Fleet((CampusEntry("north", labs=(*labs, LabEntry("bare", vms=Vms.OFF))),)))
+    (tmp_path / "count.py").write_text(COUNTER)
+    (tmp_path / "start").write_text("1000")
+    (tmp_path / "job.toml").write_text(
+        'command = ["python3", "count.py"]\ninputs = ["count.py", "start"]\n'
+        'runtime = "vm"\nmemory = "256MB"\ncheckpoint_every = "2s"\n'
+    )
+    submitted = tidepool("submit", tmp_path / "job.toml", config=pool.client_file)
+    assert "no default image yet" in submitted.stderr
+    job = submitted.stdout.strip()
+    with Client(pool.client_file) as client:
+        view = saved_with_output(client, job)
+        assert "bare" not in [holder.lab for holder in view.holders]
+        pool.kill(view.host)
+        end = client.wait(job)
+        assert (end.state, end.exit_code) == (JobState.FAILED, 3), end.reason
+        assert client.history(job).instances[-1].resumed_from >= view.saved_checkpoint
+        (name,) = b"".join(client.logs(job, "stderr")).decode().split()
+        expected = [f"{name} {step} {1000 + step * (step + 1) // 2}" for step in range(200)]
+        assert b"".join(client.logs(job)).decode().splitlines() == expected
+        assert client.fetch(job, tmp_path / "results") == ["total"]
+        assert (tmp_path / "results/total").read_text() == "20900"
+
+
+def test_a_jobs_software_is_read_only_follows_it_and_stays_out_of_checkpoints(pool, tidepool, tmp_path):
+    tools = tmp_path / "tools"
+    (tools / "bin").mkdir(parents=True)
+    (tools / "bin/greet").write_text('#!/bin/sh\necho "hello $(cat name)"\n')
+    (tools / "bin/greet").chmod(0o700)
+    (tools / "large").write_bytes(random.Random(1).randbytes(8 << 20))
+    (tmp_path / "name").write_text("ada")
+    script = """
+        greet; wc -c </software/large; ! touch /software/new 2>/dev/null || exit 1
+        while [ $TIDEPOOL_CHECKPOINT = 0 ]; do printf x >&3; read _ <&3; sleep 0.1; done
+    """
+    (tmp_path / "job.toml").write_text(
+        f'command = {json.dumps(["sh", "-c", script])}\ninputs = ["name"]\nsoftware = "tools"\n'
+    )
+    job = tidepool("submit", tmp_path / "job.toml", config=pool.client_file).stdout.strip()
+    with Client(pool.client_file) as client:
+        view = saved_with_output(client, job)
+        copies = pool.path.glob("nodes/*/data/copies/**/*")
+        assert 0 < sum(path.stat().st_blocks * 512 for path in copies if path.is_file()) < 4 << 20
+        pool.kill(view.host)
+        assert client.wait(job).state is JobState.SUCCEEDED
+        assert b"".join(client.logs(job)) == b"hello ada\n8388608\n" * 2
+        assert client.fetch(job, tmp_path / "results") == []
