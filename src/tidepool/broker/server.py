@@ -11,7 +11,7 @@ import aiohttp
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from tidepool.broker import peers, sites
+from tidepool.broker import metrics, peers, sites
 from tidepool.broker.api.errors import errors_as_json
 from tidepool.broker.api.mount import api_routes
 from tidepool.broker.core import BrokerCore, Settings
@@ -30,6 +30,7 @@ from tidepool.broker.replication.storage import Storage
 from tidepool.broker.tasks import first_of, until
 from tidepool.broker.vault.routes import routes as vault_routes
 from tidepool.broker.vault.service import Vault
+from tidepool.broker.web.routes import page_routes
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address
 from tidepool.net.addresses import split_address
@@ -85,6 +86,8 @@ class Broker:
         app.add_routes(api_routes(self._leadership, self._vault))
         app.add_routes(enrolment_routes(self._leadership, self._folder, self._peers.brokers))
         app.add_routes(vault_routes(self._vault))
+        app.add_routes(metrics.routes(self._leadership, self._broker_health))
+        app.add_routes(page_routes())
         app.router.add_get(STATUS_PATH, self._status)
         app.router.add_get(sites.PATH, partial(sites.serve_site, self._leadership))
         app.router.add_post(peers.PATH, self._peers.answer)
@@ -111,6 +114,11 @@ class Broker:
                 "lagging_vaults": self._vault.lagging(),
             }
         )
+
+    def _broker_health(self) -> metrics.Brokers:
+        heard = {self._folder.address, *self._peers.reports}
+        in_touch = {name: address in heard for name, address in self._peers.brokers().items()}
+        return metrics.Brokers(self._folder.name, in_touch, self._vault.lagging())
 
     def _build_core(self, records: list[Record], term: str) -> BrokerCore:
         chosen = self._folder.broker

@@ -24,6 +24,7 @@ SECTIONS: dict[str, dict[str, tuple[str, ...]]] = {
         "follow": ("logs", "wait", "fetch"),
         "control": ("cancel", "hold", "release", "rerun", "remove"),
         "overview": ("hosts", "pool"),
+        "web": ("web",),
         "image": ("image",),
     },
     "Trying it on one machine": {"local": ("demo", "local")},

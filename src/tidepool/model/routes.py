@@ -9,9 +9,10 @@ from typing import Annotated, Any, Generic, TypeAlias, TypeVar
 from msgspec import Meta, Struct
 
 from tidepool.model.fleet import CampusPlan
-from tidepool.model.ids import CampusName, HostName, JobId
+from tidepool.model.ids import CampusName, HostName, JobId, LabName
 from tidepool.model.job import JobState, Stream
 from tidepool.model.limits import MAX_PAGE
+from tidepool.model.overview import Overview
 from tidepool.model.problem import Problem
 from tidepool.model.spec import Bundle, JobSpec
 from tidepool.model.views import (
@@ -35,7 +36,6 @@ from tidepool.model.views import (
 MAX_BODY_BYTES = 1 << 20
 MAX_WAIT_SECONDS = 30
 MAX_BATCH = 100
-LEADER_HEADER = "Tidepool-Leader"  # on an answer that a follower passed on: the address that is quicker
 ACT_AS_HEADER = "Tidepool-User"  # lets an administrator see and control that user's jobs
 
 Wait: TypeAlias = Annotated[float, Meta(ge=0, le=MAX_WAIT_SECONDS)]
@@ -100,6 +100,7 @@ class LiveTail(Struct, frozen=True):
 
 class HostsQuery(Request, frozen=True):
     campus: CampusName | None = None
+    lab: LabName | None = None
     after: HostName | None = None
     limit: Limit = MAX_PAGE
 
@@ -172,6 +173,7 @@ RERUN = Route("POST", f"{_JOB}/rerun", RerunRequest, Submitted, "Run what failed
 REMOVE = Route("DELETE", _JOB, Nothing, Affected, "Forget what is over, with its output and results")
 HOSTS = Route("GET", "/v1/hosts", HostsQuery, HostPage, "List the hosts")
 POOL = Route("GET", "/v1/pool", Nothing, PoolView, "Show the campuses, links and queue")
+OVERVIEW = Route("GET", "/v1/overview", Nothing, Overview, "Show each host's state, the risks and shares")
 ME = Route("GET", "/v1/me", Nothing, UserView, "Show your quota and usage")
 DEFAULT_IMAGE = Route("GET", "/v1/image", Nothing, DefaultImage, "Show the image for VMs that name none")
 SET_DEFAULT_IMAGE = Route("POST", "/v1/image", ImageRequest, Nothing, "Set that image", admin=True)

@@ -17,6 +17,7 @@ from tidepool.durable import make_directory
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.net.identity import Role
 from tidepool.node.folder import Folder, Layout, writing_in
+from tidepool.node.logs import start_logging
 
 Entry: TypeAlias = Callable[[Folder], Coroutine[Any, Any, None]]
 
@@ -28,7 +29,7 @@ log = logging.getLogger(__name__)
 
 def run_node(folder: Folder, entry: Entry) -> None:
     """Runs `entry(folder)` on the main thread, with `folder.data` in place. SIGTERM or SIGINT cancels it."""
-    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(name)s: %(message)s")
+    start_logging(folder.identity)
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # a controller has a socket a host
     if folder.identity.role is not Role.HOST:

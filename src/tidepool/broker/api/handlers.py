@@ -145,8 +145,12 @@ _step(
     routes.TASKS,
     lambda core, user, job, q: core.reports.tasks(user, job, state=q.state, after=q.after, limit=q.limit),
 )
-_step(routes.HOSTS, lambda core, _, __, q: core.reports.hosts(campus=q.campus, after=q.after, limit=q.limit))
+_step(
+    routes.HOSTS,
+    lambda core, _, __, q: core.reports.hosts(campus=q.campus, lab=q.lab, after=q.after, limit=q.limit),
+)
 _step(routes.POOL, lambda core, *_: core.reports.pool())
+_step(routes.OVERVIEW, lambda core, user, *_: core.surveyor.overview(user))
 _step(routes.ME, lambda core, user, *_: core.reports.user(user))
 _step(routes.DEFAULT_IMAGE, lambda core, *_: DefaultImage(core.storage.default_image))
 _step(routes.SET_DEFAULT_IMAGE, _set_default_image)

@@ -18,6 +18,7 @@ from tidepool.broker.core.schema import Snapshot
 from tidepool.broker.core.settings import Clock, Settings
 from tidepool.broker.core.sites import Sites
 from tidepool.broker.core.storage import Storage
+from tidepool.broker.core.survey import Surveyor
 from tidepool.broker.notary import Notary
 from tidepool.model.job import Stamp
 from tidepool.model.views import Role
@@ -74,6 +75,7 @@ class BrokerCore:
             clock,
             settings,
         )
+        self.surveyor = Surveyor(self.reports, jobs, histories, queue, accounts, directory, clock)
         if not self.halted:
             self.control.finish_sweeps()
 

@@ -23,7 +23,16 @@ from tidepool.broker.core.waits import Waits
 from tidepool.model import limits
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import CampusPlan, HostInfo, HostState
-from tidepool.model.ids import JOB_ID_PATTERN, CampusName, HostName, JobId, UserName, submission_of, task_of
+from tidepool.model.ids import (
+    JOB_ID_PATTERN,
+    CampusName,
+    HostName,
+    JobId,
+    LabName,
+    UserName,
+    submission_of,
+    task_of,
+)
 from tidepool.model.job import JobState
 from tidepool.model.spec import JobSpec
 from tidepool.model.views import CampusView, History, HostPage, JobPage, JobView, PoolView, UserView
@@ -115,12 +124,19 @@ class Reports:
         return _page(range(start, len(tasks)), limit, view, lambda position: family.job_id(tasks[position]))
 
     def hosts(
-        self, *, campus: CampusName | None = None, after: HostName | None = None, limit: int = limits.MAX_PAGE
+        self,
+        *,
+        campus: CampusName | None = None,
+        lab: LabName | None = None,
+        after: HostName | None = None,
+        limit: int = limits.MAX_PAGE,
     ) -> HostPage:
         limits.check_range("limit", limit, 1, limits.MAX_PAGE)
         lines = self._directory.lines
         wanted = (
-            name for name, line in lines.items() if name > (after or "") and campus in (None, line.campus)
+            name
+            for name, line in lines.items()
+            if name > (after or "") and campus in (None, line.campus) and lab in (None, line.lab)
         )
         names = heapq.nsmallest(limit + 1, wanted)
         hosts = tuple(self._as_known(lines[name]) for name in names[:limit])
@@ -152,12 +168,12 @@ class Reports:
         return tuple(map(self.user, self._accounts.names()))
 
     def _as_known(self, line: HostInfo) -> HostInfo:
-        state = self._state_as_known(line.campus, line.state)
+        state = self.state_as_known(line.campus, line.state)
         if state is line.state:
             return line
         return replace(line, state=state, reason=f"no site controller serves {line.campus}")
 
-    def _state_as_known(self, campus: CampusName, state: HostState) -> HostState:
+    def state_as_known(self, campus: CampusName, state: HostState) -> HostState:
         return HostState.SILENT if state.in_touch and campus not in self._dispatcher.intakes else state
 
     def _campus(self, plan: CampusPlan) -> CampusView:
@@ -167,7 +183,7 @@ class Reports:
         intake = self._dispatcher.intakes.get(plan.name) or Intake()
         states: Counter[str] = Counter()
         for (_, state), count in hosts.census.items():
-            states[self._state_as_known(plan.name, state).value] += count
+            states[self.state_as_known(plan.name, state).value] += count
         return CampusView(
             name=plan.name,
             plan=plan,

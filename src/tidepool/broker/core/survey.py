@@ -1,0 +1,144 @@
+"""One pass over every host and every started job, shared by all who watch the pool."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+from itertools import islice
+
+from tidepool.broker.core.accounts import Accounts
+from tidepool.broker.core.directory import Demand, Directory
+from tidepool.broker.core.history import Histories
+from tidepool.broker.core.jobs import Jobs
+from tidepool.broker.core.reports import Reports
+from tidepool.broker.core.settings import Clock
+from tidepool.model.fleet import HostState
+from tidepool.model.ids import CampusName, HostName, LabName, UserName, task_of
+from tidepool.model.job import JobRecord, JobState
+from tidepool.model.overview import BUSY_MARK, MARKS, Exposure, LabView, Overview, Protection, Risk, Share
+from tidepool.policy.fair_share import FairQueue
+
+FRESH_SECONDS = 2.0  # so that the leader's work does not grow with the number of watchers
+MAX_RISKS = 6
+MAX_SHARES = 12
+
+_BY_LABS = (Protection.NO_LAB, Protection.ONE_LAB, Protection.TWO_LABS)
+_RANK = {protection: rank for rank, protection in enumerate(Protection)}
+
+
+@dataclass(frozen=True, slots=True)
+class Survey:
+    labs: tuple[LabView, ...]
+    exposure: Exposure
+    risks: tuple[Risk, ...]  # worst first
+    shares: tuple[Share, ...]  # most slots first
+
+
+class Surveyor:
+    def __init__(
+        self,
+        reports: Reports,
+        jobs: Jobs,
+        histories: Histories,
+        queue: FairQueue[Demand],
+        accounts: Accounts,
+        directory: Directory,
+        clock: Clock,
+    ) -> None:
+        self._reports = reports
+        self._jobs = jobs
+        self._histories = histories
+        self._queue = queue
+        self._accounts = accounts
+        self._directory = directory
+        self._clock = clock
+        self._latest: Survey | None = None
+        self._stale_at = 0.0
+
+    def survey(self) -> Survey:
+        """At most `FRESH_SECONDS` old."""
+        if self._latest is None or self._clock.now >= self._stale_at:
+            labs, in_touch = self._labs()
+            self._latest = Survey(labs, *self._exposure(in_touch), self._shares())
+            self._stale_at = self._clock.now + FRESH_SECONDS
+        return self._latest
+
+    def overview(self, user: UserName) -> Overview:
+        survey, you = self.survey(), self._reports.user(user)
+        return Overview(
+            at=self._clock.wall,
+            you=you,
+            pool=self._reports.pool(),
+            labs=survey.labs,
+            exposure=survey.exposure,
+            risks=tuple(islice((r for r in survey.risks if you.admin or r.user == user), MAX_RISKS)),
+            shares=tuple(islice((s for s in survey.shares if you.admin or s.user == user), MAX_SHARES)),
+            active_users=len(survey.shares),
+            active_shares=sum(share.shares for share in survey.shares),
+            active_slots=sum(share.slots for share in survey.shares),
+        )
+
+    def _labs(self) -> tuple[tuple[LabView, ...], dict[HostName, LabName]]:
+        """Also gives the lab of each host that is in touch."""
+        marks: defaultdict[tuple[CampusName, LabName], list[str]] = defaultdict(list)
+        in_touch: dict[HostName, LabName] = {}
+        known = {
+            (campus, state): (seen := self._reports.state_as_known(campus, state), seen.in_touch)
+            for campus in self._directory.campuses
+            for state in HostState
+        }
+        for name, line in sorted(self._directory.lines.items()):
+            state, is_in_touch = known[line.campus, line.state]
+            busy = (
+                state is HostState.READY and line.offer and line.room and line.room.slots < line.offer.slots
+            )
+            marks[line.campus, line.lab].append(BUSY_MARK if busy else MARKS[state])
+            if is_in_touch:
+                in_touch[name] = line.lab
+        labs = (LabView(lab, campus, "".join(hosts)) for (campus, lab), hosts in sorted(marks.items()))
+        return tuple(labs), in_touch
+
+    def _exposure(self, in_touch: dict[HostName, LabName]) -> tuple[Exposure, tuple[Risk, ...]]:
+        counts = dict.fromkeys(Protection, 0)
+        risks: list[Risk] = []
+        total = most = 0.0
+        for name, record in self._started():
+            protection, seconds = _protection(record, in_touch), self._at_risk_seconds(record)
+            counts[protection] += 1
+            total, most = total + seconds, max(most, seconds)
+            if protection is not Protection.TWO_LABS:
+                risks.append(Risk(record.id, record.user, name, protection, seconds))
+        risks.sort(key=lambda risk: (_RANK[risk.protection], -risk.at_risk_seconds))
+        return Exposure(counts, total, most), tuple(risks)
+
+    def _started(self) -> Iterator[tuple[str, JobRecord]]:
+        """The name and the record of each job that has something to lose."""
+        for families in self._jobs.on_campus.values():
+            for job, family in families.items():
+                record = self._jobs.record(family, task_of(job))
+                if record and (record.runner or record.saved):
+                    yield family.submission.spec.name, record
+
+    def _at_risk_seconds(self, record: JobRecord) -> float:
+        runner, saved = record.runner, record.saved
+        if runner is None or (saved and saved.end):
+            return 0.0
+        if saved and saved.checkpoint.epoch == runner.epoch:
+            since = saved.at
+        else:
+            starts = (each.started_at for each in self._histories.of(record.id) if each.epoch == runner.epoch)
+            since = next(starts, self._clock.wall)
+        return max(0.0, self._clock.wall - since)
+
+    def _shares(self) -> tuple[Share, ...]:
+        shares = []
+        for user, portfolio in self._jobs.portfolios.items():
+            slots, queued = self._queue.slots(user), portfolio.counts[JobState.QUEUED]
+            if slots or queued:
+                shares.append(Share(user, self._accounts.get(user).shares, slots, queued))
+        return tuple(sorted(shares, key=lambda share: (-share.slots, -share.queued, share.user)))
+
+
+def _protection(record: JobRecord, in_touch: dict[HostName, LabName]) -> Protection:
+    if record.saved is None:
+        return Protection.UNSAVED
+    return _BY_LABS[min(2, len({in_touch[host] for host in record.holders if host in in_touch}))]

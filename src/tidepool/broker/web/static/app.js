@@ -1,0 +1,111 @@
+// Signs in, and keeps the view that the address names up to date.
+
+import { Refusal, reader, session, tokenIn } from "./api.js";
+import { html, patchChildren } from "./dom.js";
+import { jobView } from "./job.js";
+import { jobsView } from "./jobs.js";
+import { labView } from "./lab.js";
+import { poolView } from "./pool.js";
+
+const REFRESH_MS = 2000;
+const MAX_CLIENT_FILE_BYTES = 64 * 1024;
+const PASSING = ["unavailable", "overloaded"];
+
+const element = (id) => document.getElementById(id);
+let current = new AbortController();
+let paused = false;
+
+function place() {
+  const [path, search] = location.hash.replace(/^#\/?/, "").split("?");
+  const [section, subject] = path.split("/");
+  const query = Object.fromEntries(new URLSearchParams(search));
+  if (section === "jobs") return { view: subject ? jobView : jobsView, tab: "to-jobs", subject, query };
+  return { view: section === "labs" && subject ? labView : poolView, tab: "to-pool", subject, query };
+}
+
+function show(problem = "") {
+  current.abort();
+  current = new AbortController();
+  const signedIn = session.isOpen();
+  element("sign-in").hidden = signedIn;
+  element("sections").hidden = element("session").hidden = !signedIn;
+  element("view").replaceChildren();
+  setPaused(false);
+  report("Loading", problem);
+  element(signedIn ? "main" : "token").focus({ preventScroll: true });
+  if (signedIn) follow(place(), current.signal);
+}
+
+// `memory` is the view's own, for as long as the address stays the same.
+async function follow({ view, tab, subject, query }, signal) {
+  for (const link of element("sections").children) link.ariaCurrent = link.id === tab ? "page" : null;
+  const visit = { get: reader(signal, query.user), subject, query, memory: {} };
+  do {
+    if (!paused && !document.hidden) await refresh(view, visit, signal);
+    await new Promise((resolve) => setTimeout(resolve, REFRESH_MS));
+  } while (!signal.aborted);
+}
+
+async function refresh(view, visit, signal) {
+  try {
+    const content = await view(visit);
+    if (signal.aborted || paused) return;
+    patchChildren(element("view"), html("div", {}, content));
+    document.title = `${element("view").querySelector("h1").textContent} · Tidepool`;
+    report("Live");
+  } catch (error) {
+    if (!signal.aborted) explain(error);
+  }
+}
+
+function explain(error) {
+  if (error.code === "unauthenticated") {
+    signOut(error.message);
+  } else if (PASSING.includes(error.code)) {
+    report("Reconnecting", `${error.message} What is shown may be out of date.`);
+  } else {
+    if (!(error instanceof Refusal)) reportError(error);
+    element("view").replaceChildren();
+    report("Refused", error.message);
+  }
+}
+
+// Both are read aloud when they change, so neither is written unless it does.
+function report(pulse, problem = "") {
+  for (const [id, text] of Object.entries({ pulse, problem })) {
+    if (element(id).textContent !== text) element(id).textContent = text;
+  }
+  element("pulse").className = pulse.toLowerCase();
+  element("problem").hidden = !problem;
+}
+
+function setPaused(value) {
+  paused = value;
+  element("pause").textContent = paused ? "Resume" : "Pause";
+  report(paused ? "Paused" : "Loading");
+}
+
+function signIn(text) {
+  const token = tokenIn(text);
+  element("sign-in").reset();
+  if (token) session.open(token);
+  show(token ? "" : "That is neither a token nor a client file. Copy the value of `token` from your client file.");
+}
+
+function signOut(problem) {
+  session.close();
+  document.title = "Tidepool";
+  show(problem);
+}
+
+element("sign-in").addEventListener("submit", (event) => {
+  event.preventDefault();
+  signIn(element("token").value);
+});
+element("client-file").addEventListener("change", async ({ target: { files } }) => {
+  if (files.length) signIn(await files[0].slice(0, MAX_CLIENT_FILE_BYTES).text());
+});
+element("pause").addEventListener("click", () => setPaused(!paused));
+element("sign-out").addEventListener("click", () => signOut());
+window.addEventListener("hashchange", () => show());
+show();

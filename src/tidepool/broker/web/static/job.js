@@ -1,0 +1,45 @@
+// One job with its timeline and output, or one array with its jobs.
+
+import { html } from "./dom.js";
+import { counted, duration, moment, size } from "./format.js";
+import { jobList, stateTabs } from "./jobs.js";
+import { outputCard } from "./output.js";
+import { figure, heading, quiet, stateBadge, usersText } from "./parts.js";
+import { timelineCard } from "./timeline.js";
+
+export async function jobView(visit) {
+  const { get, subject, query, memory } = visit;
+  const path = `jobs/${encodeURIComponent(subject)}`;
+  const job = await get(path);
+  memory.spec ??= await get(`${path}/spec`);
+  const top = [
+    heading(`${job.counts ? "Array" : "Job"} ${job.id}`, stateBadge(job.state), quiet(usersText(job.name))),
+    html("p", "command", html("code", {}, memory.spec.command.map(quoted).join(" "))),
+  ];
+  if (job.counts) {
+    return [top, stateTabs(path, job.counts, query), await jobList(get, `${path}/tasks`, path, query)];
+  }
+  const [history, output] = await Promise.all([get(`${path}/history`), outputCard(visit, path, job)]);
+  return [top, html("div", "stack", facts(job), timelineCard(job, history), output)];
+}
+
+const quoted = (word) => (/^[\w./=:,+@%-]+$/.test(word) ? word : `'${word.replaceAll("'", "'\\''")}'`);
+
+function facts(job) {
+  const { needs, holders, saved_checkpoint: saved, exit_code: code } = job;
+  const remark = job.warning || job.reason;
+  return html(
+    "section",
+    "card",
+    html(
+      "dl",
+      "figures small",
+      figure("Host", job.host ?? "none", job.host && `${job.lab}, ${job.campus}`),
+      figure("Checkpoint", saved || "none", saved > 0 && moment(job.saved_at)),
+      figure("Copies", holders.length, holders.map(({ host }) => host).join(", ")),
+      code === null ? figure("Unsaved work", duration(job.at_risk_seconds)) : figure("Exit code", code),
+      figure("Needs", counted(needs.cores, "core"), `${size(needs.memory)} memory, ${size(needs.disk)} disk`),
+    ),
+    remark && html("p", "footnote", usersText(remark)),
+  );
+}

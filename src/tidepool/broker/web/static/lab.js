@@ -1,0 +1,35 @@
+// One lab's hosts.
+
+import { html } from "./dom.js";
+import { counted, size } from "./format.js";
+import { mark } from "./marks.js";
+import { address, empty, heading, link, quiet, table } from "./parts.js";
+
+const PAGE = 200;
+
+export async function labView({ get, subject: lab, query }) {
+  const { hosts, next } = await get("hosts", { lab, after: query.after, limit: PAGE });
+  if (!hosts.length) return [heading(lab), empty("No host has joined a lab of this name.")];
+  return [
+    heading(lab, quiet(`${counted(hosts.length, "host")}${next ? " shown" : ""}, on ${hosts[0].campus}`)),
+    html(
+      "section",
+      "card",
+      table(["Host", "State", ">Slots in use", ">Cores", ">Memory", ">Disk", "Kind", "Note"], hosts.map(hostRow)),
+      next && html("p", "footnote", link(address(`labs/${lab}`, { after: next }), "More hosts")),
+    ),
+  ];
+}
+
+function hostRow({ name, state, reason, offer, room }) {
+  const used = offer && room && ["ready", "reclaimed", "benched"].includes(state) ? offer.slots - room.slots : null;
+  const kind = state === "ready" ? (used ? "busy" : "free") : state;
+  const lent = offer && [
+    offer.total.cores,
+    size(offer.total.memory),
+    size(offer.total.disk),
+    [offer.architecture, ...offer.labels].join(", "),
+  ];
+  const slots = used === null ? "–" : `${used} of ${offer.slots}`;
+  return [name, [mark(kind), kind], slots, ...(lent ?? ["–", "–", "–", "–"]), html("span", "prose", reason)];
+}

@@ -1,0 +1,43 @@
+// The end of a job's committed output, followed by what its runner has written since.
+
+import { html } from "./dom.js";
+import { size } from "./format.js";
+import { address, card, empty, quiet, tabs } from "./parts.js";
+
+const SHOWN_BYTES = 64 * 1024;
+const STREAMS = ["stdout", "stderr"];
+
+export async function outputCard({ get, query, memory }, path, job) {
+  const stream = query.stream === "stderr" ? "stderr" : "stdout";
+  const [length] = job.output[STREAMS.indexOf(stream)];
+  const kept = (memory.output ??= { bytes: new Uint8Array(), end: 0 });
+  if (kept.end < length) await catchUp(kept, get, path, stream, length);
+  const tail = job.state === "running" ? await get(`${path}/tail`, { stream, offset: kept.end }) : null;
+
+  const decoder = new TextDecoder();
+  const committed = decoder.decode(kept.bytes, { stream: true }); // a character may straddle the two
+  const gap = tail && tail.offset > kept.end ? `\n[${size(tail.offset - kept.end)} left out]\n` : "";
+  const live = gap + decoder.decode(bytesOf(tail?.data ?? ""));
+  const choices = STREAMS.map((name) => [name, address(path, { ...query, stream: name }), name === stream]);
+  const part = kept.end > kept.bytes.length ? `the last ${size(kept.bytes.length)} of ` : "";
+  const text = html("pre", {}, html("span", {}, committed), live && html("span", "uncommitted", live));
+  return card(
+    "Output",
+    [quiet(`${part}${size(kept.end)} committed`), tabs("Streams", choices)],
+    committed || live
+      ? html("div", { class: "output", tabindex: 0, role: "region", "aria-label": stream }, text)
+      : empty(`Nothing on ${stream}.`),
+    live && html("p", "footnote", "Text in italics is not committed. If the host is lost, the job writes it anew."),
+  );
+}
+
+// Committed bytes never change, so each is fetched once.
+async function catchUp(kept, get, path, stream, length) {
+  const offset = Math.max(kept.end, length - SHOWN_BYTES);
+  const added = bytesOf((await get(`${path}/output`, { stream, offset })).data);
+  const before = offset === kept.end ? kept.bytes : [];
+  kept.bytes = Uint8Array.from([...before, ...added.subarray(-SHOWN_BYTES)].slice(-SHOWN_BYTES));
+  kept.end = offset + added.length;
+}
+
+const bytesOf = (base64) => Uint8Array.from(atob(base64), (character) => character.charCodeAt(0));

@@ -1,0 +1,63 @@
+// A job's instances on one time axis, with the checkpoints that each resumed from and saved.
+
+import { serverTime } from "./api.js";
+import { html, svg } from "./dom.js";
+import { counted, duration, moment } from "./format.js";
+import { card, empty, quiet, usersText } from "./parts.js";
+
+export function timelineCard(job, { submitted_at: start, instances }) {
+  if (!instances.length) return card("Timeline", null, empty("It has not started."));
+  const end = Math.max(job.ended_at ?? serverTime(), job.saved_at ?? 0, instances.at(-1).started_at);
+  const along = (time) => `${((100 * Math.max(0, time - start)) / (end - start || 1)).toFixed(2)}%`;
+  const rows = instances.map((instance) => {
+    const saves = savesOf(instance, job);
+    return html(
+      "li",
+      {},
+      html("div", {}, html("b", {}, instance.host), html("br", {}), quiet(`epoch ${instance.epoch}, ${instance.lab}`)),
+      html("div", {}, bar(instance, saves, job, along, end), story(instance, saves, end)),
+    );
+  });
+  return card(
+    "Timeline",
+    quiet(`${counted(instances.length, "instance")} in ${duration(end - start)}`),
+    html("ol", "timeline", rows),
+    html("p", "axis", html("span", {}, `submitted ${moment(start)}`), job.ended_at ? moment(end) : "now"),
+    html("p", "footnote", "▶ restored from a checkpoint   ◆ the latest save"),
+  );
+}
+
+// The numbers of the first and last checkpoints that it saved, or null.
+function savesOf({ on_trial: onTrial, resumed_from: origin, ended_at: ended, saved_checkpoint: atEnd }, job) {
+  const last = ended === null ? job.saved_checkpoint : atEnd;
+  return onTrial || last <= origin ? null : { first: origin + 1, last };
+}
+
+function bar(instance, saves, job, along, end) {
+  const [from, to] = [along(instance.started_at), along(instance.ended_at ?? end)];
+  const pin = (x, d) => svg("svg", { x, y: 9 }, svg("path", { d }));
+  const kind = instance.on_trial ? "trial" : instance.ended_at === null ? "open" : "closed";
+  return svg(
+    "svg",
+    { class: "span", "aria-hidden": "true" },
+    svg("line", { class: "rail", x1: 0, x2: "100%", y1: 9, y2: 9 }),
+    svg("line", { class: kind, x1: from, x2: to, y1: 9, y2: 9 }),
+    instance.resumed_from > 0 && pin(from, "M-3-8l13 8l-13 8z"),
+    saves?.last === job.saved_checkpoint && pin(along(job.saved_at), "M0-8l8 8l-8 8l-8-8z"),
+  );
+}
+
+function story(instance, saves, end) {
+  const { resumed_from: origin, started_at: started, ended_at: ended } = instance;
+  const beginning = origin ? `Restored from checkpoint ${origin}` : "Started";
+  const numbers = saves && (saves.first < saves.last ? `s ${saves.first}–${saves.last}` : ` ${saves.last}`);
+  return html(
+    "p",
+    {},
+    `${beginning}${instance.on_trial ? " on trial" : ""}, ${moment(started)}. `,
+    saves && `Saved checkpoint${numbers}. `,
+    ended === null
+      ? `Open for ${duration(end - started)}.`
+      : [`Ended after ${duration(ended - started)}`, instance.ended && [": ", usersText(instance.ended)]],
+  );
+}

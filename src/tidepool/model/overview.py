@@ -1,0 +1,78 @@
+"""The whole pool at a glance, small enough to ask for every few seconds."""
+
+from enum import StrEnum
+
+from msgspec import Struct
+
+from tidepool.model.fleet import HostState
+from tidepool.model.ids import CampusName, JobId, LabName, UserName
+from tidepool.model.views import PoolView, UserView
+
+BUSY_MARK = "J"
+MARKS = {
+    HostState.READY: "F",
+    HostState.RECLAIMED: "O",
+    HostState.BENCHED: "B",
+    HostState.SILENT: "S",
+    HostState.AWAY: "A",
+    HostState.REVOKED: "R",
+}
+
+
+class LabView(Struct, frozen=True):
+    """`hosts` has a letter a host, in the order of their names.
+
+    A ready host is J with a job and F without. The rest are O (reclaimed by its owner), B (benched),
+    S (silent), A (away) and R (revoked).
+    """
+
+    name: LabName
+    campus: CampusName
+    hosts: str
+
+
+class Protection(StrEnum):
+    """How many labs have a copy of a started job's checkpoint on a host that is in touch. Worst first."""
+
+    NO_LAB = "no_lab"
+    ONE_LAB = "one_lab"
+    UNSAVED = "unsaved"
+    TWO_LABS = "two_labs"
+
+
+class Risk(Struct, frozen=True, gc=False):
+    job: JobId
+    user: UserName
+    name: str
+    protection: Protection
+    at_risk_seconds: float  # the work that losing the runner now would lose
+
+
+class Exposure(Struct, frozen=True):
+    """Of every user's jobs."""
+
+    jobs: dict[Protection, int]
+    at_risk_seconds: float  # in all
+    most_at_risk_seconds: float  # of one job
+
+
+class Share(Struct, frozen=True):
+    user: UserName
+    shares: int
+    slots: int
+    queued: int
+
+
+class Overview(Struct, frozen=True):
+    """`risks` and `shares` are your own, or for an administrator everyone's."""
+
+    at: float
+    you: UserView
+    pool: PoolView
+    labs: tuple[LabView, ...]
+    exposure: Exposure
+    risks: tuple[Risk, ...]  # the worst few of those not saved in two labs
+    shares: tuple[Share, ...]  # of the few active users with the most slots
+    active_users: int  # with a slot or a queued job
+    active_shares: int  # of all those
+    active_slots: int
