@@ -6,7 +6,6 @@ The agent's own code runs the job and saves it, with this program in place of th
   steady     changes a long-lived mapping, and keeps at it until the safe point
   burst      the same, but makes all of its changes just before the safe point
   rewritten  writes a new file just before the safe point, and closes it
-  reopened   closes its file for the safe point, and opens it for writing straight afterwards
 The last checkpoint is restored and compared with the job's file. It needs disk for five times the state.
 """
 
@@ -15,6 +14,7 @@ import asyncio
 import filecmp
 import re
 import statistics
+import sys
 import tempfile
 import time
 from collections import defaultdict
@@ -27,6 +27,7 @@ from drills.bench.datapath import JOB, MIB, push
 from tidepool.checkpoint.store import CopyStore
 from tidepool.host import footprint
 from tidepool.host.core import effects, events
+from tidepool.host.inputs import Inputs
 from tidepool.host.runtime.process import ProcessRuntime
 from tidepool.host.shelf import Shelf
 from tidepool.host.worker import Worker
@@ -35,15 +36,10 @@ from tidepool.model.host_messages import Prepare
 from tidepool.model.job import Checkpoint, JobRecord, JobState, Output
 from tidepool.model.spec import JobSpec
 
-STYLES = ("steady", "burst", "rewritten", "reopened")
+STYLES = ("steady", "burst", "rewritten")
 TICKET = "bench"
 STEP_SECONDS = 600
 Event = TypeVar("Event")
-
-
-class _NoInputs:
-    async def unpack(self, order: Prepare, into: Path) -> None:
-        pass
 
 
 class Bench:
@@ -55,7 +51,8 @@ class Bench:
         self._heard: dict[type, asyncio.Queue[Any]] = defaultdict(asyncio.Queue)
         self._row = ""
         shelf = Shelf(self.store, tasks.create_task, self._hear, lambda job: True)
-        inputs, vault = cast(Any, _NoInputs()), cast(Any, None)  # the job reads and prints nothing
+        http = vault = cast(Any, None)  # the job has no inputs and prints nothing
+        inputs = Inputs(top / "inputs", http, vault, tasks.create_task)
         services = Services(top, ProcessRuntime(), shelf, inputs, vault, tasks.create_task, self._hear)
         order = Prepare(JOB, JobRecord(JOB, "bench", 1, JobState.QUEUED, spec.needs), spec)
         self.worker = Worker(Workplace(services, TICKET, order))
@@ -88,7 +85,10 @@ class Bench:
                 await push(self.store, self._holder, saved)
         for store in (self.store, self._holder):
             if base and store:
-                await asyncio.to_thread(store.drop, JOB, base)
+                with self.timing("Fold"):
+                    await asyncio.to_thread(store.drop, JOB, base)
+        latest = (f"{step} {laps[-1] * 1000:.0f}" for step, laps in sorted(self.seconds[row].items()))
+        print(row, *latest, file=sys.stderr, flush=True)
 
     async def go_on(self) -> None:
         self.worker.do(effects.Continue(JOB, TICKET))

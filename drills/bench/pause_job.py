@@ -26,12 +26,11 @@ def seconds_to_change(mib: int) -> float:
 class State:
     def __init__(self, mib: int) -> None:
         self._rng = random.Random()
-        self._noise = memoryview(self._rng.randbytes(32 * MIB))
         self._pages = mib * MIB // PAGE
         self._hot: list[int] = []
         with open("state", "wb") as file:
             for _ in range(mib):
-                file.write(self._rng.randbytes(MIB))
+                file.write(os.urandom(MIB))
         self.open()
 
     def open(self) -> None:
@@ -43,8 +42,7 @@ class State:
 
     def change(self, count: int | None = None) -> None:
         for page in self._hot if count is None else self._rng.choices(self._hot, k=count):
-            start = self._rng.randrange(len(self._noise) - PAGE)
-            self.memory[page * PAGE : (page + 1) * PAGE] = self._noise[start : start + PAGE]
+            self.memory[page * PAGE : (page + 1) * PAGE] = os.urandom(PAGE)
 
     def work_until_due(self, pages_per_second: float) -> None:
         began, done = time.monotonic(), 0
@@ -68,12 +66,9 @@ def timed_round(state: State, style: str, mib: int) -> float:
         state.change()
         state.memory.close()
         state.work_until_due(0)
-        if style == "rewritten":
-            os.replace(shutil.copyfile("state", "new"), "state")
+        os.replace(shutil.copyfile("state", "new"), "state")
     began = time.perf_counter()
     guest.safe_point()
-    if style == "reopened":
-        state.open()
     return time.perf_counter() - began
 
 

@@ -11,6 +11,8 @@ import fcntl
 import mmap
 import os
 import random
+import signal
+import subprocess
 import tempfile
 import time
 from contextlib import contextmanager
@@ -77,6 +79,17 @@ def reflink(top, file, memory):
             fcntl.ioctl(clone, FICLONE, file.fileno())
 
 
+def read_lease(top, file, memory):
+    """Take a read lease on a closed file in the pause, and read it afterwards"""
+    (top / "closed").write_bytes(bytes(MIB))
+    with open(top / "closed", "rb") as closed:
+        fcntl.fcntl(closed, fcntl.F_SETSIG, signal.SIGURG)  # the default, SIGIO, kills
+        with timed("taking it"):
+            fcntl.fcntl(closed, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+        job = subprocess.run(["truncate", "-s", "0", top / "closed"], capture_output=True, text=True)
+    print(f"  the job's `truncate` does not wait, but exits with {job.returncode}: {job.stderr.strip()}")
+
+
 def change_times(top, file, memory):
     """Skip the files whose ctime has not moved"""
     paths = [os.fsencode(top / f"small{index}") for index in range(50_000)]
@@ -108,7 +121,7 @@ def main():
             file.write(random.randbytes(MIB))
         file.flush()
         memory = mmap.mmap(file.fileno(), 0)
-        for way in (page_cache_dirty_bits, soft_dirty_bits, reflink, change_times):
+        for way in (page_cache_dirty_bits, soft_dirty_bits, reflink, read_lease, change_times):
             print(way.__doc__)
             try:
                 way(Path(top), file, memory)

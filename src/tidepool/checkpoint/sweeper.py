@@ -18,18 +18,18 @@ from collections.abc import Callable
 from functools import partial
 from io import BufferedRWPair
 
-from cryptography.hazmat.primitives.ciphers.aead import AESGCM
-
 TAG_BYTES = 16
 ANSWER_SECONDS = 60.0
 _WHILE_RUNNING, _WHILE_STILL = b"r", b"s"
 
 
 def new_key() -> bytes:
-    return AESGCM.generate_key(128)
+    return os.urandom(16)
 
 
 def tagger(key: bytes) -> Callable[[bytes | memoryview], bytes]:
+    from cryptography.hazmat.primitives.ciphers.aead import AESGCM  # 6 MiB, which an idle agent is spared
+
     # One nonce will do, since nothing is encrypted and the tags are as secret as the key.
     return partial(AESGCM(key).encrypt, bytes(12), b"")
 
