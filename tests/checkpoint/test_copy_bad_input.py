@@ -101,7 +101,7 @@ def test_a_mutated_manifest_is_refused_or_stays_inside_its_directory(runner, wor
             except BadCopy:
                 continue
             accepted += 1
-            restore(reader, tmp_path / "box/out", None)
+            restore(reader, tmp_path / "box/out")
             remove_tree(tmp_path / "box/out")
     assert accepted > 20
     assert os.listdir(tmp_path / "box") == ["outside"]
