@@ -1,12 +1,11 @@
-"""What shortens the pause: leases on closed files, and a head start on those that the job keeps open."""
+"""What shortens the pause: a head start on the job's large files."""
 
-import fcntl
 import mmap
 import os
 import random
 import signal
+import subprocess
 import threading
-import time
 
 import pytest
 
@@ -23,8 +22,7 @@ from tests.checkpoint.copy_helpers import (
     write_at,
 )
 from tidepool import process_tree
-from tidepool.checkpoint import compare, head_start, read_lease, sweeper
-from tidepool.checkpoint.errors import NoCopy
+from tidepool.checkpoint import compare, head_start, sweeper
 
 SEEDS = range(int(os.environ.get("TIDEPOOL_TEST_SEEDS", 25)) // 2)
 SIZE = 5 * MIB + 1234
@@ -45,15 +43,7 @@ def state(work):
 
 
 @pytest.fixture
-def leases(state):
-    with state.open("rb") as file:
-        if not read_lease.acquire(file.fileno()):
-            pytest.skip("this file system's leases are not trusted")
-
-
-@pytest.fixture
 def memory(state):
-    """A mapping with no descriptor behind it would do as well: either keeps a lease from being granted."""
     with state.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapped:
         yield mapped
 
@@ -83,59 +73,19 @@ def content(store, captured, number, scratch):
     return describe(restored(store, store.seal(captured, 1, number).checkpoint, scratch))
 
 
-def test_a_closed_file_is_read_after_the_pause_even_if_it_is_replaced(
-    runner, work, state, tmp_path, leases, compared
-):
-    expected, captured = describe(work), runner.begin_capture(JOB, work, None)
-    assert compared == []
-    state.unlink()
-    state.write_bytes(b"the next step's")
-    assert captured.settle() == 0
-    assert content(runner, captured, 1, tmp_path) == expected
-
-
-def test_a_job_that_reopens_a_leased_file_waits_until_it_has_been_read(runner, work, state, tmp_path, leases):
-    expected, captured = describe(work), runner.begin_capture(JOB, work, None)
-    writer = threading.Thread(target=write_at, args=(state, 0, b"later"))
-    writer.start()
-    while f"BREAKER   WRITE {os.getpid()} " not in open("/proc/locks").read():  # noqa: SIM115
-        time.sleep(0.001)
-    assert captured.settle() > 0
-    writer.join()
-    assert state.read_bytes().startswith(b"later")
-    assert content(runner, captured, 1, tmp_path) == expected
-
-
-def test_a_capture_that_is_given_up_ends_its_leases(runner, work, state, leases):
-    runner.begin_capture(JOB, work, None).close()
-    os.close(os.open(state, os.O_WRONLY | os.O_NONBLOCK))
-
-
-@pytest.mark.parametrize("how", ["emptied without write access", "timed out"])
-def test_a_lost_lease_fails_that_capture_and_the_next_does_without(
-    runner, work, state, tmp_path, leases, monkeypatch, how
-):
-    held, acquire = [], read_lease.acquire
-    monkeypatch.setattr(read_lease, "acquire", lambda file: held.append(os.dup(file)) or acquire(file))
-    captured = runner.begin_capture(JOB, work, None)
-    if how == "timed out":
-        fcntl.fcntl(held[0], fcntl.F_SETLEASE, fcntl.F_UNLCK)  # as the kernel does after 45 s
-        write_at(state, 0, b"later")
-    else:
-        os.close(os.open(state, os.O_RDONLY | os.O_TRUNC))
-    os.close(held[0])
-    with pytest.raises(NoCopy, match="changed"):
-        runner.seal(captured, 1, 1)
-    assert (runner.versions(JOB), runner.used()) == ((), 0)
-
+@pytest.mark.parametrize("warmed", [False, True])
+def test_a_job_may_write_to_a_closed_file_as_soon_as_the_pause_is_over(runner, work, state, tmp_path, warmed):
+    base = save(runner, work, 1)
+    if warmed:
+        runner.warm(JOB, base, work)
+        assert sweepers()
     state.write_bytes(noise(SIZE, 1))
-    expected, captured = describe(work), runner.begin_capture(JOB, work, None)
-    assert len(held) == 1
-    write_at(state, 0, b"later")
-    assert content(runner, captured, 1, tmp_path) == expected
+    expected, captured = describe(work), runner.begin_capture(JOB, work, base)
+    subprocess.run(["truncate", "-s", "5", state], check=True)  # which opens with O_NONBLOCK
+    assert content(runner, captured, 2, tmp_path) == expected
 
 
-def test_a_mapped_file_is_not_leased(runner, work, memory, tmp_path):
+def test_a_mapped_file_is_captured_within_the_pause(runner, work, memory, tmp_path):
     expected, captured = describe(work), runner.begin_capture(JOB, work, None)
     memory[:5] = b"later"
     assert content(runner, captured, 1, tmp_path) == expected

@@ -1,9 +1,9 @@
 """The part of a checkpoint that the job waits for, and what is left to do once it runs again.
 
-`Scan.run` walks the still directory, and secures each file's content in the quickest way that is exact:
-- a large file that nobody can write is leased, and compared by `settle`;
-- a large file with a head start is swept, and `settle` compares the blocks that were staged;
-- any other is compared there and then.
+`Scan.run` walks the still directory, and secures each file's content. A large file with a head start is
+swept, and `settle` compares the blocks that were staged. Any other is compared there and then.
+
+A read lease cannot put that off: it makes an open with O_NONBLOCK fail, as `truncate`'s is.
 """
 
 from __future__ import annotations
@@ -11,16 +11,13 @@ from __future__ import annotations
 import logging
 import os
 import stat
-import time
-from collections import deque
 from contextlib import closing
-from dataclasses import dataclass
 from pathlib import Path
 
-from tidepool.checkpoint import head_start, read_lease, tree
+from tidepool.checkpoint import tree
 from tidepool.checkpoint.arrays import BLOCK, PAGE, Array, np
 from tidepool.checkpoint.compare import CHUNK_PAGES, Blocks, Comparer, data_positions
-from tidepool.checkpoint.errors import NoCopy, TooLarge
+from tidepool.checkpoint.errors import TooLarge
 from tidepool.checkpoint.head_start import HeadStart
 from tidepool.checkpoint.manifest import MAX_BLOCKS, MAX_ENTRIES, MAX_FILE_BYTES, MODE_BITS, Entry, Kind
 
@@ -35,18 +32,10 @@ _KINDS = {
 _ZEROS = bytes(PAGE)
 
 
-@dataclass(frozen=True)
-class _LargeFile:
-    descriptor: int
-    index: int
-    former: int  # its entry in the base, or -1
-    positions: Array
-
-
 class Scan:
-    """One pass over a frozen directory. Close it in any case."""
+    """One pass over a frozen directory."""
 
-    def __init__(self, comparer: Comparer, early: HeadStart | None, may_lease: bool) -> None:
+    def __init__(self, comparer: Comparer, early: HeadStart | None) -> None:
         self.entries: list[Entry] = []
         self.blocks: list[Blocks] = []  # in no order
         self.draft = comparer.draft
@@ -54,8 +43,6 @@ class Scan:
         self._comparer = comparer
         self._early = early
         self._swept = False
-        self._max_leases = head_start.MAX_LARGE_FILES if may_lease else 0
-        self._leased: deque[_LargeFile] = deque()
         self._block_count = 0
         # Files of one block are gathered, and compared together.
         self._small_files: list[tuple[int, int, int]] = []  # entry, entry in the base, pages
@@ -88,29 +75,11 @@ class Scan:
                     self._read_file(parent, index, former, status)
         self._compare_small_files()
 
-    def settle(self) -> float:
-        """Finishes while the job runs. Returns the most seconds that it can have waited for a leased file."""
-        began, waited = time.monotonic(), 0.0
-        while self._leased:
-            file = self._leased[0]
-            size = self.entries[file.index].size
-            try:
-                self._compare_large_file(file)
-            finally:
-                ending = read_lease.release(file.descriptor, size)
-                if ending is read_lease.Ending.LOST:
-                    raise NoCopy("The job changed a file before it had been read.")
-            if ending is read_lease.Ending.WAITED_FOR:
-                waited = time.monotonic() - began
-            os.close(self._leased.popleft().descriptor)
+    def settle(self) -> None:
+        """Finishes while the job runs."""
         early, self._early = self._early, None
         if early:
             self.blocks.append(early.settle())
-        return waited
-
-    def close(self) -> None:
-        while self._leased:
-            os.close(self._leased.pop().descriptor)
 
     def _read_file(self, parent: int, index: int, former: int, status: os.stat_result) -> None:
         descriptor = tree.open_file(parent, self.entries[index].name)
@@ -151,13 +120,10 @@ class Scan:
             former = self.base.nearest_in_size(size)
         positions = data_positions(descriptor, size, MAX_BLOCKS + 1)
         self._count_blocks(len(positions))
-        worth_leasing = len(positions) * BLOCK >= head_start.LARGE_FILE_BYTES
-        if worth_leasing and len(self._leased) < self._max_leases and read_lease.acquire(descriptor):
-            self._leased.append(_LargeFile(os.dup(descriptor), index, former, positions))
-        else:
-            self._compare_large_file(
-                _LargeFile(descriptor, index, former, self._sweep(index, status, positions))
-            )
+        if len(positions := self._sweep(index, status, positions)):
+            blocks = self._comparer.inherit_file(index, former, positions)
+            self._comparer.update_from_file(blocks, descriptor, size, positions)
+            self.blocks.append(blocks)
 
     def _sweep(self, index: int, status: os.stat_result, positions: Array) -> Array:
         """Returns the positions that the head start does not cover."""
@@ -172,14 +138,6 @@ class Scan:
                 return positions
             self._swept = True
         return self._early.hand_over(file, index, positions)
-
-    def _compare_large_file(self, file: _LargeFile) -> None:
-        if len(file.positions):
-            blocks = self._comparer.inherit_file(file.index, file.former, file.positions)
-            self._comparer.update_from_file(
-                blocks, file.descriptor, self.entries[file.index].size, file.positions
-            )
-            self.blocks.append(blocks)
 
     def _count_blocks(self, more: int) -> None:
         self._block_count += more

@@ -1,4 +1,4 @@
-"""Captures the large files that a job keeps open while it still runs, so that the pause only catches up.
+"""Captures a job's large files while it still runs, so that the pause only catches up.
 
 The early copy may be torn, which is harmless: its blocks are tagged as they lie in the heap, and in the pause
 sweepers tag every block of the files again and stage those that differ. They are compared after the pause.
@@ -12,7 +12,7 @@ from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from tidepool.checkpoint import read_lease, tree
+from tidepool.checkpoint import tree
 from tidepool.checkpoint.arrays import BLOCK, BLOCK_PAGES, PAGE, Array, find, np
 from tidepool.checkpoint.compare import Base, Blocks, Comparer, are_zeros, data_positions
 from tidepool.checkpoint.manifest import MAX_BLOCKS, MAX_FILE_BYTES
@@ -37,8 +37,8 @@ class EarlyFile:
     first_row: int
 
 
-def open_busy_files(directory: Path, base: Base, cleanup: ExitStack) -> list[EarlyFile]:
-    """Those of the base's large files that a lease would not hold, if a head start on them pays."""
+def open_large_files(directory: Path, base: Base, cleanup: ExitStack) -> list[EarlyFile]:
+    """The base's large files, as they are now, if a head start on them pays."""
     files: list[EarlyFile] = []
     rows = 0
     with ExitStack() as opened:
@@ -47,7 +47,7 @@ def open_busy_files(directory: Path, base: Base, cleanup: ExitStack) -> list[Ear
                 descriptor = tree.open_beneath(directory, base.path(former))
                 one.callback(os.close, descriptor)
                 status = os.fstat(descriptor)
-                if status.st_size > MAX_FILE_BYTES or rows == MAX_BLOCKS or read_lease.acquire(descriptor):
+                if status.st_size > MAX_FILE_BYTES or rows == MAX_BLOCKS:
                     continue
                 positions = data_positions(descriptor, status.st_size // BLOCK * BLOCK, MAX_BLOCKS - rows)
                 if len(positions):

@@ -5,14 +5,14 @@ from __future__ import annotations
 import logging
 import threading
 from collections.abc import Iterator
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 from tidepool.checkpoint.arrays import np
 from tidepool.checkpoint.capture import Scan
 from tidepool.checkpoint.compare import Base, Comparer
-from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom
-from tidepool.checkpoint.head_start import HeadStart, open_busy_files
+from tidepool.checkpoint.errors import BadCopy, NoRoom
+from tidepool.checkpoint.head_start import HeadStart, open_large_files
 from tidepool.checkpoint.room import full_disk_as_no_room
 from tidepool.checkpoint.shelf import Shelf, Standing
 from tidepool.model.job import Checkpoint
@@ -51,20 +51,16 @@ class Capture:
 
     def secure(self, directory: Path) -> None:
         with self._step():
-            scan = Scan(self._comparer, self._early, may_lease=self.shelf.may_defer)
-            self._early = None
-            self._scan = self._cleanup.enter_context(closing(scan))
-            scan.run(directory)
+            self._scan, self._early = Scan(self._comparer, self._early), None
+            self._scan.run(directory)
 
-    def settle(self) -> float:
-        """Does what the pause left, and returns the most seconds that the job can have waited for it.
-
-        Raises `NoRoom`, `BadCopy` if the base is, or `NoCopy` if the job changed a file first.
-        """
+    def settle(self) -> None:
+        """Does what the pause left. Raises `NoRoom`, or `BadCopy` if the base is."""
         try:
             with self._step():
-                return self._scan.settle() if self._scan else 0.0
-        except (NoRoom, NoCopy):
+                if self._scan:
+                    self._scan.settle()
+        except NoRoom:
             self.shelf.may_defer = False  # or every later capture might be lost in the same way
             raise
 
@@ -82,7 +78,7 @@ class Capture:
         """It writes to a draft of its own, so that one that fails leaves nothing behind."""
         with ExitStack() as cleanup:
             scratch = cleanup.enter_context(self.shelf.draft())
-            if not (files := open_busy_files(directory, base, scratch.cleanup)):
+            if not (files := open_large_files(directory, base, scratch.cleanup)):
                 return
             comparer = Comparer(cleanup.enter_context(self.shelf.draft()), base)
             try:

@@ -99,7 +99,7 @@ class CopyStore:
     def begin_capture(self, job: JobId, directory: Path, base: Checkpoint | None) -> Capture:
         """The part inside the pause: secures what differs from `base`, or all if that is not here.
 
-        Let the job go on, and then call `settle` at once: until that returns, it may have to wait to write.
+        Let the job go on, and then call `settle`.
         FIFOs are kept, empty; sockets and devices are left out. Raises `NoRoom` or `TooLarge`.
         """
         with self._lock:

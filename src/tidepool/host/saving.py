@@ -74,7 +74,7 @@ class Save(ExitStack):
             try:
                 async with place.spool.turn:  # the job may end while the capture settles
                     with self._shelf.noticing_damage(place.job):
-                        pause_seconds += await in_thread(capture.settle)
+                        await in_thread(capture.settle)
                     output, receipts = await place.spool.upload(order.epoch, positions, order.committed)
                 # Whatever the store comes to list, the core must hear of, or nobody would delete it.
                 return await uninterrupted(self._seal(capture, output, receipts, pause_seconds))
