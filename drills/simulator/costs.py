@@ -6,13 +6,16 @@ GB = 1 << 30
 
 
 class Costs(Struct, frozen=True, forbid_unknown_fields=True):
-    pause_floor: float = 0.004
-    pause_per_gb_of_state: float = 0.125
-    pause_per_gb_changed: float = 0.5
-    seal_floor: float = 0.02  # hashing, encoding, a sync and the output's upload
-    seal_per_gb_of_state: float = 0.2
+    """Pauses and seals are fitted to `python -m drills.bench.pause --styles steady`, on four cores."""
+
+    pause_floor: float = 0.012
+    pause_per_gb_of_state: float = 0.027
+    pause_per_gb_changed: float = 0.025
+    seal_floor: float = 0.1  # hashing, encoding, a sync and the output's upload
+    seal_per_gb_of_state: float = 0.75
+    seal_per_gb_changed: float = 11.5  # to encode a delta of scattered, incompressible pages
     transfer_floor: float = 0.03  # a handshake, and the receiver's sync
-    verify_per_gb_of_state: float = 0.2
+    verify_per_gb_of_state: float = 0.4
     start_floor: float = 0.08
     agent_start: float = 1.0
 
@@ -22,7 +25,9 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
         )
 
     def seal(self, state: float, changed: float, disk_rate: float) -> float:
-        return self.seal_floor + max(self.seal_per_gb_of_state * state / GB, changed / disk_rate)
+        encoded = changed if changed < state else 0.0  # a whole copy has no delta
+        work = (self.seal_per_gb_of_state * state + self.seal_per_gb_changed * encoded) / GB
+        return self.seal_floor + max(work, changed / disk_rate)
 
     def verify(self, state: float) -> float:
         return self.transfer_floor + self.verify_per_gb_of_state * state / GB
