@@ -92,6 +92,11 @@ def test_a_restart_redoes_everything_and_a_server_one_interval_at_most():
     assert all(0 < each.redone_seconds < 130 and each.down_seconds > 180 for each in restores.restores)
 
 
+def test_after_a_reboot_a_job_resumes_from_its_own_hosts_disk():
+    accounts, _ = simulate("server", one_fault(Action.POWER_OFF, 180.0), interval=100.0)
+    assert lost_seconds(accounts)[Part.FETCHING] == 0 < lost_seconds(accounts)[Part.PREPARING]
+
+
 def test_patience_keeps_a_paused_hosts_job():
     pause = one_fault(Action.PAUSE, 40.0)
     patient, hasty = simulate("server", pause, patience=40.0)[0], simulate("server", pause, patience=0.0)[0]

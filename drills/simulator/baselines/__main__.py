@@ -25,7 +25,7 @@ _FOR_ALL: Sweep = {"placement": ["random", "load"], "patience": [0, 40]}
 _ON_CAMPUS: Sweep = {
     **_FOR_ALL,
     "fill": [0.9, 1.0, 1.4],
-    "queue_seconds": [20, 35, 60],
+    "queue_seconds": [20, 35, 60, 120],
     "headroom": [0.15, 0.3, 0.45],
 }
 SWEEPS: dict[str, Sweep] = {
@@ -33,6 +33,12 @@ SWEEPS: dict[str, Sweep] = {
     "campus": {**_ON_CAMPUS, "interval": [0, 200, 300, 900], "roommate": [False, True]},
     "server": {**_ON_CAMPUS, "interval": [0, 600, 1200], "movers": [0, 2, 6]},
     "server_deltas": {**_ON_CAMPUS, "interval": [0, 150, 300], "movers": [0, 2, 6]},
+}
+# Where a variant is better served by other settings.
+RETUNED: dict[tuple[str, str], dict[str, float]] = {
+    ("campus", "thin"): {"queue_seconds": 120, "fill": 1.4},
+    ("server", "thin"): {"queue_seconds": 80},
+    ("server_deltas", "thin"): {"queue_seconds": 25},
 }
 
 policies_option = click.option("--policy", "policies", multiple=True, type=click.Choice(list(PLANS)))
@@ -53,7 +59,7 @@ def tune(policies: tuple[str, ...], workers: int | None, variant: str) -> None:
     day = replace(read_scenario(SCENARIOS / f"{variant}.toml"), duration=DAY)
     trials: dict[str, Plan] = {}
     for policy in policies or SWEEPS:
-        trials[f"{policy} as it is"] = plan = PLANS[policy]
+        trials[f"{policy} as it is"] = plan = plan_for(policy, variant)
         for key, values in SWEEPS.get(policy, _FOR_ALL).items():
             others = (value for value in values if value != getattr(plan, key))
             trials |= {f"{policy} {key}={value}": replace(plan, **{key: value}) for value in others}
@@ -85,7 +91,9 @@ def run(
     scenarios = {variant: read_scenario(SCENARIOS / f"{variant}.toml") for variant in variants}
     with ProcessPoolExecutor(workers) as pool:
         runs = {
-            f"{policy}-{variant}-{seed}": pool.submit(simulate, scenarios[variant], seed, PLANS[policy])
+            f"{policy}-{variant}-{seed}": pool.submit(
+                simulate, scenarios[variant], seed, plan_for(policy, variant)
+            )
             for seed, variant, policy in product(seeds, variants, policies or PLANS)
         }
         for name, each in runs.items():
@@ -94,6 +102,10 @@ def run(
             click.echo(
                 f"{name:30} lost {found['lost_percent']:7.3f}%  goodput {found['goodput_percent']:.1f}%"
             )
+
+
+def plan_for(policy: str, variant: str) -> Plan:
+    return replace(PLANS[policy], **RETUNED.get((policy, variant), {}))
 
 
 def simulate(scenario: Scenario, seed: int, plan: Plan, *, drain: bool = True) -> dict[str, Any]:

@@ -28,7 +28,7 @@ class Plan(Struct, frozen=True, forbid_unknown_fields=True):
 
 PLANS = {
     "restart": Plan("nobody"),
-    "classic": Plan("any peers", "memory", interval=900, queue_seconds=200),
+    "classic": Plan("any peers", "memory", interval=900, queue_seconds=600),
     "campus": Plan("campus peers", "memory", fill=1.0, queue_seconds=35, headroom=0.3, roommate=True),
     "server": Plan("server", fill=1.4),
     "server_deltas": Plan("server", "delta", queue_seconds=60, headroom=0.35),

@@ -24,6 +24,8 @@ RESET_SECONDS = 0.03  # to notice a broken connection
 
 
 class BaselinePool:
+    scheduler_class = Scheduler
+
     def __init__(self, scenario: Scenario, seed: int, plan: Plan, costs: Costs) -> None:
         self.wires = Wires(scenario)
         self._scenario = scenario
@@ -33,7 +35,7 @@ class BaselinePool:
         self._chance = Random(seed)
         self._arrivals = Arrivals(scenario, seed)
         self._outages = Outages()
-        self._scheduler = Scheduler(scenario, plan, costs, self._clock, self.wires, self._chance)
+        self._scheduler = self.scheduler_class(scenario, plan, costs, self._clock, self.wires, self._chance)
         self.accounts = self._scheduler.accounts
         self._hosts = self._scheduler.placement.hosts
         self._powered_off: set[Host] = set()

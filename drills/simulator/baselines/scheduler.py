@@ -32,6 +32,8 @@ class Job:
 
 
 class Scheduler:
+    slots_class = Slots
+
     def __init__(
         self, scenario: Scenario, plan: Plan, costs: Costs, clock: Clock, wires: Wires, chance: Random
     ) -> None:
@@ -43,7 +45,7 @@ class Scheduler:
         self.accounts = Accounts()
         self.placement = Placement(scenario, plan, chance)
         self.network = Network(scenario, wires, plan.server_rate, len(self.placement.host_of))
-        self.slots = Slots(scenario, plan, costs, self.network, chance)
+        self.slots = self.slots_class(scenario, plan, costs, self.network, chance)
         self.seated: dict[int, Job] = {}
         self.queue: deque[Job] = deque()
         self.finished = 0
@@ -65,12 +67,14 @@ class Scheduler:
         self._stirred |= on
 
     def interrupt(self, job: Job, cause: str) -> None:
-        """Its host has stopped."""
+        """Its host has stopped. The copy on that host's disk counts if it comes back in time."""
         now = self._clock.now
         job.turn += 1
         if job.doing is None:
             job.account.kept, job.silent_since = self.slots.work_at(job.slot, now), (cause, now)
             self.accounts.lose(Part.PAUSES, -self.slots.halt(job.slot, now), now)
+            if (captured := float(self.slots.captured[job.slot])) != NO_COPY:
+                job.copies[self.placement.host_of[job.slot].name] = captured
             self._enter(job, Part.HOST_PAUSED if cause == "pause" else Part.DETECTION, now)
         elif job.doing is not Part.DETECTION:
             self._enter(job, Part.DETECTION, now)

@@ -31,18 +31,18 @@ class Slots:
         self._kind: Indices = np.zeros(count, np.intp)
         self._tightest: Indices = np.zeros(count, np.intp)
         self._length, self._memory, self._state, self._working_set, self._change_time = np.zeros((5, count))
-        self._captured = np.zeros(count)  # the work in the last capture
         self._due = np.full(count, inf)
         self._since = np.full(count, inf)  # when the last pause ended, or will; infinite unless it runs
         self._keeps = np.zeros((count, SAVE_LANES), bool)
         self.ends = np.full(count, inf)  # if nothing more disturbs it
+        self.captured = np.zeros(count)  # the work in the copy on the host's own disk
         self.held = np.full((count, SAVE_LANES), NO_COPY)  # the work in each keeper's copy
 
     def fill(self, slot: int, account: Account, origin: float) -> None:
         kind = account.batch.kind
         self._kind[slot] = self._scenario.jobs.index(kind)
         self._length[slot], self._state[slot] = account.task.length, account.task.state
-        self._memory[slot], self._captured[slot] = kind.memory, origin or NO_COPY
+        self._memory[slot], self.captured[slot] = kind.memory, origin or NO_COPY
         self._working_set[slot], self._change_time[slot] = kind.working_set, kind.change_time
 
     def keep_at(self, slot: int, lane: int, host: str, keeper: str, held: float) -> None:
@@ -71,25 +71,19 @@ class Slots:
 
     def begin_saves(self, start: float, end: float) -> Floats:
         """Returns the pause of each save that begins in this step."""
-        slots = self._admitted(np.flatnonzero(self._due < end))
+        due = np.flatnonzero(self._due < end)
+        slots = self._admitted(due[~self._network.left[due].any(axis=1)])
         if not len(slots):
             return np.empty(0)
         at = np.maximum(self._due[slots], self._since[slots]).clip(min=start)
-        work, state = self._length[slots] - (self.ends[slots] - at), self._state[slots]
-        changed = self._changed(slots, work)
-        costs, disk_rate = self._costs, self._scenario.disk_rate
-        pairs = list(zip(state.tolist(), changed.tolist(), strict=True))
-        pauses = np.array([costs.pause(whole, part) for whole, part in pairs])
-        seals = np.array([costs.seal(whole, part, disk_rate) for whole, part in pairs])
+        changed, pauses, sealed_at = self._capture(slots, at)
         self._network.left[slots, :SAVE_LANES] = self._sizes(slots, changed)
-        self._network.begins[slots, :SAVE_LANES] = (at + pauses + seals)[:, None]
-        self._captured[slots], self._since[slots] = work, at + pauses
+        self._network.begins[slots, :SAVE_LANES] = sealed_at[:, None]
         self._due[slots] = at + self._interval(slots)
-        self.ends[slots] += pauses
         return pauses
 
     def land(self, slots: Indices, lanes: Indices) -> None:
-        self.held[slots, lanes] = self._captured[slots]
+        self.held[slots, lanes] = self.captured[slots]
 
     def plan_intervals(self) -> None:
         slots, kinds, shared = (
@@ -102,23 +96,41 @@ class Slots:
         self._prices, self._use = self._intervals.prices(flows, self._network.budgets[:shared])
         self._find_tightest(slots)
 
+    def _capture(self, slots: Indices, at: Floats) -> tuple[Floats, Floats, Floats]:
+        """Returns the bytes changed, the pauses, and when each copy is ready to send."""
+        work, costs, disk_rate = (
+            self._length[slots] - (self.ends[slots] - at),
+            self._costs,
+            self._scenario.disk_rate,
+        )
+        changed = self._changed(slots, self.captured[slots], work)
+        pairs = list(zip(self._state[slots].tolist(), changed.tolist(), strict=True))
+        pauses = np.array([costs.pause(whole, part) for whole, part in pairs])
+        seals = np.array([costs.seal(whole, part, disk_rate) for whole, part in pairs])
+        if self._plan.sends != "delta":  # it need not encode one
+            seals = np.minimum(seals, [costs.seal(whole, whole, disk_rate) for whole, _ in pairs])
+        self.captured[slots], self._since[slots] = work, at + pauses
+        self.ends[slots] += pauses
+        return changed, pauses, at + pauses + seals
+
     def _admitted(self, due: Indices) -> Indices:
         """Those that have waited longest go first. A save waits before its capture, so that it is fresh."""
         network = self._network
-        due = due[~network.left[due].any(axis=1)]
         if not len(due):
             return due
         room = network.budgets[: network.shared] * self._plan.queue_seconds - network.queued()
         due = due[room[self._tightest[due]] > 0]
         due = due[np.lexsort((self._due[due], self._tightest[due]))]
         work = self._length[due] - (self.ends[due] - self._due[due])
-        wires, sizes = self._tightest[due], self._sizes(due, self._changed(due, work)).max(axis=1)
+        wires, sizes = (
+            self._tightest[due],
+            self._sizes(due, self._changed(due, self.captured[due], work)).max(axis=1),
+        )
         before = sizes.cumsum() - sizes
         admitted: Indices = due[before - before[wires.searchsorted(wires)] < room[wires]]
         return admitted
 
-    def _changed(self, slots: Indices, work: Floats) -> Floats:
-        base = self._captured[slots]
+    def _changed(self, slots: Indices, base: Floats, work: Floats) -> Floats:
         delta = self._working_set[slots] * -np.expm1((base - work) / self._change_time[slots])
         return np.where(base == NO_COPY, self._state[slots], delta.clip(min=1.0))
 
