@@ -30,6 +30,7 @@ from tidepool.host.memory import Memory
 from tidepool.model.fleet import Offer
 from tidepool.model.host_messages import (
     AskTail,
+    Drain,
     Hello,
     Holding,
     JobOrder,
@@ -118,7 +119,7 @@ class ImitatedHost:
             if self._proposed and order.record and order.record.checkpoint == self._proposed:
                 self._note("save", order.job, self._proposed.epoch, self._proposed.number)
                 self._proposed = None
-        if not isinstance(order, ShareInputs | AskTail):
+        if not isinstance(order, ShareInputs | Drain | AskTail):
             self._tell(order)
 
     def stand_down(self) -> None:

@@ -16,6 +16,7 @@ from tidepool.host.core import HostCore, effects, events
 from tidepool.host.memory import WRITE_EVERY_SECONDS
 from tidepool.model.host_messages import (
     AskTail,
+    Drain,
     Holding,
     JobOrder,
     News,
@@ -55,7 +56,7 @@ class Agent:
             self.world.oracle.shown(order.record)
         if isinstance(order, News):
             self.witness(order.stamp)
-        if not isinstance(order, ShareInputs | AskTail):
+        if not isinstance(order, ShareInputs | Drain | AskTail):
             self.tell(order)
 
     def witness(self, stamp: Stamp | None) -> None:

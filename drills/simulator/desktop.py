@@ -15,7 +15,15 @@ from drills.simulator.streams import Stream
 from drills.simulator.wires import Wires
 from tidepool.host.core import HostCore, effects, events
 from tidepool.model.fleet import Offer
-from tidepool.model.host_messages import Holding, Transfer, TransferFailed, TransferFault, Vitals
+from tidepool.model.host_messages import (
+    UNGRANTED_RATE,
+    Drain,
+    Holding,
+    Transfer,
+    TransferFailed,
+    TransferFault,
+    Vitals,
+)
 from tidepool.model.job import Cause, Checkpoint, Ending, Outcome, Output, Proposal
 
 NO_OUTPUT = Output()
@@ -42,6 +50,12 @@ class Run:
     stopped_by: tuple[str, float] = ("move", inf)  # the outage's cause and time
     noticed_at: float = inf
     stream: Stream | None = None
+    rate: int | None = None
+
+    def pace(self, rate: int | None) -> None:
+        self.rate = rate
+        if self.stream:
+            self.stream.pace(rate)
 
     def work_at(self, now: float) -> float:
         return min(self.work + max(0.0, now - self.since), self.account.task.length)
@@ -145,7 +159,7 @@ class Desktop:
                 run.stalled_seconds += now - self.paused_at
                 run.since, run.stopped_at, run.noticed_at, run.stopped_by = now, inf, inf, ("move", inf)
             if run.stream:
-                run.stream.pace(None)
+                run.stream.pace(run.rate)
         self.paused_at = None
         for carriage in list(self._carriages.values()):
             self._leave_transfer(carriage.order.id)
@@ -165,6 +179,11 @@ class Desktop:
         if (wake_at := core.next_wake) < self._wake_at:
             self._wake_at = wake_at
             self._clock.at(wake_at, self._if_alive, self._boots, self._wake, (wake_at,))
+
+    def drain(self, order: Drain) -> None:
+        for run in self.runs.values():
+            if run.job == order.job:
+                run.pace(order.rate)
 
     def _interrupt(self, cause: str) -> None:
         now = self._clock.now
@@ -207,7 +226,7 @@ class Desktop:
         wires = around.wires.between(order.nearby[0].name if order.nearby else None, self.name)
         unpack = around.costs.restore(inputs.size, around.disk_rate)
         run.stream = Stream(self._clock, wires, inputs.size, lambda: self._later(unpack, self._prepared, run))
-        run.stream.pace(order.input_rate)
+        run.pace(order.input_rate)
 
     def _prepared(self, run: Run) -> None:
         run.ready_at, run.stream = self._clock.now, None
@@ -256,7 +275,7 @@ class Desktop:
         uploaded = events.EndUploaded(run.job, run.ticket, Ending(effect.outcome, NO_OUTPUT))
         wires, size = self._around.wires.between(self.name, None), run.account.batch.kind.result_size
         run.stream = Stream(self._clock, wires, size, lambda: self._later(0.05, self.handle, uploaded))
-        run.stream.pace(None)
+        run.pace(UNGRANTED_RATE)
 
     def _remove(self, effect: effects.InstanceEffect) -> None:
         if run := self.runs.pop(effect.ticket, None):

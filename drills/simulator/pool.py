@@ -23,6 +23,7 @@ from tidepool.model.host_messages import (
     BUSY_BEAT_SECONDS,
     IDLE_BEAT_SECONDS,
     SILENCE_SECONDS,
+    Drain,
     Holding,
     JobOrder,
     ShareInputs,
@@ -98,7 +99,9 @@ class Pool:
 
     def _deliver(self, host: str, order: JobOrder) -> None:
         desktop = self._desktops[host]
-        if desktop.connected and not isinstance(order, ShareInputs):
+        if desktop.connected and isinstance(order, Drain):
+            desktop.drain(order)
+        elif desktop.connected and not isinstance(order, ShareInputs):
             desktop.handle(cast(events.Order, order))
 
     def _committed(self, record: JobRecord) -> None:

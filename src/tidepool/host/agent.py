@@ -25,6 +25,7 @@ from tidepool.host.worker import Worker
 from tidepool.host.workplace import Services, Workplace
 from tidepool.model.host_messages import (
     AskTail,
+    Drain,
     Hello,
     Holding,
     JobOrder,
@@ -91,6 +92,10 @@ class Agent:
             self._memory.witness(order.stamp)
         if isinstance(order, ShareInputs):
             self._inputs.permit(order)
+        elif isinstance(order, Drain):
+            for worker in self._workers.values():
+                if worker.place.job == order.job:
+                    worker.place.results_pacer.rate = order.rate
         elif isinstance(order, AskTail):
             self.spawn(self._send_tail(order))
         else:

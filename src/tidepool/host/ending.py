@@ -37,7 +37,10 @@ async def _upload_results(place: Workplace, epoch: int, packed: Packed, output: 
     while True:
         try:
             return await insist(
-                place.job, lambda: services.vault.upload_results(place.job, epoch, packed, uploaded=output)
+                place.job,
+                lambda: services.vault.upload_results(
+                    place.job, epoch, packed, uploaded=output, pacer=place.results_pacer
+                ),
             )
         except TidepoolError as error:
             if error.code is not Code.OVER_QUOTA:

@@ -15,6 +15,7 @@ from tidepool.files import segments, wire
 from tidepool.files.blobs import MAX_BLOB_BYTES, BlobFolder, DamagedBlob
 from tidepool.files.bundle import read_manifest
 from tidepool.files.pack import Packed
+from tidepool.host.pipe import Pacer
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address, Digest, JobId
 from tidepool.model.job import Head, Output, ResultsReceipt, SegmentReceipt, Stream
@@ -71,7 +72,13 @@ class VaultClient:
         return receipts
 
     async def upload_results(
-        self, job: JobId, epoch: int, packed: Packed, *, uploaded: Output = _NO_OUTPUT
+        self,
+        job: JobId,
+        epoch: int,
+        packed: Packed,
+        *,
+        uploaded: Output = _NO_OUTPUT,
+        pacer: Pacer | None = None,
     ) -> ResultsReceipt:
         """Send the parts that the vault lacks. `uploaded` is the job's whole output, which counts too."""
         path = f"/vault/jobs/{job}/results/{packed.bundle.digest}"
@@ -79,7 +86,10 @@ class VaultClient:
         manifest = await asyncio.to_thread(packed.blob, packed.bundle.digest)
 
         async def send(part: Digest) -> None:
-            await self._request("PUT", f"{path}/{part}{query}", await asyncio.to_thread(packed.blob, part))
+            blob = await asyncio.to_thread(packed.blob, part)
+            if pacer:
+                await pacer.admit(len(blob))
+            await self._request("PUT", f"{path}/{part}{query}", blob)
 
         for _ in range(wire.MAX_OFFERS):
             wanted = wire.parse(await self._request("PUT", path + query, manifest), wire.Wanted)

@@ -7,11 +7,12 @@ from pathlib import Path
 
 from tidepool.host.inputs import Inputs
 from tidepool.host.output import Spool
+from tidepool.host.pipe import Pacer
 from tidepool.host.runtime.interface import Launch, Runtime
 from tidepool.host.shelf import Shelf
 from tidepool.host.tasks import Spawn, Tell
 from tidepool.host.vault import VaultClient
-from tidepool.model.host_messages import Prepare
+from tidepool.model.host_messages import UNGRANTED_RATE, Prepare
 from tidepool.model.ids import Ticket, task_of
 from tidepool.model.job import Stream
 
@@ -38,6 +39,7 @@ class Workplace:
         self.spool = Spool(order.job, self.folder, order.record.output, services.vault)
         # Whoever reads the directory may briefly change its modes, which another reader must not see.
         self.reading = asyncio.Lock()
+        self.results_pacer = Pacer(UNGRANTED_RATE)
         self.software: Path | None = None
         self.borrowed = AsyncExitStack()  # given back when the instance is removed
 

@@ -16,6 +16,7 @@ from tidepool.model.spec import JobSpec
 BUSY_BEAT_SECONDS = 1.0  # for a host with an instance or a copy
 IDLE_BEAT_SECONDS = 4.0
 SILENCE_SECONDS = 2.0  # how late a beat, or the answer to one, may be
+UNGRANTED_RATE = 1 << 20
 MAX_TAIL_BYTES = 64 * 1024
 
 
@@ -143,6 +144,13 @@ class ShareInputs(Message, frozen=True):
     host: HostName
 
 
+class Drain(Message, frozen=True):
+    """The rate at which the job's results may go to the vault. Until it is told, a host trickles them."""
+
+    job: JobId
+    rate: int
+
+
 class Discard(Message, frozen=True):
     """Give up a candidate that has no epoch, or a trial. A runner ignores it."""
 
@@ -206,6 +214,6 @@ class Tail(Message, frozen=True):
 
 
 JobReport: TypeAlias = Holding | TransferFailed | Tail
-JobOrder: TypeAlias = News | Prepare | ShareInputs | Discard | Due | Transfer | Abort | Ask | AskTail
+JobOrder: TypeAlias = News | Prepare | ShareInputs | Drain | Discard | Due | Transfer | Abort | Ask | AskTail
 FromHost: TypeAlias = Hello | Beat | Vitals | JobReport
 ToHost: TypeAlias = Welcome | TurnAway | Beat | JobOrder

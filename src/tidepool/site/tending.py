@@ -9,6 +9,7 @@ from tidepool.site.candidates import Candidates
 from tidepool.site.choosing import Chooser
 from tidepool.site.copies import Copies, leave_at
 from tidepool.site.desk import RETRY_SECONDS, Desk
+from tidepool.site.draining import Draining
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
 from tidepool.site.pacing import order_next_save
@@ -29,6 +30,7 @@ class Tending:
         chooser = Chooser(desk)
         self.copies = Copies(desk, chooser, transfers)
         self._candidates = Candidates(desk, chooser, transfers, bench)
+        self._draining = Draining(desk, transfers)
         self.restoration = Restoration(desk, self._candidates, self.copies)
 
     def tend(self, job: Job) -> None:
@@ -41,6 +43,10 @@ class Tending:
             return
         self._candidates.discard_strays(job)
         runner = desk.fleet.hosts[record.runner.host] if record.runner else None
+        if not self._is_draining(job, runner):
+            self._draining.stop(job)
+        elif runner:
+            self._draining.pace(job, runner)
         if record.runner and runner:
             self._tend_runner(job, record.runner, runner)
         elif record.state is JobState.HELD:
@@ -53,8 +59,13 @@ class Tending:
 
     def forget(self, job: Job) -> None:
         self.restoration.stand_down(job)
+        self._draining.stop(job)
         self.copies.forget(job)
         self._transfers.forget(job)
+
+    def _is_draining(self, job: Job, runner: Host | None) -> bool:
+        instance = job.instance_on(runner) if runner and runner.in_touch else None
+        return instance is not None and instance.phase is Phase.FINISHING
 
     def _next_runner(self, job: Job, runner: Host | None) -> Host | None:
         if job.attempt:

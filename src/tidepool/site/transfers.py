@@ -43,7 +43,7 @@ Cargo: TypeAlias = Shipment | Job | None  # a checkpoint, a job's inputs, or ano
 class Transfers:
     def __init__(self, desk: Desk) -> None:
         self._desk = desk
-        self._rationing: Rationing[Cargo] = Rationing()
+        self.rationing: Rationing[Cargo] = Rationing()
         self._shipments: dict[JobId, dict[Host, Shipment]] = {}
         self._breaks: dict[JobId, int] = {}
         self._busy: dict[JobId, tuple[int, float]] = {}  # refusals by another campus, and when to ask again
@@ -78,7 +78,7 @@ class Transfers:
         if not (source.local and target.local):
             shipment.flow.fixed = True
             shipment.flow.top_rate /= 2 ** min(self._busy.get(job.id, (0, 0.0))[0], 3)
-        self._rationing.request(shipment.flow)
+        self.rationing.request(shipment.flow)
         self._shipments.setdefault(job.id, {})[target] = shipment
         desk.wake(job, max(shipment.flow.overdue_at, desk.now + OVERDUE_SECONDS))
         desk.watch(job, source)
@@ -137,14 +137,14 @@ class Transfers:
         flow: Flow[Cargo] = Flow(job, links, size, Worth.RESTORE, self._desk.now)
         flow.fixed = True
         self._reserved[job] = flow
-        self._rationing.request(flow)
+        self.rationing.request(flow)
 
     def reserved_rate(self, job: Job) -> int:
         return self._reserved[job].rate
 
     def release(self, job: Job) -> None:
         if flow := self._reserved.pop(job, None):
-            self._rationing.close(flow)
+            self.rationing.close(flow)
 
     def admit_guest(self, order: Transfer) -> bool:
         """Find room on this campus's links for a transfer that another campus's controller has ordered."""
@@ -166,19 +166,19 @@ class Transfers:
         is_first = next(iter(refused), None) == order.job
         if is_first:
             self.dismiss_guest(KEPT_ROOM)
-        if self._rationing.admit(flow, order.rate):
+        if self.rationing.admit(flow, order.rate):
             refused.pop(order.job, None)
             return True
         since = refused.get(order.job, (now, now))[0]
         refused[order.job] = (since, now + LEASE_SECONDS)
         if is_first and now > since + LEASE_SECONDS:
-            self._rationing.keep_free(flow, order.rate)
+            self.rationing.keep_free(flow, order.rate)
             self._guests[KEPT_ROOM] = (flow, now + LEASE_SECONDS)
         return False
 
     def dismiss_guest(self, transfer_id: str) -> None:
         if guest := self._guests.pop(transfer_id, None):
-            self._rationing.close(guest[0])
+            self.rationing.close(guest[0])
 
     def dismiss_lapsed_guests(self) -> None:
         self._refused = {job: times for job, times in self._refused.items() if times[1] >= self._desk.now}
@@ -186,7 +186,7 @@ class Transfers:
             self.dismiss_guest(transfer_id)
 
     def grant(self) -> None:
-        for flow in self._rationing.grant():
+        for flow in self.rationing.grant():
             if isinstance(flow.cargo, Shipment):
                 self._order(flow.cargo)
             elif flow.cargo:
@@ -210,7 +210,7 @@ class Transfers:
         flow, now = shipment.flow, self._desk.now
         if now >= flow.overdue_at and flow.rank[0] is not Worth.SPARE:
             flow.overdue_at = now + REPEAT_SECONDS / 3
-            self._rationing.hasten(flow)
+            self.rationing.hasten(flow)
         self._desk.wake(shipment.job, max(flow.overdue_at, now + OVERDUE_SECONDS))
 
     def _nudge_at(self, shipment: Shipment, ordered_at: float) -> float:
@@ -225,12 +225,12 @@ class Transfers:
             self._desk.wake(shipment.job, at)
             return
         if not shipment.flow.fixed:
-            self._rationing.unthrottle(shipment.flow)
+            self.rationing.unthrottle(shipment.flow)
         self._order(shipment)
 
     def _close(self, shipment: Shipment, *, tell: bool) -> None:
         del self._shipments[shipment.job.id][shipment.target]
-        self._rationing.close(shipment.flow)
+        self.rationing.close(shipment.flow)
         if tell and shipment.ordered_at is not None:
             for end in (shipment.source, shipment.target):
                 self._desk.order(end, Abort(shipment.job.id, shipment.id))

@@ -1,0 +1,36 @@
+"""Grants a finished job a rate for its results, which may have to cross the campus's uplink."""
+
+from tidepool.model.host_messages import Drain
+from tidepool.policy.rationing import Flow, Worth
+from tidepool.site.desk import Desk
+from tidepool.site.fleet import Host
+from tidepool.site.job import Job
+from tidepool.site.transfers import Cargo, Transfers
+
+GRACE_SECONDS = 0.3  # most results are small, and have arrived by then
+GUESSED_SIZE = 64 << 20
+
+
+class Draining:
+    def __init__(self, desk: Desk, transfers: Transfers) -> None:
+        self._desk = desk
+        self._transfers = transfers
+        self._asked_at: dict[Job, float] = {}
+        self._flows: dict[Job, Flow[Cargo]] = {}
+
+    def pace(self, job: Job, runner: Host) -> None:
+        desk = self._desk
+        if flow := self._flows.get(job):
+            if flow.rate:
+                desk.order(runner, Drain(job.id, flow.rate))
+        elif desk.now < (at := self._asked_at.setdefault(job, desk.now + GRACE_SECONDS)):
+            desk.wake(job, at)
+        else:
+            links = [duplex.outward for duplex in runner.links]
+            self._flows[job] = flow = Flow[Cargo](job, links, GUESSED_SIZE, Worth.RESTORE, desk.now)
+            flow.top_rate /= 2  # results may be gigabytes, and saves must go on beside them
+            self._transfers.rationing.request(flow)
+
+    def stop(self, job: Job) -> None:
+        if self._asked_at.pop(job, None) is not None and (flow := self._flows.pop(job, None)):
+            self._transfers.rationing.close(flow)
