@@ -9,6 +9,7 @@ from tests.broker_core.harness import OFFER, Pool, refused
 from tidepool.client.job_file import JobFile
 from tidepool.host.runtime.choice import Runtimes
 from tidepool.host.runtime.vm import qemu
+from tidepool.host.runtime.vm.runtime import VmRuntime
 from tidepool.image.build import build_image
 from tidepool.model.errors import Code
 from tidepool.model.flavours import Flavour, Vms, choose_flavour
@@ -136,3 +137,10 @@ async def test_a_host_offers_vms_only_if_it_has_qemu_and_is_allowed(tmp_path, mo
     assert await Runtimes(Vms.OFF).added_to(OFFER, tmp_path) == OFFER
     monkeypatch.setattr(qemu, "PROGRAM", "no-such-qemu")
     assert await Runtimes(Vms.EMULATED).added_to(OFFER, tmp_path) == OFFER
+
+
+async def test_the_trial_that_guards_kvm_tells_a_machine_that_starts_from_one_that_does_not(tmp_path):
+    runtime = VmRuntime()
+    (emulated,) = await runtime.flavours(tmp_path)
+    assert await runtime._starts(emulated, tmp_path)
+    assert not await runtime._starts(replace(emulated, cpu="no-such-model"), tmp_path)

@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from tidepool.client import Client, JobState
+from tidepool.client import Client, JobSpec, JobState
 from tidepool.config.fleet_file import CampusEntry, Fleet, LabEntry
 from tidepool.model.flavours import Vms
 
@@ -81,3 +81,16 @@ def test_a_jobs_software_is_read_only_follows_it_and_stays_out_of_checkpoints(po
         assert client.wait(job).state is JobState.SUCCEEDED
         assert b"".join(client.logs(job)) == b"hello ada\n8388608\n" * 2
         assert client.fetch(job, tmp_path / "results") == []
+
+
+def test_software_comes_from_a_nearby_host_that_has_it(pool, tmp_path):
+    (tmp_path / "tools").mkdir()
+    (tmp_path / "tools/large").write_bytes(random.Random(1).randbytes(8 << 20))
+    script = "wc -c </software/large; while :; do printf x >&3; read _ <&3; sleep 0.1; done"
+    with Client(pool.client_file) as client:
+        first = client.submit(JobSpec(("sh", "-c", script)), software=tmp_path / "tools")
+        sharer = saved_with_output(client, first).host
+        blobs = [path for path in pool.path.glob("nodes/*/data/vault/users/*/inputs/**/*") if path.is_file()]
+        for blob in blobs:
+            blob.unlink()
+        assert blobs and saved_with_output(client, client.submit(client.spec(first))).host != sharer

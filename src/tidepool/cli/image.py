@@ -1,5 +1,6 @@
 """`tidepool image`: guest images for virtual machines."""
 
+import shlex
 import tempfile
 from pathlib import Path
 
@@ -34,7 +35,8 @@ def build(directory: Path, packages: tuple[str, ...], suite: str, mirror: str | 
     note("Building the image, which takes a minute or more.")
     build_image(directory, packages, suite, mirror)
     size = sum(file.stat().st_size for file in directory.iterdir())
-    note(f"Built {format_size(size)}. Use it with: tidepool submit --runtime vm --image {directory}")
+    quoted = shlex.quote(str(directory))
+    note(f"Built {format_size(size)}. Use it with: tidepool submit --runtime vm --image {quoted}")
 
 
 @image.command()
