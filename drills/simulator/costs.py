@@ -11,6 +11,7 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     pause_floor: float = 0.012
     pause_per_gb_of_state: float = 0.027
     pause_per_gb_changed: float = 0.025
+    first_pause_per_gb: float = 1.7  # a capture with no base
     seal_floor: float = 0.1  # hashing, encoding, a sync and the output's upload
     seal_per_gb_of_state: float = 0.75
     seal_per_gb_changed: float = 11.5  # to encode a delta of scattered, incompressible pages
@@ -23,6 +24,9 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
         return (
             self.pause_floor + (self.pause_per_gb_of_state * state + self.pause_per_gb_changed * changed) / GB
         )
+
+    def first_pause(self, state: float) -> float:
+        return self.pause_floor + self.first_pause_per_gb * state / GB
 
     def seal(self, state: float, changed: float, disk_rate: float) -> float:
         encoded = changed if changed < state else 0.0  # a whole copy has no delta

@@ -255,7 +255,7 @@ class Desktop:
         around, now, run = self._around, self._clock.now, self.runs[effect.ticket]
         state, work = run.account.task.state, run.work_at(now)
         changed = int(run.account.batch.delta(work - float(effect.base.root))) if effect.base else state
-        pause = around.costs.pause(state, changed)
+        pause = around.costs.pause(state, changed) if effect.base else around.costs.first_pause(state)
         run.captured_at = now
         if effect.end is None:
             run.work, run.since = work, now + pause
