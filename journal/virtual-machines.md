@@ -48,3 +48,13 @@ mmdebstrap builds it, because unpacking packages by hand skips their scripts, an
 Python's library. The guest's init is not in the image: the host sends it at the first boot, so images do not age with
 Tidepool. It is Python and not shell, which costs a start-up under emulation but tells a signal from an exit code and can
 answer safe points.
+
+## Guesses that were wrong
+- *A guest out of memory kills something.* With 256 MB and no swap, `tail /dev/zero` ran for over 200 s of CPU with no
+  kill, presumably dropping and rereading code. Init now locks itself in memory, and ends the job after 5 s with under 8 MB
+  available. Writing and reading 600 MB of files in the same guest does not set that off.
+- *A guest's state is what its program uses.* A script that takes 360 MB on the host grew to 816 MB, with deltas of 8 MB
+  every 10 s, and stopped at twice its size: the pace of the kernel copying it into huge pages. With huge pages only on
+  request, a script with 15% more data stays at 528 MB, and its deltas are 2 MB.
+- *The agent's figure is the pause.* In one run its median was 82 ms, and the monitor's, from `stop` to `cont`, 145 ms.
+  The benchmark reports the monitor's.
