@@ -3,10 +3,12 @@
 This is the only policy that reads the wall clock. A wrong clock makes it move jobs needlessly, and no more.
 """
 
+import logging
 from collections import Counter, deque
-from datetime import datetime
+from datetime import UTC, datetime, tzinfo
+from functools import cache
 from math import inf
-from zoneinfo import ZoneInfo
+from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
 from tidepool.model.ids import CampusName, LabName
 from tidepool.policy.links import Plans
@@ -17,6 +19,19 @@ OUTAGE_SHARE = 0.8  # of a lab's hosts
 OUTAGE_LEAST_HOSTS = 5
 SAME_TIME_SECONDS = 600.0
 FORGET_SECONDS = 4 * DAY  # a learnt closing time outlasts a weekend
+
+log = logging.getLogger(__name__)
+
+
+@cache
+def _zone(name: str) -> tzinfo | None:
+    try:
+        return UTC if name == "UTC" else ZoneInfo(name)
+    except (ZoneInfoNotFoundError, ValueError, OSError):
+        log.warning(
+            "The time zone %r is unknown here, so its closing times are ignored. Install tzdata.", name
+        )
+        return None
 
 
 class Timetable:
@@ -37,8 +52,9 @@ class Timetable:
             losses.clear()
 
     def closes_in(self, campus: CampusName, lab: LabName, wall: float) -> float:
-        if (closes_at := self.plans.lab(lab).closes_at) is not None:
-            clock = datetime.fromtimestamp(wall, ZoneInfo(self.plans.campus(campus).timezone))
+        closes_at = self.plans.lab(lab).closes_at
+        if closes_at is not None and (zone := _zone(self.plans.campus(campus).timezone)):
+            clock = datetime.fromtimestamp(wall, zone)
             return (closes_at - clock.hour * 3600 - clock.minute * 60 - clock.second) % DAY
         if (closed := self._learnt.get(lab)) is not None and wall - closed < FORGET_SECONDS:
             return (closed - wall) % DAY

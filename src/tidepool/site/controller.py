@@ -91,6 +91,7 @@ class ControllerCore:
         self._callers: set[HostName] = set()  # since the last check
         self._liveness = Liveness(now)
         self._stamp: Stamp | None = None
+        self._shown: Stamp | None = None  # by a host; kept apart, as a false one must not hide the brokers'
         self._orphaned_at: float | None = now
         self._effects: list[Effect] = []
         self._check_at = now
@@ -101,7 +102,7 @@ class ControllerCore:
 
     def greet_broker(self) -> SiteHello:
         """The first message of each connection to the leader."""
-        return SiteHello(self._address, self._stamp)
+        return SiteHello(self._address, self._stamp or self._shown)
 
     def broker_lost(self, now: float) -> None:
         self._generations.clear()
@@ -114,7 +115,7 @@ class ControllerCore:
             self._take_roster(message)
             return
         if isinstance(message, Witness):
-            self._witness(message.stamp)
+            self._stamp = _later(self._stamp, message.stamp)
             return
         name = message.campus
         if not any(
@@ -129,9 +130,11 @@ class ControllerCore:
             self._appointed[name] = message.generation, message.stamp
             if name not in self._campuses:
                 self._campuses[name] = CampusCore(name, self._tuning, self._random, now)
+            if self._shown:
+                self._campuses[name].witness(self._shown)
         if self._generations.get(name) != message.generation:
             return
-        self._witness(message.stamp)
+        self._stamp = _later(self._stamp, message.stamp)
         self._campuses[name].from_broker(message.items, message.stamp, now)
         for item in message.items:
             if isinstance(item, Assign | Directory):
@@ -154,7 +157,7 @@ class ControllerCore:
         self._callers.add(name)
         core = self._campuses.get(campus)
         host = core.host(name) if core else None
-        self._witness(hello.stamp)
+        self._shown = _later(self._shown, hello.stamp)
         if refusal := self._refusal(campus, host, hello, now):
             if host is None and refusal.try_instead is None:
                 self._effects.append(FromCampus(campus, 0, (Stranger(name, lab, hello.stamp),)))
@@ -245,10 +248,6 @@ class ControllerCore:
         for campus in self._campuses.values():
             campus.doubt(now)
 
-    def _witness(self, stamp: Stamp | None) -> None:
-        if stamp and (self._stamp is None or stamp.sequence > self._stamp.sequence):
-            self._stamp = stamp
-
     def _take_roster(self, roster: Roster) -> None:
         moved = (roster.controllers, roster.brokers) != (self._roster.controllers, self._roster.brokers)
         self._roster, self._orphaned_at = roster, None
@@ -299,3 +298,7 @@ class ControllerCore:
             session.is_open = False
             del self._open[session.connection]
             self._effects.append(ToConnection(session.connection, farewell))
+
+
+def _later(known: Stamp | None, other: Stamp | None) -> Stamp | None:
+    return other if other and (known is None or other.sequence > known.sequence) else known

@@ -1,8 +1,13 @@
 """The brokers' addresses, kept on disk because those that a controller joined through may be replaced."""
 
+import asyncio
+import logging
+
 from tidepool.durable import write_file
 from tidepool.model.ids import Address
 from tidepool.node.folder import Folder
+
+log = logging.getLogger(__name__)
 
 
 class KnownBrokers:
@@ -10,6 +15,7 @@ class KnownBrokers:
         self._path = folder.data / "brokers.txt"
         self._configured = folder.brokers
         self._learnt = tuple(self._path.read_text().split()) if self._path.exists() else ()
+        self._unsaved = asyncio.Event()
 
     @property
     def addresses(self) -> tuple[Address, ...]:
@@ -18,4 +24,12 @@ class KnownBrokers:
     def learn(self, addresses: tuple[Address, ...]) -> None:
         if addresses and addresses != self._learnt:
             self._learnt = addresses
-            write_file(self._path, "\n".join(addresses).encode())
+            self._unsaved.set()
+
+    async def keep_saved(self) -> None:
+        while await self._unsaved.wait():
+            self._unsaved.clear()
+            try:
+                await asyncio.to_thread(write_file, self._path, "\n".join(self._learnt).encode())
+            except OSError as error:
+                log.warning("Cannot store the brokers' addresses, so a restart will forget them: %s", error)

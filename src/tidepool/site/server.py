@@ -76,6 +76,7 @@ class Controller:
         """Carry out the core's effects, in one batch for all the events of a turn of the loop."""
         self._dial_new_brokers()
         self._tasks.create_task(self._beat())
+        self._tasks.create_task(self._known.keep_saved())
         self._tasks.create_task(self._ask_for_brokers())
         loop = asyncio.get_running_loop()
         while self._bug is None:

@@ -1,0 +1,63 @@
+from random import Random
+
+import pytest
+
+from tidepool.policy.links import Link
+from tidepool.policy.rationing import Flow, Rationing, Worth
+
+MB = 1 << 20
+
+
+def started(rationing, link, size, worth):
+    flow = Flow(None, [link], size, worth, 0.0)
+    rationing.request(flow)
+    rationing.grant()
+    return flow
+
+
+def test_a_save_waits_for_the_link_and_then_has_all_of_it():
+    rationing, link = Rationing(), Link("lab", 100 * MB)
+    first, second = (started(rationing, link, 1000 * MB, Worth.SAVE) for _ in range(2))
+    assert (first.rate, second.rate) == (100 * MB, 0)
+    rationing.close(first)
+    assert rationing.grant() == [second] and second.rate == 100 * MB
+
+
+@pytest.mark.parametrize(("size", "worth"), [(3000 * MB, Worth.RESTORE), (50 * MB, Worth.SAVE)])
+def test_a_restore_or_a_small_save_overtakes_and_gives_the_link_back(size, worth):
+    rationing, link = Rationing(), Link("lab", 100 * MB)
+    heavy = started(rationing, link, 1000 * MB, Worth.SAVE)
+    urgent = started(rationing, link, size, worth)
+    assert urgent.rate > 90 * MB and 0 < heavy.rate < 10 * MB
+    rationing.close(urgent)
+    rationing.grant()
+    assert heavy.rate == 100 * MB
+
+
+def test_an_overdue_save_goes_ahead_of_its_equals():
+    rationing, link = Rationing(), Link("lab", 100 * MB)
+    first, second = (started(rationing, link, 1000 * MB, Worth.SAVE) for _ in range(2))
+    rationing.hasten(second)
+    assert second.rate > 90 * MB > first.rate > 0
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_no_link_passes_its_budget_and_every_transfer_gets_its_turn(seed):
+    chance, rationing = Random(seed), Rationing()
+    links = [Link(str(number), chance.choice((10, 100, 300)) * MB) for number in range(6)]
+    flows = []
+    for step in range(300):
+        moving = [flow for flow in flows if flow.rate]
+        if step < 200 and chance.random() < 0.5:
+            size = chance.choice((1, 50, 2000)) * MB
+            flows.append(Flow(None, chance.sample(links, 3), size, chance.choice(list(Worth)), step))
+            rationing.request(flows[-1])
+        elif step < 200 and flows and chance.random() < 0.2:
+            rationing.hasten(chance.choice(flows))
+        elif moving:
+            flows.remove(done := chance.choice(moving))
+            rationing.close(done)
+        rationing.grant()
+        for link in links:
+            assert link.granted == sum(flow.rate for flow in flows if link in flow.links) <= link.budget
+    assert not flows and not any(link.granted or link.owed_bytes for link in links)
