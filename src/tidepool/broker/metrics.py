@@ -39,7 +39,7 @@ class Brokers:
     lagging_vaults: Sequence[str]
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True, slots=True, eq=False)
 class Reading:
     pool: PoolView
     exposure: Exposure

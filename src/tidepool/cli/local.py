@@ -19,7 +19,8 @@ _names = click.argument("names", metavar="NAME...", nargs=-1, required=True)
 
 
 @click.command()
-def demo() -> None:
+@click.option("--web", is_flag=True, help="Wait at the start and the end, so that you can use the web page.")
+def demo(web: bool) -> None:
     """Watch jobs outlive a lab's power cut, and check their output.
 
     Starts a pool on this machine and removes it afterwards. Exits 0 only if the output was right.
@@ -27,7 +28,7 @@ def demo() -> None:
     from tidepool.local.demo import run_demo
 
     _clean_up_when_terminated()
-    run_demo(lambda line: click.echo(printable(line)))
+    run_demo(lambda line: click.echo(printable(line)), input if web else lambda prompt: None)
 
 
 @click.group()

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.client import Client
+from tidepool.client.page import page_address
 from tidepool.local.bring_up import bring_up
 from tidepool.local.plan import new_plan, regular_fleet
 from tidepool.local.pool import LocalPool
@@ -24,8 +25,11 @@ TASKS, FIRST, WIDTH, BLOCKS = 4, 100_000, 200, 60
 _PATIENCE_SECONDS = 180.0
 
 
-def run_demo(show: Callable[[str], None]) -> None:
-    """Raises `TidepoolError` unless jobs were restored from checkpoints and every byte was right."""
+def run_demo(show: Callable[[str], None], wait: Callable[[str], object]) -> None:
+    """Raises `TidepoolError` unless jobs were restored from checkpoints and every byte was right.
+
+    `wait` is given a prompt wherever someone who follows on the web page needs time.
+    """
     started = time.monotonic()
 
     def say(text: str) -> None:
@@ -37,7 +41,13 @@ def run_demo(show: Callable[[str], None]) -> None:
         say(f"Starting {len(pool.with_role(Role.HOST))} hosts in 6 labs on 2 campuses, each a real process.")
         bring_up(pool.path, pool.plan)
         with Client(pool.client_file) as client:
+            say(f"Its web page is {page_address(client.config.brokers[0])} (--web waits for you to sign in).")
+            wait(
+                f"Accept the pool's own certificate there, and sign in with {pool.client_file}\n"
+                "Press Enter to start the jobs."
+            )
             _Demo(pool, client, say).run(scratch / "results")
+            wait("Press Enter to remove the pool.")
     finally:
         pool.kill(*(node.name for node in pool.nodes))
         remove_tree(scratch)

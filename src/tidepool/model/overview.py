@@ -32,7 +32,7 @@ class LabView(Struct, frozen=True):
 
 
 class Protection(StrEnum):
-    """How many labs have a copy of a started job's checkpoint on a host that is in touch. Worst first."""
+    """How many labs have a copy of a started job's checkpoint on a host that is in touch."""
 
     NO_LAB = "no_lab"
     ONE_LAB = "one_lab"
@@ -71,7 +71,7 @@ class Overview(Struct, frozen=True):
     pool: PoolView
     labs: tuple[LabView, ...]
     exposure: Exposure
-    risks: tuple[Risk, ...]  # the worst few of those not saved in two labs
+    risks: tuple[Risk, ...]  # the worst few of those that lack copies or have much unsaved work
     shares: tuple[Share, ...]  # of the few active users with the most slots
     active_users: int  # with a slot or a queued job
     active_shares: int  # of all those

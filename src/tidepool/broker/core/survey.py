@@ -18,11 +18,12 @@ from tidepool.model.overview import BUSY_MARK, MARKS, Exposure, LabView, Overvie
 from tidepool.policy.fair_share import FairQueue
 
 FRESH_SECONDS = 2.0  # so that the leader's work does not grow with the number of watchers
+MUCH_WORK_SECONDS = 3600.0
 MAX_RISKS = 6
 MAX_SHARES = 12
 
 _BY_LABS = (Protection.NO_LAB, Protection.ONE_LAB, Protection.TWO_LABS)
-_RANK = {protection: rank for rank, protection in enumerate(Protection)}
+_RANK = {Protection.NO_LAB: 0, Protection.ONE_LAB: 1, Protection.UNSAVED: 2, Protection.TWO_LABS: 2}
 
 
 @dataclass(frozen=True, slots=True)
@@ -105,7 +106,7 @@ class Surveyor:
             protection, seconds = _protection(record, in_touch), self._at_risk_seconds(record)
             counts[protection] += 1
             total, most = total + seconds, max(most, seconds)
-            if protection is not Protection.TWO_LABS:
+            if protection is not Protection.TWO_LABS or seconds >= MUCH_WORK_SECONDS:
                 risks.append(Risk(record.id, record.user, name, protection, seconds))
         risks.sort(key=lambda risk: (_RANK[risk.protection], -risk.at_risk_seconds))
         return Exposure(counts, total, most), tuple(risks)

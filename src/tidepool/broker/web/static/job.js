@@ -4,7 +4,7 @@ import { html } from "./dom.js";
 import { counted, duration, moment, size } from "./format.js";
 import { jobList, stateTabs } from "./jobs.js";
 import { outputCard } from "./output.js";
-import { figure, heading, quiet, stateBadge, usersText } from "./parts.js";
+import { card, empty, figure, heading, quiet, stateBadge, usersText } from "./parts.js";
 import { timelineCard } from "./timeline.js";
 
 export async function jobView(visit) {
@@ -19,7 +19,10 @@ export async function jobView(visit) {
   if (job.counts) {
     return [top, stateTabs(path, job.counts, query), await jobList(get, `${path}/tasks`, path, query)];
   }
-  const [history, output] = await Promise.all([get(`${path}/history`), outputCard(visit, path, job)]);
+  const [history, output] = await Promise.all([
+    get(`${path}/history`),
+    outputCard(visit, path, job).catch((error) => card("Output", null, empty(error.message))),
+  ]);
   return [top, html("div", "stack", facts(job), timelineCard(job, history), output)];
 }
 

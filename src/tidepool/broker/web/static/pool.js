@@ -7,7 +7,7 @@ import { address, badge, card, empty, figure, link, meter, quiet, table, usersTe
 
 const FULL = 0.9; // of a link's budget
 const PROTECTIONS = {
-  two_labs: ["Saved in two labs", "", "good"],
+  two_labs: ["Saved in two labs", "two labs", "good"],
   unsaved: ["Not saved yet", "not saved", "plain"],
   one_lab: ["One lab in reach", "one lab", "warn"],
   no_lab: ["No copy in reach", "no copy", "bad"],
@@ -98,7 +98,7 @@ function checkpointsCard({ exposure, risks, you }) {
     html("ul", "tallies", tallies),
     rows.length
       ? table([you.admin ? "Most at risk" : "Yours at risk", "Copies", ">Unsaved"], rows)
-      : empty(you.admin ? "None is at risk." : "None of yours is at risk."),
+      : empty(`No job${you.admin ? "" : " of yours"} lacks copies, or has an hour of unsaved work.`),
   );
 }
 

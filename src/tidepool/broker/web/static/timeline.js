@@ -57,7 +57,7 @@ function story(instance, saves, end) {
     `${beginning}${instance.on_trial ? " on trial" : ""}, ${moment(started)}. `,
     saves && `Saved checkpoint${numbers}. `,
     ended === null
-      ? `Open for ${duration(end - started)}.`
+      ? `On this host for ${duration(end - started)} so far.`
       : [`Ended after ${duration(ended - started)}`, instance.ended && [": ", usersText(instance.ended)]],
   );
 }
