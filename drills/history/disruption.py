@@ -35,7 +35,7 @@ def stalls(run: Evidence) -> Iterator[Stall]:
         since = outage.ends if is_total else outage.begins
         felt = max(since, outage.begins + _TAKES_EFFECT_SECONDS)
         acks = [at for at in first_acks if at > felt]
-        saves = list(_next_saves(run, outage, felt))
+        saves = list(_next_saves(run, outage, felt, () if is_total else outage.nodes))
         others = [each for each in run.outages if each is not outage]
         yield Stall(
             outage,
@@ -69,11 +69,11 @@ def no_healthy_job_is_interrupted(run: Evidence) -> Iterator[str]:
                 )
 
 
-def _next_saves(run: Evidence, outage: Outage, felt: float) -> Iterator[float]:
-    """For each job that was running on a host that the fault spared, and that did not end first."""
+def _next_saves(run: Evidence, outage: Outage, felt: float, left_out: tuple[str, ...]) -> Iterator[float]:
+    """For each job that was running on any other host, and that did not end first."""
     for statuses in run.statuses.values():
         before = [each.view for each in statuses if each.at < outage.begins]
-        if not before or before[-1]["state"] != "running" or before[-1]["host"] in outage.nodes:
+        if not before or before[-1]["state"] != "running" or before[-1]["host"] in left_out:
             continue
         views = [each.view for each in statuses]
         if times := [view["saved_at"] for view in views if (view["saved_at"] or 0) > felt]:

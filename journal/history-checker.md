@@ -1,0 +1,72 @@
+# The history checker
+
+## The problem
+
+The simulation drives the cores, and shares their types and their authors' beliefs. It says nothing of the shells, etcd or a
+real disk. The drill's own verdict covers each job's final answer, but not what was shown on the way, nor whether a "saved"
+checkpoint was on any disk. So the checker was written from the promises and the manual, without reading `src/`.
+
+## Choices
+
+- **A witness, besides the runner's record.** The runner's client stays with a broker that works, gives up after 2 s, and writes a
+  status only when it changes. It would never hear a stale answer from a leader that wakes from a pause. The witness picks a
+  broker at random for each request, waits 45 s, and writes every answer with both of its times.
+- **No search for a linearisation.** Checkpoint, epoch and length only grow, so it is enough that no read is lower than one
+  which ended before it began. That is a sort.
+- **A second reader of the store.** The format page first had too little to write one from, and gained "A record, byte by byte".
+- **Disks are judged afterwards.** A survey races with the next save. A copy must be there if statuses on both sides of the
+  survey name that holder for that checkpoint. If the ledger moved on, that copy or a later one must be. 98% of the copies read
+  on one machine were matched to a claim this way.
+- **The slowest job, not the first.** The first save after a leader's loss came within 3.6 s in every `servers` run. Both misses
+  below were a single job or two, which only the slowest shows.
+- **The witness's jobs need a host.** The first idea was a label that no host has, so that they would only queue. The pool
+  rightly refuses those, so the scenarios have one 64 MB host for them.
+
+## Every run
+
+On a shared 32-core VM, with a load average of 30 to 150. P1 to P4 held in all. "Save" is the slowest job's, after any server's fault.
+
+| Scenario | Seed | Product | Faults | Jobs | Restores | Claims | Save, s | Progress |
+|---|--:|---|--:|--:|--:|--:|--:|---|
+| servers | 1 | db94908 | 10 | 55 | 0 | 3,012 | 5.04 | **Missed**, finding 1 |
+| servers | 1 | cf57df2 | 10 | 51 | 0 | 3,348 | 4.0 | Held |
+| servers | 1 | 8e13335 | 10 | 54 | 0 | 3,543 | 6.4 | **Missed**, finding 2 |
+| servers | 1 | 450e7af | 10 | 59 | 0 | 3,599 | 3.5 | Held |
+| blackout | 1 | db94908 | 2 | 31 | 0 | 1,444 | 6.3 | Held |
+| blackout | 1 | cf57df2 | 2 | 27 | 0 | 1,148 | 5.1 | Held |
+| blackout | 1 | 8e13335 | 2 | 27 | 0 | 1,141 | 6.6 | Held |
+| hosts | 1 | db94908 | 64 | 38 | 57 | 2,430 | | Held |
+| hosts | 2 | 5f81585 | 64 | 42 | 51 | 2,550 | | Held |
+| cut-off | 1 | db94908 | 3 | 45 | 2 | 2,443 | 8.6 | Held, finding 4 |
+| cut-off | 2 | 5f81585 | 3 | 43 | 0 | 2,359 | 8.2 | Held |
+| one-broker | 1 | db94908 | 17 | 38 | 0 | 1,995 | 4.6 | Held |
+| one-broker | 2 | 5f81585 | 17 | 38 | 0 | 1,910 | 1.5 | Held |
+| mayhem | 1 | db94908 | 70 | 43 | 31 | 2,144 | 18.7 | Held |
+| mayhem | 2 | cf57df2 | 70 | 38 | 27 | 1,925 | 27.7 | Held |
+| mayhem | 3 | 5f81585 | 70 | 45 | 34 | 2,369 | 27.1 | Held |
+| last-copy | 1 | cf57df2 | 6 | 5 | 1 | 645 | | Held; one job rightly held |
+| last-copy | 2 | 5f81585 | 6 | 5 | 1 | 673 | | Held; one job rightly held |
+
+The 5 s is judged only where one server fails, with no other fault in force. On eight separate machines, at 3f79cb0:
+
+| Run | Cuts | Result |
+|---|--:|---|
+| Power loss | 19 | Every check held. 48 jobs, 85 restores, 279 claims tested on disks as the cuts left them. |
+| The same with the hosts' `fsync`, `fdatasync` and `syncfs` made empty by a preloaded library | 2 | P1 broken, as it should be: 44 of 44 claimed copies were missing. Ten jobs were held, saying that every copy was gone. |
+
+The machines cost 3.5 core-hours. An earlier attempt to get them failed, and was charged 33.3.
+
+Three rehearsals of `attach` on a local pool failed before one passed: it paged a listing that has no pages; a copy of numpy
+lacked a file, which killed each host at its first job; and the commit that it ran could not be imported.
+
+## Findings
+
+1. After a leader went silent, two or three jobs in ten saved 2 to 3 s later than the rest, once at 5.04 s. A host that a follower
+   had turned away could move on to the silent leader. It now moves only to a broker that answers a ping.
+2. After a leader's kill, with 1% of the machine idle, one job saved at 6.4 s and the rest by 4.1 s. The likely cause is an order for
+   a transfer across campuses that was lost in the failover and repeated only after 3 s. Since 4f6c870 it is repeated after 0.5 s.
+   The same seed passed on a quieter machine, so one run is all that speaks for the fix here.
+3. A broker that woke from a pause logged a traceback for each peer that had left. Fixed.
+4. A cut-off campus lost two healthy jobs after 9 s, because they had holders outside it. That is intended, and is now stated.
+5. Open: after all the servers are paused for 40 s, controllers are back in under 2 s but hosts are still backing off, so the first
+   save takes 4 to 5 s.
