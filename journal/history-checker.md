@@ -67,6 +67,6 @@ lacked a file, which killed each host at its first job; and the commit that it r
    a transfer across campuses that was lost in the failover and repeated only after 3 s. Since 4f6c870 it is repeated after 0.5 s.
    The same seed passed on a quieter machine, so one run is all that speaks for the fix here.
 3. A broker that woke from a pause logged a traceback for each peer that had left. Fixed.
-4. A cut-off campus lost two healthy jobs after 9 s, because they had holders outside it. That is intended, and is now stated.
+4. A cut-off campus lost two healthy jobs after 9 s, because they had holders outside it. Their trials there had run to the end, and a finished trial was promoted at once. It now waits out the campus's five minutes too.
 5. Open: after all the servers are paused for 40 s, controllers are back in under 2 s but hosts are still backing off, so the first
    save takes 4 to 5 s.

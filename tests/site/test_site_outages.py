@@ -97,6 +97,18 @@ def test_a_campus_that_stays_cut_off_loses_a_job_whose_checkpoint_is_in_reach():
     pool.until_clean()
 
 
+def test_a_trial_that_finishes_elsewhere_does_not_take_a_job_from_a_cut_off_campus():
+    pool = Pool((*grid("north", 1, 4), *grid("south", 1, 4)))
+    job = pool.saved_job(replace(LONG, steps=40, lingers=False))
+    campus = pool.status(job).campus
+    pool.cut([node for node in (*pool.machines, *pool.controllers) if node.startswith(campus)])
+    pool.run(200)
+    assert len(pool.starts(job)) == 2 and pool.status(job).epoch == 1
+    pool.heal()
+    pool.finish(job)
+    assert (pool.status(job).epoch, pool.status(job).campus) == (1, campus)
+
+
 def test_wall_clocks_that_jump_a_month_change_nothing():
     pool = Pool()
     job = pool.saved_job()

@@ -148,7 +148,7 @@ class Restoration:
         elif (
             lost is None
             or certain
-            or (instance.phase is Phase.FINISHING and not self._may_be_straggling(job, lost))
+            or (instance.phase is Phase.FINISHING and not self._is_excused(job, lost))
             or self._may_take_over(job, lost, job.trial_started_at)
         ):
             self._claim(job, host, instance, lost, on_trial=False)
@@ -165,10 +165,17 @@ class Restoration:
         trial = min(
             unsaved, max(desk.tuning.usual_trial_seconds, unsaved / 10), desk.tuning.longest_trial_seconds
         )
-        at = max(counted_from + trial, desk.cut_off_until, desk.settled_at)
+        at = max(counted_from + trial, desk.settled_at)
         if desk.now < at:
             desk.wake(job, at)
-        return desk.now >= at and not self._may_be_straggling(job, lost)
+        return desk.now >= at and not self._is_excused(job, lost)
+
+    def _is_excused(self, job: Job, lost: Host) -> bool:
+        """Whether the silence is likely to be ours, with the runner still at work behind it."""
+        if self._desk.now < self._desk.cut_off_until:
+            self._desk.wake(job, self._desk.cut_off_until)
+            return True
+        return self._may_be_straggling(job, lost)
 
     def _may_be_straggling(self, job: Job, lost: Host) -> bool:
         """After a long outage of the servers hosts try only now and then, so some come back late."""
