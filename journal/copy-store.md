@@ -44,9 +44,7 @@ memory with no spill file.
   if the job has zeroed it too it looks unchanged and inherits the old hash. Stored zeros now always count as changed.
 
 ## What is left
-- The pause is at the edge of its aim for 64 MiB and misses it for 2 GiB; docs/formats/copy-store.md has the figures. Mapping both
-  files compared 64 MiB in 6.2 ms against 9.4 ms with pread, in a bare loop on a kernel newer than the earlier trial's. It was not
-  taken: a job that cuts its file short, or a bad sector, would kill the agent with SIGBUS.
+- This pause missed its aim for large states. [pause.md](pause.md) tells how it was shortened.
 - 50,000 small files pause a job for about a second, because each one is opened and read. Trusting times would be quick, and wrong
   for a write through `mmap`.
 - Manifests and tables are held whole in memory, which passes 256 MiB somewhere below 16 GiB of state. Paging them would lift that.

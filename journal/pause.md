@@ -1,0 +1,73 @@
+# The pause
+
+## The problem
+The simulator showed that the pause was the largest part of lost time, which goes as its square root. A capture read the
+job's files and the base and wrote what differed, all while the job stood still: 0.4 to 1.8 s for 3 GiB. Stopping and
+continuing the sandbox was only about 5 ms of that.
+
+## Reading faster
+`experiments/pause/ways.py` times bare loops over 3 GiB with 2,000 MiB changed, on four cores of a VM whose load was 60 to 75.
+
+| Way | ms, median (range) of three |
+|---|--:|
+| The floor: read every byte once | 122 (105-124) |
+| Compare only, with `pread` | 908 (514-1,171) |
+| Compare only, mapped in the pause | 762 (556-835) |
+| Compare only, mapped beforehand | 257 (229-297) |
+| That, and copy out with `pwrite` | 945 (781-1,055) |
+| That, and copy to a mapping that is cached | 951 (725-1,180) |
+| That, and copy to a mapping that is already writable | 443 (306-559) |
+| The same in C | 347 (212-432) |
+| BLAKE3 of each 64 KiB, mapped | 349 (297-564) |
+| GMAC of each 4 KiB, mapped | 791 (536-879) |
+| GMAC of each 64 KiB, with `pread` | 237 (205-271) |
+| **GMAC of each 64 KiB, mapped** | 203 (173-241) |
+
+Comparing reads two copies, so it takes twice the floor at best, in any language. A keyed hash reads one. But 64 KiB is too
+coarse by itself: 300 MiB of scattered pages touch four blocks in five.
+
+## Not reading at all
+`experiments/pause/without_reading.py` shows each of these on 1 GiB.
+
+| Way | Costs | Why it lost |
+|---|---|---|
+| A read lease on a closed file, which is read after the pause | The whole pause was 4-8 ms at 64 MiB | It was built and taken out. An open with `O_NONBLOCK` fails under a lease, and `truncate` opens so: a job went on with the wrong file. |
+| The page cache's dirty bits | 3 ms | Any write-back clears them, and 100 changed pages showed as 24,576. |
+| Soft-dirty bits | 3 ms | They belong to one process's mapping, so they cannot see `write`. The test kernel lacks them too. |
+| A reflink, on XFS in a loop device | 0.2 ms clean, 92 ms with 1 MiB dirty, 359 ms with 40 MiB | It writes the dirty pages to disk first, and ext4 has none. |
+| Skipping files by ctime | 139 ms against 428 ms, for 50,000 small files | A second write through a mapping does not move it, and it rests on a clock. |
+
+`PAGEMAP_SCAN` was not tried: it needs a userfaultfd inside each of the job's processes, and cannot see `write` either.
+
+## The choice: a head start, then a sweep
+The large files are captured while the job runs, so that the hash has only the last moment's changes to find, and its
+coarseness hardly matters. The early copy may be torn. It is tagged as it lies in the store, so the pause alone decides what
+is saved. The sweepers are processes, which gives each a core and keeps a SIGBUS from the agent.
+
+| 3 GiB; pause in ms by the job's clock | 40 MiB changed | 300 | 2,000 |
+|---|--:|--:|--:|
+| A mapping changed all the time, before | 375, 434 | 650, 916 | 1,754 |
+| **The same, now** | 89, 92, 102 | 81, 84, 111 | 95, 125, 158 |
+| All changes made just before the safe point, now | 144 | 417 | 607 |
+| A new file at each safe point, before | 533 | 1,134 | 2,297 |
+| The same, now | 416 | 1,281 | 2,942 |
+
+Each figure is one save, on four cores of a VM whose load was 25 to 45. Old and new ran one after the other. On a quiet VM,
+in three alternating runs, the median for 64 MiB with 2 MiB changed went from 19-24 ms to 13-17 ms.
+
+It risks one thing that comparing did not: a changed block with an unchanged tag would be saved stale. GMAC's bound holds for
+any content as long as the key is secret, and makes that less likely than 2^-115 for each block. A hash with no such proof,
+such as XXH3, was not considered.
+
+## Wrong guesses
+- *A lease only ever delays a writer.* The failure under `O_NONBLOCK` was known and judged rare. A review produced a wrong
+  result from a three-line shell job.
+- *Sealing costs 0.2 s for each GiB of state.* With scattered changes it takes 1.5, 7.5 and 24 s, and did before too.
+- *Any random bytes will do for a benchmark.* Pages cut from one 32 MiB pool made a seal of 300 MiB take over 30 s, probably
+  because the encoder took them for moved data. A real job could do the same.
+
+## What is left
+- A job that writes a new file at each safe point gains nothing, and its head start is wasted work that may even cost it.
+  A job's first capture has no head start either, and pauses for about 5 s at 3 GiB. Many small files are as slow as they were.
+- The job is told that a checkpoint is due 1 to 4 s later. Staged blocks can take as much disk as the state, for a moment.
+- The test VM delays write-back for ten minutes and has fast memory and AES units. No real desktop has been measured.
