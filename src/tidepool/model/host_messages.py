@@ -79,9 +79,10 @@ class Hello(Message, frozen=True):
 
 
 class Beat(Message, frozen=True):
-    """The controller answers each with one of its own."""
+    """The controller answers with one of its own, if asked. Answers are a large part of its work."""
 
     next_in: float = BUSY_BEAT_SECONDS
+    wants_answer: bool = True
 
 
 class TransferFault(StrEnum):

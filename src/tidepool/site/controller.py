@@ -186,7 +186,8 @@ class ControllerCore:
             session.campus.host_heard_again(session.host, now)
         if isinstance(message, Beat):
             self._liveness.expect(session.host.name, min(IDLE_BEAT_SECONDS, message.next_in), now)
-            self._effects.append(ToConnection(connection, message))
+            if message.wants_answer:
+                self._effects.append(ToConnection(connection, message))
         else:
             session.campus.host_said(session.host, message, now)
 
