@@ -215,6 +215,7 @@ def _grant(node: Node) -> tuple[str, ...]:
 
 def _lending(lab: LabEntry) -> list[str]:
     return [
+        "--always",
         f"--slots={lab.slots}",
         f"--cores={lab.cores or lab.slots}",
         f"--memory={lab.memory or lab.slots * _SLOT_MEMORY}B",

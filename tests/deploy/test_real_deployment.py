@@ -67,7 +67,8 @@ def deployment(tmp_path, tidepool):
 def test_bare_machines_become_a_pool_that_runs_a_users_job(deployment, tidepool, tmp_path):
     (tmp_path / "fleet.toml").write_text(FLEET)
     deployment.command("fleet", "apply", tmp_path / "fleet.toml")
-    deployment.join("host", "desk1", deployment.token("host", "--lab", "library"), "--memory=2G", "--disk=8G")
+    lent = ("--memory=2G", "--disk=8G", "--always")
+    deployment.join("host", "desk1", deployment.token("host", "--lab", "library"), *lent)
     deployment.run("host", "desk1")  # before its controller exists
     deployment.join("site", "north-site", "-", input=deployment.token("site"))
     deployment.run("site", "north-site")
@@ -89,6 +90,8 @@ def test_bare_machines_become_a_pool_that_runs_a_users_job(deployment, tidepool,
     for process in deployment.running.values():
         process.terminate()
     assert [process.wait() for process in deployment.running.values()] == [0, 0, 0]
+    tidepool("host", "leave", tmp_path / "desk1", "--yes")
+    assert not (tmp_path / "desk1").exists()
 
 
 def test_one_token_enrols_a_lab_and_a_join_may_be_repeated(deployment, tmp_path):

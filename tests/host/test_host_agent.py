@@ -130,7 +130,7 @@ class Pool:
     def enrol(self, role, name):
         identity = Identity(role, name, "north", f"lab-{name}")
         certificate = certify(self.keys, identity, public_key_of(node_key(self.path / name)), None)
-        settings = NodeFile("127.0.0.1:0", host=HostSettings(1, 1, 2 * GIB, 20 * GIB))
+        settings = NodeFile("127.0.0.1:0", host=HostSettings(1, 1, 2 * GIB, 20 * GIB, always=True))
         return complete(self.path / name, settings, self.keys.authority, Enrolled(identity, certificate, ()))
 
     async def controller(self, name="site"):
@@ -227,7 +227,7 @@ async def test_a_job_that_ends_while_its_capture_settles_is_both_captured_and_en
     async def upload_output(self, job, epoch, stream, before, file, start, end, uploaded):
         return [SegmentReceipt(stream, before, Head(end, "a" * 64), "seal")]
 
-    async def upload_results(self, job, epoch, packed, uploaded):
+    async def upload_results(self, job, epoch, packed, uploaded, pacer):
         results_are_in.set()
         return ResultsReceipt(packed.bundle, "seal")
 

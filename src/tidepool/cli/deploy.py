@@ -7,10 +7,12 @@ from typing import Any
 
 import click
 
-from tidepool.cli.options import SIZE, connect
+from tidepool.cli.options import SIZE, Parsed, connect
+from tidepool.cli.owner import host_leave, host_status, when_lent
 from tidepool.cli.text import printable
 from tidepool.config.fleet_file import read_fleet
 from tidepool.config.node_file import BrokerSettings, NodeFile
+from tidepool.config.timetable import checked_period
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.flavours import Vms
 from tidepool.model.units import format_size
@@ -201,7 +203,7 @@ def site_run(directory: Path) -> None:
     _run(Role.SITE, directory)
 
 
-@click.group()
+@click.group(commands=[host_status, host_leave])
 def host() -> None:
     """Lend a machine to the pool, and take it back."""
 
@@ -224,18 +226,32 @@ def host() -> None:
     default=Vms.EMULATED,
     help="How to run virtual machines, if QEMU is installed.  [default: emulated]",
 )
+@click.option("--always", is_flag=True, help="Lend it even when it is not idle. For a dedicated machine.")
+@click.option(
+    "--hours",
+    multiple=True,
+    type=Parsed("period", checked_period),
+    help="Lend it only then, as in 'Mon-Fri 18:00-08:00'. May be repeated.",
+)
+@click.option(
+    "--serve-in-use/--no-serve-in-use",
+    default=True,
+    help="Whether it serves its copies while it is not lent.  [default: it does]",
+)
 def host_join(directory: Path, join_token: str, name: str | None, listen: str, **lent: Any) -> None:
     """Make DIR a host's folder.
 
     TOKEN may be - for standard input. What is lent can be changed later in DIR/node.toml.
     """
-
+    if lent["always"] and lent["hours"]:
+        raise click.UsageError("Give only one of --always and --hours.")
     settings = host_settings(directory, **lent)
     _join(Role.HOST, directory, join_token, name, _settings(listen, host=settings))
     click.echo(
         f"It lends slots: {settings.slots}, cores: {settings.cores}, "
         f"memory: {format_size(settings.memory)}, disk: {format_size(settings.disk)}."
     )
+    click.echo(f"It is lent {when_lent(settings)}.")
 
 
 @host.command("run")
@@ -261,7 +277,7 @@ def host_reclaim(directory: Path) -> None:
 @host.command("lend")
 @_directory
 def host_lend(directory: Path) -> None:
-    """Let the machine take jobs again."""
+    """Undo `reclaim`: the machine takes jobs again whenever it is idle."""
     from tidepool.host import owner
 
     with writing_in(directory):

@@ -6,6 +6,8 @@ from typing import Annotated
 from msgspec import Meta, Struct, field, json, structs
 
 from tidepool.config.fields import Count, HostAndPort, Name, Size, parsed_by
+from tidepool.config.reader import BadValue
+from tidepool.config.timetable import checked_period
 from tidepool.model.flavours import Vms
 from tidepool.model.fleet import Offer
 from tidepool.model.limits import DEFAULT_MAX_QUEUED, DEFAULT_QUOTA_BYTES
@@ -31,6 +33,14 @@ class HostSettings(Struct, frozen=True):
     labels: tuple[Name, ...] = ()
     architecture: Name = field(default_factory=platform.machine)
     vms: Vms = Vms.EMULATED
+    always: bool = False  # lent whether or not it is idle
+    hours: tuple[Annotated[str, parsed_by(checked_period)], ...] = ()
+    busy_cores: Annotated[float, Meta(gt=0, le=1 << 31)] = 0.75  # of other work, above which it is not idle
+    serve_in_use: bool = True
+
+    def __post_init__(self) -> None:
+        if self.always and self.hours:
+            raise BadValue(("hours",), "a host that is lent `always` has no `hours`. Give only one of them.")
 
     @property
     def offer(self) -> Offer:

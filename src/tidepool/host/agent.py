@@ -19,6 +19,7 @@ from tidepool.host.memory import Memory
 from tidepool.host.peers import COPY_PATH, Peers
 from tidepool.host.runtime.interface import Runtime
 from tidepool.host.shelf import Shelf
+from tidepool.host.status import Status
 from tidepool.host.tasks import in_thread
 from tidepool.host.vault import VaultClient
 from tidepool.host.worker import Worker
@@ -74,6 +75,11 @@ class Agent:
     def is_busy(self) -> bool:
         return self._core.is_busy
 
+    def status(self) -> Status:
+        return Status(
+            self._core.reason, self._core.instances, self.shelf.store.used(), self.link.is_connected
+        )
+
     def routes(self) -> list[web.RouteDef]:
         return [web.get(COPY_PATH, self._peers.answer), web.get(INPUTS_PATH, self._inputs.answer)]
 
@@ -111,6 +117,8 @@ class Agent:
             return
         for effect in self._core.handle(event, time.monotonic()):
             self._do(effect)
+        if isinstance(event, events.Lending):
+            self.link.set_present(event.serving)
         if not isinstance(event, events.SafePoint):
             self._divide_disk()
         self._set_alarm()

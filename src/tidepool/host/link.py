@@ -37,6 +37,7 @@ log = logging.getLogger(__name__)
 FAREWELL_SECONDS = 1.0
 NEEDS_PERSON_SECONDS = 30.0
 ASK_BROKERS_EVERY_SECONDS = 5.0
+ABSENT = "the host serves nothing while it is not lent"
 
 
 class Reception(IntEnum):
@@ -74,6 +75,21 @@ class Link:
         self._closing = False
         self._idle = asyncio.Event()
         self._idle.set()
+        self._present = asyncio.Event()
+        self._present.set()
+
+    @property
+    def is_connected(self) -> bool:
+        return self._channel is not None
+
+    def set_present(self, present: bool) -> None:
+        """An absent host keeps no connection, so the pool counts its copies as out of reach."""
+        if present:
+            self._present.set()
+        else:
+            self._present.clear()
+            if self._channel:
+                self._channel.close(ABSENT)
 
     def brokers(self) -> Sequence[Address]:
         return self._memory.known.brokers or self._first_brokers
@@ -142,6 +158,7 @@ class Link:
 
     async def _visit(self, address: Address) -> tuple[Reception, TurnAway]:
         """Returns when the connection is over, with how far it got and why it ended."""
+        await self._present.wait()
         site, patience = tls_name(Role.SITE), self._patience()
         try:
             async with connect(self._http, address, "/host", site, ToHost, timeout=patience) as channel:
@@ -154,6 +171,8 @@ class Link:
     async def _converse(
         self, address: Address, channel: Channel[ToHost, FromHost]
     ) -> tuple[Reception, TurnAway]:
+        if not self._present.is_set():
+            return Reception.NONE, TurnAway(ABSENT)
         self._idle.clear()
         channel.send(self._host.hello())
         self._channel = channel

@@ -14,6 +14,7 @@ from tidepool.durable import sync_directory
 
 _RECLAIMED = "reclaimed"
 _DOORBELL = "doorbell"
+FILES = (_RECLAIMED, _DOORBELL)
 
 
 def reclaim(directory: Path) -> bool:
@@ -54,14 +55,15 @@ def obeying(directory: Path, on_wish: Callable[[bool], None]) -> Iterator[None]:
 
 
 def _announce(directory: Path) -> bool:
-    running = _ring(directory / _DOORBELL)
+    running = ring(directory)
     sync_directory(directory)  # only now, so that the owner does not wait for the disk
     return running
 
 
-def _ring(path: Path) -> bool:
+def ring(directory: Path) -> bool:
+    """Returns whether an agent is there to hear it."""
     try:
-        doorbell = os.open(path, os.O_WRONLY | os.O_NONBLOCK)
+        doorbell = os.open(directory / _DOORBELL, os.O_WRONLY | os.O_NONBLOCK)
     except OSError as error:
         if error.errno in (errno.ENOENT, errno.ENXIO):
             return False

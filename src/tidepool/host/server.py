@@ -16,12 +16,14 @@ from aiohttp import web
 
 from tidepool.checkpoint.store import CopyStore
 from tidepool.checkpoint.tree import remove_tree
-from tidepool.host import footprint, owner
+from tidepool.host import footprint, owner, status
 from tidepool.host.agent import Agent
 from tidepool.host.core import HostCore, events
+from tidepool.host.lending import Lender
 from tidepool.host.memory import Memory
 from tidepool.host.runtime.choice import Runtimes
 from tidepool.host.runtime.interface import Runtime
+from tidepool.host.senses import Senses
 from tidepool.host.shelf import verify_what_is_left
 from tidepool.host.tasks import in_thread
 from tidepool.model.errors import TidepoolError
@@ -59,10 +61,17 @@ async def run(folder: Folder) -> None:
 
 
 async def _serve(folder: Folder, agent: Agent) -> None:
+    lender = Lender(folder.host, agent.tell)
+
+    def answer_owner(allowed: bool) -> None:
+        lender.allow(allowed)
+        agent.spawn(in_thread(status.answer, folder.path, agent.status()))
+
     app = web.Application()
     app.add_routes(agent.routes())
     async with serve(app, folder.listen, server_context(folder.credentials)) as agent.port:
-        with owner.obeying(folder.path, lambda lending: agent.tell(events.Lending(lending))):
+        with owner.obeying(folder.path, answer_owner):
+            agent.spawn(lender.keep_watch(Senses(), lambda: agent.status().jobs > 0))
             agent.spawn(agent.link.keep_connected())
             agent.spawn(agent.shelf.keep_swept())
             try:

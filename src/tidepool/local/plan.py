@@ -115,6 +115,7 @@ def _host_settings(lab: LabEntry) -> HostSettings:
         labels=lab.labels,
         architecture=lab.architecture or platform.machine(),
         vms=lab.vms,
+        always=True,
     )
 
 

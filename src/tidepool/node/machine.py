@@ -19,6 +19,9 @@ def host_settings(
     disk: int | None = None,
     labels: tuple[str, ...] = (),
     vms: Vms = Vms.EMULATED,
+    always: bool = False,
+    hours: tuple[str, ...] = (),
+    serve_in_use: bool = True,
 ) -> HostSettings:
     """Every core, three quarters of the memory and half the free disk, in slots of the default job's size."""
     for label in labels:
@@ -30,7 +33,9 @@ def host_settings(
         nearest = next(path for path in (folder.absolute(), *folder.absolute().parents) if path.exists())
         disk = _whole_gigabytes(shutil.disk_usage(nearest).free // 2)
     slots = slots or max(1, min(cores, memory // Resources().memory))
-    return HostSettings(slots, cores, memory, disk, labels, vms=vms)
+    return HostSettings(
+        slots, cores, memory, disk, labels, vms=vms, always=always, hours=hours, serve_in_use=serve_in_use
+    )
 
 
 def _whole_gigabytes(size: int) -> int:

@@ -75,6 +75,8 @@ class CopyDamaged(Struct, frozen=True):
 
 class Lending(Struct, frozen=True):
     lending: bool
+    reason: str = ""  # why not, unless its owner has reclaimed it
+    serving: bool = True  # whether it may still send the copies that it has
 
 
 class Probed(Struct, frozen=True):

@@ -89,6 +89,15 @@ class HostCore:
         """What is set aside for directories and their inputs. The rest of the offer is the store's."""
         return self._capacity.instance_bytes
 
+    @property
+    def instances(self) -> int:
+        return len(self._capacity.instances)
+
+    @property
+    def reason(self) -> str:
+        """Why it takes no jobs, or nothing."""
+        return self._vitals.reason
+
     def has_any_of(self, job: JobId) -> bool:
         return job in self._shares
 
@@ -272,13 +281,20 @@ class HostCore:
         if isinstance(event, events.Shutdown):
             self._not_lending = SHUTTING_DOWN
         elif self._not_lending != SHUTTING_DOWN:
-            self._not_lending = "" if event.lending else RECLAIMED
+            self._not_lending = "" if event.lending else event.reason or RECLAIMED
+            if not event.serving:
+                self._cancel_transfers()
         if not self._not_lending:
             return
         for instance in self._capacity.instances.values():
             # A reclaim signals nothing, so an end from before it is real, and its upload may go on.
             if instance.phase is not Phase.FINISHING or self._not_lending == SHUTTING_DOWN:
                 instance.abandon(Outcome(Cause.LOST, detail=self._not_lending), now)
+
+    def _cancel_transfers(self) -> None:
+        for share in self._shares.values():
+            for transfer in list(share.copies.transfers):
+                share.copies.cancel(transfer)
 
     def _scrub(self, now: float) -> None:
         shares = self._shares.values()

@@ -1,0 +1,56 @@
+"""Lends the host while its owner allows that and the machine is idle, and takes it back when not."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Callable
+from datetime import datetime
+
+from tidepool.config.node_file import HostSettings
+from tidepool.config.timetable import Timetable
+from tidepool.host.core import events
+from tidepool.host.core.idleness import UNMEASURED, Idleness, Look
+from tidepool.host.senses import Senses
+from tidepool.host.tasks import Tell, in_thread
+
+log = logging.getLogger(__name__)
+
+LOOK_SECONDS = 0.5
+LOOK_WITHOUT_JOBS_SECONDS = 3.0
+
+
+class Lender:
+    def __init__(self, settings: HostSettings, tell: Tell) -> None:
+        self._settings = settings
+        self._tell = tell
+        self._allowed = False
+        self._not_idle = "" if settings.always else UNMEASURED
+        self._told: events.Lending | None = None
+
+    def allow(self, allowed: bool) -> None:
+        """The owner's own wish, which outranks idleness."""
+        self._allowed = allowed
+        self._announce()
+
+    async def keep_watch(self, senses: Senses, has_jobs: Callable[[], bool]) -> None:
+        if self._settings.always:
+            return
+        idleness, hours = Idleness(self._settings.busy_cores), Timetable(self._settings.hours)
+
+        def look() -> Look:
+            return Look(datetime.now() in hours, senses.on_battery(), senses.in_use(), senses.other_cores())
+
+        while True:
+            self._not_idle = idleness.judge(await in_thread(look), time.monotonic())
+            self._announce()
+            is_urgent = has_jobs() or self._not_idle == UNMEASURED
+            await asyncio.sleep(LOOK_SECONDS if is_urgent else LOOK_WITHOUT_JOBS_SECONDS)
+
+    def _announce(self) -> None:
+        lending = self._allowed and not self._not_idle
+        reason = self._not_idle if self._allowed else ""
+        event = events.Lending(lending, reason, serving=lending or self._settings.serve_in_use)
+        if event != self._told:
+            self._told = event
+            self._tell(event)
+            log.info("Lent" if lending else f"Not lent: {reason or 'reclaimed'}")

@@ -1,0 +1,86 @@
+"""Signs that a machine is wanted: logind's sessions, the power supply and other load. All of it blocks."""
+
+import os
+import subprocess
+from pathlib import Path
+from typing import NamedTuple
+
+from tidepool import process_tree
+
+LOGIND_SECONDS = 2.0
+
+
+class _Ticks(NamedTuple):
+    elapsed: float  # on one core
+    busy: int  # over all cores
+    ours: int
+
+
+class Senses:
+    def __init__(self, root: Path = Path("/")) -> None:
+        self._root = root
+        self._ticks: _Ticks | None = None
+
+    def on_battery(self) -> bool:
+        supplies = [
+            {name: _read(supply / name) for name in ("type", "scope", "status", "online")}
+            for supply in self._root.glob("sys/class/power_supply/*")
+        ]
+        own = [supply for supply in supplies if supply["scope"] != "Device"]  # not a mouse's
+        batteries = [supply["status"] for supply in own if supply["type"] in ("Battery", "UPS")]
+        plugs = [supply["online"] != "0" for supply in own if supply["type"] in ("Mains", "USB")]
+        return bool(batteries) and not any(plugs) and ("Discharging" in batteries or "Unknown" in batteries)
+
+    def in_use(self) -> bool | None:
+        """None if logind has sessions and does not describe them.
+
+        Its hint for the whole machine will not do: a login screen or a cron job can keep that busy for ever.
+        """
+        sessions = [path.name for path in self._root.glob("run/systemd/sessions/*") if path.name.isalnum()]
+        if not sessions:
+            return False
+        question = ["show-session", "-pClass", "-pState", "-pIdleHint", *sessions]
+        try:
+            answer = subprocess.check_output(
+                [self._root / "bin/loginctl", *question],
+                stderr=subprocess.DEVNULL,
+                timeout=LOGIND_SECONDS,
+                text=True,
+            )
+        except (OSError, subprocess.SubprocessError):
+            return None
+        return any(_is_at_work(session.split()) for session in answer.split("\n\n"))
+
+    def other_cores(self) -> float | None:
+        """How many cores were kept busy since the last call, by anything but this process and its jobs."""
+        before, now = self._ticks, self._count_ticks()
+        self._ticks = now
+        # A process that dies with its sandbox takes its count along, and would pass for a stranger.
+        if before is None or now.ours < before.ours or now.elapsed <= before.elapsed:
+            return None
+        return max(now.busy - before.busy - (now.ours - before.ours), 0) / (now.elapsed - before.elapsed)
+
+    def _count_ticks(self) -> _Ticks:
+        proc = self._root / "proc"
+        total, *cores = (line.split() for line in _read(proc / "stat").split("\n") if line.startswith("cpu"))
+        ticks = [int(count) for count in total[1:9]]
+        ours = sum(_used_ticks(proc / str(pid)) for pid in process_tree.tree(os.getpid()))
+        return _Ticks(sum(ticks) / len(cores), sum(ticks[:3]), ours)  # user, nice and system
+
+
+def _is_at_work(session: list[str]) -> bool:
+    is_person = any(line.startswith("Class=user") for line in session)
+    return is_person and "IdleHint=no" in session and "State=closing" not in session
+
+
+def _used_ticks(process: Path) -> int:
+    """Its own, and those of the children that it has collected."""
+    after_name = _read(process / "stat").rpartition(")")[2].split()
+    return sum(map(int, after_name[11:15]))
+
+
+def _read(path: Path) -> str:
+    try:
+        return path.read_text("latin-1").strip()
+    except OSError:  # the process has gone, or the supply has no such property
+        return ""
