@@ -29,6 +29,10 @@ by 0.25 s, so a shutdown that reached the job a second before the agent made hal
 | Trace every process | Not tried: every fork would stop for the tracer, and no job could use a debugger. |
 | Trace those that catch SIGTERM | Chosen, for a signal to one process alone, as from `earlyoom` or a task manager. Each signal to a traced process costs 53 µs instead of 8 µs. |
 
+Tracing was then tried on ordinary jobs, each frozen and thawed as it ran: a shell that forked 1,500 times, job control,
+four threads under a 2 kHz timer, and Node. All ended as they do untraced. But a program stayed traced after `exec`, so a
+shell's `trap ... EXIT` made LeakSanitizer fail in it. Tracing now ends at `exec`.
+
 The short wait stays, for a narrower reason: a sweep of signals may kill a child, and its parent exit, just before the
 sweep reaches the witness. The slot is already free and the upload under way during it.
 

@@ -142,6 +142,25 @@ async def test_a_traced_job_gets_its_own_signals_and_its_checkpoint_signal_and_c
         await job.sandbox.resume()
 
 
+UNTIL_TRACED = "while 'TracerPid:\\t0' in open('/proc/self/status').read(): time.sleep(0.01)\n"
+CATCH_SIGTERM = f"import os, signal, sys, threading, time\nsignal.signal(15, print)\n{UNTIL_TRACED}"
+
+
+async def test_a_program_is_not_traced_for_the_handler_of_the_one_that_executed_it(start):
+    """As after a shell's `trap ... EXIT`. A sanitizer or a debugger would fail in it."""
+    job = await start(python(CATCH_SIGTERM + "os.execlp('grep', 'grep', 'TracerPid', '/proc/self/status')"))
+    assert (await job.finish(), job.stdout.split()) == (SUCCESS, ["TracerPid:", "0"])
+
+
+async def test_a_handler_is_traced_in_a_program_that_a_second_thread_executed(start):
+    execute = "threading.Thread(target=os.execvp, args=('sh', ['sh', '-c', sys.argv[1]])).start()"
+    job = await start([*python(CATCH_SIGTERM + execute), POLITE])
+    await job.reach_safe_point()
+    await until(lambda: is_traced(processes(job)[1]))
+    os.kill(processes(job)[1], signal.SIGTERM)
+    assert (await job.finish()).cause is Cause.KILLED
+
+
 async def test_a_broken_sandbox_is_the_hosts_fault(start, monkeypatch):
     monkeypatch.setattr(bubblewrap, "PYTHON", "/usr/bin/no-such-python")
     outcome = await (await start("true")).finish()

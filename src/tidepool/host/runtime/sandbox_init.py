@@ -23,7 +23,8 @@ IOPRIO_IDLE = 3 << 13
 SYSTEM_CALLS = {"x86_64": (250, 251), "aarch64": (219, 30), "riscv64": (219, 30)}  # keyctl, ioprio_set
 
 TERMINATIONS = {signal.SIGHUP, signal.SIGINT, signal.SIGQUIT, signal.SIGTERM}
-PTRACE_CONT, PTRACE_GETSIGINFO, PTRACE_SEIZE, PTRACE_LISTEN = 7, 0x4202, 0x4206, 0x4208
+PTRACE_CONT, PTRACE_DETACH, PTRACE_GETSIGINFO, PTRACE_SEIZE, PTRACE_LISTEN = 7, 17, 0x4202, 0x4206, 0x4208
+PTRACE_EVENT_EXEC = 4
 SI_USER = 0
 LOOK_SECONDS = 0.1
 LOOK_SHARE = 0.01  # of a core, which spaces out the looks at a job with many processes
@@ -77,21 +78,24 @@ def is_from_outside(number: int, code: int, sender: int) -> bool:
     return number in TERMINATIONS and code == SI_USER and sender == 0
 
 
-def trace_those_that_catch_sigterm(traced: "set[int]") -> None:
+def trace_those_that_catch_sigterm() -> None:
     """Any other process dies of it, which its parent sees. Where tracing is forbidden, this does nothing."""
-    for pid in {int(name) for name in os.listdir("/proc") if name.isdigit()} - traced - {1}:
+    for pid in {int(name) for name in os.listdir("/proc") if name.isdigit()} - {1}:
         try:
             with open(f"/proc/{pid}/status", "rb") as status:
                 caught = int(status.read().partition(b"\nSigCgt:")[2].split()[0], 16)
         except (OSError, IndexError):
             continue  # it has gone
-        if caught >> (signal.SIGTERM - 1) & 1 and libc.ptrace(PTRACE_SEIZE, pid, None, None) == 0:
-            traced.add(pid)
+        if caught >> (signal.SIGTERM - 1) & 1:
+            libc.ptrace(PTRACE_SEIZE, pid, None, 1 << PTRACE_EVENT_EXEC)  # refused if it is traced already
 
 
 def pass_on(pid: int, status: int) -> "str | None":
     """Lets a traced process go on as if it were not traced, unless its signal is the end of the instance."""
     number = os.WSTOPSIG(status)
+    if status >> 16 == PTRACE_EVENT_EXEC:  # which has removed its handler
+        libc.ptrace(PTRACE_DETACH, pid, None, None)
+        return None
     if status >> 16:  # it is being stopped or continued
         libc.ptrace(PTRACE_CONT if number == signal.SIGTRAP else PTRACE_LISTEN, pid, None, None)
         return None
@@ -103,7 +107,7 @@ def pass_on(pid: int, status: int) -> "str | None":
     return None
 
 
-def collect(job: int, traced: "set[int]") -> "str | None":
+def collect(job: int) -> "str | None":
     while True:
         pid, status = os.waitpid(-1, os.WNOHANG)
         if pid == 0:
@@ -113,17 +117,14 @@ def collect(job: int, traced: "set[int]") -> "str | None":
                 return ending
         elif pid == job:
             return f"ended {os.waitstatus_to_exitcode(status)}"
-        else:
-            traced.discard(pid)
 
 
 def watch(job: int) -> str:
     """How the job ended. A signal to this process outranks that, if it has come by then."""
-    traced: set[int] = set()
     look_at = 0.0
     while True:
         signal.sigtimedwait({signal.SIGCHLD}, max(look_at - time.monotonic(), 0.0))
-        ending = collect(job, traced)
+        ending = collect(job)
         for number in signal.sigpending() & TERMINATIONS:
             taken = signal.sigwaitinfo({number})
             if is_from_outside(number, taken.si_code, taken.si_pid):
@@ -132,7 +133,7 @@ def watch(job: int) -> str:
             return ending
         if (began := time.monotonic()) >= look_at:
             used = time.process_time()
-            trace_those_that_catch_sigterm(traced)
+            trace_those_that_catch_sigterm()
             look_at = began + max(LOOK_SECONDS, (time.process_time() - used) / LOOK_SHARE)
 
 
