@@ -15,6 +15,7 @@ from tidepool.model.host_messages import (
     JobOrder,
     JobReport,
     News,
+    Prepare,
     Tail,
     Transfer,
     TransferFailed,
@@ -229,6 +230,8 @@ class CampusCore:
         if isinstance(order, Transfer) and not self._transfers.admit_guest(order):
             desk.report_abroad(host, TransferFailed(order.job, order.id, TransferFault.BUSY))
             return
+        if isinstance(order, Prepare) and not self._transfers.admit_guest_inputs(order, host):
+            return  # its controller hears nothing, and tries another host
         if isinstance(order, Abort):
             self._transfers.dismiss_guest(order.id)
         over = isinstance(order, News) and (order.record is None or order.record.state in FINAL_STATES)

@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 from itertools import count
 from typing import TypeAlias
 
-from tidepool.model.host_messages import Abort, Transfer, TransferFailed, TransferFault
+from tidepool.model.host_messages import Abort, Prepare, Transfer, TransferFailed, TransferFault
 from tidepool.model.ids import JobId
 from tidepool.model.job import Checkpoint
 from tidepool.policy.links import Link, path
@@ -158,6 +158,19 @@ class Transfers:
                 return False
         self._guests[order.id] = (flow, self._desk.now + LEASE_SECONDS)
         return True
+
+    def admit_guest_inputs(self, order: Prepare, host: Host) -> bool:
+        """Likewise for the inputs of another campus's job, for about as long as they will take."""
+        if not order.input_rate:
+            return True
+        size = sum(bundle.size for bundle in (order.spec.inputs, order.spec.software) if bundle)
+        flow = Flow[Cargo](
+            None, [duplex.inward for duplex in host.links], size, Worth.RESTORE, self._desk.now
+        )
+        self.dismiss_guest(order.job)
+        if admitted := self.rationing.admit(flow, order.input_rate):
+            self._guests[order.job] = (flow, self._desk.now + size / order.input_rate)
+        return admitted
 
     def _admit_in_turn(self, flow: Flow[Cargo], order: Transfer) -> bool:
         """Guests do not queue, so room is kept for the job that has been refused longest."""
