@@ -1,7 +1,10 @@
+import shutil
 import socket
+from pathlib import Path
 
 import pytest
 
+from tidepool.host.runtime import bubblewrap
 from tidepool.model.job import Cause, Outcome
 
 SUCCESS = Outcome(Cause.EXITED, 0)
@@ -24,10 +27,17 @@ async def test_a_job_sees_only_software_and_its_own_files(start, tmp_path):
     job = await start(f"[ ! -e {key} ] && ls -A / /etc /run /tmp /work")
     assert await job.finish() == SUCCESS
     seen = {name for name in job.stdout.split() if not name.startswith(("/", "lib"))}
-    assert seen <= {
+    settings = {path.name for pattern in bubblewrap.SETTINGS for path in Path("/etc").glob(pattern)}
+    assert seen - settings <= {
         *("bin", "dev", "etc", "proc", "run", "sbin", "tmp", "usr", "work", "tidepool"),
         *("alternatives", "group", "hosts", "ld.so.cache", "passwd"),
     }
+
+
+@pytest.mark.skipif(not shutil.which("keytool", path="/usr/bin"), reason="Java is not installed")
+async def test_the_hosts_java_finds_its_settings(start):
+    job = await start("keytool -genseckey -keyalg AES -keysize 128 -keystore keys -storepass secret")
+    assert await job.finish() == SUCCESS, job.stdout + job.launch.stderr.read_text()
 
 
 @pytest.mark.parametrize("path", ["/usr/x", "/etc/x", "/x", "/dev/x", "$TIDEPOOL_DUE"])

@@ -18,6 +18,8 @@ WORK = "/work"
 CONTROL = "/run/tidepool"
 OWN_SOFTWARE = "/software"
 SOFTWARE = ("/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/etc/alternatives", "/etc/ld.so.cache")
+# Debian keeps parts of these programs in /etc, and they fail without them.
+SETTINGS = ("java-*-openjdk", "R", "matplotlibrc", "fonts", "openmpi")
 _ETC = {
     "passwd": "job:x:1000:1000:Tidepool job:/tmp:/bin/sh\n",
     "group": "job:x:1000:\n",
@@ -110,7 +112,8 @@ def command(bwrap: str, launch: Launch, descriptors: list[int]) -> list[str]:
 
 def _mounts(directory: Path, scratch: Path, software: Path | None, devices: tuple[Path, ...]) -> list[str]:
     arguments = ["--ro-bind", str(software), OWN_SOFTWARE] if software else []
-    for path in SOFTWARE:
+    settings = sorted(str(path) for pattern in SETTINGS for path in Path("/etc").glob(pattern))
+    for path in (*SOFTWARE, *settings):
         arguments += ["--ro-bind-try", path, path]
     for name in _ETC:
         arguments += ["--ro-bind", f"{scratch}/control/{name}", f"/etc/{name}"]
