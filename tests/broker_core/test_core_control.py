@@ -8,9 +8,8 @@ from tests.broker_core.harness import Pool, build, commit, durable_state, refuse
 from tests.broker_core.test_core_queue import NORTH, WIDE
 from tidepool.model import site_messages as site
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.host_messages import Prepare
 from tidepool.model.job import Cause, JobState
-from tidepool.model.spec import GIB, Bundle, JobSpec
+from tidepool.model.spec import GIB, Bundle
 from tidepool.model.views import ReleaseRequest, RerunRequest, UserRequest
 
 BUNDLE = Bundle("a" * 64, 100)
@@ -176,12 +175,12 @@ def test_a_host_reads_and_writes_only_for_jobs_that_it_was_given(pool):
     job, storage = pool.running(inputs=BUNDLE), pool.core.storage
     assert storage.for_upload("north-a1", job).user == "ada"
     refused(Code.FORBIDDEN, storage.for_upload, "north-a2", job)
-    assert storage.inputs_for("north-b1", job) == ("ada", BUNDLE)
-    tell = site.Tell("south-a1", Prepare(job, pool.record(job), JobSpec(("work",))))
-    pool.say("south", tell)
-    refused(Code.FORBIDDEN, storage.inputs_for, "south-a1", job)
-    pool.say("north", tell)
-    assert storage.inputs_for("south-a1", job)
+    assert storage.inputs_for("north-a1", job) == ("ada", BUNDLE)
+    for host in ("north-b1", "south-a1"):
+        pool.say("south", site.Invite(host, job))
+        refused(Code.CONFLICT, storage.inputs_for, host, job)
+        pool.say("north", site.Invite(host, job))
+        assert storage.inputs_for(host, job) == ("ada", BUNDLE)
     pool.core.members.revoke("north-a1")
     refused(Code.FORBIDDEN, storage.for_upload, "north-a1", job)
     pool.core.control.cancel("ada", job)

@@ -5,6 +5,8 @@ from drills.chaos import rollback
 from drills.chaos.layout import Desktop, grid
 from drills.chaos.machine import Machine
 from tests.chaos.scripted import LONG, Pool
+from tidepool.model.errors import TidepoolError
+from tidepool.model.spec import Bundle
 from tidepool.model.views import Member, Role
 
 TWO_CAMPUSES = (*grid("north", 3, 2), *grid("south", 3, 2))
@@ -44,6 +46,22 @@ def test_a_host_that_is_late_to_find_a_new_controller_keeps_its_job():
     pool.run(25)
     pool.heal()
     assert_saved_again_and_never_interrupted(pool, [job])
+
+
+def test_only_the_candidate_may_read_the_inputs_even_from_a_new_leader():
+    pool, inputs = Pool(), Bundle("0" * 64, 100)
+    number = pool.call(lambda core: core.storage.open_inputs("ada", inputs))
+    pool.call(lambda core: core.storage.finish_inputs("ada", inputs.digest, number))
+    job = pool.submit(inputs=inputs)
+    assert pool.run_until(lambda: pool.oracle.runs, 5, step=0.0001)
+    for broker in pool.brokers.values():
+        broker.process.kill()
+        broker.start()
+    pool.until(lambda: pool.leader and pool.status(job).state == "running")
+    assert len(pool.oracle.runs) == 1
+    for other in pool.machines.keys() - {pool.status(job).host}:
+        with pytest.raises(TidepoolError, match="named"):
+            pool.leader.storage.inputs_for(other, job)
 
 
 def test_another_controller_takes_a_dead_one_s_campus_and_saves_go_on():

@@ -101,8 +101,8 @@ def test_only_the_default_image_may_be_another_users_and_hosts_read_only_what_th
     refused(Code.INVALID, pool.submit, runtime="vm", software=OTHER_IMAGE)
     refused(Code.INVALID, pool.submit, software=OTHER_IMAGE)
     job = pool.running(runtime="vm")
-    assert pool.core.storage.inputs_for("north-b1", job, IMAGE.digest) == ("bob", IMAGE)
-    refused(Code.NOT_FOUND, pool.core.storage.inputs_for, "north-b1", job, OTHER_IMAGE.digest)
+    assert pool.core.storage.inputs_for("north-a1", job, IMAGE.digest) == ("bob", IMAGE)
+    refused(Code.NOT_FOUND, pool.core.storage.inputs_for, "north-a1", job, OTHER_IMAGE.digest)
 
 
 def test_a_vm_is_refused_with_the_reason_if_it_could_not_run():

@@ -23,14 +23,16 @@ log = logging.getLogger(__name__)
 
 Result = TypeVar("Result")
 
+FIRST_RETRY_SECONDS = 0.02
 RETRY_SECONDS = 1.0
-# A conflict may only mean that the vault has not heard of the epoch yet. A record says if it is really over.
+# A conflict may only mean that the vault has not yet heard of the epoch or the candidate. A record or a
+# `Discard` says if it is really over.
 _PASSING = frozenset({Code.UNAVAILABLE, Code.OVERLOADED, Code.CONFLICT})
 
 
 async def insist(job: JobId, call: Callable[[], Awaitable[Result]]) -> Result:
     """Repeats a call to the vault for as long as the servers are away (rule 11)."""
-    complaint = ""
+    complaint, pause = "", FIRST_RETRY_SECONDS
     while True:
         try:
             return await call()
@@ -40,7 +42,8 @@ async def insist(job: JobId, call: Callable[[], Awaitable[Result]]) -> Result:
             if complaint != error.message:
                 complaint = error.message
                 log.info("Job %s: waiting for the vault: %s", job, complaint)
-        await asyncio.sleep(RETRY_SECONDS)
+        await asyncio.sleep(pause)
+        pause = min(2 * pause, RETRY_SECONDS)
 
 
 class Spool:

@@ -104,6 +104,13 @@ class Tell(Message, frozen=True):
     order: JobOrder | Book
 
 
+class Invite(Message, frozen=True):
+    """That host is making a candidate, and may read the job's inputs. Repeated after each `Assign`."""
+
+    host: HostName
+    job: JobId
+
+
 class Witness(Message, frozen=True):
     """Going up, the stamp that a host has shown, ahead of all else that it said. Going down, the latest."""
 
@@ -150,7 +157,7 @@ class JobNews(Message, frozen=True):
     refusal: str = ""  # why that change was not applied
 
 
-CampusRequest: TypeAlias = Change | Directory | Heard | Tell | Witness | Stranger | Load
+CampusRequest: TypeAlias = Change | Directory | Heard | Tell | Invite | Witness | Stranger | Load
 CampusOrder: TypeAlias = Assign | Plans | JobNews | Directory | Heard | Tell
 
 

@@ -124,5 +124,6 @@ class Candidates:
             self.abandon(job)
         if order:
             attempt.asked_at = desk.now
+            desk.invite(job)
             desk.order(host, order)
             desk.wake(job, desk.now + ANSWER_SECONDS)

@@ -9,7 +9,7 @@ from random import Random
 from tidepool.model.host_messages import JobOrder, JobReport
 from tidepool.model.ids import CampusName, HostName, JobId
 from tidepool.model.job import Checkpoint, JobState
-from tidepool.model.site_messages import Action, Book, CampusRequest, Change, Heard, Note, Tell
+from tidepool.model.site_messages import Action, Book, CampusRequest, Change, Heard, Invite, Note, Tell
 from tidepool.model.spec import Resources
 from tidepool.policy.links import Plans
 from tidepool.policy.reliability import Reliability
@@ -61,6 +61,11 @@ class Desk:
             self.to_hosts.append((host.name, order))
         else:
             self.to_broker.append(Tell(host.name, order))
+
+    def invite(self, job: Job) -> None:
+        """Lets the host that was asked for a candidate read the job's inputs and software."""
+        if job.attempt and job.attempt.asked_at is not None and job.spec.bundles():
+            self.to_broker.append(Invite(job.attempt.host.name, job.id))
 
     def report_abroad(self, host: Host, report: JobReport) -> None:
         self.to_broker.append(Heard(host.name, report))

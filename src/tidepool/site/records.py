@@ -32,6 +32,7 @@ class Records:
             self.take(news)
         for job in desk.jobs.values():
             job.changing = False
+            desk.invite(job)
             desk.stirred[job] = None
 
     def take(self, news: JobNews) -> None:

@@ -25,6 +25,7 @@ from tidepool.model.site_messages import (
     Change,
     FromCampus,
     Heard,
+    Invite,
     Load,
     Plans,
     SiteHello,
@@ -118,6 +119,9 @@ class Sites:
                 self._pass_report(campus, item)
             case Tell():
                 self._pass_order(campus, item)
+            case Invite():
+                if self._looks_after(campus, item.job):
+                    self._storage.invite(item.host, item.job)
             case Witness():
                 self._witness(item.stamp)
             case Stranger():
@@ -149,12 +153,12 @@ class Sites:
         host, order = self._directory.usable(tell.host), tell.order
         if host is None:
             return
-        if isinstance(order, Prepare | Transfer):
-            record = self._storage.record(order.job)
-            if record is None or looked_after_by(record) != campus:
-                return
-            self._storage.invite(host.name, order.job)
-        self._outbox.send(host.campus, tell)
+        if not isinstance(order, Prepare | Transfer) or self._looks_after(campus, order.job):
+            self._outbox.send(host.campus, tell)
+
+    def _looks_after(self, campus: CampusName, job: JobId) -> bool:
+        record = self._storage.record(job)
+        return record is not None and looked_after_by(record) == campus
 
     def _witness(self, stamp: Stamp | None) -> None:
         if stamp:

@@ -85,15 +85,17 @@ class Storage:
     def inputs_for(self, host: HostName, job: JobId, digest: Digest = "") -> tuple[UserName, Bundle]:
         """One of the job's bundles, by default its first, and who uploaded it."""
         found = self._jobs.find(job)
-        if found is None or not self._has_business(host, found[1]):
+        if not (found and looked_after_by(found[1]) and self._directory.usable(host)):
             raise TidepoolError(Code.FORBIDDEN, f"{host} has not been given job {job[:80]}.")
+        if not self._is_named(host, found[1]):  # its invitation may be on its way, so it asks again
+            raise TidepoolError(Code.CONFLICT, f"No controller has yet named {host} for job {job}.")
         for bundle, owner in found[0].submission.uploads.items():
             if digest in ("", bundle.digest):
                 return owner, bundle
         raise TidepoolError(Code.NOT_FOUND, f"Job {job} has no such inputs.")
 
     def invite(self, host: HostName, job: JobId) -> None:
-        """The job's controller has given work to a host on another campus."""
+        """The job's controller has chosen that host. No write keeps this: it tells each new leader."""
         self._invitations[job, host] = None
         self._invitations.move_to_end((job, host))
         if len(self._invitations) > MAX_INVITATIONS:
@@ -174,16 +176,9 @@ class Storage:
             self.unpin(user, digest)
             self.drop_if_unused(user, digest)
 
-    def _has_business(self, host: HostName, record: JobRecord) -> bool:
-        line, campus = self._directory.usable(host), looked_after_by(record)
-        if line is None or campus is None:
-            return False
+    def _is_named(self, host: HostName, record: JobRecord) -> bool:
         placed = [placement.host for placement in (record.runner, record.trial) if placement]
-        return (
-            line.campus == campus
-            or host in (*placed, *record.holders)
-            or (record.id, host) in self._invitations
-        )
+        return host in (*placed, *record.holders) or (record.id, host) in self._invitations
 
     def _require_room(self, user: UserName, size: int) -> None:
         left = max(0, self.quota_left(user))
