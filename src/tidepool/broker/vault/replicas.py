@@ -53,8 +53,9 @@ class Replicas:
         self._last_source = ""
 
     async def close(self) -> None:
+        """Once this returns, nothing writes to the disk."""
         await cancel_all(self._writes)
-        self._threads.shutdown(wait=False, cancel_futures=True)
+        await asyncio.to_thread(self._threads.shutdown, cancel_futures=True)
 
     async def off_loop(self, work: Callable[P, T], *args: P.args, **kwargs: P.kwargs) -> T:
         try:
