@@ -57,6 +57,7 @@ class Accounts:
         self.hours: list[Hour] = []
         self.saves = 0
         self.kept_in_window = 0.0  # job seconds, up to the end of submissions
+        self.lent_in_window = 0.0  # slot seconds, likewise
 
     def hour(self, now: float) -> Hour:
         index = int(now // 3600)

@@ -41,6 +41,7 @@ def play(
             carried[wire] = wire.carried
         if now == scenario.duration:
             accounts.kept_in_window = sum(account.kept for account in accounts.jobs)
+            accounts.lent_in_window = sum(sum(hour.lent.values()) for hour in accounts.hours)
         each_hour(now)
     return figures(accounts, wires, scenario, now, drain)
 
@@ -72,7 +73,7 @@ def figures(
         "lost_percent_by_part": {
             part.value: 100 * sum(hour.lost[part] for hour in accounts.hours) / job_seconds for part in Part
         },
-        "goodput_percent": 100 * accounts.kept_in_window / sum(sum(hour.lent.values()) for hour in window),
+        "goodput_percent": 100 * accounts.kept_in_window / accounts.lent_in_window,
         "uplink_mb_per_kept_hour": sum(wire.carried for wire in wires.uplinks[::2])
         / 1e6
         / max(kept_hours, 1e-9),

@@ -25,6 +25,9 @@ class Observer:
         old = self.records.get(record.id)
         if account.finished_at is not None or (old and record.version <= old.version):
             return
+        if record.state is JobState.CANCELLED:
+            self.records.pop(record.id, None)
+            return
         self.records[record.id] = record
         if old is None:
             self._dispatched_at[record.id] = now

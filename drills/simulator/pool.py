@@ -6,7 +6,7 @@ from random import Random
 from typing import cast
 
 from drills.eligibility import Life, eligible_times
-from drills.scenario import Action, Scenario
+from drills.scenario import Action, Group, Scenario
 from drills.simulator.accounts import Account, Accounts
 from drills.simulator.clock import Clock
 from drills.simulator.costs import Costs
@@ -30,13 +30,14 @@ from tidepool.model.host_messages import (
     TransferFailed,
     Vitals,
 )
-from tidepool.model.job import JobRecord
+from tidepool.model.job import JobRecord, JobState
 from tidepool.model.spec import GIB, Resources
 from tidepool.policy.liveness import CHECK_SECONDS
 from tidepool.policy.tuning import Tuning
 from tidepool.site.fleet import Host
 
 SAMPLE_SECONDS = 30.0
+RESUBMIT_SECONDS = 0.5  # for a user to see a job's end and submit the next
 POWER_OFF_HOSTS = 20  # an outage of this many at once is followed up by itself
 
 
@@ -64,15 +65,21 @@ class Pool:
         self._absent: set[str] = set()  # by the trace, whatever the controllers believe
         self._slots = {c.name: sum(lab.hosts * lab.slots for lab in c.labs) for c in scenario.campuses}
         self._lent = [(0.0, sum(self._slots.values()))]
+        self._lent_until = 0.0  # as far as it is booked
         self._observer = Observer(self.accounts, self._desktops, self.runs)
         self._servers = Servers(scenario, tuning, seed, self.clock, self._deliver, self._committed)
         self._servers.settle()
         for desktop in self._desktops.values():
             self._boot(desktop, 0)
         for at, begins, outage in timeline(outages(scenario, seed)):
-            if not all(node in self._desktops for node in outage.nodes) or not outage.nodes:
+            is_on_hosts = outage.nodes and all(node in self._desktops for node in outage.nodes)
+            if not is_on_hosts and outage.cause not in (Group.RUNNER, Group.HOLDERS):
                 raise TidepoolError(Code.INVALID, f"Only hosts fail in a simulation, and not {outage.cause}.")
             self.clock.at(at, self._begin if begins else self._end, outage)
+        for at in sorted({0.0, *(kind.at for kind in scenario.jobs)}):
+            self.clock.at(at, self._submit)
+        if scenario.load.backlog:
+            self.clock.at(scenario.duration, self._withdraw_backlog)
         self.clock.after(0.0, self._sample)
 
     @property
@@ -82,6 +89,7 @@ class Pool:
     def run(self, until: float) -> None:
         self.clock.run(until, self._servers.settle)
         self._observer.book_running(until)
+        self._book_lent()
         jobs = self.accounts.jobs
         lives = [
             Life(job.submitted_at, _or_never(job.started_at), _or_never(job.finished_at)) for job in jobs
@@ -106,37 +114,55 @@ class Pool:
 
     def _committed(self, record: JobRecord) -> None:
         self._observer.take(record, self.accounts_by_job[record.id], self.clock.now)
+        if record.state is JobState.SUCCEEDED:
+            self.clock.after(RESUBMIT_SECONDS, self._submit)
 
-    def _sample(self) -> None:
-        now, hour = self.clock.now, self.accounts.hour(self.clock.now)
+    def _submit(self) -> None:
+        now = self.clock.now
         if now < self._scenario.duration:
             for batch in self._arrivals.due(now, self.unfinished):
                 for job, task in zip(self._servers.submit(batch), batch.tasks, strict=True):
                     self.accounts_by_job[job] = account = Account(batch, task, now)
                     self.accounts.jobs.append(account)
+
+    def _withdraw_backlog(self) -> None:
+        for job, account in self.accounts_by_job.items():
+            if account.started_at is None:
+                self._servers.cancel(account.batch.user, job)
+        self.accounts.jobs = [account for account in self.accounts.jobs if account.started_at is not None]
+
+    def _sample(self) -> None:
+        hour = self.accounts.hour(self.clock.now)
         hour.job_seconds += len(self._observer.records) * SAMPLE_SECONDS
         busy = Counter(self._observer.running_on())
-        for name, slots in self._slots.items():
-            hour.lent[name] = hour.lent.get(name, 0.0) + slots * SAMPLE_SECONDS
+        for name in self._slots:
             hour.busy[name] = hour.busy.get(name, 0.0) + busy[name] * SAMPLE_SECONDS
         self.clock.after(SAMPLE_SECONDS, self._sample)
 
     def _begin(self, outage: Outage) -> None:
-        self._outages.begin(outage, outage.nodes)
-        self._apply(outage)
+        nodes = outage.nodes or self._victims(outage)
+        self._outages.begin(outage, nodes)
+        self._apply(outage, nodes)
         if len(outage.nodes) >= POWER_OFF_HOSTS:
             self._observer.note_exposed(outage.cause, self.clock.now)
 
     def _end(self, outage: Outage) -> None:
-        self._outages.end(outage)
-        self._apply(outage)
+        self._apply(outage, self._outages.end(outage))
 
-    def _apply(self, outage: Outage) -> None:
-        for name in outage.nodes:
+    def _victims(self, outage: Outage) -> tuple[str, ...]:
+        """Nobody, if that job has no runner or holders at this moment."""
+        jobs = list(self.accounts_by_job)
+        record = self._observer.records.get(jobs[outage.job]) if outage.job < len(jobs) else None
+        if record and outage.cause == Group.HOLDERS:
+            return tuple(record.holders)
+        return (record.runner.host,) if record and record.runner else ()
+
+    def _apply(self, outage: Outage, nodes: tuple[str, ...]) -> None:
+        for name in nodes:
             desktop, actions = self._desktops[name], self._outages.actions(name)
             was_connected, was_busy = desktop.connected, desktop.core is not None and desktop.core.is_busy
             runs = list(desktop.runs.values())
-            self._count_lent(desktop, absent=bool(actions - {Action.PAUSE}))
+            self._count_lent(desktop, absent=bool(actions))
             if actions - {Action.PAUSE}:
                 desktop.power_off(outage.cause)
                 if Action.WIPE in actions:
@@ -156,9 +182,16 @@ class Pool:
 
     def _count_lent(self, desktop: Desktop, *, absent: bool) -> None:
         if absent != (desktop.name in self._absent):
+            self._book_lent()
             self._absent ^= {desktop.name}
             self._slots[desktop.campus] += -desktop.offer.slots if absent else desktop.offer.slots
             self._lent.append((self.clock.now, sum(self._slots.values())))
+
+    def _book_lent(self) -> None:
+        hour, seconds = self.accounts.hour(self._lent_until), self.clock.now - self._lent_until
+        for name, slots in self._slots.items():
+            hour.lent[name] = hour.lent.get(name, 0.0) + slots * seconds
+        self._lent_until = self.clock.now
 
     def _lose_touch(self, desktop: Desktop, runs: list[Run], was_busy: bool, *, reset: bool) -> None:
         beat = BUSY_BEAT_SECONDS if was_busy else IDLE_BEAT_SECONDS

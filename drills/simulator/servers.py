@@ -76,6 +76,10 @@ class Servers:
         submitted = self._broker.admission.submit(batch.user, SubmitRequest(spec))
         return [f"{submitted.id}.{task}" for task in range(size)]
 
+    def cancel(self, user: str, job: str) -> None:
+        self._broker_stirred = True
+        self._broker.control.cancel(user, job)
+
     def settle(self) -> None:
         """Pass messages until nobody has more to say at this moment."""
         now = self._clock.now

@@ -1,0 +1,49 @@
+"""The simulator plays a short drill by the same rules as the real runner."""
+
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from drills.scenario import Action, Churn, Fault, Load, read_scenario
+from drills.simulator.costs import Costs
+from drills.simulator.figures import play
+from drills.simulator.pool import Pool
+from tidepool.policy.tuning import Tuning
+
+CALM = replace(read_scenario(Path(__file__).with_name("tiny.toml")), churn=Churn(), faults=())
+SLOTS = sum(lab.hosts * lab.slots for lab in CALM.labs)
+FULL = replace(CALM, duration=100.0, load=Load(backlog=20))
+
+
+def simulate(scenario, drain=True):
+    pool = Pool(scenario, 1, Tuning(), Costs())
+    return pool.accounts, play(pool, scenario, drain=drain, each_hour=lambda now: None)
+
+
+def test_a_fault_finds_a_jobs_runner():
+    fault = Fault(600.0, Action.POWER_OFF, "runner", 60.0, job=2)
+    accounts, _ = simulate(replace(CALM, duration=700.0, faults=(fault,)))
+    assert [(restore.cause, restore.outage_at) for restore in accounts.restores] == [("runner", 600.0)]
+
+
+def test_what_is_left_of_a_backlog_is_withdrawn():
+    _, figures = simulate(FULL)
+    assert (figures["jobs"], figures["unfinished"]) == (SLOTS, 0)
+
+
+def test_goodput_does_not_depend_on_the_drain():
+    assert simulate(FULL)[1]["goodput_percent"] == simulate(FULL, drain=False)[1]["goodput_percent"]
+
+
+def test_a_host_under_any_fault_is_not_lent():
+    pause = Fault(10.0, Action.PAUSE, "hosts", 7.0)
+    accounts, _ = simulate(replace(FULL, faults=(pause,)))
+    assert accounts.lent_in_window == pytest.approx(SLOTS * 93.0)
+
+
+def test_a_job_that_ends_is_replaced_at_once():
+    accounts, _ = simulate(CALM)
+    ends = [0.0] + [job.finished_at for job in accounts.jobs]
+    assert accounts.jobs[-1].submitted_at > 0
+    assert all(any(0 <= job.submitted_at - end <= 1 for end in ends) for job in accounts.jobs)
