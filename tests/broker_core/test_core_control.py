@@ -8,6 +8,7 @@ from tests.broker_core.harness import Pool, build, commit, durable_state, refuse
 from tests.broker_core.test_core_queue import NORTH, WIDE
 from tidepool.model import site_messages as site
 from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.fleet import FAILED_A_START, HostInfo, HostState
 from tidepool.model.job import Cause, JobState
 from tidepool.model.spec import GIB, Bundle
 from tidepool.model.views import ReleaseRequest, RerunRequest, UserRequest
@@ -168,6 +169,13 @@ def test_after_a_restart_used_inputs_go_with_their_job_and_unused_ones_wait_for_
     pool.core.control.remove("ada", job)
     assert pool.core.storage.used("ada") == 0
     assert pool.submit("bob", inputs=BUNDLE)
+
+
+def test_only_an_administrator_sees_the_error_that_benched_a_host(pool):
+    reason = f"{FAILED_A_START}: File name too long: 'bobs-secret'"
+    pool.say("north", site.Directory((HostInfo("north-a1", "north", "north-a", HostState.BENCHED, reason),)))
+    assert "bobs-secret" not in str(pool.core.reports.hosts())
+    assert pool.core.reports.hosts(for_admin=True).hosts[0].reason == reason
 
 
 def test_a_host_reads_and_writes_only_for_jobs_that_it_was_given(pool):

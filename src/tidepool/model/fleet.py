@@ -9,6 +9,7 @@ from tidepool.model.ids import Address, CampusName, HostName, LabName, RunId
 from tidepool.model.spec import JobSpec, Resources
 
 GBIT = 125_000_000
+FAILED_A_START = "It failed to start a job and will be tried again"  # a host's reason, before the error
 
 
 class LabPlan(Struct, frozen=True):

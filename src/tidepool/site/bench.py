@@ -1,5 +1,6 @@
 """Rests a host that fails to start jobs, for longer each time. The next job that it gets is its probe."""
 
+from tidepool.model.fleet import FAILED_A_START
 from tidepool.site.fleet import Host
 
 FIRST_REST_SECONDS = 15.0
@@ -17,7 +18,7 @@ class Bench:
             return
         strikes = self._strikes[host] = self._strikes.get(host, 0) + 1
         rest = min(FIRST_REST_SECONDS * 2 ** min(strikes - 1, 20), LONGEST_REST_SECONDS)
-        self._resting[host] = (now + rest, f"It failed to start a job and will be tried again: {why}")
+        self._resting[host] = (now + rest, f"{FAILED_A_START}: {why}")
         self.changed[host] = None
 
     def pardon(self, host: Host) -> None:

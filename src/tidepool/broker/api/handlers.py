@@ -147,7 +147,9 @@ _step(
 )
 _step(
     routes.HOSTS,
-    lambda core, _, __, q: core.reports.hosts(campus=q.campus, lab=q.lab, after=q.after, limit=q.limit),
+    lambda core, user, _, q: core.reports.hosts(
+        campus=q.campus, lab=q.lab, after=q.after, limit=q.limit, for_admin=core.accounts.get(user).admin
+    ),
 )
 _step(routes.POOL, lambda core, *_: core.reports.pool())
 _step(routes.OVERVIEW, lambda core, user, *_: core.surveyor.overview(user))

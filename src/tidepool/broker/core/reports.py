@@ -22,7 +22,7 @@ from tidepool.broker.core.storage import Storage
 from tidepool.broker.core.waits import Waits
 from tidepool.model import limits
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.fleet import CampusPlan, HostInfo, HostState
+from tidepool.model.fleet import FAILED_A_START, CampusPlan, HostInfo, HostState
 from tidepool.model.ids import (
     JOB_ID_PATTERN,
     CampusName,
@@ -130,6 +130,7 @@ class Reports:
         lab: LabName | None = None,
         after: HostName | None = None,
         limit: int = limits.MAX_PAGE,
+        for_admin: bool = False,
     ) -> HostPage:
         limits.check_range("limit", limit, 1, limits.MAX_PAGE)
         lines = self._directory.lines
@@ -139,7 +140,7 @@ class Reports:
             if name > (after or "") and campus in (None, line.campus) and lab in (None, line.lab)
         )
         names = heapq.nsmallest(limit + 1, wanted)
-        hosts = tuple(self._as_known(lines[name]) for name in names[:limit])
+        hosts = tuple(self._as_known(lines[name], for_admin) for name in names[:limit])
         return HostPage(hosts, hosts[-1].name if len(names) > limit else None)
 
     def pool(self) -> PoolView:
@@ -167,7 +168,9 @@ class Reports:
     def users(self) -> tuple[UserView, ...]:
         return tuple(map(self.user, self._accounts.names()))
 
-    def _as_known(self, line: HostInfo) -> HostInfo:
+    def _as_known(self, line: HostInfo, for_admin: bool) -> HostInfo:
+        if line.reason.startswith(FAILED_A_START) and not for_admin:  # the error may name anyone's files
+            line = replace(line, reason=f"{FAILED_A_START}. An administrator can see why.")
         state = self.state_as_known(line.campus, line.state)
         if state is line.state:
             return line
