@@ -29,7 +29,7 @@ from tidepool.host import footprint
 from tidepool.host.core import effects, events
 from tidepool.host.inputs import Inputs
 from tidepool.host.runtime.process import ProcessRuntime
-from tidepool.host.shelf import Shelf
+from tidepool.host.shelf import HostShelf
 from tidepool.host.worker import Worker
 from tidepool.host.workplace import Services, Workplace
 from tidepool.model.host_messages import Prepare
@@ -50,7 +50,7 @@ class Bench:
         self._holder = CopyStore(top / "holder", 2**50) if with_holder else None
         self._heard: dict[type, asyncio.Queue[Any]] = defaultdict(asyncio.Queue)
         self._row = ""
-        shelf = Shelf(self.store, tasks.create_task, self._hear, lambda job: True)
+        shelf = HostShelf(self.store, tasks.create_task, self._hear, lambda job: True)
         http = vault = cast(Any, None)  # the job has no inputs and prints nothing
         inputs = Inputs(top / "inputs", http, vault, tasks.create_task)
         services = Services(top, ProcessRuntime(), shelf, inputs, vault, tasks.create_task, self._hear)

@@ -66,7 +66,7 @@ def read_roster(folder: Folder) -> Roster:
         return Roster()
 
 
-class Peers:
+class BrokerPeers:
     def __init__(self, folder: Folder, session: aiohttp.ClientSession) -> None:
         self.roster = read_roster(folder)
         self.standing = Standing()

@@ -55,7 +55,7 @@ class Broker:
     def __init__(self, folder: Folder, session: aiohttp.ClientSession) -> None:
         self._folder = folder
         self._notary = Notary(folder.pool_keys().secret)
-        self._peers = peers.Peers(folder, session)
+        self._peers = peers.BrokerPeers(folder, session)
         if (folder.brokers or self._peers.roster.replicated) and not has_etcd():
             raise TidepoolError(Code.UNFIT_MACHINE, NEEDS_ETCD)
         self._storage = Storage(folder.data)

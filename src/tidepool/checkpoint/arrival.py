@@ -9,7 +9,7 @@ from tidepool.checkpoint.arrays import Array, np
 from tidepool.checkpoint.delta_file import DeltaWriter
 from tidepool.checkpoint.manifest import Manifest
 from tidepool.checkpoint.messages import Offer
-from tidepool.checkpoint.shelf import Shelf
+from tidepool.checkpoint.shelf import JobShelf
 from tidepool.checkpoint.version import Reader, Table
 from tidepool.model.job import Checkpoint
 
@@ -17,7 +17,7 @@ MAX_BROKEN = 8  # kept at once; the oldest goes first
 
 
 class Arrival:
-    def __init__(self, shelf: Shelf, manifest: Manifest, alarms: int) -> None:
+    def __init__(self, shelf: JobShelf, manifest: Manifest, alarms: int) -> None:
         self.shelf = shelf
         self.manifest = manifest
         self.alarms = alarms  # the shelf's, from before any block was adopted
@@ -53,7 +53,7 @@ class BrokenArrivals:
             self._kept.append(arrival)
         self._close(lambda kept: kept.shelf.deleted or kept in self._kept[:-MAX_BROKEN])
 
-    def resume(self, shelf: Shelf, checkpoint: Checkpoint) -> Arrival | None:
+    def resume(self, shelf: JobShelf, checkpoint: Checkpoint) -> Arrival | None:
         self._close(lambda kept: kept.alarms != kept.shelf.alarms)
         with self._lock:
             for kept in self._kept:
@@ -62,7 +62,7 @@ class BrokenArrivals:
                     return kept
         return None
 
-    def discard(self, shelf: Shelf, up_to_number: float = float("inf")) -> None:
+    def discard(self, shelf: JobShelf, up_to_number: float = float("inf")) -> None:
         self._close(lambda kept: kept.shelf is shelf and kept.manifest.checkpoint.number <= up_to_number)
 
     def discard_all(self) -> None:

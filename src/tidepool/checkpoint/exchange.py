@@ -13,7 +13,7 @@ from tidepool.checkpoint.delta_file import DeltaWriter, read_frames, read_offer
 from tidepool.checkpoint.errors import BadCopy, NoCopy
 from tidepool.checkpoint.manifest import MAX_MANIFEST_BYTES, Manifest
 from tidepool.checkpoint.messages import MAX_HAVE, Frame, Have, Offer, Want
-from tidepool.checkpoint.shelf import Shelf, Standing
+from tidepool.checkpoint.shelf import JobShelf, Standing
 from tidepool.checkpoint.store import CopyStore
 from tidepool.checkpoint.version import Reader, record_bytes
 from tidepool.model.formats import Format
@@ -31,7 +31,7 @@ def _bad_copy_as_none() -> Iterator[None]:
 
 
 class Sender:
-    _shelf: Shelf
+    _shelf: JobShelf
     _reader: Reader
 
     def __init__(self, store: CopyStore, job: JobId, checkpoint: Checkpoint) -> None:
@@ -74,7 +74,7 @@ class Sender:
 
 
 class Receiver:
-    _shelf: Shelf
+    _shelf: JobShelf
 
     def __init__(self, store: CopyStore, job: JobId, checkpoint: Checkpoint) -> None:
         self._store = store

@@ -14,7 +14,7 @@ from tidepool.checkpoint.compare import Base, Comparer
 from tidepool.checkpoint.errors import BadCopy, NoRoom
 from tidepool.checkpoint.head_start import HeadStart, open_large_files
 from tidepool.checkpoint.room import full_disk_as_no_room
-from tidepool.checkpoint.shelf import Shelf, Standing
+from tidepool.checkpoint.shelf import JobShelf, Standing
 from tidepool.model.job import Checkpoint
 
 log = logging.getLogger(__name__)
@@ -23,7 +23,7 @@ log = logging.getLogger(__name__)
 class Capture:
     """Pass it to `CopyStore.seal`, or close it. A step that fails closes it."""
 
-    def __init__(self, shelf: Shelf, base: Checkpoint | None, used_before: int) -> None:
+    def __init__(self, shelf: JobShelf, base: Checkpoint | None, used_before: int) -> None:
         self.shelf = shelf
         self.used_before = used_before  # by the job, on this host's disk
         self._lock = threading.RLock()

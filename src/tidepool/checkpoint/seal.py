@@ -24,7 +24,7 @@ from tidepool.checkpoint.manifest import (
     hash_blocks,
     place_keys,
 )
-from tidepool.checkpoint.shelf import Shelf
+from tidepool.checkpoint.shelf import JobShelf
 from tidepool.checkpoint.version import READ_PAGES, Draft, Reader, gets_new_home
 from tidepool.model.formats import Format
 from tidepool.model.job import Checkpoint
@@ -39,7 +39,7 @@ class Sealed:
     delta_size: int  # on the wire, for a holder of the base
 
 
-def seal(shelf: Shelf, scan: Scan, epoch: int, number: int, extra: bytes) -> Sealed:
+def seal(shelf: JobShelf, scan: Scan, epoch: int, number: int, extra: bytes) -> Sealed:
     if len(extra) > MAX_EXTRA_BYTES:
         raise TooLarge(f"A checkpoint's extra may have at most {MAX_EXTRA_BYTES:,} bytes.")
     draft, base = scan.draft, scan.base.reader if scan.base else None
@@ -107,7 +107,7 @@ def _estimate_size(new: Reader) -> int:
     return size
 
 
-def _write_delta(shelf: Shelf, draft: Draft, new: Reader, base: Reader, sources: Array) -> int:
+def _write_delta(shelf: JobShelf, draft: Draft, new: Reader, base: Reader, sources: Array) -> int:
     """Returns its size on the wire."""
     writer = DeltaWriter(draft, shelf.delta_path(new.manifest.checkpoint))
     wire_bytes = disk_bytes = 0

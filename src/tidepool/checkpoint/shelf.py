@@ -45,7 +45,7 @@ class Standing(Enum):
     SET_ASIDE = "set aside"
 
 
-class Shelf:
+class JobShelf:
     def __init__(self, job: JobId, directory: Path, room: Room) -> None:
         self.job = job
         self.directory = directory

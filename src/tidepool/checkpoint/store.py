@@ -15,7 +15,7 @@ from tidepool.checkpoint.pause import Capture
 from tidepool.checkpoint.restore import restore
 from tidepool.checkpoint.room import Room, full_disk_as_no_room
 from tidepool.checkpoint.seal import Sealed, seal
-from tidepool.checkpoint.shelf import Shelf, Standing
+from tidepool.checkpoint.shelf import JobShelf, Standing
 from tidepool.model.errors import TidepoolError
 from tidepool.model.formats import Format
 from tidepool.model.ids import JOB_ID_PATTERN, JobId
@@ -40,7 +40,7 @@ class CopyStore:
         self.arrivals = BrokenArrivals()
         self._room = Room(root, limit, self.arrivals.discard_all)
         self._lock = threading.Lock()
-        self._shelves: dict[JobId, Shelf] = {}
+        self._shelves: dict[JobId, JobShelf] = {}
         self._warmed: dict[JobId, Capture] = {}
         for directory in self._jobs_directory.iterdir():
             if re.match(JOB_ID_PATTERN, directory.name):
@@ -173,15 +173,15 @@ class CopyStore:
                 if self._shelves.get(job) is shelf:
                     del self._shelves[job]
 
-    def shelf(self, job: JobId) -> Shelf:
+    def shelf(self, job: JobId) -> JobShelf:
         """For `transfer`, like `existing_shelf` and `arrivals`."""
         check_job_id(job)
         with self._lock:
             if job not in self._shelves:
-                self._shelves[job] = Shelf(job, self._jobs_directory / job, self._room)
+                self._shelves[job] = JobShelf(job, self._jobs_directory / job, self._room)
             return self._shelves[job]
 
-    def existing_shelf(self, job: JobId) -> Shelf:
+    def existing_shelf(self, job: JobId) -> JobShelf:
         if shelf := self._shelves.get(job):
             return shelf
         raise NoCopy(f"This host has no copy of job {job[:40]}.")

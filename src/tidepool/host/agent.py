@@ -16,9 +16,9 @@ from tidepool.host.core import HostCore, effects, events
 from tidepool.host.inputs import INPUTS_PATH, Inputs
 from tidepool.host.link import Link
 from tidepool.host.memory import Memory
-from tidepool.host.peers import COPY_PATH, Peers
+from tidepool.host.peers import COPY_PATH, HostPeers
 from tidepool.host.runtime.interface import Runtime
-from tidepool.host.shelf import Shelf
+from tidepool.host.shelf import HostShelf
 from tidepool.host.status import Status
 from tidepool.host.tasks import in_thread
 from tidepool.host.vault import VaultClient
@@ -57,13 +57,13 @@ class Agent:
     ) -> None:
         self.port = 0
         self.link = Link(http, memory, brokers, self)
-        self.shelf = Shelf(store, self.spawn, self.tell, core.has_any_of)
+        self.shelf = HostShelf(store, self.spawn, self.tell, core.has_any_of)
         self._core = core
         self._memory = memory
         self._group = group
         vault = VaultClient(http, self.link.brokers)
         self._inputs = Inputs(work / "inputs", http, vault, self.spawn)
-        self._peers = Peers(http, self.shelf, self.spawn, self.tell)
+        self._peers = HostPeers(http, self.shelf, self.spawn, self.tell)
         self._services = Services(work, runtime, self.shelf, self._inputs, vault, self.spawn, self.tell)
         self._workers: dict[Ticket, Worker] = {}
         self._tasks: set[asyncio.Task[None]] = set()

@@ -16,7 +16,7 @@ from tidepool.checkpoint import transfer
 from tidepool.checkpoint.errors import TransferError
 from tidepool.host.core.events import TransferEnded
 from tidepool.host.pipe import STALL_SECONDS, Pacer, Socket, open_pipe
-from tidepool.host.shelf import Shelf
+from tidepool.host.shelf import HostShelf
 from tidepool.host.tasks import Spawn, Tell
 from tidepool.model.fleet import Peer
 from tidepool.model.formats import Format
@@ -51,8 +51,8 @@ class _Session:
         return source_dials == self.sending
 
 
-class Peers:
-    def __init__(self, http: aiohttp.ClientSession, shelf: Shelf, spawn: Spawn, tell: Tell) -> None:
+class HostPeers:
+    def __init__(self, http: aiohttp.ClientSession, shelf: HostShelf, spawn: Spawn, tell: Tell) -> None:
         self._http = http
         self._shelf = shelf
         self._spawn = spawn

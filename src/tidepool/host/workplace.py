@@ -9,7 +9,7 @@ from tidepool.host.inputs import Inputs
 from tidepool.host.output import Spool
 from tidepool.host.pipe import Pacer
 from tidepool.host.runtime.interface import Launch, Runtime
-from tidepool.host.shelf import Shelf
+from tidepool.host.shelf import HostShelf
 from tidepool.host.tasks import Spawn, Tell
 from tidepool.host.vault import VaultClient
 from tidepool.model.host_messages import UNGRANTED_RATE, Prepare
@@ -21,7 +21,7 @@ from tidepool.model.job import Stream
 class Services:
     work: Path
     runtime: Runtime
-    shelf: Shelf
+    shelf: HostShelf
     inputs: Inputs
     vault: VaultClient
     spawn: Spawn

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from tidepool.broker.ledger.etcd import seal
 from tidepool.broker.ledger.gateway import Gateway, Unanswered
-from tidepool.broker.peers import Peers, Report, Standing
+from tidepool.broker.peers import BrokerPeers, Report, Standing
 from tidepool.broker.recovery import Notes
 from tidepool.broker.replication.cluster import Cluster, Member, View
 from tidepool.broker.replication.cold_start import Found, Rest, Wait, decide
@@ -41,7 +41,7 @@ class Keeper:
         self,
         folder: Folder,
         storage: Storage,
-        peers: Peers,
+        peers: BrokerPeers,
         credentials: Credentials,
         session: aiohttp.ClientSession,
     ) -> None:

@@ -10,7 +10,7 @@ from typing import Any, NoReturn
 from msgspec import Struct
 
 from tidepool.broker.ledger.gateway import Unanswered
-from tidepool.broker.peers import Peers
+from tidepool.broker.peers import BrokerPeers
 from tidepool.broker.replication.cluster import Cluster, Member, Status, View
 from tidepool.broker.replication.process import client_endpoint
 
@@ -28,7 +28,7 @@ class _Alarms(Struct):
 
 
 class Upkeep:
-    def __init__(self, own: Cluster, peers: Peers) -> None:
+    def __init__(self, own: Cluster, peers: BrokerPeers) -> None:
         self._own = own
         self._peers = peers
         self._idle_rounds: Counter[int] = Counter()

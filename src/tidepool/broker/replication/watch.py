@@ -6,7 +6,7 @@ import asyncio
 from typing import NoReturn
 
 from tidepool.broker.ledger.gateway import Unanswered
-from tidepool.broker.peers import Peers
+from tidepool.broker.peers import BrokerPeers
 from tidepool.broker.recovery import Notes
 from tidepool.broker.replication.cluster import Cluster, Member
 from tidepool.broker.replication.cold_start import waiting_for
@@ -18,7 +18,7 @@ HUNG_AFTER_CHECKS = 30
 
 
 class Watch:
-    def __init__(self, me: Address, own: Cluster, peers: Peers, notes: Notes) -> None:
+    def __init__(self, me: Address, own: Cluster, peers: BrokerPeers, notes: Notes) -> None:
         self._me = me
         self._own = own
         self._peers = peers

@@ -8,7 +8,7 @@ from typing import TypeAlias
 from msgspec.structs import replace
 
 from tidepool.broker.core import BrokerCore
-from tidepool.broker.vault.peers import Peers, first_success
+from tidepool.broker.vault.peers import VaultPeers, first_success
 from tidepool.broker.vault.questions import Answer, Brokers, Grant, Question
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.problem import Problem
@@ -21,7 +21,7 @@ Call: TypeAlias = Callable[[Callable[[BrokerCore], Answer]], Awaitable[Answer]]
 
 
 class Authority:
-    def __init__(self, call: Call, peers: Peers, replicated: Callable[[], bool]) -> None:
+    def __init__(self, call: Call, peers: VaultPeers, replicated: Callable[[], bool]) -> None:
         self._call = call
         self._peers = peers
         self._replicated = replicated

@@ -14,7 +14,7 @@ from dataclasses import dataclass, field
 from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.peers import Listing, Peer
 from tidepool.broker.vault.replicas import Replicas
-from tidepool.broker.vault.shelf import Shelf
+from tidepool.broker.vault.shelf import VaultShelf
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Digest
 
@@ -30,7 +30,7 @@ log = logging.getLogger(__name__)
 class _Standing:
     compared_run: str = ""  # the run of that broker with which everything was last compared
     rounds_since: int = 0
-    missed: set[Shelf] = field(default_factory=set)
+    missed: set[VaultShelf] = field(default_factory=set)
     level: bool = False
 
 
@@ -40,7 +40,7 @@ class CatchUp:
         self.run_id = secrets.token_hex(8)  # a new one has every peer compare in full
         self._standings: dict[str, _Standing] = {}
 
-    def missed(self, name: str, shelf: Shelf) -> None:
+    def missed(self, name: str, shelf: VaultShelf) -> None:
         """A peer that has not been met yet needs no note, since it will be compared in full."""
         if name == self._me:
             self.run_id = secrets.token_hex(8)
@@ -59,7 +59,7 @@ class CatchUp:
         await asyncio.gather(*(self._level(replicas, peer, self._standings[peer.name]) for peer in peers))
 
     async def _level(self, replicas: Replicas, peer: Peer, standing: _Standing) -> None:
-        missed: set[Shelf] = set()
+        missed: set[VaultShelf] = set()
         try:
             run = await peer.post("run", None, str)
             missed, standing.missed = standing.missed, missed
@@ -82,14 +82,14 @@ class CatchUp:
             log.info("The vault of %s has all that this one has.", peer.name)
 
 
-def _shuffled_shelves(disk: Disk) -> list[Shelf]:
+def _shuffled_shelves(disk: Disk) -> list[VaultShelf]:
     """Two brokers that fill a third then seldom send it the same blob."""
     shelves = list(disk.shelves())
     random.shuffle(shelves)
     return shelves
 
 
-def _listings(disk: Disk, shelves: Iterable[Shelf]) -> Iterator[Listing]:
+def _listings(disk: Disk, shelves: Iterable[VaultShelf]) -> Iterator[Listing]:
     listing: Listing = []
     count = 0
     for shelf in shelves:
@@ -104,7 +104,7 @@ def _listings(disk: Disk, shelves: Iterable[Shelf]) -> Iterator[Listing]:
         yield listing
 
 
-async def _push(replicas: Replicas, peer: Peer, shelves: Iterable[Shelf]) -> None:
+async def _push(replicas: Replicas, peer: Peer, shelves: Iterable[VaultShelf]) -> None:
     listings = _listings(replicas.disk, shelves)
     while listing := await replicas.off_loop(lambda: next(listings, None)):
         lacking = await peer.post("compare", listing, list[list[Digest]])
@@ -120,7 +120,7 @@ async def _push(replicas: Replicas, peer: Peer, shelves: Iterable[Shelf]) -> Non
                     raise failure
 
 
-async def _push_one(replicas: Replicas, peer: Peer, shelf: Shelf, digest: Digest) -> None:
+async def _push_one(replicas: Replicas, peer: Peer, shelf: VaultShelf, digest: Digest) -> None:
     try:
         blob = await replicas.read(shelf, digest)
     except TidepoolError as error:

@@ -6,7 +6,7 @@ from collections.abc import AsyncGenerator, Iterable
 from operator import attrgetter
 
 from tidepool.broker.vault.replicas import Replicas
-from tidepool.broker.vault.shelf import Shelf
+from tidepool.broker.vault.shelf import VaultShelf
 from tidepool.files import blobs, segments
 from tidepool.files.blobs import BlobFolder
 from tidepool.files.bundle import parse_manifest
@@ -26,10 +26,10 @@ _length = attrgetter("length")
 class Contents:
     def __init__(self, replicas: Replicas) -> None:
         self._replicas = replicas
-        self._parts: OrderedDict[tuple[Shelf, Digest], tuple[int, dict[Digest, int]]] = OrderedDict()
-        self._chains: OrderedDict[tuple[Shelf, Head], list[Head]] = OrderedDict()
+        self._parts: OrderedDict[tuple[VaultShelf, Digest], tuple[int, dict[Digest, int]]] = OrderedDict()
+        self._chains: OrderedDict[tuple[VaultShelf, Head], list[Head]] = OrderedDict()
 
-    async def manifest(self, shelf: Shelf, bundle: Digest) -> tuple[int, dict[Digest, int]]:
+    async def manifest(self, shelf: VaultShelf, bundle: Digest) -> tuple[int, dict[Digest, int]]:
         """The bundle's size, and that of each part."""
         described = self._parts.pop((shelf, bundle), None)
         if described is None:
@@ -41,7 +41,7 @@ class Contents:
             self._parts.popitem(last=False)
         return described
 
-    async def output(self, shelf: Shelf, head: Head, offset: int) -> AsyncGenerator[bytes, None]:
+    async def output(self, shelf: VaultShelf, head: Head, offset: int) -> AsyncGenerator[bytes, None]:
         heads = await self._chain(shelf, head, offset)
         folder, at = self._replicas.disk.folder(shelf), 0
         while at < len(heads) - 1:
@@ -54,7 +54,7 @@ class Contents:
             yield b"".join(contents)[max(0, offset - heads[at].length) :]
             at += len(contents)
 
-    async def referred_to(self, shelf: Shelf, output: Output, results: Bundle | None) -> set[Digest]:
+    async def referred_to(self, shelf: VaultShelf, output: Output, results: Bundle | None) -> set[Digest]:
         digests: set[Digest] = set()
         for head in (output.stdout, output.stderr):
             digests.update(link.digest for link in (await self._walk(shelf, head, 0))[1:])
@@ -63,7 +63,7 @@ class Contents:
             digests.update(parts, [results.digest])
         return digests
 
-    async def _chain(self, shelf: Shelf, head: Head, offset: int) -> list[Head]:
+    async def _chain(self, shelf: VaultShelf, head: Head, offset: int) -> list[Head]:
         """As `_walk`. Long walks are remembered, so that reading a long stream in pages stays linear."""
         heads = self._chains.get((shelf, head))
         if heads is None or heads[0].length > offset:
@@ -74,7 +74,7 @@ class Contents:
                     self._chains.popitem(last=False)
         return heads[bisect_left(heads, offset + 1, key=_length) - 1 :]
 
-    async def _walk(self, shelf: Shelf, head: Head, offset: int) -> list[Head]:
+    async def _walk(self, shelf: VaultShelf, head: Head, offset: int) -> list[Head]:
         """The heads from the last one at or before `offset`, up to `head`."""
         heads = [head]
         while heads[-1].length > offset:

@@ -9,7 +9,7 @@ from math import inf
 from pathlib import Path
 
 from tidepool import durable
-from tidepool.broker.vault.shelf import Section, Shelf
+from tidepool.broker.vault.shelf import Section, VaultShelf
 from tidepool.files import segments
 from tidepool.files.blobs import DAMAGED_SUFFIX, BlobFolder, is_digest
 from tidepool.model.errors import Code, TidepoolError
@@ -33,10 +33,10 @@ class Disk:
         self.reserve = reserve
         self._settle = functools.lru_cache(SETTLED_SHELVES)(self._sync_parents)
 
-    def folder(self, shelf: Shelf) -> BlobFolder:
+    def folder(self, shelf: VaultShelf) -> BlobFolder:
         return BlobFolder(self._users / str(shelf))
 
-    def put(self, shelf: Shelf, digest: Digest, blob: bytes) -> None:
+    def put(self, shelf: VaultShelf, digest: Digest, blob: bytes) -> None:
         """Verifies the blob, and returns once it would survive a power cut."""
         if shutil.disk_usage(self._users).free - len(blob) < self.reserve:
             raise TidepoolError(
@@ -45,11 +45,11 @@ class Disk:
         self.folder(shelf).put(digest, blob)
         self._settle(shelf)
 
-    def lacking(self, shelf: Shelf, digests: Iterable[Digest]) -> list[Digest]:
+    def lacking(self, shelf: VaultShelf, digests: Iterable[Digest]) -> list[Digest]:
         present = set(self.digests(shelf))
         return [digest for digest in digests if digest not in present]
 
-    def vouch(self, shelf: Shelf, digests: Collection[Digest]) -> list[Digest]:
+    def vouch(self, shelf: VaultShelf, digests: Collection[Digest]) -> list[Digest]:
         """As `lacking`, but the others would survive a power cut, even if a write of them is under way."""
         lacking = self.lacking(shelf, digests)
         if lacking and shelf.section is Section.INPUTS:
@@ -60,7 +60,7 @@ class Disk:
             self._settle(shelf)
         return lacking
 
-    def walk_back(self, shelf: Shelf, head: Head, length: int, most: float = inf) -> list[Head]:
+    def walk_back(self, shelf: VaultShelf, head: Head, length: int, most: float = inf) -> list[Head]:
         """The heads before `head`, down to one no longer than `length`, or until a segment is not here."""
         folder, heads = self.folder(shelf), list[Head]()
         with suppress(TidepoolError):
@@ -69,18 +69,18 @@ class Disk:
                 heads.append(head)
         return heads
 
-    def shelves(self) -> Iterator[Shelf]:
+    def shelves(self) -> Iterator[VaultShelf]:
         for user in _names(self._users):
             for section in Section:
                 yield from self._shelves_in(user, section)
 
-    def digests(self, shelf: Shelf) -> list[Digest]:
+    def digests(self, shelf: VaultShelf) -> list[Digest]:
         return [name for name in _names(self.folder(shelf).path) if is_digest(name)]
 
-    def remove(self, shelf: Shelf) -> None:
+    def remove(self, shelf: VaultShelf) -> None:
         shutil.rmtree(self.folder(shelf).path, ignore_errors=True)  # what is left goes in the next round
 
-    def trim(self, shelf: Shelf, keep: Collection[Digest]) -> None:
+    def trim(self, shelf: VaultShelf, keep: Collection[Digest]) -> None:
         """Delete all but those blobs, and any damaged copy of one that is still to be replaced."""
         path = self.folder(shelf).path
         names = set(_names(path))
@@ -89,12 +89,12 @@ class Disk:
             if digest not in keep or (name != digest and digest in names):
                 (path / name).unlink(missing_ok=True)
 
-    def _shelves_in(self, user: str, section: Section) -> Iterator[Shelf]:
+    def _shelves_in(self, user: str, section: Section) -> Iterator[VaultShelf]:
         for name in _names(self._users / user / section):
             with suppress(ValueError):  # not ours, so left alone
-                yield Shelf(user, section, name)
+                yield VaultShelf(user, section, name)
 
-    def _borrow(self, shelf: Shelf, wanted: set[Digest]) -> None:
+    def _borrow(self, shelf: VaultShelf, wanted: set[Digest]) -> None:
         """Link parts from the user's latest uploads, so that changing one input does not send them all."""
         others = sorted(self._shelves_in(shelf.user, Section.INPUTS), key=lambda other: other.upload[1])
         path = self.folder(shelf).path
@@ -106,7 +106,7 @@ class Disk:
                 with suppress(FileNotFoundError, FileExistsError):
                     os.link(self.folder(other).path / digest, path / digest)
 
-    def _sync_parents(self, shelf: Shelf) -> None:
+    def _sync_parents(self, shelf: VaultShelf) -> None:
         """Another thread, or a run that crashed, may have made these directories and not yet synced them."""
         for directory in self.folder(shelf).path.parents[:3]:
             durable.sync_directory(directory)

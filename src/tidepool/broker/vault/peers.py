@@ -8,7 +8,7 @@ import aiohttp
 import msgspec
 from msgspec import Meta
 
-from tidepool.broker.vault.shelf import Shelf
+from tidepool.broker.vault.shelf import VaultShelf
 from tidepool.files import wire
 from tidepool.files.blobs import MAX_BLOB_BYTES
 from tidepool.model.errors import Code, TidepoolError
@@ -21,7 +21,7 @@ MESSAGE_SECONDS = 10.0
 CHAIN_HINTS = 256  # the most heads in one answer about a chain
 
 T = TypeVar("T")
-Listing: TypeAlias = list[tuple[Shelf, list[Annotated[Digest, Meta(pattern=DIGEST_PATTERN)]]]]
+Listing: TypeAlias = list[tuple[VaultShelf, list[Annotated[Digest, Meta(pattern=DIGEST_PATTERN)]]]]
 
 
 class Peer:
@@ -30,11 +30,11 @@ class Peer:
         self._address = address
         self.name = name
 
-    async def get(self, shelf: Shelf, digest: Digest) -> bytes:
+    async def get(self, shelf: VaultShelf, digest: Digest) -> bytes:
         """Not yet verified."""
         return await self._request("GET", f"blobs/{shelf}/{digest}", None, BLOB_SECONDS)
 
-    async def put(self, shelf: Shelf, digest: Digest, blob: bytes) -> None:
+    async def put(self, shelf: VaultShelf, digest: Digest, blob: bytes) -> None:
         await self._request("PUT", f"blobs/{shelf}/{digest}", blob, BLOB_SECONDS)
 
     async def post(self, what: str, message: object, expected: type[T]) -> T:
@@ -49,7 +49,7 @@ class Peer:
         )
 
 
-class Peers:
+class VaultPeers:
     def __init__(
         self, me: str, brokers: Callable[[], Mapping[str, Address]], session: aiohttp.ClientSession
     ) -> None:

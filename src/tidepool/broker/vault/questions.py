@@ -5,7 +5,7 @@ from typing import TypeAlias
 from msgspec import Struct
 
 from tidepool.broker.core import BrokerCore
-from tidepool.broker.vault.shelf import Section, Shelf
+from tidepool.broker.vault.shelf import Section, VaultShelf
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address, Digest, HostName, JobId
 from tidepool.model.job import FINAL_STATES, Output
@@ -26,7 +26,7 @@ class Fate(Struct, frozen=True, omit_defaults=True):
 class Grant(Struct, frozen=True):
     """Leave to use a shelf."""
 
-    shelf: Shelf
+    shelf: VaultShelf
     bundle: Bundle | None = None  # the one that may be read
     room: int = 0  # left of the user's quota; negative once it is passed
     committed: int = 0  # bytes of stdout and stderr
@@ -56,7 +56,7 @@ class WriteForJob(_Question, frozen=True):
                 Code.CONFLICT, f"Epoch {self.epoch} of job {self.job} is not the running one."
             )
         committed = record.output.stdout.length + record.output.stderr.length
-        shelf = Shelf.of_job(record.user, record.id)
+        shelf = VaultShelf.of_job(record.user, record.id)
         return Answer(Grant(shelf, None, core.storage.quota_left(record.user), committed, record.needs.disk))
 
 
@@ -76,7 +76,7 @@ class ReadResults(_Question, frozen=True):
 
     def put_to(self, core: BrokerCore) -> Answer:
         record = core.storage.for_owner(core.accounts.authenticate(self.token).name, self.job)
-        return Answer(Grant(Shelf.of_job(record.user, record.id), record.results))
+        return Answer(Grant(VaultShelf.of_job(record.user, record.id), record.results))
 
 
 class Authenticate(_Question, frozen=True):
@@ -96,7 +96,7 @@ class OpenInputs(_Question, frozen=True):
     def put_to(self, core: BrokerCore) -> Answer:
         user = core.accounts.authenticate(self.token).name
         number = core.storage.open_inputs(user, self.bundle)
-        return Answer(Grant(Shelf.of_inputs(user, self.bundle.digest, number)))
+        return Answer(Grant(VaultShelf.of_inputs(user, self.bundle.digest, number)))
 
 
 class WriteInputs(_Question, frozen=True):
@@ -110,7 +110,7 @@ class WriteInputs(_Question, frozen=True):
 class FinishInputs(_Question, frozen=True):
     """A majority has every part, so jobs may now refer to the bundle."""
 
-    shelf: Shelf
+    shelf: VaultShelf
 
     def put_to(self, core: BrokerCore) -> Answer:
         core.storage.finish_inputs(self.shelf.user, *self.shelf.upload)
@@ -118,7 +118,7 @@ class FinishInputs(_Question, frozen=True):
 
 
 class Fates(_Question, frozen=True):
-    shelves: tuple[Shelf, ...]
+    shelves: tuple[VaultShelf, ...]
 
     def put_to(self, core: BrokerCore) -> Answer:
         return Answer(fates=tuple(_fate(core, shelf) for shelf in self.shelves))
@@ -129,14 +129,14 @@ Question: TypeAlias = (
 )
 
 
-def _inputs_shelf(core: BrokerCore, user: str, bundle: Digest) -> Shelf:
+def _inputs_shelf(core: BrokerCore, user: str, bundle: Digest) -> VaultShelf:
     number = core.storage.inputs_number(user, bundle)
     if number is None:
         raise TidepoolError(Code.NOT_FOUND, "No upload of those inputs is open. Submit the job again.")
-    return Shelf.of_inputs(user, bundle, number)
+    return VaultShelf.of_inputs(user, bundle, number)
 
 
-def _fate(core: BrokerCore, shelf: Shelf) -> Fate:
+def _fate(core: BrokerCore, shelf: VaultShelf) -> Fate:
     if shelf.section is Section.INPUTS:
         return Fate(gone=core.storage.inputs_dropped(shelf.user, *shelf.upload))
     record = core.storage.record(shelf.name)

@@ -14,9 +14,9 @@ from functools import partial
 from typing import Any, ParamSpec, TypeVar
 
 from tidepool.broker.vault.disk import Disk
-from tidepool.broker.vault.peers import BLOB_SECONDS, Peer, Peers, cancel_all, first_success
+from tidepool.broker.vault.peers import BLOB_SECONDS, Peer, VaultPeers, cancel_all, first_success
 from tidepool.broker.vault.questions import Brokers
-from tidepool.broker.vault.shelf import Shelf
+from tidepool.broker.vault.shelf import VaultShelf
 from tidepool.files import blobs
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Digest
@@ -41,7 +41,7 @@ def majority(brokers: Collection[str]) -> int:
 
 
 class Replicas:
-    def __init__(self, disk: Disk, peers: Peers, missed: Callable[[str, Shelf], None]) -> None:
+    def __init__(self, disk: Disk, peers: VaultPeers, missed: Callable[[str, VaultShelf], None]) -> None:
         """`missed` is told of each broker that a write to a shelf did not reach."""
         self.disk = disk
         self.peers = peers
@@ -66,7 +66,7 @@ class Replicas:
             log.error("The vault's disk failed: %s", error)
             raise TidepoolError(Code.UNAVAILABLE, f"A broker's disk failed: {error.strerror}.") from error
 
-    async def write(self, shelf: Shelf, digest: Digest, blob: bytes, brokers: Brokers) -> None:
+    async def write(self, shelf: VaultShelf, digest: Digest, blob: bytes, brokers: Brokers) -> None:
         """Returns once a majority of `brokers` has synced the blob. The other writes go on meanwhile."""
         everyone = self.peers.among({**self.peers.brokers(), **brokers})
         sends = {peer.name: self._send(peer, shelf, digest, blob) for peer in everyone}
@@ -84,7 +84,9 @@ class Replicas:
                 break
         raise _no_majority(troubles)
 
-    async def not_on_majority(self, shelf: Shelf, digests: list[Digest], brokers: Brokers) -> list[Digest]:
+    async def not_on_majority(
+        self, shelf: VaultShelf, digests: list[Digest], brokers: Brokers
+    ) -> list[Digest]:
         """Those that fewer than a majority of the brokers vouch for. A silent minority is not waited for."""
         votes = {
             asyncio.create_task(peer.post("vouch", [(shelf, digests)], list[list[Digest]]))
@@ -113,14 +115,14 @@ class Replicas:
             raise _no_majority(troubles)
         return short
 
-    async def read(self, shelf: Shelf, digest: Digest) -> bytes:
+    async def read(self, shelf: VaultShelf, digest: Digest) -> bytes:
         """The verified blob. If this broker's copy is missing or damaged, it is replaced on the way."""
         try:
             return await self.off_loop(self.disk.folder(shelf).get, digest)
         except TidepoolError as error:
             return await self._recover(shelf, digest, error)
 
-    async def fetch_ahead(self, shelf: Shelf, head: Head, length: int) -> None:
+    async def fetch_ahead(self, shelf: VaultShelf, head: Head, length: int) -> None:
         """Brings in the segments that a peer says lead to `head`, many at a time. Its word is only a hint."""
         question = (shelf, head, length)
         attempts = (partial(peer.post, "chain", question, list[Head]) for peer in self._likeliest_first())
@@ -139,7 +141,7 @@ class Replicas:
     def _likeliest_first(self) -> list[Peer]:
         return sorted(self.peers.current(), key=lambda peer: peer.name != self._last_source)
 
-    async def _recover(self, shelf: Shelf, digest: Digest, own_failure: TidepoolError) -> bytes:
+    async def _recover(self, shelf: VaultShelf, digest: Digest, own_failure: TidepoolError) -> bytes:
         peers = self._likeliest_first()
         try:
             attempts = (partial(self._fetch, peer, shelf, digest) for peer in peers)
@@ -157,13 +159,13 @@ class Replicas:
         await self._noting_a_miss(self.peers.me, shelf, self.off_loop(self.disk.put, shelf, digest, blob))
         return blob
 
-    async def _fetch(self, peer: Peer, shelf: Shelf, digest: Digest) -> bytes:
+    async def _fetch(self, peer: Peer, shelf: VaultShelf, digest: Digest) -> bytes:
         blob = await peer.get(shelf, digest)
         await self.off_loop(blobs.decode, digest, blob)
         self._last_source = peer.name
         return blob
 
-    async def _send(self, peer: Peer, shelf: Shelf, digest: Digest, blob: bytes) -> None:
+    async def _send(self, peer: Peer, shelf: VaultShelf, digest: Digest, blob: bytes) -> None:
         too_slow = TidepoolError(Code.UNAVAILABLE, f"The broker {peer.name} is not keeping up.")
         if self._backlog[peer.name] >= BACKLOG_BYTES:
             raise too_slow
@@ -177,13 +179,13 @@ class Replicas:
         finally:
             self._backlog[peer.name] -= charge
 
-    def _start(self, name: str, shelf: Shelf, write: Coroutine[Any, Any, None]) -> asyncio.Task[str]:
+    def _start(self, name: str, shelf: VaultShelf, write: Coroutine[Any, Any, None]) -> asyncio.Task[str]:
         task = asyncio.create_task(self._noting_a_miss(name, shelf, write))
         self._writes.add(task)
         task.add_done_callback(self._writes.discard)
         return task
 
-    async def _noting_a_miss(self, name: str, shelf: Shelf, write: Coroutine[Any, Any, None]) -> str:
+    async def _noting_a_miss(self, name: str, shelf: VaultShelf, write: Coroutine[Any, Any, None]) -> str:
         """What went wrong, if anything."""
         try:
             await write

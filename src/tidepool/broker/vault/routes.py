@@ -19,7 +19,7 @@ from tidepool.broker.vault.questions import (
     WriteInputs,
 )
 from tidepool.broker.vault.service import Vault
-from tidepool.broker.vault.shelf import Section, Shelf
+from tidepool.broker.vault.shelf import Section, VaultShelf
 from tidepool.files import wire
 from tidepool.files.blobs import MAX_BLOB_BYTES
 from tidepool.model.errors import Code, TidepoolError
@@ -176,7 +176,7 @@ class _Peer:
 
     async def chain(self, request: web.Request) -> web.Response:
         self._admit(request)
-        shelf, head, length = wire.parse(await _body(request), tuple[Shelf, Head, int])
+        shelf, head, length = wire.parse(await _body(request), tuple[VaultShelf, Head, int])
         return json_response(await self._off_loop(self._disk.walk_back, shelf, head, length, CHAIN_HINTS))
 
     async def run(self, request: web.Request) -> web.Response:
@@ -203,10 +203,10 @@ def _number(request: web.Request, name: str) -> int:
     return int(request.query[name])
 
 
-def _shelf(request: web.Request) -> Shelf:
+def _shelf(request: web.Request) -> VaultShelf:
     try:
         match = request.match_info
-        return Shelf(match["user"], Section(match["section"]), match["name"])
+        return VaultShelf(match["user"], Section(match["section"]), match["name"])
     except ValueError:
         raise TidepoolError(Code.INVALID, "That is not the name of a shelf.") from None
 

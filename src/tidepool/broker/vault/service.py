@@ -14,10 +14,10 @@ from tidepool.broker.vault.authority import Authority, Call
 from tidepool.broker.vault.catch_up import CatchUp
 from tidepool.broker.vault.contents import Contents
 from tidepool.broker.vault.disk import Disk
-from tidepool.broker.vault.peers import Peers
+from tidepool.broker.vault.peers import VaultPeers
 from tidepool.broker.vault.questions import Brokers, FinishInputs, Grant, OpenInputs
 from tidepool.broker.vault.replicas import Replicas
-from tidepool.broker.vault.shelf import Shelf
+from tidepool.broker.vault.shelf import VaultShelf
 from tidepool.broker.vault.upkeep import Collector, scrub
 from tidepool.files import blobs, segments
 from tidepool.files.bundle import Manifest, parse_manifest
@@ -52,7 +52,7 @@ class Vault:
         `replicated` says whether the ledger is spread over them, or still on this broker alone.
         """
         self._notary = notary
-        self.peers = Peers(name, brokers, session)
+        self.peers = VaultPeers(name, brokers, session)
         self.authority = Authority(call, self.peers, replicated)
         self.catch_up = CatchUp(name)
         self.replicas = Replicas(Disk(directory), self.peers, self.catch_up.missed)
@@ -74,7 +74,7 @@ class Vault:
 
     def read_output(self, user: UserName, job: JobId, head: Head, offset: int) -> AsyncGenerator[bytes, None]:
         """The verified bytes from `offset` to `head`, which must be a committed head of that user's job."""
-        return self._contents.output(Shelf.of_job(user, job), head, offset)
+        return self._contents.output(VaultShelf.of_job(user, job), head, offset)
 
     async def read_bundle_blob(self, grant: Grant, digest: Digest) -> bytes:
         """Only the granted bundle is served, and never what a stale instance left on the same shelf."""
@@ -120,7 +120,7 @@ class Vault:
         return Wanted(parts)
 
     async def put_part(
-        self, shelf: Shelf, brokers: Brokers, bundle: Digest, digest: Digest, blob: bytes
+        self, shelf: VaultShelf, brokers: Brokers, bundle: Digest, digest: Digest, blob: bytes
     ) -> None:
         """Only what the manifest names is taken, at the size that the quota was charged for."""
         size = await self._size_of_part(shelf, bundle, digest)
@@ -129,14 +129,14 @@ class Vault:
         await self.replicas.write(shelf, digest, blob, brokers)
 
     async def _offer(
-        self, shelf: Shelf, brokers: Brokers, digest: Digest, blob: bytes, manifest: Manifest
+        self, shelf: VaultShelf, brokers: Brokers, digest: Digest, blob: bytes, manifest: Manifest
     ) -> tuple[Digest, ...]:
         lacking = await self.replicas.not_on_majority(shelf, [digest, *manifest.parts], brokers)
         if digest in lacking:
             await self.replicas.write(shelf, digest, blob, brokers)
         return tuple(part for part in lacking if part != digest)
 
-    async def _size_of_part(self, shelf: Shelf, bundle: Digest, digest: Digest) -> int:
+    async def _size_of_part(self, shelf: VaultShelf, bundle: Digest, digest: Digest) -> int:
         _, parts = await self._contents.manifest(shelf, bundle)
         if digest not in parts:
             raise TidepoolError(Code.NOT_FOUND, "The bundle has no such part.")

@@ -25,7 +25,7 @@ _IS_NAME = {
 }
 
 
-class Shelf(Struct, frozen=True, array_like=True, gc=False):
+class VaultShelf(Struct, frozen=True, array_like=True, gc=False):
     user: UserName
     section: Section
     name: str

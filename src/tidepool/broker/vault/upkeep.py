@@ -8,7 +8,7 @@ from tidepool.broker.vault.authority import Authority
 from tidepool.broker.vault.contents import Contents
 from tidepool.broker.vault.questions import Fate, Fates
 from tidepool.broker.vault.replicas import Replicas
-from tidepool.broker.vault.shelf import Shelf
+from tidepool.broker.vault.shelf import VaultShelf
 from tidepool.model.errors import TidepoolError
 
 SHELVES_IN_A_QUESTION = 500
@@ -24,7 +24,7 @@ class Collector:
         self._replicas = replicas
         self._contents = contents
         self._authority = authority
-        self._trimmed: dict[Shelf, int] = {}  # to how many blobs
+        self._trimmed: dict[VaultShelf, int] = {}  # to how many blobs
 
     async def round(self) -> None:
         shelves = await self._replicas.off_loop(lambda: tuple(self._replicas.disk.shelves()))
@@ -37,7 +37,7 @@ class Collector:
                 except TidepoolError as error:
                     log.warning("Keeping all of %s for now: %s", shelf, error)
 
-    async def _apply(self, shelf: Shelf, fate: Fate) -> None:
+    async def _apply(self, shelf: VaultShelf, fate: Fate) -> None:
         disk, off_loop = self._replicas.disk, self._replicas.off_loop
         if fate.gone:
             self._trimmed.pop(shelf, None)
