@@ -182,4 +182,5 @@ class _Places:
 def _link_strain(campus: CampusName, load: Load) -> float:
     labs = [use for link, use in load.link_use.items() if link != campus]
     use = max(load.link_use.get(campus, 0.0), sum(labs) / len(labs) if labs else 0.0)
-    return max(0.0, use - EASY_LINK_USE) / (1 - EASY_LINK_USE)
+    # Cubed, because links that are merely well used would otherwise fill campuses with small labs first.
+    return (max(0.0, use - EASY_LINK_USE) / (1 - EASY_LINK_USE)) ** 3
