@@ -120,8 +120,7 @@ class Bench:
         show("Listing all hosts", f"{seconds:.2f} s")
 
     def silence(self) -> None:
-        latest = {each.job: each.host for each in self.crowd.sightings("start")}
-        hit = {job for job, host in latest.items() if host.startswith(DOOMED_LAB)}
+        hit = {view.id for view in self._running_jobs() if view.lab == DOOMED_LAB}
         with self.crowd.doomed_lab_silent():
             began = time.time()
             waits = [self._first_start(job, began).at - began for job in sorted(hit)]
