@@ -19,6 +19,7 @@ EXIT_OVERLOADED = 3
 # Each section of the help, with the modules that define its commands under the same names.
 SECTIONS: dict[str, dict[str, tuple[str, ...]]] = {
     "Running jobs": {
+        "check": ("check",),
         "submit": ("submit",),
         "inspect": ("status", "history"),
         "follow": ("logs", "wait", "fetch"),

@@ -1,0 +1,1 @@
+"""`tidepool check`: whether a job resumes properly, tried on this machine with no pool."""

@@ -1,0 +1,193 @@
+"""Runs a job to its end or a deadline, left alone or killed and restored, with a host's sandbox and store."""
+
+import asyncio
+import os
+import time
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, closing, suppress
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import NamedTuple
+
+from tidepool.checkpoint.store import CopyStore, Sealed
+from tidepool.checkpoint.tree import remove_tree
+from tidepool.files.bundle import Entry, Kind, read_index
+from tidepool.files.pack import Packed
+from tidepool.files.results import pack_results
+from tidepool.files.unpack import unpack
+from tidepool.host.runtime.interface import Launch, OutputPositions, SafePoint, Sandbox
+from tidepool.host.runtime.process import ProcessRuntime
+from tidepool.host.tasks import in_thread
+from tidepool.model.job import Cause, Outcome
+from tidepool.model.spec import JobSpec
+
+JOB = "1"
+SUCCESS = Outcome(Cause.EXITED, 0)
+
+
+class Subject(NamedTuple):
+    spec: JobSpec
+    task: int
+    inputs: Packed
+    software: Path | None
+
+
+class Saved(NamedTuple):
+    sealed: Sealed
+    positions: OutputPositions
+    pause_seconds: float
+
+
+class Restored(NamedTuple):
+    saved: Saved
+    seconds: float
+    has_state: bool  # whether the job had made or changed any file
+
+
+@dataclass
+class Run:
+    """One history of the job, as a pool would keep it."""
+
+    folder: Path
+    outcome: Outcome | None = None  # None if it was still running when its time was up
+    seconds: float = 0.0  # of its last instance
+    saves: list[Saved] = field(default_factory=list)
+    restores: list[Restored] = field(default_factory=list)
+    results: dict[bytes, object] = field(default_factory=dict)  # by path, what a file holds
+    missing: tuple[str, ...] = ()
+
+    @property
+    def stdout(self) -> Path:
+        return self.folder / "stdout"
+
+    @property
+    def stderr(self) -> Path:
+        return self.folder / "stderr"
+
+
+class Runner:
+    """Makes one `Run`. Deadlines are on the monotonic clock."""
+
+    def __init__(self, subject: Subject, folder: Path) -> None:
+        self._subject = subject
+        self._run = Run(folder)
+        self._directory = folder / "state"
+        self._given: list[Entry] = []
+
+    async def undisturbed(self, seconds: float) -> Run:
+        await self._lay_inputs()
+        async with self._instance() as sandbox:
+            await self._let_run(sandbox, time.monotonic() + seconds)
+        return await self._finish()
+
+    async def disturbed(self, store: CopyStore, gap: float, longest: float, deadline: float) -> Run:
+        """Saves it at once and then `gap` apart. It is lost after its first save, and after its third."""
+        run = self._run
+        await self._lay_inputs()
+        await in_thread(store.warm, JOB, None)
+        for waits in ((0.0,), (gap, gap)):
+            saves, halfway = len(run.saves), (time.monotonic() + deadline) / 2
+            async with self._instance() as sandbox:
+                for wait in waits:
+                    await self._let_run(sandbox, min(time.monotonic() + wait, halfway))
+                    await self._save(sandbox, store, min(time.monotonic() + longest, halfway))
+                await self._let_run(sandbox, min(time.monotonic() + gap / 4, halfway))  # work to be lost
+            if not run.saves or (run.outcome and (run.outcome != SUCCESS or len(run.saves) == saves)):
+                return await self._finish()
+            await in_thread(self._restore, store)
+        async with self._instance() as sandbox:
+            await self._let_run(sandbox, min(time.monotonic() + longest, deadline))
+        return await self._finish()
+
+    async def _lay_inputs(self) -> None:
+        inputs = self._subject.inputs
+        self._given = await in_thread(unpack, inputs.bundle, inputs.blob, self._directory)
+
+    @asynccontextmanager
+    async def _instance(self) -> AsyncIterator[Sandbox]:
+        run, subject, began = self._run, self._subject, time.monotonic()
+        run.outcome = None
+        launch = Launch(
+            job=JOB,
+            task=subject.task,
+            epoch=len(run.restores) + 1,
+            checkpoint=len(run.saves),
+            spec=subject.spec,
+            limits=subject.spec.needs,
+            directory=self._directory,
+            scratch=run.folder / "scratch",
+            stdout=run.stdout,
+            stderr=run.stderr,
+            software=subject.software,
+        )
+        for output in (run.stdout, run.stderr):
+            output.touch()
+        sandbox = await ProcessRuntime().start(launch)
+        try:
+            yield sandbox
+        finally:
+            run.seconds = time.monotonic() - began
+            await sandbox.kill()
+
+    async def _reaches_safe_point(self, sandbox: Sandbox, deadline: float) -> bool:
+        if self._run.outcome is None and (left := deadline - time.monotonic()) > 0:
+            with suppress(TimeoutError):
+                event = await asyncio.wait_for(sandbox.next_event(), left)
+                if isinstance(event, SafePoint):
+                    return True
+                self._run.outcome = event
+        return False
+
+    async def _let_run(self, sandbox: Sandbox, deadline: float) -> None:
+        while await self._reaches_safe_point(sandbox, deadline):
+            await sandbox.resume()
+
+    async def _save(self, sandbox: Sandbox, store: CopyStore, deadline: float) -> None:
+        saves = self._run.saves
+        base = saves[-1].sealed.checkpoint if saves else None
+        if base:
+            await in_thread(store.warm, JOB, base, self._directory)
+        sandbox.set_due(True)
+        while await self._reaches_safe_point(sandbox, deadline):
+            paused_at = time.monotonic()
+            if positions := await sandbox.freeze():
+                with closing(await in_thread(store.begin_capture, JOB, self._directory, base)) as capture:
+                    if await sandbox.stayed_frozen():
+                        sandbox.set_due(False)
+                        await sandbox.resume()
+                        pause, epoch = time.monotonic() - paused_at, len(self._run.restores) + 1
+                        sealed = await in_thread(store.seal, capture, epoch, len(saves) + 1)
+                        return saves.append(Saved(sealed, positions, pause))
+            await sandbox.resume()
+        return sandbox.set_due(False)
+
+    def _restore(self, store: CopyStore) -> None:
+        run, saved = self._run, self._run.saves[-1]
+        store.cool(JOB)
+        remove_tree(self._directory)
+        os.truncate(run.stdout, saved.positions.stdout)
+        os.truncate(run.stderr, saved.positions.stderr)
+        began = time.monotonic()
+        store.materialise(JOB, saved.sealed.checkpoint, self._directory)
+        seconds = time.monotonic() - began
+        changed = pack_results(self._directory, (), self._given).packed
+        run.restores.append(Restored(saved, seconds, bool(read_index(changed.bundle, changed.blob))))
+
+    async def _finish(self) -> Run:
+        run = self._run
+        if run.outcome == SUCCESS:
+            patterns = self._subject.spec.results
+            packed, run.missing = await in_thread(pack_results, self._directory, patterns, self._given)
+            run.results = _contents(read_index(packed.bundle, packed.blob))
+        await in_thread(remove_tree, self._directory)
+        return run
+
+
+def _contents(entries: list[Entry]) -> dict[bytes, object]:
+    contents: dict[bytes, object] = {}
+    for entry in entries:
+        if entry.kind is Kind.HARD_LINK:
+            contents[entry.path] = contents[entry.target]
+        elif entry.kind is not Kind.DIRECTORY:
+            contents[entry.path] = (entry.target, entry.size, entry.extents, entry.content_hash)
+    return contents

@@ -1,0 +1,115 @@
+"""The order of a check's runs, and the share of its time that each gets."""
+
+import shutil
+import tempfile
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from tidepool.checkpoint.store import CopyStore
+from tidepool.checkpoint.tree import remove_tree
+from tidepool.client.inputs import CONTENTS, input_sources
+from tidepool.client.job_file import JobFile
+from tidepool.files.pack import pack_inputs
+from tidepool.files.unpack import unpack
+from tidepool.host.runtime.bubblewrap import give_to_jobs
+from tidepool.host.runtime.process import ProcessRuntime
+from tidepool.host.tasks import in_thread
+from tidepool.local.check import verdict
+from tidepool.local.check.comparison import compare
+from tidepool.local.check.runs import JOB, Run, Runner, Subject
+from tidepool.local.check.verdict import Answer, Verdict
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.spec import VM
+from tidepool.model.units import format_duration, format_size
+from tidepool.node.folder import writing_in
+
+Say = Callable[[str, str], None]  # a label, and what has just been measured
+
+
+async def check(job: JobFile, task: int, seconds: float, say: Say) -> Verdict:
+    """Runs the job for at most about `seconds` in all, in a temporary folder that it removes."""
+    with writing_in(Path(tempfile.gettempdir())):
+        folder = Path(tempfile.mkdtemp(prefix="tidepool-check-"))
+        try:
+            subject = await in_thread(_prepare, job, task, folder)
+            await ProcessRuntime().probe(folder)
+            return await _try(subject, folder, seconds, say)
+        finally:
+            await in_thread(remove_tree, folder)
+
+
+def _prepare(job: JobFile, task: int, folder: Path) -> Subject:
+    spec, software = job.spec(), job.software_folder()
+    if spec.runtime == VM:
+        raise TidepoolError(
+            Code.INVALID, "A VM is saved whole and needs no safe points, so `check` takes none."
+        )
+    if task >= (spec.array or 1):
+        raise TidepoolError(Code.INVALID, f"The job has no task {task}. Its last is {(spec.array or 1) - 1}.")
+    if software is not None:
+        if not Path(software).is_dir():
+            raise TidepoolError(Code.INVALID, f"The software {software!r} must be a folder.")
+        packed = pack_inputs([(CONTENTS, Path(software).absolute())])
+        unpack(packed.bundle, packed.blob, folder / "software")
+        give_to_jobs(folder / "software")
+    return Subject(
+        spec, task, pack_inputs(input_sources(job.inputs)), folder / "software" if software else None
+    )
+
+
+async def _try(subject: Subject, folder: Path, seconds: float, say: Say) -> Verdict:
+    deadline = time.monotonic() + seconds
+    plain = await Runner(subject, folder / "plain").undisturbed(seconds / 4)
+    say("Plain run", _describe(plain))
+    if failure := verdict.failure_of(plain, "even when it is left alone"):
+        return failure
+
+    longest = (
+        5 * plain.seconds + 30 if plain.outcome else plain.seconds
+    )  # of waiting for a safe point or the end
+    kept_back = min(seconds / 4, longest)  # for a second undisturbed run
+    store = await in_thread(CopyStore, folder / "copies", shutil.disk_usage(folder).free)
+    try:
+        runner = Runner(subject, folder / "resumed")
+        resumed = await runner.disturbed(store, plain.seconds / 4, longest, deadline - kept_back)
+    finally:
+        await in_thread(store.drop_job, JOB)
+    _report(resumed, say)
+    if failure := verdict.failure_of(resumed, "after a restore" if resumed.restores else "when it is saved"):
+        return failure
+    if not resumed.saves:
+        return verdict.no_safe_point(resumed)
+
+    found, declared = await in_thread(compare, plain, resumed), bool(subject.spec.results)
+    if found.stdout.parting or verdict.differing(found, declared):
+        again = await Runner(subject, folder / "again").undisturbed(
+            max(deadline - time.monotonic(), kept_back)
+        )
+        say("Plain run", _describe(again))
+        return verdict.failure_of(again, "at times when it is left alone") or verdict.judge_difference(
+            found, await in_thread(compare, plain, again), declared
+        )
+    if plain.outcome and not resumed.outcome:
+        took = (
+            f"{format_duration(resumed.seconds)}, although a whole run took {format_duration(plain.seconds)}"
+        )
+        return Verdict(Answer.UNKNOWN, [f"After a restore the job did not end in {took}. It may be stuck."])
+    return verdict.judge_agreement(plain, resumed, found)
+
+
+def _report(run: Run, say: Say) -> None:
+    for number, saved in enumerate(run.saves, 1):
+        sealed = saved.sealed
+        delta = f", delta {format_size(sealed.delta_size)}" if number > 1 else ""
+        pause = f"pause {saved.pause_seconds * 1000:,.0f} ms"
+        say("Saved", f"checkpoint {number}: {pause}, size {format_size(sealed.size)}{delta}")
+        for restored in run.restores:
+            if restored.saved is saved:
+                say("Killed", f"and restored from checkpoint {number} in {restored.seconds * 1000:,.0f} ms")
+    if run.restores:
+        say("Resumed", _describe(run))
+
+
+def _describe(run: Run) -> str:
+    return f"{'ended' if run.outcome else 'stopped unfinished'} after {format_duration(run.seconds)}"

@@ -1,0 +1,152 @@
+"""What the runs of a job show, in words for its author."""
+
+import os
+from collections.abc import Sequence
+from enum import Enum, auto
+from typing import NamedTuple
+
+from tidepool.files.bundle import shown
+from tidepool.local.check.comparison import Comparison, Lines
+from tidepool.local.check.runs import SUCCESS, Run
+from tidepool.model.job import Cause
+from tidepool.model.units import counted, format_duration
+
+CHANCE_LINES = 20  # so many lines of random output do not agree by chance
+STDERR_TAIL_BYTES = 600
+TIMED_SECONDS = 5.0  # the times of a shorter job say little
+NAMED_RESULTS = 5
+
+
+class Answer(Enum):
+    RESUMES = auto()
+    BROKEN = auto()
+    UNKNOWN = auto()
+
+
+class Verdict(NamedTuple):
+    answer: Answer
+    lines: Sequence[str]
+
+
+def failure_of(run: Run, when: str) -> Verdict | None:
+    outcome = run.outcome
+    if run.missing:
+        return Verdict(Answer.BROKEN, [f"The job fails {when}: no result matches {', '.join(run.missing)}."])
+    if outcome is None or outcome == SUCCESS:
+        return None
+    why = outcome.detail or f"it exits with code {outcome.exit_code}"
+    if outcome.cause in (Cause.LOST, Cause.HOST_FAULT):
+        return Verdict(Answer.UNKNOWN, [f"This machine could not run the job: {why}."])
+    with run.stderr.open("rb") as file:
+        file.seek(max(os.fstat(file.fileno()).st_size - STDERR_TAIL_BYTES, 0))
+        tail = [f"  {line}" for line in file.read().decode(errors="replace").splitlines()]
+    return Verdict(Answer.BROKEN, [f"The job fails {when}: {why}.", *tail])
+
+
+def no_safe_point(run: Run) -> Verdict:
+    span = "before it ended" if run.outcome else f"in {format_duration(run.seconds)}"
+    advice = "Call tidepool.guest.safe_point(), write a byte to TIDEPOOL_FD, or exit with code 85."
+    return Verdict(
+        Answer.BROKEN if run.outcome else Answer.UNKNOWN,
+        [
+            f"The job offered no safe point {span}, although a checkpoint was due all along.",
+            "Until it offers one, a lost host makes it start again from its inputs.",
+            advice if run.outcome else f"{advice} If its first comes later, give a longer --within.",
+        ],
+    )
+
+
+def differing(found: Comparison, declared: bool) -> tuple[bytes, ...]:
+    """Unless results are declared, a file that only a checkpointed run makes is taken to be its state."""
+    return found.results + (found.extra if declared else ())
+
+
+def judge_difference(found: Comparison, control: Comparison, declared: bool) -> Verdict:
+    """`found` compares the undisturbed run with the resumed one, and `control` with its repeat."""
+    noisy = control.results + control.extra
+    results = differing(found, declared)
+    blamed = [path for path in results if control.both_ended and path not in noisy]
+    if _is_repeatable(found.stdout, control) or blamed:
+        lines = ["The job resumes wrongly: it differs where two undisturbed runs agree."]
+        if _is_repeatable(found.stdout, control):
+            lines += _parting(found.stdout, "resumed")
+            lines.append("Save all its state before each safe point, and print notes on resuming to stderr.")
+        if blamed:
+            lines.append(f"These results differ: {_named(blamed)}.")
+        if blamed and not declared:
+            lines.append("If those are only its state, name the files that matter in `results`.")
+        return Verdict(Answer.BROKEN, lines)
+    if not (control.stdout.parting or noisy):
+        late = "The resumed run differs, and a second undisturbed run did not get far enough to say why."
+        return Verdict(Answer.UNKNOWN, [late, *_parting(found.stdout, "resumed"), "Give a longer --within."])
+    return Verdict(
+        Answer.UNKNOWN,
+        [
+            "The job is not deterministic: two undisturbed runs differ, so a resumed one cannot be judged.",
+            *_parting(control.stdout, "again"),
+            *([f"These results differ: {_named(noisy)}."] if noisy else []),
+            "It did run on from its checkpoints. To check it, fix its seeds and print no times.",
+        ],
+    )
+
+
+def judge_agreement(plain: Run, resumed: Run, found: Comparison) -> Verdict:
+    if doubt := _doubt(plain, resumed, found):
+        return Verdict(Answer.UNKNOWN, ["Nothing differed, but that does not show that it resumes.", doubt])
+    lines = counted(found.stdout.alike, "line")
+    if found.both_ended:
+        said = [
+            f"The job resumes properly: {lines} of stdout and {counted(len(plain.results), 'result')} match."
+        ]
+    else:
+        said = [
+            f"The job resumes properly as far as it ran: the first {lines} of stdout match.",
+            "It did not end in time, so its results and later output were not checked.",
+        ]
+    if found.extra:
+        said.append(f"Only the resumed run left {_named(found.extra)}, which was taken to be its state.")
+    if found.stderr.parting:
+        said.append(f"Its stderr, which is not judged, differs from line {found.stderr.alike + 1}.")
+    return Verdict(Answer.RESUMES, said)
+
+
+def _doubt(plain: Run, resumed: Run, found: Comparison) -> str:
+    """A job that silently starts over gives the right answer too."""
+    last = resumed.restores[-1]
+    printed = [restored.saved.positions.stdout for restored in resumed.restores]
+    if not (printed[0] < found.stdout.size or (found.both_ended and plain.results)):
+        if found.both_ended:
+            return "It left no results, and printed nothing after a restore."
+        return (
+            "It did not end in time, and no output from after a restore was compared. Give a longer --within."
+        )
+    if any(size and (found.both_ended or size < found.stdout.size) for size in printed):
+        return ""  # starting over would have repeated its output
+    if not last.has_state:
+        return "It had written no file by its last checkpoint, so it can only have started over."
+    if not found.both_ended:
+        return "It printed too little to show that it did not start over. Give a longer --within."
+    if plain.seconds > TIMED_SECONDS and len(resumed.saves) > 2 and resumed.seconds > 0.9 * plain.seconds:
+        return "From halfway it took as long as a whole run, so it may have started over."
+    return ""
+
+
+def _is_repeatable(difference: Lines, control: Comparison) -> bool:
+    if difference.parting is None:
+        return False
+    if control.stdout.parting:
+        return control.stdout.alike > difference.alike + CHANCE_LINES
+    return control.both_ended or control.stdout.alike > difference.alike
+
+
+def _parting(lines: Lines, other: str) -> list[str]:
+    if lines.parting is None:
+        return []
+    texts = (shown(line.removesuffix(b"\n")) if line else "(it has ended)" for line in lines.parting)
+    labelled = (f"  {label:<12}{text}" for label, text in zip(("undisturbed", other), texts, strict=True))
+    return [f"Line {lines.alike + 1} of stdout:", *labelled]
+
+
+def _named(paths: Sequence[bytes]) -> str:
+    more = f" and {len(paths) - NAMED_RESULTS} more" if len(paths) > NAMED_RESULTS else ""
+    return ", ".join(map(shown, paths[:NAMED_RESULTS])) + more

@@ -1,0 +1,67 @@
+"""`tidepool check`, on jobs that resume well and badly."""
+
+import os
+
+import pytest
+
+OFFER = "printf x >&3; read _ <&3"
+LOAD = "n=$(cat n 2>/dev/null || echo 0)"
+WHEN_DUE = f'if [ -e "$TIDEPOOL_DUE" ]; then echo $n > n; {OFFER}; fi'
+
+
+def counting(step, start=LOAD, until=12, save="echo $n > n", offer=OFFER, end=":"):
+    return f"{start}; while [ $n -lt {until} ]; do n=$((n+1)); {step}; {save}; {offer}; done; {end}"
+
+
+@pytest.fixture
+def check(tmp_path, tidepool):
+    def run(script, *flags, more=""):
+        (tmp_path / "run.sh").write_text(script)
+        (tmp_path / "job.toml").write_text(f'command = ["sh", "run.sh"]\ninputs = ["run.sh"]\n{more}')
+        (scratch := tmp_path / "scratch").mkdir()
+        environment = os.environ | {"TMPDIR": str(scratch)}
+        done = tidepool("check", tmp_path / "job.toml", *flags, check=False, env=environment)
+        assert not list(scratch.iterdir())
+        return done.returncode, done.stdout + done.stderr
+
+    return run
+
+
+JOBS = {
+    "good": (
+        counting("echo $n; head -c 9000 /dev/zero >> zeros"),
+        0,
+        "12 lines of stdout and 2 results match",
+    ),
+    "exit 85": (f"{LOAD}; [ $n = 4 ] && exit; echo $n; echo $((n+1)) > n; exit 85", 0, "resumes properly"),
+    "saves when due": (counting("echo $n", save=WHEN_DUE, offer=":"), 0, "to be its state"),
+    "forgets a sum": (counting("s=$((s+n))", end="echo $s > sum"), 1, "These results differ: 'sum'."),
+    "repeats itself": (counting("echo $n", start="n=0"), 1, "resumes wrongly"),
+    "cannot restart": (counting("echo $n", start=f"mkdir out || exit 3; {LOAD}"), 1, "fails after a restore"),
+    "no safe point": ("echo done", 1, "offered no safe point before it ended"),
+    "fails anyway": ("echo oops >&2; exit 2", 1, "left alone: it exits with code 2.\n  oops"),
+    "random": (counting("cat /proc/sys/kernel/random/uuid"), 4, "not deterministic"),
+    "starts over": (counting(":", start="n=0", save=":", end="echo $n"), 4, "can only have started over"),
+}
+
+
+@pytest.mark.parametrize("job", JOBS)
+def test_a_job_gets_the_verdict_that_it_deserves(check, job):
+    script, code, words = JOBS[job]
+    exit_code, said = check(script)
+    assert (exit_code, words in said) == (code, True), said
+
+
+def test_a_long_job_is_checked_as_far_as_it_gets_with_its_software(check, tmp_path):
+    (tmp_path / "tools").mkdir()
+    (tmp_path / "tools/word").write_text("step\n")
+    script = counting("cat /software/word || exit 9; echo $n; sleep 0.02", until=10**9)
+    exit_code, said = check(script, "--within=6s", more='software = "tools"')
+    assert exit_code == 0, said
+    for words in (
+        "checkpoint 2: pause",
+        "delta",
+        "as far as it ran",
+        "results and later output were not checked",
+    ):
+        assert words in said
