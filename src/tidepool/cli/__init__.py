@@ -31,6 +31,7 @@ SECTIONS: dict[str, dict[str, tuple[str, ...]]] = {
     "Trying it on one machine": {"local": ("demo", "local")},
     "Running a pool": {
         "deploy": ("init", "token", "fleet", "revoke", "broker", "site", "host"),
+        "doctor": ("doctor",),
         "overview": ("users",),
     },
     "Your shell": {"completion": ("completion",)},

@@ -1,0 +1,167 @@
+"""`tidepool doctor`: what is wrong with this machine or one of its nodes. It changes nothing."""
+
+import asyncio
+import re
+import shutil
+import ssl
+import subprocess
+import tempfile
+from collections.abc import AsyncIterator, Sequence
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from typing import NamedTuple
+
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature
+
+from tidepool.broker.replication.process import NEEDS_ETCD, has_etcd
+from tidepool.host.memory import Known, Memory
+from tidepool.host.runtime.folders import walk
+from tidepool.host.runtime.process import ProcessRuntime
+from tidepool.model.errors import TidepoolError
+from tidepool.model.ids import Address
+from tidepool.model.spec import GIB
+from tidepool.model.units import format_size
+from tidepool.net.addresses import split_address
+from tidepool.net.http import client_session
+from tidepool.net.identity import Role, tls_name
+from tidepool.net.tls import client_context
+from tidepool.node.enrolment import Servers
+from tidepool.node.folder import Folder
+from tidepool.node.servers import ask_for_servers
+
+OLDEST_ETCD = (3, 4, 23)
+LEAST_FREE_BYTES = GIB
+EXPIRY_WARNING = timedelta(days=30)
+ANSWER_SECONDS = 5.0
+NO_CONTROLLER = "The brokers name none. See that most of them run, or add one: tidepool site join"
+
+
+class Finding(NamedTuple):
+    subject: str
+    is_well: bool
+    text: str  # with the fix, if it is not well
+
+
+async def examine_machine() -> AsyncIterator[Finding]:
+    yield await _sandbox(Path(tempfile.gettempdir()))
+    yield _etcd(needed=False)
+    yield _disk(Path.cwd())
+
+
+async def examine_node(folder: Folder) -> AsyncIterator[Finding]:
+    role = folder.identity.role
+    if role is Role.HOST:
+        yield await _sandbox(folder.path)
+    yield _disk(
+        folder.data if folder.data.exists() else folder.path, folder.host.disk if role is Role.HOST else 0
+    )
+    yield (certificate := _certificate(folder, datetime.now(UTC)))
+    if not certificate.is_well:
+        return
+    known = Memory(folder.data / "known.json").known if role is Role.HOST else Known()
+    brokers = [*([folder.address] if role is Role.BROKER else []), *known.brokers, *folder.brokers]
+    async with client_session(client_context(folder.credentials), folder.source_ip) as http:
+        told = await ask_for_servers(http, list(dict.fromkeys(brokers)))
+    servers = told or Servers(tuple(brokers), known.controllers)
+    if role is Role.BROKER:
+        yield _etcd(needed=len(set(servers.brokers)) > 1)
+    reached = await _reach(folder, Role.BROKER, servers.brokers or brokers)
+    if told is None and any(finding.is_well for finding in reached):
+        advice = "Most brokers must be running. If they are, read their logs."
+        reached.append(Finding("Pool", False, f"No broker will name the pool's servers. {advice}"))
+    if role is Role.HOST:
+        reached += await _reach(folder, Role.SITE, servers.controllers or known.controllers)
+        if told and not told.controllers:
+            reached.append(Finding("Controller", False, NO_CONTROLLER))
+    for finding in reached:
+        yield finding
+
+
+async def _sandbox(folder: Path) -> Finding:
+    try:
+        await ProcessRuntime().probe(folder)
+    except TidepoolError as error:
+        return Finding("Sandbox", False, error.message)
+    except OSError as error:
+        return Finding(
+            "Sandbox", False, f"Cannot write in {folder}: {error.strerror}. Check its owner and room."
+        )
+    return Finding("Sandbox", True, "A trial job ran.")
+
+
+def _etcd(needed: bool) -> Finding:
+    try:
+        said = (
+            subprocess.check_output(["etcd", "--version"], text=True, timeout=ANSWER_SECONDS)
+            if has_etcd()
+            else ""
+        )
+    except (OSError, subprocess.SubprocessError):
+        said = ""
+    version = re.search(r"Version: (\d+)\.(\d+)\.(\d+)", said)
+    if version and tuple(map(int, version.groups())) >= OLDEST_ETCD:
+        return Finding("etcd", True, f"Version {'.'.join(version.groups())}.")
+    problem = "Too old" if version else "Missing, or does not run"
+    if needed:
+        return Finding("etcd", False, f"{problem}. {NEEDS_ETCD}")
+    return Finding("etcd", True, f"{problem}, which matters only on one of several brokers.")
+
+
+def _disk(path: Path, lent: int = 0) -> Finding:
+    free = shutil.disk_usage(path).free
+    said = f"{format_size(free)} is free in {path}"
+    if free < LEAST_FREE_BYTES:
+        return Finding("Disk", False, f"Only {said}. Free some, or use a larger disk.")
+    if lent > free and lent > free + sum(status.st_blocks * 512 for _, status in walk(path)):
+        return Finding("Disk", False, f"{said}, but it lends {format_size(lent)}. Lower `disk` in node.toml.")
+    return Finding("Disk", True, f"{said}.")
+
+
+def _certificate(folder: Folder, now: datetime) -> Finding:
+    files = folder.credentials
+    fix = "Restore credentials/ from a backup, or revoke the node and join under a new name."
+    try:
+        client_context(files)  # which checks that the key goes with the certificate
+        own, authority = (
+            x509.load_pem_x509_certificate(path.read_bytes()) for path in (files.certificate, files.authority)
+        )
+        own.verify_directly_issued_by(authority)
+    except (OSError, ValueError, InvalidSignature):
+        return Finding("Certificate", False, f"Its files are missing, damaged or not each other's. {fix}")
+    until = min(own.not_valid_after_utc, authority.not_valid_after_utc)
+    if until - now < EXPIRY_WARNING:
+        advice = "Check the clock. If it is right, revoke the node and join under a new name."
+        return Finding("Certificate", False, f"It is valid only until {until:%Y-%m-%d}. {advice}")
+    if files.key.stat().st_mode & 0o077:
+        return Finding("Certificate", False, f"Its key is open to other users. Run: chmod 600 {files.key}")
+    return Finding(
+        "Certificate", True, "It does not expire." if until.year == 9999 else f"Valid until {until:%Y-%m-%d}."
+    )
+
+
+async def _reach(folder: Folder, role: Role, addresses: Sequence[Address]) -> list[Finding]:
+    return list(await asyncio.gather(*(_dial(folder, role, address) for address in sorted(set(addresses)))))
+
+
+async def _dial(folder: Folder, role: Role, address: Address) -> Finding:
+    subject = "Broker" if role is Role.BROKER else "Controller"
+    try:
+        async with asyncio.timeout(ANSWER_SECONDS):
+            _, writer = await asyncio.open_connection(
+                *split_address(address),
+                ssl=client_context(folder.credentials),
+                server_hostname=tls_name(role),
+                local_addr=(folder.source_ip, 0) if folder.source_ip else None,
+            )
+    except ssl.SSLError:
+        problem = f"is not a {subject.lower()} of this pool. See what else listens there."
+    except ConnectionRefusedError:
+        problem = f"refuses connections. Start it there: tidepool {role} run DIR"
+    except OSError as error:
+        why = error.strerror or "no answer"
+        problem = f"is out of reach ({why}). Check its machine, the firewall, and `listen` in node.toml."
+    else:
+        writer.transport.abort()
+        return Finding(subject, True, f"{address} answers.")
+    return Finding(subject, False, f"{address} {problem}")
