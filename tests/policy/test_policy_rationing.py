@@ -23,12 +23,14 @@ def test_a_save_waits_for_the_link_and_then_has_all_of_it():
     assert rationing.grant() == [second] and second.rate == 100 * MB
 
 
-@pytest.mark.parametrize(("size", "worth"), [(3000 * MB, Worth.RESTORE), (50 * MB, Worth.SAVE)])
-def test_a_restore_or_a_small_save_overtakes_and_gives_the_link_back(size, worth):
+@pytest.mark.parametrize(
+    ("size", "worth", "rate"), [(3000 * MB, Worth.RESTORE, 98), (50 * MB, Worth.SAVE, 25)]
+)
+def test_a_restore_or_a_small_save_overtakes_and_gives_the_link_back(size, worth, rate):
     rationing, link = Rationing(), Link("lab", 100 * MB)
     heavy = started(rationing, link, 1000 * MB, Worth.SAVE)
     urgent = started(rationing, link, size, worth)
-    assert urgent.rate > 90 * MB and 0 < heavy.rate < 10 * MB
+    assert (round(urgent.rate / MB), round(heavy.rate / MB)) == (rate, 100 - rate)
     rationing.close(urgent)
     rationing.grant()
     assert heavy.rate == 100 * MB

@@ -14,8 +14,9 @@ from tidepool.policy.links import Link
 LEAST_SHARE = 0.2  # of the rate that it could use, for a transfer to start or be sped up
 TRICKLE_SHARE = 0.02  # what a transfer keeps when it makes way, so that neither end thinks it stalled
 BRIEF_SECONDS = 0.1  # a small transfer takes about this long at any rate, so it is granted no more
+OVERTAKING_SHARE = 0.25  # of the rate that it could use, which is all that a small transfer takes by force
 OVERTAKING_RATIO = 5  # a transfer makes way for one that is this much smaller
-OVERDUE_FACTOR = 8  # times as long as it would take alone; then others make way for it, so none starves
+OVERDUE_FACTOR = 5  # times as long as it would take alone; then others make way for it, so none starves
 OVERDUE_FLOOR_SECONDS = 10.0
 LEAST_RATE = 1 << 20
 
@@ -151,9 +152,14 @@ class Rationing(Generic[Cargo]):
 
     def _start(self, flow: Flow[Cargo]) -> Link | None:
         """Start the flow, or return the link that stops it."""
+        # Overtaking at full speed would stop a large transfer dead, and leave its other links idle.
+        forced = flow.top_rate * (1 if flow.rank[0] is Worth.RESTORE or flow.overdue else OVERTAKING_SHARE)
         rate, tightest = flow.top_rate, flow.links[0]
         for link in flow.links:
-            if link.spare < rate and (room := link.spare + self._yieldable(link, flow)) < rate:
+            room = link.spare
+            if room < forced:
+                room = min(forced, room + self._yieldable(link, flow))
+            if room < rate:
                 rate, tightest = room, link
         if rate < flow.top_rate * LEAST_SHARE and tightest.granted:
             return tightest
