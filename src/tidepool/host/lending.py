@@ -16,7 +16,7 @@ from tidepool.host.tasks import Tell, in_thread
 log = logging.getLogger(__name__)
 
 LOOK_SECONDS = 0.5
-LOOK_WITHOUT_JOBS_SECONDS = 3.0
+WAITS_WITHOUT_JOBS = 6  # between two looks, while there is nothing to give back
 
 
 class Lender:
@@ -43,8 +43,10 @@ class Lender:
         while True:
             self._not_idle = idleness.judge(await in_thread(look), time.monotonic())
             self._announce()
-            is_urgent = has_jobs() or self._not_idle == UNMEASURED
-            await asyncio.sleep(LOOK_SECONDS if is_urgent else LOOK_WITHOUT_JOBS_SECONDS)
+            for _ in range(WAITS_WITHOUT_JOBS):
+                await asyncio.sleep(LOOK_SECONDS)
+                if has_jobs() or self._not_idle == UNMEASURED:
+                    break
 
     def _announce(self) -> None:
         lending = self._allowed and not self._not_idle
