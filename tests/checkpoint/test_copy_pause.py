@@ -1,5 +1,6 @@
 """What shortens the pause: a head start on the job's large files."""
 
+import errno
 import mmap
 import os
 import random
@@ -181,6 +182,26 @@ def test_the_pause_does_without_a_sweeper_that_dies_or_hangs(
     memory[::MIB] = b"latest"
     assert content(runner, runner.begin_capture(JOB, work, base), 2, tmp_path) == describe(work)
     assert sweepers() == []
+
+
+def test_staged_blocks_that_the_disk_has_lost_are_never_saved(runner, work, memory, monkeypatch):
+    """After a failed write-back, an evicted page reads as zeros, and only a sync tells of it."""
+    base, fsync = save(runner, work, 1), os.fsync
+    runner.warm(JOB, base, work)
+    memory[0] ^= 1
+    captured = runner.begin_capture(JOB, work, base)
+    _, staging, _ = captured._scan._early._shares[0]
+    os.pwrite(staging, bytes(PAGE), 0)
+    lost = os.dup(staging)
+
+    def failing(descriptor):
+        if os.path.sameopenfile(descriptor, lost):
+            raise OSError(errno.EIO, "Input/output error")
+        fsync(descriptor)
+
+    monkeypatch.setattr(os, "fsync", failing)
+    with open(lost, "rb"), pytest.raises(OSError, match="Input/output"):
+        runner.seal(captured, 1, 2)
 
 
 def test_a_file_cut_short_under_the_sweepers_kills_only_them(

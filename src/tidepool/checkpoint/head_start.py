@@ -119,6 +119,8 @@ class HeadStart:
             self._comparer.update_from_file(blocks, staging, len(rows) * BLOCK, places)
             self.blocks.table.put(rows[places], blocks.table)
             os.ftruncate(staging, 0)  # before the kernel writes it to the disk
+        for _, staging, _ in self._shares:
+            os.fsync(staging)  # fails if the kernel had tried, and lost a page that we then read back
         self._scratch.close()
         return self.blocks.take(np.flatnonzero(wanted))
 
