@@ -72,7 +72,7 @@ class Attendance:
     def heard_again(self, host: Host) -> None:
         desk = self._desk
         if desk.now < desk.cut_off_until:  # the campus is back, and the rest of it will follow
-            desk.cut_off_until = desk.now
+            desk.cut_off_until = desk.back_at = desk.now
             self._doubted_at = desk.now
             desk.settled_at = max(desk.settled_at, desk.now + desk.tuning.settle_seconds)
             desk.stirred.update(dict.fromkeys(desk.jobs.values()))

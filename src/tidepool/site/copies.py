@@ -157,7 +157,8 @@ class Copies:
             return False
         # Waiting for a silent holder is worth about what a first copy to another would cost.
         patience = min(2 * job.size / host.links[0].inward.budget, desk.tuning.holder_patience_seconds)
-        until = max(host.since + patience, desk.settled_at)
+        # After a whole campus restarts, hosts come back as they finish checking their copies.
+        until = max(host.since + patience, desk.back_at + 2 * patience, desk.settled_at)
         if desk.now >= until:
             return False
         desk.wake(job, until)

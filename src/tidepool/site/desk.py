@@ -40,6 +40,7 @@ class Desk:
         self.stragglers_until = (
             -inf
         )  # until then, a runner that was silent while it settled may be on its way
+        self.back_at = -inf  # when the campus last came back from being wholly out of touch
         self.cut_off_until = -inf  # until then, no silent runner is replaced for good
 
         self.to_hosts: list[tuple[HostName, JobOrder]] = []
