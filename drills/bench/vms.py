@@ -15,8 +15,11 @@ import statistics
 import tempfile
 import time
 from collections import defaultdict
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from datetime import datetime
+from itertools import pairwise
 from math import exp
 from pathlib import Path
 
@@ -39,7 +42,9 @@ FAULTS = ("kill", "kill", "kill", "pause", "kill", "kill")
 PAUSE_SECONDS = 40.0
 PLAIN_MEGABYTES = 380  # which with the guest's own comes to about half a gigabyte
 REFERENCE_CLASSES = ((150, 600), (600, 300), (2000, 30))  # the reference pool's: MB at most, and seconds
-_CAPTURED = r"Job {}: captured checkpoint (\d+) in a pause of [\d.]+ s: (\d+) bytes, delta (\d+)"
+_CAPTURED = (
+    r"(\S+ \S+) INFO \S+ Job {}: captured checkpoint \d+ in a pause of [\d.]+ s: (\d+) bytes, delta (\d+)"
+)
 
 
 class Trial:
@@ -115,18 +120,25 @@ def read_pauses(pool: LocalPool, found: defaultdict[JobId, set[tuple[float, int]
                 found[job[1].decode()].add((float(seconds), int(used)))
 
 
-def show_costs(trial: Trial, pool: LocalPool, pauses: set[tuple[float, int]]) -> None:
-    logs = "".join((pool.folder(node) / LOG_FILE).read_text() for node in pool.nodes)
-    captures = sorted(tuple(map(int, each)) for each in re.findall(_CAPTURED.format(trial.job), logs))
-    sizes, deltas = ([each[column] / MIB for each in captures[1:]] for column in (1, 2))
+def show_pauses(name: str, pauses: set[tuple[float, int]]) -> None:
     seconds, used = zip(*pauses, strict=True)
-    within = sum(pause <= 0.4 for pause in seconds)
-    show(f"{trial.name}, pause", f"{spread(seconds)}; {within} of them 0.4 s or less")
-    show(
-        f"{trial.name}, in use", f"median {statistics.median(used) / MIB:.0f} MB, most {max(used) / MIB:.0f}"
-    )
-    show(f"{trial.name}, first copy", f"median {statistics.median(sizes):.0f} MB, most {max(sizes):.0f}")
-    show(f"{trial.name}, delta", f"median {statistics.median(deltas):.1f} MB, most {max(deltas):.1f}")
+    show(f"{name}, pause", f"{spread(seconds)}; {sum(each <= 0.4 for each in seconds)} of them 0.4 s or less")
+    show(f"{name}, in use", megabytes(used))
+
+
+def show_deltas(name: str, job: JobId, logs: str) -> None:
+    """The pool may save more often than it is asked to, so the interval is measured too."""
+    moments, sizes, deltas = zip(*sorted(re.findall(_CAPTURED.format(job), logs)), strict=True)
+    gaps = (later - earlier for earlier, later in pairwise(map(datetime.fromisoformat, moments)))
+    interval = statistics.median(gap.total_seconds() for gap in gaps)
+    assumed = (f"{most * (1 - exp(-interval / seconds)):.1f}" for most, seconds in REFERENCE_CLASSES)
+    show(f"{name}, first copy", megabytes(list(map(int, sizes[1:]))))
+    show(f"{name}, delta after {interval:.0f} s", megabytes(list(map(int, deltas[1:]))))
+    show(f"{name}, the reference pool's deltas after as long", f"{', '.join(assumed)} MB")
+
+
+def megabytes(sizes: Sequence[int]) -> str:
+    return f"median {statistics.median(sizes) / MIB:.1f} MB, most {max(sizes) / MIB:.1f}"
 
 
 def write_text(path: Path, size: int) -> None:
@@ -160,14 +172,14 @@ def run(options: argparse.Namespace, scratch: Path) -> None:
         while not all(each.done() for each in disturbing):
             read_pauses(pool, pauses)
             time.sleep(0.2)
+        logs = "".join((pool.folder(node) / LOG_FILE).read_text() for node in pool.nodes)
         for trial, disturbed in zip(trials, disturbing, strict=True):
-            show_costs(trial, pool, pauses[trial.job])
             disturbed.result()
+            show_pauses(trial.name, pauses[trial.job])
+            show_deltas(trial.name, trial.job, logs)
             output = trial.check(scratch)
             if trial.name == "xz":
                 require(lzma.decompress(output) == text.read_bytes(), "xz's output unpacks to its input")
-    assumed = (most * (1 - exp(-options.save_every / seconds)) for most, seconds in REFERENCE_CLASSES)
-    show("The reference pool's deltas at this interval", ", ".join(f"{size:.1f} MB" for size in assumed))
 
 
 def main() -> None:
