@@ -106,6 +106,8 @@ class Slots:
         changed = self._changed(slots, self.captured[slots], work)
         pairs = list(zip(self._state[slots].tolist(), changed.tolist(), strict=True))
         pauses = np.array([costs.pause(whole, part) for whole, part in pairs])
+        for first in np.flatnonzero(self.captured[slots] == NO_COPY):
+            pauses[first] = costs.first_pause(pairs[first][0])
         seals = np.array([costs.seal(whole, part, disk_rate) for whole, part in pairs])
         if self._plan.sends != "delta":  # it need not encode one
             seals = np.minimum(seals, [costs.seal(whole, whole, disk_rate) for whole, _ in pairs])
