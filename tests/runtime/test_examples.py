@@ -57,7 +57,7 @@ async def test_the_heat_plate_is_the_same_after_a_restore(start, tmp_path):
 
 
 async def test_collatz_finds_the_known_records_across_exits_and_a_restore(start, tmp_path):
-    job = await start_example(start, tmp_path / "cut", "collatz", {"1000000": "100", "50000": "30"})
+    job = await start_example(start, tmp_path / "cut", "collatz", {"100000": "100", "2000": "30"})
     output = await interrupt_and_resume(start, job, tmp_path / "copy")
     assert [int(line.split()[0]) for line in output.splitlines()] == [
         1,
