@@ -34,8 +34,8 @@ AMD EPYC machine with Python 3.11. Ranges are over three runs.
 | 901 arrays (one run) | 0.6 s | 92 MB |
 | 900,000 submissions and one array (two runs) | 12 to 15 s | 1.2 to 1.4 GB |
 
-So a failover takes far more than 5 s when a million jobs were submitted one by one. A profile shows no single cost, only
-about 25 calls for each submission. The remedy would be followers that keep a core warm; it is not built.
+So a failover took far more than 5 s when a million jobs were submitted one by one. A profile shows no single cost, only
+about 25 calls for each submission. The remedy was to [pack dormant jobs](control-plane-scale.md#a-new-leaders-start).
 
 ## Wrong guesses
 - *Jobs that only sit in the queue cost no time.* A full pass of Python's cycle collector over 900,000 submissions took

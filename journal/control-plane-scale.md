@@ -30,7 +30,8 @@ searched for a free port among thousands left lingering. Three changes went in t
 - Reports wait in one queue and are taken 100 to a turn of the loop. Beats go past it.
 - A probe reserves no port and ends with a reset.
 - While 20 hosts connect within one check, silence counts for nothing. Before that, storms among 4,000 hosts started 23 to 541
-  healthy jobs on trial; the one run since started none.
+  healthy jobs on trial; the one run since started none. A controller's death had stopped saves for up to 9 s and started up to
+  165, of which one took over.
 
 The next run came through that wave, with 7,056 connections made in all. What remained was heartbeats:
 

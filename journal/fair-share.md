@@ -23,8 +23,9 @@ waiting, filling one opening took 0.2 ms, and filling 10,000 at once took 41 to 
 alone, on a busy shared machine).
 
 ## Which campus
-The one with the smallest share of its slots spoken for. Link use beyond 70% of the budget counts against a campus, and
-a full link weighs as much as a full campus. That threshold is a guess that has not been tuned.
+The one with the smallest share of its slots spoken for. Link use beyond 70% of the budget counts against a campus, by
+the cube of the excess, and a full link weighs as much as a full campus. That threshold is a guess that has not been tuned.
+The excess first counted in proportion, which [filled the campus with the smallest labs](lost-time.md#wrong-guesses).
 
 A campus's openings do not say what they suit. Going by them alone, an array that one host suits would take them all and
 be handed back. So a job is dispatched only against a place on a host that fits it, and a campus that hands one back is

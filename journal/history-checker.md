@@ -54,8 +54,6 @@ The 5 s is judged only where one server fails, with no other fault in force. On 
 | Power loss | 19 | Every check held. 48 jobs, 85 restores, 279 claims tested on disks as the cuts left them. |
 | The same with the hosts' `fsync`, `fdatasync` and `syncfs` made empty by a preloaded library | 2 | P1 broken, as it should be: 44 of 44 claimed copies were missing. Ten jobs were held, saying that every copy was gone. |
 
-The machines cost 3.5 core-hours. An earlier attempt to get them failed, and was charged 33.3.
-
 Three rehearsals of `attach` on a local pool failed before one passed: it paged a listing that has no pages; a copy of numpy
 lacked a file, which killed each host at its first job; and the commit that it ran could not be imported.
 

@@ -23,7 +23,7 @@ commit half a result for good.
 
 The wait is 0.25 s after exit 0, where it is lost time for every job, and 1 s otherwise. The upload runs meanwhile and the slot is already
 free. With that trap and the agent signalled 0.15 s after the job, the instance was reported lost and the job's output came out right.
-A longer gap between the two signals still defeats it.
+A longer gap between the two signals defeated it, so the sandbox now [witnesses the signal](sandbox.md#an-exit-that-was-asked-for) as well.
 
 ## Safe points that are not due
 One is taken if the job has nothing saved, or if it comes at least half an interval after the one before, which at most doubles the rate

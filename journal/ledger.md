@@ -31,7 +31,8 @@ So the client asks the next member after 0.25 s and leaves the first attempt ope
 With the leader killed or paused under load, submissions stopped for 1.5 to 4.0 s in twenty trials. With 50,000 jobs in the
 ledger the range was 2.8 to 7.5 s, because the new leader reads everything first: 100,000 records took 1.7 s to read and
 1.0 s to build. Pages of 2,000 took 2.6 s, so a page now grows to 10,000 records or 4 MiB. Followers could keep a copy warm
-with a watch, which would remove the read. That is not built.
+with a watch, which would remove the read. That is not built: [packing dormant jobs](control-plane-scale.md#a-new-leaders-start)
+shortened it instead.
 
 ## Two brokers stay on SQLite
 Two etcd members stop when either does, which is worse than one broker. So the ledger moves only when a third is running.
