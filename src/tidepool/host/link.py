@@ -188,6 +188,7 @@ class Link:
                     case Welcome():
                         if not self._memory.accept(message):
                             return reception, self._outdated(message)
+                        pulse.sparing = message.sparing
                         if reception is not Reception.SERVED:
                             reception = Reception.SERVED
                             self._settle_with(address, pulse)

@@ -28,6 +28,7 @@ class Pulse:
         self._next_beat: asyncio.TimerHandle | None = None
         self._deadline: asyncio.TimerHandle | None = None
         self._idling = self._asked = False
+        self.sparing = False  # ask every second time, and so notice a silent controller a second later
         self._expect(WELCOME_SECONDS)
 
     def beat(self) -> None:
@@ -35,7 +36,7 @@ class Pulse:
             self._next_beat.cancel()
         self._idling = not self._is_busy()
         interval = IDLE_BEAT_SECONDS if self._idling else BUSY_BEAT_SECONDS
-        self._asked = self._idling or not self._asked  # a busy host asks every second time
+        self._asked = self._idling or not (self.sparing and self._asked)
         self._channel.send(Beat(interval, self._asked))
         self._next_beat = self._loop.call_later(interval, self.beat)
         if self._asked and self._deadline is None:

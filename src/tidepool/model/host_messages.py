@@ -108,6 +108,7 @@ class Welcome(Message, frozen=True):
     controllers: tuple[Address, ...]
     brokers: tuple[Address, ...]  # for the vault
     stamp: Stamp | None = None  # of the write that made that generation, to show to a ledger that lacks it
+    sparing: bool = False  # it has so many hosts that only every second busy beat should ask for an answer
 
 
 class TurnAway(Message, frozen=True):

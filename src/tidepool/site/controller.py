@@ -29,6 +29,7 @@ from tidepool.site.fleet import Host
 
 Connection: TypeAlias = Hashable  # whatever the shell uses to tell connections apart
 
+MANY_HOSTS = 1500  # later hosts ask for fewer answers to their beats, which are much of our work
 ORPHAN_SECONDS = 10.0  # without a broker for this long, another controller may have been given our campuses
 CROWD_HOSTS = 20  # connecting between two checks; a healthy host may be waiting behind so many handshakes
 CLONE = (
@@ -292,7 +293,8 @@ class ControllerCore:
 
     def _welcome(self, campus: CampusName) -> Welcome:
         generation, stamp = self._appointed[campus]
-        return Welcome(generation, self._roster.controllers, self._roster.brokers, stamp)
+        sparing = len(self._open) > MANY_HOSTS
+        return Welcome(generation, self._roster.controllers, self._roster.brokers, stamp, sparing)
 
     def _dismiss(self, session: Session, farewell: TurnAway) -> None:
         if session.is_open:

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass, field
 from itertools import count
+from math import inf
 from typing import TypeAlias
 
 from tidepool.model.host_messages import Abort, Prepare, Transfer, TransferFailed, TransferFault
@@ -22,7 +23,9 @@ SHUN_SECONDS = {
 BREAKS_FORGIVEN = 2  # a broken transfer resumes, so the same pair is worth another try
 OVERDUE_SECONDS = 1.0
 REPEAT_SECONDS = 30.0
-FAILOVER_RETRY_SECONDS = 0.5  # an order is dropped until the other campus has found the new leader too
+# Orders are dropped while the other campus finds a new leader, or its hosts a new controller.
+FAILOVER_RETRY_SECONDS = 0.4
+FAILOVER_SECONDS = 6.0
 KEPT_ROOM = ""  # stands among the guests' ids
 
 
@@ -34,6 +37,7 @@ class Shipment:
     source: Host
     target: Host
     ordered_at: float | None = None
+    first_ordered_at: float = inf
     flow: Flow["Cargo"] = field(init=False)
 
 
@@ -217,6 +221,7 @@ class Transfers:
         desk.order(target, order)
         desk.order(source, order)
         shipment.ordered_at = desk.now
+        shipment.first_ordered_at = min(shipment.first_ordered_at, desk.now)
         desk.wake(job, self._nudge_at(shipment, desk.now))
 
     def _hasten(self, shipment: Shipment) -> None:
@@ -229,7 +234,10 @@ class Transfers:
     def _nudge_at(self, shipment: Shipment, ordered_at: float) -> float:
         flow = shipment.flow
         if flow.fixed:
-            return ordered_at + (FAILOVER_RETRY_SECONDS if self._desk.unsettled else RETRY_SECONDS)
+            is_young = ordered_at < shipment.first_ordered_at + FAILOVER_SECONDS
+            return ordered_at + (
+                FAILOVER_RETRY_SECONDS if is_young or self._desk.unsettled else RETRY_SECONDS
+            )
         throttled = flow.top_rate < min(link.budget for link in flow.links)
         return ordered_at + (OVERDUE_SECONDS if throttled else REPEAT_SECONDS)
 
