@@ -51,6 +51,8 @@ class Process(msgspec.Struct, frozen=True):
 
 def kill(nodes: list[Process]) -> None:
     """Nodes go before their children, so that none sees a job die. Returns once all have gone."""
+    for node in nodes:  # or the last to die would have time to take over the first one's job
+        node.send(signal.SIGSTOP)
     descendants = [Process.find(pid) for node in nodes for pid in process_tree.tree(node.pid)[1:]]
     everyone = nodes + [process for process in descendants if process]
     for process in everyone:
