@@ -186,6 +186,9 @@ class JobShelf:
             if self._heap:
                 self._heap.abandon()
             with suppress(FileNotFoundError):
+                for record in self.directory.glob("*.version"):  # first, so that none outlasts its pages
+                    record.unlink()
+                durable.sync_directory(self.directory)
                 shutil.rmtree(self.directory)
             durable.sync_directory(self.directory.parent)
             self._room.set_stored(self.job, 0)
