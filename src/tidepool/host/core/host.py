@@ -248,7 +248,8 @@ class HostCore:
             return TransferFault.BROKEN
         if sending:
             return None if order.checkpoint in share.copies.kept else TransferFault.BAD_SOURCE
-        fits = order.size <= self._capacity.spare_bytes
+        # Beside another copy it may need far less than `size`. The store knows, and refuses before the bytes.
+        fits = bool(share.copies.kept) or order.size <= self._capacity.spare_bytes
         return None if fits and not self._not_lending else TransferFault.FULL
 
     def _end_transfer(self, share: Share, ended: events.TransferEnded, now: float) -> None:
