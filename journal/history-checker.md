@@ -54,8 +54,50 @@ The 5 s is judged only where one server fails, with no other fault in force. On 
 | Power loss | 19 | Every check held. 48 jobs, 85 restores, 279 claims tested on disks as the cuts left them. |
 | The same with the hosts' `fsync`, `fdatasync` and `syncfs` made empty by a preloaded library | 2 | P1 broken, as it should be: 44 of 44 claimed copies were missing. Ten jobs were held, saying that every copy was gone. |
 
+That run was to be repeated at c5a8af1, with 64 MB files changed in place, but no machines could be had. So the capture and the
+ledger have changed since a real power cut last tested them.
+
 Three rehearsals of `attach` on a local pool failed before one passed: it paged a listing that has no pages; a copy of numpy
 lacked a file, which killed each host at its first job; and the commit that it ran could not be imported.
+
+### The second round
+
+A second tester repeated every scenario with fresh seeds, three at a time, with a load average of about 20 to 30. `silent` is new, because
+no scenario paused a controller with no other fault in force. After each fix, the seed that had failed was run again.
+
+| Scenario | Seed | Product | Faults | Jobs | Restores | Claims | Save, s | Result |
+|---|--:|---|--:|--:|--:|--:|--:|---|
+| servers | 101 | c5a8af1 | 10 | 59 | 0 | 3,675 | 4.2 | Held |
+| blackout | 102 | c5a8af1 | 2 | 30 | 0 | 1,410 | 3.3 | Held; no job outlived the pause |
+| silent | 103 | c5a8af1 | 11 | 59 | 0 | 3,561 | 6.6 | **Missed**, finding 6 |
+| mayhem | 104 | c5a8af1 | 70 | 50 | 35 | 2,557 | 37.3 | Held |
+| hosts | 105 | c5a8af1 | 64 | 43 | 64 | 2,720 | | Held |
+| cut-off | 106 | c5a8af1 | 3 | 41 | 0 | 2,332 | 7.9 | Held |
+| one-broker | 107 | c5a8af1 | 17 | 40 | 0 | 1,387 | 1.8 | Held |
+| last-copy | 108 | c5a8af1 | 6 | 5 | 1 | 671 | | Held; one job rightly held |
+| blackout | 109 | c5a8af1 | 2 | 32 | 0 | 1,428 | 3.6 | Held |
+| servers | 101 | 69d578e | 10 | 59 | 0 | 3,647 | 3.3 | Held; **a P1 check failed**, finding 7 |
+| silent | 103 | 69d578e | 11 | 57 | 0 | 3,535 | 3.9 | Held |
+| mayhem | 104 | 69d578e | 70 | 44 | 32 | 2,172 | 38.3 | Held |
+| silent | 110 | 69d578e | 11 | 61 | 0 | 3,572 | 4.0 | Held |
+| silent | 111 | 69d578e | 11 | 59 | 0 | 2,640 | 3.9 | Held |
+| cut-off | 112 | 69d578e | 3 | 44 | 0 | 2,226 | 3.6 | Held |
+| hosts | 113 | 69d578e | 64 | 42 | 61 | 2,783 | | Held |
+| blackout | 114 | 69d578e | 2 | 32 | 0 | 1,371 | 4.3 | Held |
+| one-broker | 115 | 69d578e | 17 | 39 | 0 | 2,010 | 1.7 | Held |
+| last-copy | 116 | 69d578e | 6 | 5 | 1 | 672 | | Held; one job rightly held |
+| servers | 101 | 71002dd | 10 | 59 | 0 | 3,739 | 3.0 | Held |
+| mayhem | 104 | 71002dd | 70 | 46 | 36 | 2,261 | 38.9 | Held |
+| blackout | 117 | 71002dd | 2 | 30 | 0 | 1,485 | 2.6 | Held; no job outlived the pause |
+
+| The simulation, seeds 20000 to 23999 | Pool hours | Failed |
+|---|--:|---|
+| c5a8af1 | 189 | None |
+| 69d578e | 187 | **Seed 22434**, finding 8 |
+| 71002dd | 187 | None |
+
+The stall check leaves out a job that ends before its next save. In `servers` 101 and `silent` 103 at c5a8af1 there were eight such
+cases, and each job had ended within 3.9 s of the fault.
 
 ## Findings
 
@@ -68,3 +110,13 @@ lacked a file, which killed each host at its first job; and the commit that it r
 4. A cut-off campus lost two healthy jobs after 9 s, because they had holders outside it. Their trials there had run to the end, and a finished trial was promoted at once. It now waits out the campus's five minutes too.
 5. Open: after all the servers are paused for 40 s, controllers are back in under 2 s but hosts are still backing off, so the first
    save takes 4 to 5 s.
+6. After a controller went silent, a job on *another* campus with a holder on that one saved at 6.3 to 6.6 s, three times in eleven.
+   Its order was repeated every 3 s. Hosts that asked for only every second heartbeat's answer took up to 4.3 s to find a new
+   controller, and so missed the first repeat. Since 5738168 a young order is repeated every 0.4 s, and only a controller's hosts
+   beyond 1,500 ask less often. The worst of 33 such faults was then 4.0 s.
+7. A holder's disk had a version's record and no pages, 28 ms after its job had succeeded. A finished job's folder was removed in no
+   particular order, so a crash at that moment would leave a broken version. Nothing that was needed was lost. Since 494b224 the
+   records go first. The survey met that moment once in 19 runs, so the passing rerun says little.
+8. In the simulation, a job was never saved again, and its status said so. It had captured with no base, so its transfer was sized as a whole
+   32 MiB copy. The only possible holder in one lab had 16 MiB spare, and refused on that size, though it had an older copy to share blocks with.
+   Since 71002dd a host that has a copy of the job lets its store judge.
