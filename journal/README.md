@@ -1,0 +1,21 @@
+# Journal
+
+One file for each key decision: the problem, the options with their numbers, the wrong guesses, and the choice.
+These are records of their time. [The manual](../README.md#the-manual) describes the product as it is.
+
+| Theme | Entry | Decides |
+|---|---|---|
+| Aim | [main-job](main-job.md), [baseline](baseline.md) | What is measured, and against what |
+| Shape | [shape](shape.md) | A broker, a controller for each campus, and hosts that report states |
+| | [what-counts-as-saved](what-counts-as-saved.md) | Two holders, output with its checkpoint, and when a copy may go |
+| | [identity](identity.md) | Certificates and enrolment |
+| Broker | [broker-core](broker-core.md), [fair-share](fair-share.md) | The state machine, and whose job starts next |
+| | [ledger](ledger.md), [old-disks](old-disks.md) | SQLite and etcd, and members that return with an old or empty disk |
+| | [vault](vault.md) | Inputs, output and results |
+| | [client](client.md), [web-page](web-page.md) | The API, the commands and the page |
+| Host | [host-agent](host-agent.md), [sandbox](sandbox.md), [virtual-machines](virtual-machines.md) | Running a job |
+| | [delta-format](delta-format.md), [copy-store](copy-store.md), [pause](pause.md) | Capturing, sending and keeping a checkpoint |
+| Speed | [lost-time](lost-time.md), [two-levels](two-levels.md), [baselines](baselines.md) | The scheduling policies, and their rivals |
+| | [control-plane-scale](control-plane-scale.md) | 20,000 hosts and a million jobs |
+| Evidence | [fault-simulation](fault-simulation.md), [history-checker](history-checker.md) | How the promises are tested, and what that found |
+| | [scenario-runner](scenario-runner.md), [simulator-against-real-runs](simulator-against-real-runs.md) | Real drills, and whether the simulator predicts them |

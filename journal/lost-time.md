@@ -1,0 +1,96 @@
+# Lost time: what it is made of, and what shrank it
+
+Every figure here is simulated with the product's own cores. Unless it says otherwise, it is one day of
+`drills/scenarios/small.toml` (800 hosts, 400 jobs), from an empty pool, in percent of job time. Policies were chosen on seeds 1
+to 3 of that pool. [docs/simulator.md](../docs/simulator.md) reports on other seeds and the full-size pools. A change of policy
+reshuffles who is hit by which fault, so **single runs differ by about 0.02 by chance**, and smaller gaps mean nothing.
+
+## The way down
+
+| Step | Lost | Pauses | Redone | Fetching | Start and end |
+|---|--:|--:|--:|--:|--:|
+| Deltas, an interval for each job, warm standbys, trials; a pause of 0.4 to 1.4 s | 0.94 | 0.28 | 0.37 | 0.02 | 0.18 |
+| Save just before class changes | 0.91 | 0.28 | 0.36 | 0.02 | 0.17 |
+| A pause of 0.15 to 0.23 s, and unused allowances go to other jobs | 0.74 | 0.11 | 0.35 | 0.02 | 0.17 |
+| Inputs go first and double their sharers; the one-lab campus is used last; small saves overtake | 0.57 | 0.11 | 0.29 | 0.02 | 0.08 |
+| Replace a holder when no standby is free | 0.53 | 0.11 | 0.27 | 0.00 | 0.08 |
+| The measured costs, on seed 2 | 0.50 | 0.11 | 0.22 | 0.01 | 0.08 |
+
+Three parts hardly move: 0.04 for the hosts' own 40 s pauses, 0.03 for reading 3 GB from a holder's disk, and 0.005 for detection.
+
+**The pause came first.** Lost time goes as its square root, and no policy could make up for it: with everything else in place, the
+old pause gives 0.70 against 0.50. [pause.md](pause.md) has how it was cut.
+
+**Then the starts, which we had not thought of as a cost.** The first sign was a part named "start and end" that was five times our
+estimate. Each array's jobs all fetched their inputs from the one host that had them, behind that host's own first 3 GB save, and
+waited up to 13 minutes. Most of what is left is the first hour, when every job of an empty pool starts at once.
+
+**Then the queues on lab links.** A 25 MB save took 20 s to commit, because it waited for 2 GB ones. Letting it overtake made that
+4 s, and raised the large ones from 75 s to 101 s. With the real cost of encoding, large ones reached 170 to 190 s. A trace of their rates showed
+why: each small save took the whole link, the large one stopped dead, and its other three links stood idle or went to someone
+else. Taking at most a quarter by force brought that to 110 to 130 s (8 hours, seeds 2 and 3: 0.499 and 0.481 became 0.474 and 0.471).
+
+## Intervals
+A price for each link, adjusted from its measured use, was the first idea. It would lag by an interval, and need other gains for a
+drill that saves every 5 s than for a pool that saves every 200 s. But when a link binds, the best intervals are in proportion to
+the roots of the deltas, so the interval that fills it has a closed form. Its flaw showed in the link figures: half full, where
+63% was planned, because light jobs did not use their allowance. Each now counts only for what it uses.
+
+| Share of a link that saves are planned to fill | 0.55 | 0.6 | 0.7 | 0.8 | 0.85 |
+|---|--:|--:|--:|--:|--:|
+| With the long pause | | | 0.91 | | 0.95 |
+| With the short one, before overtaking | | 0.72 | 0.74 | 0.74 | |
+| After overtaking | | | 0.57, 0.56 | 0.57, 0.58 | |
+| 8 hours, measured costs | 0.49 | | 0.50 | | |
+
+It is flat, since what a shorter interval gains is lost in the queue. We kept 0.7.
+
+## Trade-offs, both sides built
+Seed 2, with the measured costs. Each loser still runs, by the option shown or as `python -m experiments.policies NAME`.
+
+| Design | Lost | Worst 1% of 2-4 / 4-12 h jobs | Verdict |
+|---|--:|--:|---|
+| **As chosen** | 0.497 | 3.4 / 4.0 | |
+| The runner sends to both holders (`--tune relay=false`) | 0.490 | 4.9 / 7.6 | A tie in the mean, and 1.03 against 0.91 in an earlier round. Relaying crosses a thin uplink once. |
+| Three holders (`holders=3`) | 0.612 | 6.5 / 4.8 | Lost: the links pay for it. A new third holder also never catches up if its first copy outlasts an interval. |
+| One holder of each light job on another campus (`abroad`) | 0.521 | 3.4 / 4.6 | Lost: six times the uplink bytes and slower restores. No scenario here loses a campus, which is all that it would help. |
+| No trials (`trials=false`) | 0.538 | 2.3 / 5.8 | Lost: running again takes 44 s at the median, not 18 s. |
+| No saving before class changes (`save_before_rushes=false`) | 0.503 | 3.8 / 5.0 | Within the noise in the mean. A class change redoes 68 s at the median, not 38 s. |
+| Busy holders are never replaced (`standby_free_share=2.0`) | 0.496 | 1.7 / 2.6 | A tie here, and 0.57 against 0.53 on seed 1. Fetching is 0.02, not 0.01. |
+| Capture only when the links are clear (`clear-links`) | 0.494 | 2.0 / 5.0 | A tie, so the simpler design stays. It shortens the queue and lengthens the interval by as much. |
+| Encoding for free (`--cost seal_per_gb_changed=0`) | 0.483 | 1.9 / 4.2 | A bound: a faster codec would gain little. |
+
+A third holder only ahead of class changes (`spare_before_rushes=true`) cost 0.574 against 0.534 on seed 1. At full size (seed 11) it
+cost 0.555 against 0.539, and stranded 4 of 1,132 restores against 6 of 1,130, so it is off. Most of those stranded are probably the
+heavy writers, which get no third holder because their links cannot bear one; we did not confirm that.
+[two-levels.md](two-levels.md) has copies within the runner's lab, which pay only on thin links and are not built.
+
+### Free slots for restores
+On `small-full.toml`, where the backlog never empties:
+
+| Slots kept free | Goodput | Lost time | Running again after churn, median | After a class change | After the power-off |
+|---|--:|--:|--:|--:|--:|
+| None | 98.4% | 4.6% | 244 s | 1,080 s | 3,740 s |
+| 2% beyond a campus's first hundred | 96.9% | 5.5% | 46 s | 798 s | 2,880 s |
+
+By the headline measure, filling every slot wins, because an idle slot counts against the job that is next in line. We keep the 2%
+all the same: goodput stays above 95%, and the commonest wait is a fifth as long. This is the closest call here.
+
+## Wrong guesses
+- *Restores should cross campuses whenever home is full.* In a real drill 30 of them queued for up to two minutes on one uplink,
+  holding slots there, while slots came free at home and went to new jobs. Now none joins a long queue.
+- *A trial should last as long as the unsaved work.* After a lab's power-off that left jobs saving nothing for 140 s.
+- *A second holder belongs on another campus rather than beside the runner.* When a campus fell to two labs, jobs went 115 to 160 s
+  without a save, against a usual 15 s, waiting for a first copy across the uplink.
+- *Send new jobs where links have room.* Links that were merely well used pushed the campus with the smallest labs to 86% busy,
+  beside a mean of 54%. Counting strain only when links are nearly full was meant to mend that, and did not: it
+  still runs at 65 to 75%.
+- *Older transfers should take their rate back from younger ones.* It made large saves slower still, at 286 s.
+- *Results are too small to ration.* One upload of 20 MB took the thinnest uplink to 131% of its budget.
+- *Ordinary engineering would lose twice as much.* Tuned hard and given our pause, two of the [baselines](baselines.md) come within a
+  tenth of a point of this design. What it keeps over them is that it needs no server, and that a save is always in two labs.
+
+## What would come next
+The floor with this pause is about 0.3%. The rest is in the 2 GB writers, whose saves cross two links one after the other: relaying
+while still receiving would take a hop off. A standby that kept its directory ready would take 15 s off every restore, which is what
+the median of 10 s after a power-off needs.
