@@ -69,6 +69,14 @@ def test_a_reader_outlasts_drops_and_folds(runner, work):
     assert runner.verify(JOB, again)
 
 
+def test_a_dropped_job_loses_its_records_before_its_pages(runner, work, tmp_path, monkeypatch):
+    history(runner, work, 2)
+    monkeypatch.setattr(shutil, "rmtree", lambda path: None)  # as if the agent died at that step
+    runner.drop_job(JOB)
+    left = os.listdir(tmp_path / "runner/jobs" / JOB)
+    assert "pages" in left and not [name for name in left if name.endswith(".version")]
+
+
 def test_a_capture_outlasts_its_base_but_not_its_job(runner, work, tmp_path):
     (base,) = history(runner, work, 1)
     write_at(work / "state", 9, b"changed")
