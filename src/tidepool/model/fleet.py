@@ -27,6 +27,10 @@ class CampusPlan(Struct, frozen=True):
     share: float = 0.5  # of a campus or lab link that the pool may use
     timezone: str = "UTC"
     labs: tuple[LabPlan, ...] = ()
+    drained: tuple[LabName | HostName, ...] = ()  # take nothing new, and give up their jobs and copies
+
+    def drains(self, host: "HostInfo") -> bool:
+        return host.lab in self.drained or host.name in self.drained
 
 
 class Offer(Struct, frozen=True):
