@@ -42,6 +42,8 @@ class Offer(Struct, frozen=True):
     labels: tuple[str, ...] = ()
     runtimes: tuple[str, ...] = ("process",)
     flavours: tuple[Flavour, ...] = ()  # of virtual machine
+    network_rate: int | None = None  # its owner's limit, each way, on all that it moves for jobs
+    daily_writes: int | None = None  # its owner's limit on the bytes written to its disk in any 24 hours
 
     def suits(self, spec: JobSpec) -> bool:
         """Whether the job could run here, sizes aside."""

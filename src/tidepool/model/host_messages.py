@@ -57,13 +57,14 @@ class Holding(Message, frozen=True):
 
 
 class Vitals(Message, frozen=True):
-    """Sent when a slot is taken or freed, lending changes, or the free disk has moved by a twentieth."""
+    """Sent when a slot is taken or freed, lending changes, or a figure has moved by a twentieth."""
 
     sequence: int
     room: Room
     lending: bool = True
     fit: bool = True  # False if the sandbox cannot start
     reason: str = ""  # why it is not lending or not fit
+    writes_left: int | None = None  # of `Offer.daily_writes`, before it stops lending
 
 
 class Hello(Message, frozen=True):
