@@ -16,6 +16,7 @@ from tidepool.model.spec import JobSpec
 BUSY_BEAT_SECONDS = 1.0  # for a host with an instance or a copy
 IDLE_BEAT_SECONDS = 4.0
 SILENCE_SECONDS = 2.0  # how late a beat, or the answer to one, may be
+STANDBY_SPREAD_SECONDS = 60.0  # over which the hosts of a campus connect to its standby
 UNGRANTED_RATE = 1 << 20
 MAX_TAIL_BYTES = 64 * 1024
 
@@ -110,6 +111,11 @@ class Welcome(Message, frozen=True):
     brokers: tuple[Address, ...]  # for the vault
     stamp: Stamp | None = None  # of the write that made that generation, to show to a ledger that lacks it
     sparing: bool = False  # it has so many hosts that only every second busy beat should ask for an answer
+    standby: Address | None = None  # the controller that would take over, to keep an idle connection to
+
+
+class Summons(Message, frozen=True):
+    """Sent only on an idle connection to a standby: it has been given the campus, and asks for a hello."""
 
 
 class TurnAway(Message, frozen=True):
@@ -219,4 +225,5 @@ class Tail(Message, frozen=True):
 JobReport: TypeAlias = Holding | TransferFailed | Tail
 JobOrder: TypeAlias = News | Prepare | ShareInputs | Drain | Discard | Due | Transfer | Abort | Ask | AskTail
 FromHost: TypeAlias = Hello | Beat | Vitals | JobReport
+ToStandingBy: TypeAlias = Summons | TurnAway
 ToHost: TypeAlias = Welcome | TurnAway | Beat | JobOrder
