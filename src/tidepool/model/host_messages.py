@@ -55,6 +55,9 @@ class Holding(Message, frozen=True):
     sequence: int  # one counter for all of a run's reports
     instance: InstanceReport | None = None
     copies: tuple[Checkpoint, ...] = ()
+    # What its standby is up to date with. A start from that needs no reading, and from a later one only the
+    # difference. It is a hint for choosing a host, and vouches for nothing.
+    ready: Checkpoint | None = None
 
 
 class Vitals(Message, frozen=True):
@@ -101,6 +104,7 @@ class TransferFailed(Message, frozen=True):
     job: JobId
     id: str
     fault: TransferFault
+    needs: int = 0  # if it broke only by outgrowing its order: a size that is enough for the rest
 
 
 class Welcome(Message, frozen=True):
@@ -190,6 +194,9 @@ class Transfer(Message, frozen=True):
     target: Peer
     size: int  # expected on the wire: the delta if the target has the checkpoint before it, or else the whole
     rate: int
+    # The most that the job's directory may hold. The target refuses a larger checkpoint, and breaks off a
+    # push that outgrows `size`. A controller that would not order the rest leaves it 0, and neither is done.
+    limit: int = 0
 
 
 class Abort(Message, frozen=True):
