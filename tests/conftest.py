@@ -9,6 +9,8 @@ from tidepool.local.bring_up import bring_up
 from tidepool.local.plan import Plan, new_plan, regular_fleet
 from tidepool.local.pool import LocalPool
 
+os.environ["TIDEPOOL_NO_KVM"] = "1"  # every host that a test starts inherits it
+
 
 def pytest_asyncio_loop_factories(config, item):
     """The loop that nodes run on. Python 3.11.2's own cannot abort a TLS connection that has closed."""

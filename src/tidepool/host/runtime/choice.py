@@ -1,5 +1,6 @@
 """All of a host's runtimes behind one interface. Each job gets the one that it names."""
 
+import os
 from collections.abc import Awaitable, Callable
 from contextlib import AbstractAsyncContextManager
 from pathlib import Path
@@ -20,7 +21,7 @@ class Runtimes:
     def __init__(self, vms: Vms) -> None:
         self._vms = vms
         self._process = ProcessRuntime()
-        self._vm = VmRuntime(kvm=vms is Vms.KVM)
+        self._vm = VmRuntime(kvm=vms is Vms.KVM and not os.environ.get("TIDEPOOL_NO_KVM"))
 
     async def added_to(self, offer: Offer, folder: Path) -> Offer:
         """The offer, with the virtual machines that this host can run."""
