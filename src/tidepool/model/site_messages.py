@@ -164,6 +164,7 @@ CampusOrder: TypeAlias = Assign | Plans | JobNews | Directory | Heard | Tell
 class SiteHello(Message, frozen=True):
     address: Address  # where hosts reach this controller
     stamp: Stamp | None  # the highest that it has seen
+    can_stand_by: bool = False
 
 
 class FromCampus(Message, frozen=True):
@@ -186,6 +187,7 @@ class Posting(Message, frozen=True):
     generation: int
     address: Address  # of its controller
     yours: bool
+    standby: Address | None = None  # of the controller that would be given it next
 
 
 class Roster(Message, frozen=True):
