@@ -38,6 +38,7 @@ from drills.bench.gauges import (
 from drills.bench.imitation import BRIEF, RARE_LABEL, Sighting
 from tidepool import process_tree
 from tidepool.local.pool import LocalPool
+from tidepool.model.host_messages import STANDBY_SPREAD_SECONDS
 from tidepool.model.ids import JobId
 from tidepool.model.job import JobState
 from tidepool.model.spec import JobSpec
@@ -82,7 +83,7 @@ class Bench:
         show(f"{self.running:,} jobs started", f"{self.crowd.sightings('start')[-1].at - began:.1f} s")
         wait_until("every first save", lambda: len(self._jobs_with("save")) >= self.running - 1, every=1)
         require(self.admin.pool().jobs.get(JobState.QUEUED, 0) == queued, "the rest are queued")
-        time.sleep(SHORTEST_INTERVAL)  # first saves come in one wave, and later ones steadily
+        self._come_to_rest()  # first saves come in one wave, and later ones steadily
 
     def steady(self) -> None:
         leader, began = leader_of(self.pool), time.time()
@@ -145,6 +146,13 @@ class Bench:
     def controller(self) -> None:
         self._lose("Biggest controller killed", f"{BIGGEST_CAMPUS}-site", BIGGEST_CAMPUS)
 
+    def homecoming(self) -> None:
+        """After `controller`, the campus goes back to its own."""
+        with self._harmless("Campus back with its own controller") as figures:
+            began = time.time()
+            first = wait_until("the move", lambda: self.crowd.sightings("hello", began), every=1)[0]
+            figures += self._recovery(first.at, BIGGEST_CAMPUS)
+
     def outage(self) -> None:
         servers = [node.name for node in self.pool.with_role(Role.BROKER, Role.SITE)]
         with self._harmless("After all servers paused 40 s") as figures:
@@ -168,6 +176,10 @@ class Bench:
             require(view.saved_checkpoint >= latest[view.id], f"{view.id} has kept what it saved")
             require(len({holder.lab for holder in view.holders}) >= 2, f"{view.id} is saved in two labs")
         show("Checked", f"{len(starts):,} starts and {len(saves):,} saves")
+
+    def _come_to_rest(self) -> None:
+        """Hosts take up to this long to connect to a standby."""
+        time.sleep(STANDBY_SPREAD_SECONDS)
 
     def _queue(self, user: str, count: int, singles: int) -> None:
         with connect(self.pool, user) as client:
@@ -196,7 +208,8 @@ class Bench:
         time.sleep(SETTLE_SECONDS)
         self._wait_for_hosts()
         greetings = self.crowd.sightings("hello", since)
-        return figures + [f"hosts back {each.at - since:.0f} s" for each in greetings[-1:]]
+        back = [f"{len(greetings):,} hellos, the last at {each.at - since:.1f} s" for each in greetings[-1:]]
+        return [*figures, *back]
 
     @contextmanager
     def _harmless(self, title: str) -> Iterator[list[str]]:
@@ -241,6 +254,7 @@ TRIALS: dict[str, Callable[[Bench], None]] = {
         Bench.leader,
         Bench.outage,
         Bench.controller,
+        Bench.homecoming,
     )
 }
 

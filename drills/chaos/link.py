@@ -16,6 +16,7 @@ from tidepool.model.host_messages import (
     SILENCE_SECONDS,
     Beat,
     FromHost,
+    Summons,
     ToHost,
     TurnAway,
     Welcome,
@@ -135,7 +136,7 @@ class Visit:
                 self._beat(self._beats)
         elif self.is_served:
             self._deadline = None
-            if not isinstance(message, Beat):
+            if not isinstance(message, Beat | Summons):
                 agent.obey(message)
         return None
 

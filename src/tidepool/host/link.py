@@ -1,6 +1,8 @@
-"""The host's one connection to its site controller: finding it, beating, and noticing that it has gone.
+"""The host's connection to its site controller: finding it, beating, and noticing that it has gone.
 
 Nothing is queued while there is none, because each connection begins with all that the host has.
+A handshake is dear when thousands need one, so a silent connection is kept until another controller has
+welcomed the host, and the search for one ends if it speaks again.
 """
 
 import asyncio
@@ -14,6 +16,7 @@ from typing import Protocol
 
 import aiohttp
 
+from tidepool.host.line import Line, Standby
 from tidepool.host.memory import Memory
 from tidepool.host.pulse import Pulse
 from tidepool.model.errors import Code, TidepoolError
@@ -23,13 +26,11 @@ from tidepool.model.host_messages import (
     FromHost,
     Hello,
     JobOrder,
-    ToHost,
+    Summons,
     TurnAway,
     Welcome,
 )
 from tidepool.model.ids import Address
-from tidepool.net.channel import Channel, connect
-from tidepool.net.identity import Role, tls_name
 from tidepool.node.servers import ask_for_servers
 
 log = logging.getLogger(__name__)
@@ -37,6 +38,7 @@ log = logging.getLogger(__name__)
 FAREWELL_SECONDS = 1.0
 NEEDS_PERSON_SECONDS = 30.0
 ASK_BROKERS_EVERY_SECONDS = 5.0
+SUMMONS_SECONDS = 10.0  # for a standby to call, before the other controllers are troubled
 ABSENT = "the host serves nothing while it is not lent"
 
 
@@ -65,80 +67,123 @@ class Link:
         self._memory = memory
         self._host = host
         self._first_brokers = first_brokers
+        self._tasks = asyncio.TaskGroup()
+        self._standby = Standby(http, self._tasks, self._greet)
         self._suggested: Sequence[Address] = ()  # by a broker, since the last welcome
-        self._channel: Channel[ToHost, FromHost] | None = None
-        self._pulse: Pulse | None = None
+        self._greeted: dict[Line, Pulse] = {}  # each has had a hello, so every report goes to all
+        self._serving: Line | None = None
+        self._parting: TurnAway | None = None  # of the controller that served, until it has been heeded
+        self._search: asyncio.Task[None] | None = None
         self._latest: Address | None = None
         self._alone_since = time.monotonic()
         self._ask_brokers_at = 0.0
         self._complaints: dict[Address, str] = {}
-        self._closing = False
+        self._present = True
+        self._running = False
+        self._closing = asyncio.Event()
         self._idle = asyncio.Event()
         self._idle.set()
-        self._present = asyncio.Event()
-        self._present.set()
 
     @property
     def is_connected(self) -> bool:
-        return self._channel is not None
+        return self._serving is not None and not self._greeted[self._serving].is_silent
 
     def set_present(self, present: bool) -> None:
         """An absent host keeps no connection, so the pool counts its copies as out of reach."""
-        if present:
-            self._present.set()
-        else:
-            self._present.clear()
-            if self._channel:
-                self._channel.close(ABSENT)
+        self._present = present
+        if not present:
+            self._hang_up(ABSENT)
+        self._review()
 
     def brokers(self) -> Sequence[Address]:
         return self._memory.known.brokers or self._first_brokers
 
     def send(self, message: FromHost) -> None:
-        if self._channel and self._pulse:
-            self._channel.send(message)
-            self._pulse.keep_up()
+        for line, pulse in self._greeted.items():
+            line.channel.send(message)
+            pulse.keep_up()
 
     async def close(self) -> None:
         """Delivers what has been sent, if it can within about a second, and connects no more."""
-        self._closing = True
-        if self._channel:
-            self._channel.close("the host's agent is shutting down")
-            with suppress(TimeoutError):
-                await asyncio.wait_for(self._idle.wait(), FAREWELL_SECONDS)
+        self._closing.set()
+        self._hang_up("the host's agent is shutting down")
+        self._review()
+        with suppress(TimeoutError):
+            await asyncio.wait_for(self._idle.wait(), FAREWELL_SECONDS)
 
     async def keep_connected(self) -> None:
-        while not self._closing:
-            best = await self._try_each()
-            # A controller that turns the host away is likely to know better soon, which spares the brokers.
-            if best is Reception.NONE or (
-                best is Reception.TURNED_AWAY and self._alone_for() > SILENCE_SECONDS
-            ):
-                await self._ask_brokers()
-            # Quick while a failover is likely, and then slow enough for thousands to come back at once.
-            await asyncio.sleep(random.uniform(0.1, 1.0) * min(0.3 + self._alone_for() / 10, 4.0))
+        async with self._tasks:
+            self._running = True
+            try:
+                self._review()
+                await self._closing.wait()
+            finally:
+                self._running = False
 
-    async def _try_each(self) -> Reception:
+    @property
+    def _is_wanted(self) -> bool:
+        return self._running and self._present and not self._closing.is_set()
+
+    def _hang_up(self, reason: str) -> None:
+        self._standby.move_to(None)
+        for line in self._greeted:
+            line.channel.close(reason)
+
+    def _review(self) -> None:
+        """Searches exactly while no controller is heard."""
+        if self.is_connected or not self._is_wanted:
+            if self._search:
+                self._search.cancel()
+                self._search = None
+        elif self._search is None:
+            self._alone_since = time.monotonic()
+            self._search = self._tasks.create_task(self._keep_searching())
+
+    async def _keep_searching(self) -> None:
+        parting, self._parting = self._parting, None
+        first = await self._heed(parting) if parting else None
+        if first:
+            self._latest = None  # it has given the campus up, and is not worth a handshake
+        elif self._latest:
+            await self._pause()
+        while True:
+            best, first = await self._try_each(first), None
+            # A controller that turns the host away is likely to know better soon, which spares the brokers.
+            if not self._awaits_summons and (best is Reception.NONE or self._alone_for() > SILENCE_SECONDS):
+                await self._ask_brokers()
+            await self._pause()
+
+    async def _pause(self) -> None:
+        """Quick while a failover is likely, and then slow enough for thousands to come back at once."""
+        await asyncio.sleep(random.uniform(0.1, 1.0) * min(0.3 + self._alone_for() / 10, 4.0))
+
+    @property
+    def _awaits_summons(self) -> bool:
+        return self._standby.is_ready and self._alone_for() < SUMMONS_SECONDS
+
+    async def _try_each(self, first: Address | None) -> Reception:
         known = self._memory.known.controllers
         waiting = [*self._suggested, *random.sample(known, len(known))]
         waiting.sort(key=lambda address: address == self._latest)  # the one just lost is the least likely
+        if first:
+            waiting.insert(0, first)
         best = Reception.NONE
         tried: set[Address] = set()
-        while waiting and not self._closing:
+        while waiting:
             address = waiting.pop(0)
-            if address in tried:
+            if address in tried or (self._awaits_summons and address != self._latest):
                 continue
             tried.add(address)
             reception, parting = await self._visit(address)
-            self._complain(address, parting.reason, logging.ERROR if parting.needs_person else logging.INFO)
             best = max(best, reception)
-            if parting.needs_person:
-                await asyncio.sleep(min(1.0 + self._alone_for(), NEEDS_PERSON_SECONDS))
-            if parting.try_instead:
-                waiting.insert(0, parting.try_instead)
-            elif reception is Reception.SERVED:
-                break
+            if elsewhere := await self._heed(parting):
+                waiting.insert(0, elsewhere)
         return best
+
+    async def _heed(self, parting: TurnAway) -> Address | None:
+        if parting.needs_person:
+            await asyncio.sleep(min(1.0 + self._alone_for(), NEEDS_PERSON_SECONDS))
+        return parting.try_instead
 
     async def _ask_brokers(self) -> None:
         knows_any = self._suggested or self._memory.known.controllers
@@ -154,69 +199,79 @@ class Link:
         if servers:
             self._suggested = servers.controllers
         else:
-            self._complain("the brokers", "none answers", logging.INFO)
+            self._complain("the brokers", TurnAway("none answers"))
 
     async def _visit(self, address: Address) -> tuple[Reception, TurnAway]:
-        """Returns when the connection is over, with how far it got and why it ended."""
-        await self._present.wait()
-        site, patience = tls_name(Role.SITE), self._patience()
+        """Returns why it failed. A welcome cancels the search, and the conversation goes on without it."""
         try:
-            async with connect(self._http, address, "/host", site, ToHost, timeout=patience) as channel:
-                return await self._converse(address, channel)
+            line = await Line.dial(self._http, address, self._patience())
         except TidepoolError as error:
-            return Reception.NONE, TurnAway(error.message, needs_person=error.code is Code.UNKNOWN_FORMAT)
-        finally:
-            self._idle.set()
+            parting = TurnAway(error.message, needs_person=error.code is Code.UNKNOWN_FORMAT)
+            self._complain(address, parting)
+            return Reception.NONE, parting
+        return Reception.TURNED_AWAY, await asyncio.shield(self._greet(line))
 
-    async def _converse(
-        self, address: Address, channel: Channel[ToHost, FromHost]
-    ) -> tuple[Reception, TurnAway]:
-        if not self._present.is_set():
-            return Reception.NONE, TurnAway(ABSENT)
+    def _greet(self, line: Line) -> asyncio.Task[TurnAway]:
         self._idle.clear()
-        channel.send(self._host.hello())
-        self._channel = channel
-        self._pulse = pulse = Pulse(channel, lambda: self._host.is_busy)
-        reception = Reception.TURNED_AWAY
-        try:
-            async for message in channel:
-                match message:
-                    case TurnAway():
-                        if message.revoked:
-                            self._host.stand_down()
-                        return reception, message
-                    case Welcome():
-                        if not self._memory.accept(message):
-                            return reception, self._outdated(message)
-                        pulse.sparing = message.sparing
-                        if reception is not Reception.SERVED:
-                            reception = Reception.SERVED
-                            self._settle_with(address, pulse)
-                    case _ if reception is Reception.SERVED:
-                        pulse.heard()
-                        if not isinstance(message, Beat):
-                            self._host.obey(message)
-            return reception, TurnAway(channel.reason)
-        finally:
-            pulse.stop()
-            self._channel = self._pulse = None
-            if reception is Reception.SERVED:
-                self._alone_since = time.monotonic()
+        line.channel.send(self._host.hello())
+        self._greeted[line] = Pulse(line.channel, lambda: self._host.is_busy, self._review)
+        return self._tasks.create_task(self._converse(line))
 
-    def _settle_with(self, address: Address, pulse: Pulse) -> None:
-        log.info("Served by the controller at %s", address)
-        self._latest, self._suggested = address, ()
+    async def _converse(self, line: Line) -> TurnAway:
+        try:
+            parting = await self._listen(line)
+            self._complain(line.address, parting)
+            if line is self._serving:
+                self._parting = parting
+            return parting
+        finally:
+            self._greeted.pop(line).stop()
+            if line is self._serving:
+                self._serving = None
+            await line.close()
+            if not self._greeted:
+                self._idle.set()
+            self._review()
+
+    async def _listen(self, line: Line) -> TurnAway:
+        async for message in line.channel:
+            match message:
+                case TurnAway():
+                    if message.revoked:
+                        self._host.stand_down()
+                    return message
+                case Welcome():
+                    if not self._memory.accept(message):
+                        return self._outdated(message)
+                    self._settle_with(line, message)
+                case _ if line is self._serving:
+                    self._greeted[line].heard()
+                    if not isinstance(message, Beat | Summons):
+                        self._host.obey(message)
+        return TurnAway(line.channel.reason)
+
+    def _settle_with(self, line: Line, welcome: Welcome) -> None:
+        pulse = self._greeted[line]
+        pulse.sparing = welcome.sparing
+        self._standby.move_to(welcome.standby)
+        if line is self._serving:
+            return
+        log.info("Served by the controller at %s", line.address)
+        if self._serving:
+            self._serving.channel.abort("another connection has taken its place")
+        self._serving, self._latest, self._suggested, self._parting = line, line.address, (), None
         self._complaints.clear()
-        pulse.heard()
-        pulse.beat()
+        pulse.start()
+        self._review()
 
     def _outdated(self, welcome: Welcome) -> TurnAway:
         return TurnAway(f"its generation {welcome.generation} is older than {self._memory.known.generation}")
 
-    def _complain(self, server: str, complaint: str, level: int) -> None:
-        if self._complaints.get(server) != complaint:
-            self._complaints[server] = complaint
-            log.log(level, "Not served by %s: %s", server, complaint)
+    def _complain(self, server: str, parting: TurnAway) -> None:
+        if self._complaints.get(server) != parting.reason:
+            self._complaints[server] = parting.reason
+            level = logging.ERROR if parting.needs_person else logging.INFO
+            log.log(level, "Not served by %s: %s", server, parting.reason)
 
     def _alone_for(self) -> float:
         return time.monotonic() - self._alone_since

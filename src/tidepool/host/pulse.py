@@ -19,9 +19,14 @@ OWN_PAUSE_SECONDS = 0.25  # a timer that is this late shows that the silence was
 
 
 class Pulse:
-    """Sends the beats of one connection, and ends it when one goes unanswered."""
+    """Sends one connection's beats, and rests while one is unanswered. Ends it if no welcome comes."""
 
-    def __init__(self, channel: Channel[ToHost, FromHost], is_busy: Callable[[], bool]) -> None:
+    def __init__(
+        self, channel: Channel[ToHost, FromHost], is_busy: Callable[[], bool], on_change: Callable[[], None]
+    ) -> None:
+        """`on_change` is called when `is_silent` has changed."""
+        self.is_silent = False
+        self._on_change = on_change
         self._channel = channel
         self._is_busy = is_busy
         self._loop = asyncio.get_running_loop()
@@ -31,30 +36,38 @@ class Pulse:
         self.sparing = False  # ask every second time, and so notice a silent controller a second later
         self._expect(WELCOME_SECONDS)
 
-    def beat(self) -> None:
+    def start(self) -> None:
+        self.heard()
+        self._beat()
+
+    def _beat(self) -> None:
         if self._next_beat:
             self._next_beat.cancel()
         self._idling = not self._is_busy()
         interval = IDLE_BEAT_SECONDS if self._idling else BUSY_BEAT_SECONDS
         self._asked = self._idling or not (self.sparing and self._asked)
         self._channel.send(Beat(interval, self._asked))
-        self._next_beat = self._loop.call_later(interval, self.beat)
+        self._next_beat = self._loop.call_later(interval, self._beat)
         if self._asked and self._deadline is None:
             self._expect(SILENCE_SECONDS)
 
     def keep_up(self) -> None:
-        if self._idling and self._is_busy():
-            self.beat()
+        if self._idling and self._is_busy() and not self.is_silent:
+            self._beat()
 
     def heard(self) -> None:
         if self._deadline:
             self._deadline.cancel()
             self._deadline = None
+        if self.is_silent:
+            self.is_silent = False
+            self._beat()
+            self._on_change()
 
     def stop(self) -> None:
-        self.heard()
-        if self._next_beat:
-            self._next_beat.cancel()
+        for timer in (self._deadline, self._next_beat):
+            if timer:
+                timer.cancel()
 
     def _expect(self, seconds: float) -> None:
         self._deadline = self._loop.call_later(seconds, self._expire, time.monotonic() + seconds)
@@ -62,5 +75,9 @@ class Pulse:
     def _expire(self, due: float) -> None:
         if time.monotonic() - due > OWN_PAUSE_SECONDS:
             self._expect(SILENCE_SECONDS / 2)  # the answer may be waiting in the socket
+        elif self._next_beat:
+            self._next_beat.cancel()  # or a paused controller would wake to a heap of them
+            self.is_silent = True
+            self._on_change()
         else:
-            self._channel.abort("it went silent")
+            self._channel.abort("it gave no answer")

@@ -232,5 +232,4 @@ class Tail(Message, frozen=True):
 JobReport: TypeAlias = Holding | TransferFailed | Tail
 JobOrder: TypeAlias = News | Prepare | ShareInputs | Drain | Discard | Due | Transfer | Abort | Ask | AskTail
 FromHost: TypeAlias = Hello | Beat | Vitals | JobReport
-ToStandingBy: TypeAlias = Summons | TurnAway
-ToHost: TypeAlias = Welcome | TurnAway | Beat | JobOrder
+ToHost: TypeAlias = Welcome | Summons | TurnAway | Beat | JobOrder

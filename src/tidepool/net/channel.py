@@ -203,6 +203,7 @@ async def connect(
     max_frame_bytes: int = LARGE_FRAME_BYTES,
     max_queued_bytes: int = LARGE_FRAME_BYTES,
     timeout: float = CONNECT_SECONDS,
+    ping_every: float | None = None,
 ) -> AsyncIterator[Channel[Any, Any]]:
     """Dials the member that `expect`, a `tls_name`, stands for.
 
@@ -215,6 +216,7 @@ async def connect(
                 server_hostname=expect,
                 headers=_OUR_VERSION,
                 max_msg_size=max_frame_bytes,
+                heartbeat=ping_every,
             )
         connection = socket._conn  # aiohttp has no public way to drop a websocket at once
         if connection is None or connection.transport is None:

@@ -3,13 +3,22 @@
 Hand it events, each with the time, and then call `drain` for what to do. Call `drain` at `next_wake` too.
 """
 
-from collections.abc import Hashable
+from collections.abc import Iterator
 from dataclasses import dataclass
 from random import Random
 from typing import NamedTuple, TypeAlias
 
 from tidepool.model.fleet import HostState
-from tidepool.model.host_messages import IDLE_BEAT_SECONDS, Beat, FromHost, Hello, ToHost, TurnAway, Welcome
+from tidepool.model.host_messages import (
+    IDLE_BEAT_SECONDS,
+    Beat,
+    FromHost,
+    Hello,
+    Summons,
+    ToHost,
+    TurnAway,
+    Welcome,
+)
 from tidepool.model.ids import Address, CampusName, HostName, LabName
 from tidepool.model.job import Stamp
 from tidepool.model.site_messages import (
@@ -26,8 +35,7 @@ from tidepool.policy.liveness import CHECK_SECONDS, Liveness
 from tidepool.policy.tuning import Tuning
 from tidepool.site.campus import CampusCore
 from tidepool.site.fleet import Host
-
-Connection: TypeAlias = Hashable  # whatever the shell uses to tell connections apart
+from tidepool.site.waiting_room import Connection, WaitingRoom
 
 MANY_HOSTS = 1500  # later hosts ask for fewer answers to their beats, which are much of our work
 ORPHAN_SECONDS = 10.0  # without a broker for this long, another controller may have been given our campuses
@@ -41,6 +49,7 @@ REVOKED = TurnAway(
     needs_person=True,
     revoked=True,
 )
+CONNECTED_AGAIN = TurnAway("This host has connected again.")
 LOST_WRITES = (
     "If this lasts, the pool's ledger has lost writes: run `tidepool broker recover` on a broker. "
     "Nothing need be done on this host."
@@ -89,6 +98,7 @@ class ControllerCore:
         self._appointed: dict[CampusName, tuple[int, Stamp]] = {}  # kept while there is no broker
         self._sessions: dict[HostName, Session] = {}
         self._open: dict[Connection, Session] = {}
+        self._room = WaitingRoom()
         self._callers: set[HostName] = set()  # since the last check
         self._liveness = Liveness(now)
         self._stamp: Stamp | None = None
@@ -103,7 +113,7 @@ class ControllerCore:
 
     def greet_broker(self) -> SiteHello:
         """The first message of each connection to the leader."""
-        return SiteHello(self._address, self._stamp or self._shown)
+        return SiteHello(self._address, self._stamp or self._shown, can_stand_by=True)
 
     def broker_lost(self, now: float) -> None:
         self._generations.clear()
@@ -133,6 +143,7 @@ class ControllerCore:
                 self._campuses[name] = CampusCore(name, self._tuning, self._random, now)
             if self._shown:
                 self._campuses[name].witness(self._shown)
+            self._room.call(name, _most_needed_first(assign))
         if self._generations.get(name) != message.generation:
             return
         self._stamp = _later(self._stamp, message.stamp)
@@ -142,6 +153,15 @@ class ControllerCore:
                 for info in item.hosts:
                     if info.state is HostState.REVOKED and (session := self._sessions.get(info.name)):
                         self._dismiss(session, REVOKED)
+
+    def host_stands_by(self, connection: Connection, name: HostName, campus: CampusName) -> None:
+        """It says nothing until it is summoned."""
+        if not self._may_serve(campus):
+            self._effects.append(ToConnection(connection, self._redirect(campus)))
+        elif earlier := self._room.enter(connection, campus, name):
+            self._effects.append(ToConnection(earlier, CONNECTED_AGAIN))
+        if campus in self._generations:
+            self._room.call(campus, [name])
 
     def host_connected(
         self,
@@ -155,6 +175,7 @@ class ControllerCore:
     ) -> None:
         """`name`, `campus` and `lab` come from its certificate. `address` is where peers would dial it."""
         self._notice_lag(now)
+        self._room.leave(connection)
         self._callers.add(name)
         core = self._campuses.get(campus)
         host = core.host(name) if core else None
@@ -168,7 +189,7 @@ class ControllerCore:
             return
         assert core and host
         if earlier := self._sessions.get(name):
-            self._dismiss(earlier, TurnAway("This host has connected again."))
+            self._dismiss(earlier, CONNECTED_AGAIN)
         self._sessions[name] = self._open[connection] = Session(connection, core, host, address, now)
         self._liveness.expect(name, IDLE_BEAT_SECONDS, now)
         self._effects += [
@@ -195,6 +216,7 @@ class ControllerCore:
     def host_disconnected(self, connection: Connection, now: float) -> None:
         """The agent may have ended or may only be looking for another controller. Its port tells which."""
         self._notice_lag(now)
+        self._room.leave(connection)
         if session := self._open.pop(connection, None):
             session.is_open = False
             self._liveness.expect(session.host.name, 0.0, now)
@@ -216,6 +238,7 @@ class ControllerCore:
     def drain(self, now: float, wall: float) -> list[Effect]:
         if now >= self._check_at:
             self._check(now)
+        self._effects += [ToConnection(connection, Summons()) for connection in self._room.summon()]
         for name, campus in self._campuses.items():
             mail = campus.drain(now, wall)
             for host, order in mail.to_hosts:
@@ -233,6 +256,7 @@ class ControllerCore:
         if len(self._callers) >= CROWD_HOSTS:
             self._doubt(now)
         self._callers.clear()
+        self._room.stop_waiting_for_answers()
         if self._orphaned_at is not None:
             self._doubt(now)
             if now > self._orphaned_at + ORPHAN_SECONDS:
@@ -251,14 +275,23 @@ class ControllerCore:
             campus.doubt(now)
 
     def _take_roster(self, roster: Roster) -> None:
-        moved = (roster.controllers, roster.brokers) != (self._roster.controllers, self._roster.brokers)
+        moved = _told_to_hosts(roster) != _told_to_hosts(self._roster)
         self._roster, self._orphaned_at = roster, None
         ours = {posting.campus for posting in roster.postings if posting.yours}
         for name in [name for name in self._campuses if name not in ours]:
             self._give_up(name)
+        for name in self._room.campuses():
+            if not self._may_serve(name):
+                farewell = self._redirect(name)
+                self._effects += [ToConnection(each, farewell) for each in self._room.clear(name)]
         if moved:
             for connection, session in self._open.items():
                 self._effects.append(ToConnection(connection, self._welcome(session.host.lab.campus)))
+
+    def _may_serve(self, campus: CampusName) -> bool:
+        return any(
+            p.campus == campus and (p.yours or p.standby == self._address) for p in self._roster.postings
+        )
 
     def _give_up(self, name: CampusName) -> None:
         campus = self._campuses.pop(name)
@@ -294,13 +327,30 @@ class ControllerCore:
     def _welcome(self, campus: CampusName) -> Welcome:
         generation, stamp = self._appointed[campus]
         sparing = len(self._open) > MANY_HOSTS
-        return Welcome(generation, self._roster.controllers, self._roster.brokers, stamp, sparing)
+        controllers, brokers, standbys = _told_to_hosts(self._roster)
+        return Welcome(generation, controllers, brokers, stamp, sparing, standbys.get(campus))
 
     def _dismiss(self, session: Session, farewell: TurnAway) -> None:
         if session.is_open:
             session.is_open = False
             del self._open[session.connection]
             self._effects.append(ToConnection(session.connection, farewell))
+
+
+def _told_to_hosts(
+    roster: Roster,
+) -> tuple[tuple[Address, ...], tuple[Address, ...], dict[CampusName, Address]]:
+    standbys = {each.campus: each.standby for each in roster.postings if each.yours and each.standby}
+    return roster.controllers, roster.brokers, standbys
+
+
+def _most_needed_first(assign: Assign) -> Iterator[HostName]:
+    """A job can save as soon as its runner and its holders are back."""
+    for news in assign.jobs:
+        if news.record.runner:
+            yield news.record.runner.host
+        yield from news.record.holders
+    yield from (info.name for info in assign.hosts)
 
 
 def _later(known: Stamp | None, other: Stamp | None) -> Stamp | None:

@@ -53,6 +53,7 @@ async def run(folder: Folder) -> None:
         controller = Controller(folder, session, tasks)
         app = web.Application()
         app.router.add_get("/host", controller.serve_host)
+        app.router.add_get("/standby", partial(controller.serve_host, idle=True))
         async with serve(app, folder.listen, server_context(folder.credentials)):
             await controller.act()
 
@@ -105,11 +106,14 @@ class Controller:
             timer.cancel()
         raise self._bug
 
-    async def serve_host(self, request: web.Request) -> web.StreamResponse:
+    async def serve_host(self, request: web.Request, *, idle: bool = False) -> web.StreamResponse:
         require_member(request, Role.HOST)
         async with accept(request, FromHost, SMALL_FRAME_BYTES, SMALL_FRAME_BYTES) as channel:
             try:
-                await self._listen_to_host(channel)
+                if idle:
+                    self._core.host_stands_by(channel, channel.peer.name, channel.peer.campus)
+                    self._stirred.set()
+                await self._listen_to_host(channel, None if idle else HELLO_SECONDS)
             except TimeoutError:
                 channel.abort("it said nothing")
             except Exception as bug:  # aiohttp would only log it, and leave the core half changed
@@ -118,10 +122,10 @@ class Controller:
                 self._defer(partial(self._core.host_disconnected, channel))
         return channel.response
 
-    async def _listen_to_host(self, channel: Channel[FromHost, ToHost]) -> None:
+    async def _listen_to_host(self, channel: Channel[FromHost, ToHost], hello_seconds: float | None) -> None:
         peer, loop = channel.peer, asyncio.get_running_loop()
         greeted, reports = False, 0
-        async with asyncio.timeout(HELLO_SECONDS) as deadline:
+        async with asyncio.timeout(hello_seconds) as deadline:
             renew_at = 0.0
             while batch := await channel.receive_batch():
                 for count, message in enumerate(batch, 1):

@@ -1,7 +1,10 @@
 """Which controller serves which campus. Each new appointment has a higher, durable generation (rule 9)."""
 
 from collections import Counter
+from collections.abc import Iterable
 from dataclasses import dataclass
+
+from msgspec.structs import replace
 
 from tidepool.broker.core.directory import Directory
 from tidepool.broker.core.dispatch import Dispatcher
@@ -11,6 +14,7 @@ from tidepool.broker.core.outbox import LinkId, Outbox
 from tidepool.broker.core.schema import Appointment, Snapshot, Table
 from tidepool.broker.core.settings import Clock, Settings
 from tidepool.model.fleet import CampusPlan
+from tidepool.model.host_messages import STANDBY_SPREAD_SECONDS
 from tidepool.model.ids import Address, CampusName, task_of
 from tidepool.model.site_messages import Assign, JobNews, Posting, Roster
 
@@ -22,6 +26,11 @@ class Controller:
     address: Address
     link: LinkId
     since: float
+    can_stand_by: bool
+
+
+def _least_loaded(controllers: Iterable[Controller], loads: Counter[str]) -> Controller:
+    return min(controllers, key=lambda each: (loads[each.name], each.name))
 
 
 class Postings:
@@ -72,6 +81,8 @@ class Postings:
             if controller := self._successor(campus):
                 self._appoint(campus, controller)
                 announce = True
+        if not self._awaited:  # or each controller's return to a new leader would move thousands of hosts
+            announce |= self._name_standbys()
         if announce:
             self._announce()
 
@@ -89,25 +100,53 @@ class Postings:
         if appointment is None or appointment.controller not in self.connected:
             if not self.connected or (appointment and appointment.controller in self._awaited):
                 return None
-            load = Counter(each.controller for each in self.appointments.values())
-            return min(local or self.connected.values(), key=lambda each: (load[each.name], each.name))
+            standby = [c for c in self.connected.values() if appointment and c.address == appointment.standby]
+            return _least_loaded(standby or local or self.connected.values(), self._loads())
         current = self.connected[appointment.controller]
         if current.home != campus:
             wait = self._settings.homecoming_seconds if appointment.has_been_home else 0.0
+            wait += STANDBY_SPREAD_SECONDS if appointment.standby and wait else 0.0
             for controller in local:
                 if self._clock.now >= controller.since + wait:
                     return controller
         return current if current.address != appointment.address else None
 
+    def _name_standbys(self) -> bool:
+        """Gives each big campus its own controller if it is away from it, and otherwise the least loaded."""
+        loads, changed = self._loads(), False
+        for campus in sorted(self.appointments, key=lambda campus: (-self._size(campus), campus)):
+            appointment, standby = self.appointments[campus], None
+            able = [c for c in self.connected.values() if c.can_stand_by and c.name != appointment.controller]
+            if able and self._size(campus) >= self._settings.standby_from_hosts:
+                chosen = _least_loaded([each for each in able if each.home == campus] or able, loads)
+                loads[chosen.name] += self._size(campus)
+                standby = chosen.address
+            if self.connected and standby != appointment.standby:
+                self._post(campus, replace(appointment, standby=standby))
+                changed = True
+        return changed
+
+    def _loads(self) -> Counter[str]:
+        loads: Counter[str] = Counter()
+        for campus, appointment in self.appointments.items():
+            loads[appointment.controller] += self._size(campus)
+        return loads
+
+    def _size(self, campus: CampusName) -> int:
+        """Its hosts, rounded down to a power of two so that an enrolment seldom moves a standby."""
+        hosts = self._directory.campuses.get(campus)
+        return 1 << ((hosts.census.total() if hosts else 0) >> 1).bit_length()
+
     def _appoint(self, campus: CampusName, controller: Controller) -> None:
         old = self.appointments.get(campus)
         generation = max(old.generation if old else 0, self._outbox.floors.generation) + 1
         has_been_home = controller.home == campus or (old is not None and old.has_been_home)
+        self._post(campus, Appointment(controller.name, generation, controller.address, has_been_home))
+
+    def _post(self, campus: CampusName, appointment: Appointment) -> None:
         self._outbox.boundary()
-        self.appointments[campus] = Appointment(
-            controller.name, generation, controller.address, has_been_home
-        )
-        self._outbox.put(Table.POSTING.key(campus), self.appointments[campus])
+        self.appointments[campus] = appointment
+        self._outbox.put(Table.POSTING.key(campus), appointment)
 
     def _announce(self) -> None:
         old_routes = self._outbox.routes
@@ -127,10 +166,15 @@ class Postings:
 
     def _roster(self, reader: Controller) -> Roster:
         postings = tuple(
-            Posting(campus, each.generation, each.address, each.controller == reader.name)
+            Posting(campus, each.generation, each.address, each.controller == reader.name, each.standby)
             for campus, each in sorted(self.appointments.items())
         )
-        return Roster(postings, self.addresses(), self._members.brokers())
+        # Those that are awaited stay listed, so that a new leader gives hosts nothing new to be told.
+        addresses = {
+            a.controller: a.address for a in self.appointments.values() if a.controller in self._awaited
+        }
+        addresses |= {name: controller.address for name, controller in self.connected.items()}
+        return Roster(postings, tuple(addresses[name] for name in sorted(addresses)), self._members.brokers())
 
     def _assign(self, campus: CampusName) -> Assign:
         jobs = tuple(

@@ -76,6 +76,7 @@ class Appointment(Struct, frozen=True):
     generation: int
     address: Address
     has_been_home: bool  # whether a controller on that campus has ever served it
+    standby: Address | None = None  # of the controller that its hosts keep idle connections to
 
 
 class Inputs(Struct, frozen=True):

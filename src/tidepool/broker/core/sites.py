@@ -83,7 +83,10 @@ class Sites:
         if not self._outbox.halt:
             if member.address is None:
                 self._members.add(replace(member, address=hello.address))
-            self._postings.arrive(Controller(name, member.campus, hello.address, link, self._clock.now))
+            now = self._clock.now
+            self._postings.arrive(
+                Controller(name, member.campus, hello.address, link, now, hello.can_stand_by)
+            )
         return link
 
     def disconnect(self, link: LinkId) -> None:
