@@ -1,6 +1,10 @@
-"""How nodes become members: the first broker by founding the pool, and every other with a join token."""
+"""How nodes become members: the first broker by founding the pool, and every other with a join token.
+
+They stay members by renewing their certificates.
+"""
 
 from collections.abc import Callable, Mapping
+from typing import TypeVar
 
 import msgspec
 from aiohttp import web
@@ -13,10 +17,20 @@ from tidepool.model.views import Member, UserRequest
 from tidepool.net.addresses import checked_address
 from tidepool.net.http import bearer_token, json_response, require_member
 from tidepool.net.identity import Identity, Role
-from tidepool.node.authority import checked_public_key, public_key_of
+from tidepool.node.authority import Authority, checked_public_key, public_key_of
 from tidepool.node.create import certify, fingerprint
-from tidepool.node.enrolment import ENROL_PATH, SERVERS_PATH, Enrolled, EnrolRequest, Servers
+from tidepool.node.enrolment import (
+    ENROL_PATH,
+    RENEW_PATH,
+    SERVERS_PATH,
+    Enrolled,
+    EnrolRequest,
+    Renewal,
+    Servers,
+)
 from tidepool.node.folder import Folder
+
+T = TypeVar("T")
 
 ADMIN = "admin"
 _MAX_REQUEST_BYTES = 4096
@@ -36,20 +50,30 @@ def enrolment_routes(
     leadership: Leadership, folder: Folder, known_brokers: Callable[[], Mapping[str, Address]]
 ) -> list[web.RouteDef]:
     keys = folder.pool_keys()
+    authority = Authority(keys.authority, keys.authority_key)
 
     async def enrol(request: web.Request) -> web.Response:
         secret = bearer_token(request)
-        asked = await _read_request(request)
+        asked = _checked(await _read(request, EnrolRequest))
 
         def admit(core: BrokerCore) -> tuple[Member, tuple[Address, ...]]:
             member = core.members.enrol(secret, asked.name, fingerprint(asked.public_key), asked.address)
             return member, core.members.brokers()
 
         member, brokers = await leadership.call(admit)
-        identity = Identity(member.role, member.name, member.campus, member.lab or "")
+        identity = _identity_of(member)
         certificate = certify(keys, identity, asked.public_key, member.address)
         shared_keys = keys if member.role is Role.BROKER else None
         return json_response(Enrolled(identity, certificate, brokers, shared_keys))
+
+    async def renew(request: web.Request) -> web.Response:
+        name, public_key = authority.holder_of((await _read(request, Renewal)).certificate)
+        member = await leadership.call(lambda core: core.members.require(name))
+        if member.key not in ("", fingerprint(public_key)):  # one that a recovery took back has none
+            raise TidepoolError(
+                Code.FORBIDDEN, f"Another machine has enrolled as {name}. Join again under a new name."
+            )
+        return json_response(Renewal(certify(keys, _identity_of(member), public_key, member.address)))
 
     async def servers(request: web.Request) -> web.Response:
         campus = require_member(request, *Role).campus
@@ -57,7 +81,20 @@ def enrolment_routes(
             return json_response(Servers(tuple(known_brokers().values()), ()))
         return json_response(await leadership.call(lambda core: _servers(core, campus)))
 
-    return [web.post(ENROL_PATH, enrol), web.get(SERVERS_PATH, servers)]
+    return [web.post(ENROL_PATH, enrol), web.post(RENEW_PATH, renew), web.get(SERVERS_PATH, servers)]
+
+
+async def renew_own(folder: Folder, is_enrolled: Callable[[], bool], present: str) -> str:
+    """A broker signs for itself, so that a pool can start after all its brokers' certificates expired."""
+    if not is_enrolled():
+        raise TidepoolError(Code.FORBIDDEN, "This broker has been revoked. Stop it.")
+    keys = folder.pool_keys()
+    _, public_key = Authority(keys.authority, keys.authority_key).holder_of(present)
+    return certify(keys, folder.identity, public_key, folder.address)
+
+
+def _identity_of(member: Member) -> Identity:
+    return Identity(member.role, member.name, member.campus, member.lab or "")
 
 
 def _servers(core: BrokerCore, campus: str) -> Servers:
@@ -66,13 +103,16 @@ def _servers(core: BrokerCore, campus: str) -> Servers:
     return Servers(core.members.brokers(), controllers)
 
 
-async def _read_request(request: web.Request) -> EnrolRequest:
-    """Checks all that signing needs, so that a name is never taken by a request that then fails."""
+async def _read(request: web.Request, kind: type[T]) -> T:
     body = await request.clone(client_max_size=_MAX_REQUEST_BYTES).read()
     try:
-        asked = msgspec.json.decode(body, type=EnrolRequest)
+        return msgspec.json.decode(body, type=kind)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise TidepoolError(Code.INVALID, f"That is not a request to enrol: {error}.") from None
+        raise TidepoolError(Code.INVALID, f"That is not a request to enrol or renew: {error}.") from None
+
+
+def _checked(asked: EnrolRequest) -> EnrolRequest:
+    """Checks all that signing needs, so that a name is never taken by a request that then fails."""
     checked_public_key(asked.public_key)
     if asked.address is not None:
         checked_address(asked.address)

@@ -15,7 +15,7 @@ from tidepool.broker import metrics, peers, sites
 from tidepool.broker.api.errors import errors_as_json
 from tidepool.broker.api.mount import api_routes
 from tidepool.broker.core import BrokerCore, Settings
-from tidepool.broker.enrolment import enrolment_routes, seed_new_pool
+from tidepool.broker.enrolment import enrolment_routes, renew_own, seed_new_pool
 from tidepool.broker.forwarding import Forwarder
 from tidepool.broker.leadership import Leadership
 from tidepool.broker.ledger.etcd import EtcdLedger
@@ -36,8 +36,9 @@ from tidepool.model.ids import Address
 from tidepool.net.addresses import split_address
 from tidepool.net.http import client_session, json_response, serve
 from tidepool.net.identity import Role
-from tidepool.net.tls import client_context, server_context
+from tidepool.net.tls import client_context
 from tidepool.node.folder import Folder
+from tidepool.node.renewal import NodeTls
 
 STATUS_PATH = "/v1/broker"
 ANNOUNCE_SECONDS = 0.1
@@ -47,8 +48,9 @@ log = logging.getLogger(__name__)
 
 
 async def run(folder: Folder) -> None:
-    async with client_session(client_context(folder.credentials), folder.source_ip) as session:
-        await Broker(folder, session).run()
+    tls = NodeTls(folder)
+    async with client_session(tls.client, folder.source_ip) as session:
+        await Broker(folder, session).run(tls)
 
 
 class Broker:
@@ -71,14 +73,14 @@ class Broker:
             session=session,
         )
 
-    async def run(self) -> None:
-        tls = server_context(self._folder.credentials, members_only=False)
-        async with serve(self._application(), self._folder.listen, tls):
+    async def run(self, tls: NodeTls) -> None:
+        async with serve(self._application(), self._folder.listen, tls.server):
             await first_of(
                 self._keep_ledger(),
                 self._keep_in_step(),
                 self._peers.run(),
                 self._vault.run(),
+                tls.keep_renewed_by(partial(renew_own, self._folder, lambda: self._peers.enrolled)),
             )
 
     def _application(self) -> web.Application:

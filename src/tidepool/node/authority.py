@@ -4,7 +4,7 @@ import datetime
 from collections.abc import Sequence
 
 from cryptography import x509
-from cryptography.exceptions import UnsupportedAlgorithm
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
@@ -13,9 +13,10 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.net.addresses import as_ip
 from tidepool.net.identity import Identity, tls_name
 
-# No clock, however wrong, can put a node out of the pool. Membership ends by revocation.
+# A slow clock must not find a new certificate too young.
 _VALID_FROM = datetime.datetime(1970, 1, 1, tzinfo=datetime.UTC)
-_VALID_UNTIL = datetime.datetime(9999, 12, 31, 23, 59, 59, tzinfo=datetime.UTC)
+_NEVER = datetime.datetime(9999, 12, 31, 23, 59, 59, tzinfo=datetime.UTC)
+_PUBLIC_KEY_FORM = (serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo)
 
 
 def new_key() -> str:
@@ -27,8 +28,7 @@ def new_key() -> str:
 
 def public_key_of(key_pem: str) -> bytes:
     """In DER. It is all that a joining node sends of its key."""
-    public = _private_key(key_pem).public_key()
-    return public.public_bytes(serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo)
+    return _private_key(key_pem).public_key().public_bytes(*_PUBLIC_KEY_FORM)
 
 
 def new_authority(title: str, key_pem: str | None = None) -> tuple[str, str]:
@@ -36,16 +36,24 @@ def new_authority(title: str, key_pem: str | None = None) -> tuple[str, str]:
     key_pem = key_pem or new_key()
     key = _private_key(key_pem)
     name = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, title)])
-    certificate = _builder(name, key.public_key(), name, key, is_authority=True).sign(key, hashes.SHA256())
+    builder = _builder(name, key.public_key(), name, key, is_authority=True)
+    certificate = builder.not_valid_after(_NEVER).sign(key, hashes.SHA256())
     return certificate.public_bytes(serialization.Encoding.PEM).decode(), key_pem
 
 
 class Authority:
     def __init__(self, certificate_pem: str, key_pem: str) -> None:
-        self._name = x509.load_pem_x509_certificate(certificate_pem.encode()).subject
+        self._certificate = x509.load_pem_x509_certificate(certificate_pem.encode())
+        self._name = self._certificate.subject
         self._key = _private_key(key_pem)
 
-    def issue(self, identity: Identity, public_key: bytes, hosts: Sequence[str] = ()) -> str:
+    def issue(
+        self,
+        identity: Identity,
+        public_key: bytes,
+        hosts: Sequence[str] = (),
+        until: datetime.datetime = _NEVER,
+    ) -> str:
         """`hosts` are IPs or DNS names, for programs such as curl and etcd that check where they dialled."""
         names: list[x509.GeneralName] = [
             x509.DNSName(tls_name(identity.role)),
@@ -57,11 +65,22 @@ class Authority:
             _builder(
                 _subject(identity), checked_public_key(public_key), self._name, self._key, is_authority=False
             )
+            .not_valid_after(until)
             .add_extension(x509.SubjectAlternativeName(names), critical=False)
             .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
             .sign(self._key, hashes.SHA256())
         )
         return certificate.public_bytes(serialization.Encoding.PEM).decode()
+
+    def holder_of(self, certificate_pem: str) -> tuple[str, bytes]:
+        """The name and the public key in a certificate that this authority issued, however long ago."""
+        try:
+            certificate = x509.load_pem_x509_certificate(certificate_pem.encode())
+            certificate.verify_directly_issued_by(self._certificate)
+        except (ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm, x509.InvalidVersion):
+            raise TidepoolError(Code.FORBIDDEN, "That is not a certificate of this pool.") from None
+        (name,) = certificate.subject.get_attributes_for_oid(NameOID.COMMON_NAME)
+        return str(name.value), certificate.public_key().public_bytes(*_PUBLIC_KEY_FORM)
 
 
 def _subject(identity: Identity) -> x509.Name:
@@ -100,7 +119,6 @@ def _builder(
         .public_key(public_key)
         .serial_number(x509.random_serial_number())
         .not_valid_before(_VALID_FROM)
-        .not_valid_after(_VALID_UNTIL)
         .add_extension(x509.BasicConstraints(is_authority, 0 if is_authority else None), critical=True)
         .add_extension(usage, critical=True)
         .add_extension(x509.SubjectKeyIdentifier.from_public_key(public_key), critical=False)

@@ -2,6 +2,7 @@
 
 import hashlib
 import secrets
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 import msgspec
@@ -14,7 +15,7 @@ from tidepool.model.limits import check_name
 from tidepool.net.addresses import is_wildcard, split_address
 from tidepool.net.identity import Identity, Role
 from tidepool.node.authority import Authority, new_authority, new_key, public_key_of
-from tidepool.node.enrolment import Enrolled
+from tidepool.node.enrolment import EXPIRY_LABEL, LIFETIME, Enrolled
 from tidepool.node.folder import Folder, Layout, PoolKeys
 
 _SECRET_BYTES = 32
@@ -37,10 +38,18 @@ def found_pool(path: Path, name: str, campus: str, settings: NodeFile) -> Folder
     return complete(path, settings, keys.authority, enrolled)
 
 
-def certify(keys: PoolKeys, identity: Identity, public_key: bytes, address: Address | None) -> str:
+def certify(
+    keys: PoolKeys,
+    identity: Identity,
+    public_key: bytes,
+    address: Address | None,
+    lifetime: timedelta = LIFETIME,
+) -> str:
     """Only a broker's certificate names its address, so only a broker can pass for one with curl."""
     hosts = [split_address(address)[0]] if address and identity.role is Role.BROKER else []
-    return Authority(keys.authority, keys.authority_key).issue(identity, public_key, hosts)
+    until = datetime.now(UTC).replace(microsecond=0) + lifetime
+    certificate = Authority(keys.authority, keys.authority_key).issue(identity, public_key, hosts, until)
+    return f"{EXPIRY_LABEL}{until.isoformat()}\n{certificate}"
 
 
 def fingerprint(public_key: bytes) -> str:

@@ -1,5 +1,7 @@
 """What a node and a broker say to each other outside the users' API. See `broker/enrolment.py`."""
 
+from datetime import timedelta
+
 from msgspec import Struct
 
 from tidepool.model.ids import Address
@@ -8,7 +10,11 @@ from tidepool.net.identity import Identity
 from tidepool.node.folder import PoolKeys
 
 ENROL_PATH = "/v1/enrol"
+RENEW_PATH = "/v1/renew"
 SERVERS_PATH = "/servers"  # outside /v1, since a follower cannot pass a member's certificate on
+
+LIFETIME = timedelta(days=365)  # of a member's certificate
+EXPIRY_LABEL = "Valid until "  # begins a line above the certificate, where PEM allows any text
 
 
 class EnrolRequest(Request, frozen=True):
@@ -24,6 +30,15 @@ class Enrolled(Struct, frozen=True):
     certificate: str
     brokers: tuple[Address, ...]
     pool_keys: PoolKeys | None = None  # for a broker
+
+
+class Renewal(Struct, frozen=True):
+    """A member's certificate, expired or not, and in the answer its next one.
+
+    It needs no token, since the answer is for the same key and is of no use without it.
+    """
+
+    certificate: str
 
 
 class Servers(Struct, frozen=True):

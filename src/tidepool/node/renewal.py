@@ -1,0 +1,99 @@
+"""Keeps a running node's certificate fresh. Open connections go on, and new ones use the new certificate.
+
+It reads the expiry off the line above the certificate, so a host's agent need not load `cryptography`.
+"""
+
+import asyncio
+import logging
+import random
+import re
+import time
+from collections.abc import Awaitable, Callable, Sequence
+from datetime import datetime
+from functools import partial
+from typing import NoReturn
+
+import msgspec
+
+from tidepool.durable import write_file
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import Address
+from tidepool.net.brokers import exchange
+from tidepool.net.http import client_session
+from tidepool.net.identity import Role, tls_name
+from tidepool.net.tls import client_context, server_context, visitor_context
+from tidepool.node.enrolment import EXPIRY_LABEL, LIFETIME, RENEW_PATH, Renewal
+from tidepool.node.folder import Folder
+
+RENEW_WITHIN = LIFETIME * 3 / 4  # so a node may be off, or its clock wrong, for nine months
+LOOK_SECONDS = 3600.0
+FIRST_RETRY_SECONDS = 1.0
+LAST_RETRY_SECONDS = 300.0
+_ANSWER_SECONDS = 10.0
+_MAX_ANSWER_BYTES = 16 << 10
+
+log = logging.getLogger(__name__)
+
+
+def expiry_of(certificate: str) -> float | None:
+    """In Unix time. None for a certificate from before they expired."""
+    match = re.match(rf"{EXPIRY_LABEL}(\S+)\n", certificate)
+    return datetime.fromisoformat(match[1]).timestamp() if match else None
+
+
+class NodeTls:
+    """The node's two TLS contexts."""
+
+    def __init__(self, folder: Folder) -> None:
+        self._folder = folder
+        self._files = folder.credentials
+        self.client = client_context(self._files)
+        self.server = server_context(self._files, members_only=folder.identity.role is not Role.BROKER)
+
+    async def keep_renewed(self, brokers: Callable[[], Sequence[Address]]) -> NoReturn:
+        """`brokers` are those that the node has learnt of since it joined."""
+        await self.keep_renewed_by(partial(self._ask, brokers))
+
+    async def keep_renewed_by(self, renew: Callable[[str], Awaitable[str]]) -> NoReturn:
+        """`renew` is given the present certificate, and returns the next."""
+        retry = FIRST_RETRY_SECONDS
+        while True:
+            try:
+                await self._renew_if_due(renew)
+            except (TidepoolError, OSError) as error:
+                log.warning("Cannot renew this node's certificate yet: %s", error)
+                await asyncio.sleep(random.uniform(retry / 2, retry))
+                retry = min(2 * retry, LAST_RETRY_SECONDS)
+            else:
+                retry = FIRST_RETRY_SECONDS
+                await asyncio.sleep(LOOK_SECONDS)
+
+    async def _renew_if_due(self, renew: Callable[[str], Awaitable[str]]) -> None:
+        present = await asyncio.to_thread(self._files.certificate.read_text)
+        until = expiry_of(present) or time.time()
+        if until - time.time() > RENEW_WITHIN.total_seconds():
+            return
+        renewed = await renew(present)
+        if (expiry_of(renewed) or 0) <= until:
+            raise TidepoolError(Code.INVALID, "The new one would expire sooner. Check the brokers' clocks.")
+        await asyncio.to_thread(write_file, self._files.certificate, renewed.encode(), 0o644)
+        for context in (self.client, self.server):
+            context.load_cert_chain(self._files.certificate, self._files.key)
+        log.info("Renewed this node's certificate. %s", renewed.partition("\n")[0])
+
+    async def _ask(self, learnt: Callable[[], Sequence[Address]], present: str) -> str:
+        """It dials as a visitor, because an expired certificate would end the handshake."""
+        brokers = list({*learnt(), *self._folder.brokers})
+        body = msgspec.json.encode(Renewal(present))
+        failure = TidepoolError(Code.UNAVAILABLE, "It knows of no broker.")
+        tls = visitor_context(await asyncio.to_thread(self._files.authority.read_text))
+        async with client_session(tls, self._folder.source_ip) as session:
+            for broker in random.sample(brokers, len(brokers)):
+                ask = partial(exchange, session, broker, tls_name(Role.BROKER), "POST", RENEW_PATH)
+                try:
+                    answer = await ask(body, _ANSWER_SECONDS, _MAX_ANSWER_BYTES)
+                except TidepoolError as error:
+                    failure = error
+                else:
+                    return msgspec.json.decode(answer, type=Renewal).certificate
+        raise failure
