@@ -6,9 +6,9 @@ import msgspec
 from msgspec.structs import replace
 
 from drills.chaos.network import End
-from drills.chaos.process import Reply, sleep
+from drills.chaos.process import Reply, Task, sleep
 from tidepool.host.core import events
-from tidepool.host.link import ASK_BROKERS_EVERY_SECONDS, NEEDS_PERSON_SECONDS, Reception
+from tidepool.host.link import ASK_BROKERS_EVERY_SECONDS, NEEDS_PERSON_SECONDS
 from tidepool.host.pulse import OWN_PAUSE_SECONDS, WELCOME_SECONDS
 from tidepool.model.host_messages import (
     BUSY_BEAT_SECONDS,
@@ -30,50 +30,88 @@ _decode_down = msgspec.msgpack.Decoder(ToHost).decode
 
 
 class Link:
+    """The pools here are too small to have standbys."""
+
     def __init__(self, agent: "Agent") -> None:
-        self.visit: Visit | None = None
+        self.visits: list[Visit] = []
         self.complaint = ""  # the last that needs a person
         self._agent = agent
         self._world = agent.world
         self._process = agent.process
         self._suggested: tuple[str, ...] = ()
         self._latest = ""
+        self._serving: Visit | None = None
+        self._search: Task | None = None
         self._alone_since = self._process.now
         self._ask_brokers_at = 0.0
-        self._process.spawn(self._keep_connected)
+        self.review()
 
     def send(self, message: FromHost) -> None:
-        if self.visit:
-            self._world.send(self.visit.end, message)
-            self.visit.keep_up()
+        for visit in self.visits:
+            self._world.send(visit.end, message)
+            visit.keep_up()
 
-    async def _keep_connected(self) -> None:
+    def review(self, parting: TurnAway | None = None) -> None:
+        if self._serving and not self._serving.is_silent:
+            if self._search:
+                self._search.cancelled, self._search = True, None
+        elif self._search is None:
+            self._alone_since = self._process.now
+            self._search = self._process.spawn(self._keep_searching, parting)
+
+    def settle_with(self, visit: "Visit") -> None:
+        replaced, self._serving = self._serving, visit
+        if replaced:
+            replaced.end.abort()
+        self._latest, self._suggested = visit.end.peer.process.node, ()
+        self.review()
+
+    def part_with(self, visit: "Visit", parting: TurnAway) -> None:
+        if visit in self.visits:
+            self.visits.remove(visit)
+            visit.parting.give(parting)
+            if visit is self._serving:
+                self._serving = None
+                self.review(parting)
+
+    async def _keep_searching(self, parting: TurnAway | None) -> None:
+        first = await self._heed(parting) if parting else None
+        if first:
+            self._latest = ""
+        elif self._latest:
+            await self._pause()
         while True:
-            best = await self._try_each()
-            if best is Reception.NONE or (best is Reception.TURNED_AWAY and self._alone() > SILENCE_SECONDS):
+            reached, first = await self._try_each(first), None
+            if not reached or self._alone() > SILENCE_SECONDS:
                 await self._ask_brokers()
-            await sleep(self._world.random.uniform(0.1, 1.0) * min(0.3 + self._alone() / 10, 4.0))
+            await self._pause()
 
-    async def _try_each(self) -> Reception:
+    async def _pause(self) -> None:
+        await sleep(self._world.random.uniform(0.1, 1.0) * min(0.3 + self._alone() / 10, 4.0))
+
+    async def _try_each(self, first: str | None) -> bool:
         known = self._agent.known.controllers
         waiting = [*self._suggested, *self._world.random.sample(known, len(known))]
         waiting.sort(key=lambda address: address == self._latest)
-        best = Reception.NONE
+        if first:
+            waiting.insert(0, first)
+        reached_any = False
         tried: set[str] = set()
         while waiting:
             if (address := waiting.pop(0)) in tried:
                 continue
             tried.add(address)
-            reception, parting = await self._visit(address)
-            best = max(best, reception)
-            if parting.needs_person:
-                self.complaint = parting.reason
-                await sleep(min(1.0 + self._alone(), NEEDS_PERSON_SECONDS))
-            if parting.try_instead:
-                waiting.insert(0, parting.try_instead)
-            elif reception is Reception.SERVED:
-                break
-        return best
+            if parting := await self._visit(address):
+                reached_any = True
+                if elsewhere := await self._heed(parting):
+                    waiting.insert(0, elsewhere)
+        return reached_any
+
+    async def _heed(self, parting: TurnAway) -> str | None:
+        if parting.needs_person:
+            self.complaint = parting.reason
+            await sleep(min(1.0 + self._alone(), NEEDS_PERSON_SECONDS))
+        return parting.try_instead
 
     async def _ask_brokers(self) -> None:
         if (self._suggested or self._agent.known.controllers) and self._process.now < self._ask_brokers_at:
@@ -83,18 +121,13 @@ class Link:
         if isinstance(answer, tuple):
             self._suggested = answer
 
-    async def _visit(self, address: str) -> tuple[Reception, TurnAway]:
+    async def _visit(self, address: str) -> TurnAway | None:
         controller, patience = self._world.controllers[address], min(1.0 + self._alone() / 5, 10.0)
         end = await self._world.network.dial(self._process, controller, patience, _decode_up, _decode_down)
         if end is None:
-            return Reception.NONE, TurnAway("")
-        self.visit = visit = Visit(self._agent, end)
-        parting = await visit.parting
-        self.visit = None
-        if not visit.is_served:
-            return Reception.TURNED_AWAY, parting
-        self._latest, self._suggested, self._alone_since = address, (), self._process.now
-        return Reception.SERVED, parting
+            return None
+        self.visits.append(Visit(self._agent, end))
+        return await self.visits[-1].parting
 
     def _alone(self) -> float:
         return self._process.now - self._alone_since
@@ -103,14 +136,14 @@ class Link:
 class Visit:
     def __init__(self, agent: "Agent", end: End) -> None:
         self.end = end
-        self.is_served = False
+        self.is_served = self.is_silent = False
         self.parting: Reply[TurnAway] = Reply()
         self._agent = agent
         self._process = agent.process
         self._beats = 0
         self._is_idling = False
         self._deadline: float | None = None
-        end.on_message, end.on_close = self._hear, lambda: self.parting.give(TurnAway(""))
+        end.on_message, end.on_close = self._hear, lambda: agent.link.part_with(self, TurnAway(""))
         end.send(agent.core.hello(1, agent.known.generation, agent.known.stamp, self._process.now))
         self._expect(WELCOME_SECONDS)
 
@@ -123,7 +156,7 @@ class Visit:
         if isinstance(message, TurnAway):
             if message.revoked:
                 agent.tell(events.Revoked())
-            self.parting.give(message)
+            agent.link.part_with(self, message)
             self.end.close()
         elif isinstance(message, Welcome):
             if message.generation < agent.known.generation:
@@ -134,14 +167,19 @@ class Visit:
             if not self.is_served:
                 self.is_served, self._deadline = True, None
                 self._beat(self._beats)
+                agent.link.settle_with(self)
         elif self.is_served:
             self._deadline = None
+            if self.is_silent:
+                self.is_silent = False
+                self._beat(self._beats)
+                agent.link.review()
             if not isinstance(message, Beat | Summons):
                 agent.obey(message)
         return None
 
     def _beat(self, number: int) -> None:
-        if number != self._beats or not self.end.is_open:
+        if number != self._beats or self.is_silent or not self.end.is_open:
             return
         self._beats += 1
         self._is_idling = not self._agent.core.is_busy
@@ -160,6 +198,8 @@ class Visit:
             return
         if self._process.now - deadline > OWN_PAUSE_SECONDS:
             self._expect(SILENCE_SECONDS / 2)
+        elif self.is_served:
+            self.is_silent = True
+            self._agent.link.review()
         else:
             self.end.abort()
-            self.parting.give(TurnAway(""))

@@ -92,8 +92,8 @@ class Machine:
         if self.agent is agent:
             self._befall("its host shut down")
             agent.process.run(agent.tell, events.Shutdown())
-            if agent.link.visit:
-                agent.link.visit.end.close()
+            for visit in agent.link.visits:
+                visit.end.close()
             self.kill()
 
     def _befall(self, mishap: str) -> None:

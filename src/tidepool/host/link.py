@@ -11,7 +11,6 @@ import random
 import time
 from collections.abc import Sequence
 from contextlib import suppress
-from enum import IntEnum
 from typing import Protocol
 
 import aiohttp
@@ -40,12 +39,6 @@ NEEDS_PERSON_SECONDS = 30.0
 ASK_BROKERS_EVERY_SECONDS = 5.0
 SUMMONS_SECONDS = 10.0  # for a standby to call, before the other controllers are troubled
 ABSENT = "the host serves nothing while it is not lent"
-
-
-class Reception(IntEnum):
-    NONE = 0
-    TURNED_AWAY = 1
-    SERVED = 2
 
 
 class Host(Protocol):
@@ -147,9 +140,9 @@ class Link:
         elif self._latest:
             await self._pause()
         while True:
-            best, first = await self._try_each(first), None
+            reached, first = await self._try_each(first), None
             # A controller that turns the host away is likely to know better soon, which spares the brokers.
-            if not self._awaits_summons and (best is Reception.NONE or self._alone_for() > SILENCE_SECONDS):
+            if not self._awaits_summons and (not reached or self._alone_for() > SILENCE_SECONDS):
                 await self._ask_brokers()
             await self._pause()
 
@@ -161,24 +154,25 @@ class Link:
     def _awaits_summons(self) -> bool:
         return self._standby.is_ready and self._alone_for() < SUMMONS_SECONDS
 
-    async def _try_each(self, first: Address | None) -> Reception:
+    async def _try_each(self, first: Address | None) -> bool:
+        """Returns whether any controller could be reached."""
         known = self._memory.known.controllers
         waiting = [*self._suggested, *random.sample(known, len(known))]
         waiting.sort(key=lambda address: address == self._latest)  # the one just lost is the least likely
         if first:
             waiting.insert(0, first)
-        best = Reception.NONE
+        reached_any = False
         tried: set[Address] = set()
         while waiting:
             address = waiting.pop(0)
             if address in tried or (self._awaits_summons and address != self._latest):
                 continue
             tried.add(address)
-            reception, parting = await self._visit(address)
-            best = max(best, reception)
+            reached, parting = await self._visit(address)
+            reached_any |= reached
             if elsewhere := await self._heed(parting):
                 waiting.insert(0, elsewhere)
-        return best
+        return reached_any
 
     async def _heed(self, parting: TurnAway) -> Address | None:
         if parting.needs_person:
@@ -201,15 +195,15 @@ class Link:
         else:
             self._complain("the brokers", TurnAway("none answers"))
 
-    async def _visit(self, address: Address) -> tuple[Reception, TurnAway]:
-        """Returns why it failed. A welcome cancels the search, and the conversation goes on without it."""
+    async def _visit(self, address: Address) -> tuple[bool, TurnAway]:
+        """Whether it was reached, and why it does not serve. A welcome cancels this, but not the talk."""
         try:
             line = await Line.dial(self._http, address, self._patience())
         except TidepoolError as error:
             parting = TurnAway(error.message, needs_person=error.code is Code.UNKNOWN_FORMAT)
             self._complain(address, parting)
-            return Reception.NONE, parting
-        return Reception.TURNED_AWAY, await asyncio.shield(self._greet(line))
+            return False, parting
+        return True, await asyncio.shield(self._greet(line))
 
     def _greet(self, line: Line) -> asyncio.Task[TurnAway]:
         self._idle.clear()
