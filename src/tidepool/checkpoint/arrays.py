@@ -31,6 +31,7 @@ __all__ = ["BLOCK", "BLOCK_PAGES", "PAGE", "Array", "np"]
 PAGE = 4096  # the unit of comparing, storing and sending
 BLOCK_PAGES = 16
 BLOCK = PAGE * BLOCK_PAGES  # the unit of hashing
+SPAN_ROWS = 2**14
 _ITEMS_PER_THREAD = 8  # fewer do not pay for starting it
 
 Item = TypeVar("Item")
@@ -66,6 +67,12 @@ def consecutive_runs(values: Array) -> Iterator[tuple[int, int]]:
 def _runs(length: int, breaks: Array) -> Iterator[tuple[int, int]]:
     edges = (breaks.nonzero()[0] + 1).tolist()
     return pairwise([0, *edges, length] if length else [])
+
+
+def spans(length: int, step: int = SPAN_ROWS) -> Iterator[slice]:
+    """Cuts a table's rows into parts, so that no temporary array grows with the state."""
+    for start in range(0, length, step):
+        yield slice(start, min(start + step, length))
 
 
 def batches(rows: Array, pages: Array, about_pages: int, max_rows: int) -> Iterator[Array]:

@@ -29,6 +29,8 @@ from tidepool.checkpoint.errors import BadCopy
 log = logging.getLogger(__name__)
 
 _PUNCH_HOLE_KEEP_SIZE = 3
+_START_WRITING = 2  # SYNC_FILE_RANGE_WRITE, which neither waits nor takes a failure's report from fsync
+_WRITE_BEHIND_BYTES = 32 * 2**20
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -44,11 +46,31 @@ def write_all(descriptor: int, content: memoryview, offset: int) -> None:
         content, offset = content[written:], offset + written
 
 
+def start_writing(descriptor: int) -> None:
+    """Has the disk begin on what a sync will wait for. It is only a hint."""
+    _libc.sync_file_range(descriptor, ctypes.c_int64(0), ctypes.c_int64(0), _START_WRITING)
+
+
+class WriteBehind:
+    """Keeps the disk busy while a file is being written, so that little is left for its sync."""
+
+    def __init__(self, descriptor: int) -> None:
+        self._descriptor = descriptor
+        self._waiting_bytes = 0
+
+    def wrote(self, size: int) -> None:
+        self._waiting_bytes += size
+        if self._waiting_bytes >= _WRITE_BEHIND_BYTES:
+            self._waiting_bytes = 0
+            start_writing(self._descriptor)
+
+
 class PageFile:
     """Each writer opens its own, because Linux reports a failed write-back once to each open file."""
 
     def __init__(self, path: Path) -> None:
         self._descriptor = os.open(path, os.O_RDWR)
+        self.behind = WriteBehind(self._descriptor)
 
     def read(self, slots: Array, buffer: Array | None = None) -> Array:
         pages = np.empty((len(slots), PAGE), np.uint8) if buffer is None else buffer[: len(slots)]

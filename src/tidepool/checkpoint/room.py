@@ -4,7 +4,7 @@ import errno
 import os
 import threading
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from tidepool.checkpoint.errors import NoRoom
@@ -31,8 +31,8 @@ class Reservation:
 
 
 class Room:
-    def __init__(self, root: Path, limit: int, reclaim: Callable[[], None]) -> None:
-        """`reclaim` frees whatever is kept only to save time. It is called before anything is refused."""
+    def __init__(self, root: Path, limit: int, reclaim: Callable[[], Iterator[None]]) -> None:
+        """`reclaim` frees, step by step, whatever is kept only to save time. It runs before any refusal."""
         self.limit = limit
         self._root = root
         self._reclaim = reclaim
@@ -58,17 +58,30 @@ class Room:
         """Call before writing `size` bytes. It reserves them if need be."""
         self._require(reservation, size, spend=True)
 
+    def reserve_spare(self, reservation: Reservation, size: int) -> None:
+        """For a cache: makes it `size` in all, if as much again stays free. Nothing makes way for it."""
+        held = reservation.spent
+        self._grant(reservation, 2 * size - held, spend=False)
+        with self._lock:
+            reservation.granted = max(size, held)
+
+    def settle(self, reservation: Reservation, size: int) -> None:
+        """Says what a cache really takes, now that it is written."""
+        with self._lock:
+            reservation.granted = reservation.spent = size
+
     def release(self, reservation: Reservation) -> None:
         with self._lock:
             self._reservations.discard(reservation)
             reservation.granted = reservation.spent = 0
 
     def _require(self, reservation: Reservation, size: int, spend: bool) -> None:
-        try:
-            self._grant(reservation, size, spend)
-        except NoRoom:
-            self._reclaim()
-            self._grant(reservation, size, spend)
+        with suppress(NoRoom):
+            return self._grant(reservation, size, spend)
+        for _ in self._reclaim():
+            with suppress(NoRoom):
+                return self._grant(reservation, size, spend)
+        return self._grant(reservation, size, spend)
 
     def _grant(self, reservation: Reservation, size: int, spend: bool) -> None:
         disk = os.statvfs(self._root)

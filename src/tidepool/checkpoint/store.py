@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import re
 import threading
+from collections.abc import Iterator
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
@@ -16,6 +17,7 @@ from tidepool.checkpoint.restore import restore
 from tidepool.checkpoint.room import Room, full_disk_as_no_room
 from tidepool.checkpoint.seal import Sealed, seal
 from tidepool.checkpoint.shelf import JobShelf, Standing
+from tidepool.checkpoint.standby import Standbys
 from tidepool.model.errors import TidepoolError
 from tidepool.model.formats import Format
 from tidepool.model.ids import JOB_ID_PATTERN, JobId
@@ -38,7 +40,8 @@ class CopyStore:
         for directory in (root, self._jobs_directory):  # a run that was killed may have left them unsynced
             durable.sync_directory(directory)
         self.arrivals = BrokenArrivals()
-        self._room = Room(root, limit, self.arrivals.discard_all)
+        self._room = Room(root, limit, self._give_up_caches)
+        self.standbys = Standbys(root / "standbys", self._room)
         self._lock = threading.Lock()
         self._shelves: dict[JobId, JobShelf] = {}
         self._warmed: dict[JobId, Capture] = {}
@@ -143,17 +146,33 @@ class CopyStore:
     def materialise(self, job: JobId, checkpoint: Checkpoint, directory: Path) -> bytes:
         """Writes a version into an empty or new directory, verifying it whole, and returns its `extra`.
 
+        The job's standby, if it has one, is brought up to date and used up.
         Raises `NoCopy`, `NoRoom`, or `BadCopy` once the copy has been set aside. After any failure the
         directory is the caller's to remove, as `tree.remove_tree` can.
         """
         shelf = self.existing_shelf(job)
-        with full_disk_as_no_room(), shelf.open(checkpoint) as reader, shelf.guarding(checkpoint):
-            restore(reader, directory)
-        shelf.credit(checkpoint)
+        with (
+            full_disk_as_no_room(),
+            shelf.open(checkpoint) as reader,
+            shelf.guarding(checkpoint),
+            self.standbys.taken(job, reader) as ready,
+        ):
+            restore(reader, directory, ready)
+        if not ready:
+            shelf.credit(checkpoint)
         return reader.manifest.extra
+
+    def keep_standby(self, job: JobId, checkpoint: Checkpoint) -> bool:
+        """Prepares `materialise` for that version, if there is room to spare. Says whether it has."""
+        with suppress(NoCopy, BadCopy, OSError):
+            shelf = self.existing_shelf(job)
+            with shelf.open(checkpoint) as reader, shelf.guarding(checkpoint):
+                return self.standbys.keep(job, reader)
+        return False
 
     def verify(self, job: JobId, checkpoint: Checkpoint) -> bool:
         """Reads a version whole. A good one is listed from now on, and a bad one is set aside."""
+        self.standbys.verify(job)
         shelf = self._shelves.get(job)
         return shelf is not None and shelf.verify(checkpoint)
 
@@ -169,6 +188,7 @@ class CopyStore:
             shelf.delete()
             self.cool(job)
             self.arrivals.discard(shelf)
+            self.standbys.drop(job)
             with self._lock:
                 if self._shelves.get(job) is shelf:
                     del self._shelves[job]
@@ -185,3 +205,11 @@ class CopyStore:
         if shelf := self._shelves.get(job):
             return shelf
         raise NoCopy(f"This host has no copy of job {job[:40]}.")
+
+    def _give_up_caches(self) -> Iterator[None]:
+        """The cheapest to lose goes first. It pauses after each, in case that was enough."""
+        for job in self.standbys.jobs():
+            self.standbys.drop(job)
+            yield
+        self.arrivals.discard_all()
+        yield

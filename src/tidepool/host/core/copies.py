@@ -26,7 +26,9 @@ class Copies:
         self.transfers: dict[str, Transfer] = {}
         self.verified_at = inf  # of the copy that was verified longest ago, or earlier
         self.base: Checkpoint | None = None
-        self._host = host
+        self.ready: Checkpoint | None = None  # what its standby is up to date with
+        self.tried: Checkpoint | None = None  # the last that a standby was ordered for
+        self.host = host
         self._job = job
         self._effects = effects
 
@@ -74,7 +76,7 @@ class Copies:
         stored = 0
         for index, copy in enumerate(self.kept.values()):
             stored += copy.added if index else copy.size
-        arriving = sum(order.size for order in self.transfers.values() if order.target.name == self._host)
+        arriving = sum(order.size for order in self.transfers.values() if order.target.name == self.host)
         if self.base and len(self.kept) == 1 and not self.transfers:
             return DiskUse(evictable=stored)
         return DiskUse(kept=stored, arriving=arriving)

@@ -1,0 +1,326 @@
+"""Standbys: a version's large files, written out ahead of a restore, which then only renames them.
+
+Every block was verified on its way in, and the files were synced. A standby is handed over only if each file
+is still as it was left. Any failure deletes it, and none outlives its run, so a crash needs no recovery.
+"""
+
+from __future__ import annotations
+
+import logging
+import os
+import stat
+import tempfile
+import threading
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+from itertools import count
+from pathlib import Path
+
+from tidepool.checkpoint.arrays import (
+    BLOCK,
+    BLOCK_PAGES,
+    PAGE,
+    Array,
+    block_pages,
+    consecutive_runs,
+    find,
+    np,
+    spans,
+)
+from tidepool.checkpoint.errors import BadCopy, NoRoom
+from tidepool.checkpoint.heap import WriteBehind, punch_hole, write_all
+from tidepool.checkpoint.manifest import Kind, Manifest
+from tidepool.checkpoint.room import Reservation, Room
+from tidepool.checkpoint.tree import remove_tree
+from tidepool.checkpoint.version import Reader
+from tidepool.model.ids import JobId
+from tidepool.model.job import Checkpoint
+
+log = logging.getLogger(__name__)
+
+LARGE_FILE_BYTES = 256 * 1024  # for a smaller one, making the file costs more than reading its content
+_STEP_BLOCKS = 16
+_MANIFEST = "manifest"
+
+
+class Spoilt(Exception):
+    """The standby is not what it should be, or is no longer wanted. The copy itself may be fine."""
+
+
+@dataclass
+class _File:
+    """One large file of a version."""
+
+    entry: int
+    path: int  # a hash of it
+    size: int
+    rows: range
+
+
+@dataclass
+class _Written:
+    path: Path
+    seal: tuple[int, int, int]  # which any write through the file system changes
+
+
+def _seal(status: os.stat_result) -> tuple[int, int, int]:
+    return status.st_ino, status.st_size, status.st_ctime_ns
+
+
+class Standby:
+    def __init__(self, job: JobId, folder: Path, room: Room) -> None:
+        self.lock = threading.RLock()
+        self.unwanted = False  # set without the lock, to stop whoever has it
+        self._job = job
+        self._folder = folder
+        self._room = room
+        self._reservation = Reservation(f"standby of {job}")
+        self._checkpoint: Checkpoint | None = None
+        self._written: dict[int, _Written] = {}  # by entry
+        self._numbers = count()
+
+    def update(self, reader: Reader, *, lasting: bool) -> None:
+        """After any exception it must be closed. One that is about to be used need not be `lasting`."""
+        if any(_seal(file.path.lstat()) != file.seal for file in self._written.values()):
+            raise Spoilt("one of its files has been changed")
+        manifest = reader.manifest
+        if manifest.checkpoint == self._checkpoint:
+            return
+        files = _large_files(manifest)
+        if lasting:
+            self._reserve(manifest, files)
+        old = self._manifest()
+        pairs, left_over = _pair(files, _large_files(old) if old else [])
+        for gone in left_over:
+            self._written[gone.entry].path.unlink()
+        written = {}
+        for file, former in pairs:
+            path = self._written[former.entry].path if former else self._folder / str(next(self._numbers))
+            with _opened(path, 0 if former else os.O_CREAT | os.O_EXCL) as descriptor:
+                os.ftruncate(descriptor, file.size)
+                self._patch(descriptor, reader, file, old, former)
+                if lasting:
+                    os.fsync(descriptor)  # or a failed write-back could turn a page to zeros unseen
+                written[file.entry] = _Written(path, _seal(os.fstat(descriptor)))
+        self._checkpoint, self._written = manifest.checkpoint, written
+        if lasting:
+            (self._folder / _MANIFEST).write_bytes(manifest.encoded)
+            self._room.settle(
+                self._reservation, sum(p.stat().st_blocks for p in self._folder.iterdir()) * 512
+            )
+
+    def paths(self) -> dict[int, Path]:
+        return {entry: written.path for entry, written in self._written.items()}
+
+    def verify(self) -> None:
+        """Reads its blocks back from the disk."""
+        if not (manifest := self._manifest()):
+            return
+        for file in _large_files(manifest):
+            positions = manifest.positions[file.rows.start : file.rows.stop]
+            with _opened(self._written[file.entry].path) as descriptor:
+                os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+                for step in self._steps(len(positions)):
+                    rows = np.arange(step.start, step.stop) + file.rows.start
+                    pages = _read_blocks(descriptor, positions[step])
+                    present = manifest.present(rows)
+                    if pages[~present].any():
+                        raise Spoilt("a page that should be zeros is not")
+                    with _spoilt_if_bad():
+                        manifest.check(rows, pages[present])
+
+    def close(self) -> None:
+        self.unwanted = True
+        with self.lock:
+            self._room.release(self._reservation)
+            remove_tree(self._folder)
+
+    def _manifest(self) -> Manifest | None:
+        if self._checkpoint is None:
+            return None
+        with _spoilt_if_bad():
+            return Manifest((self._folder / _MANIFEST).read_bytes(), self._job, self._checkpoint)
+
+    def _reserve(self, manifest: Manifest, files: list[_File]) -> None:
+        pages = sum(int(manifest.page_counts[file.rows.start : file.rows.stop].sum()) for file in files)
+        if 2 * pages <= int(manifest.page_counts.sum()):
+            raise Spoilt("most of the state is in small files")
+        self._room.reserve_spare(self._reservation, pages * PAGE + len(manifest.encoded))
+
+    def _patch(
+        self, descriptor: int, reader: Reader, file: _File, old: Manifest | None, former: _File | None
+    ) -> None:
+        """Writes only the pages that differ, since scattered changes touch most blocks."""
+        manifest, behind = reader.manifest, WriteBehind(descriptor)
+        changed, emptied = _differences(manifest, file, old, former)
+        for step in self._steps(len(emptied)):
+            nothing = np.zeros((len(emptied[step]), BLOCK_PAGES), bool)
+            _write_blocks(descriptor, file.size, emptied[step], nothing, np.zeros((0, PAGE), np.uint8))
+        for step in self._steps(len(changed)):
+            rows = changed[step]
+            positions, present = manifest.positions[rows], manifest.present(rows)
+            behind.wrote(_write_blocks(descriptor, file.size, positions, present, reader.read(rows)))
+
+    def _steps(self, blocks: int) -> Iterator[slice]:
+        for step in spans(blocks, _STEP_BLOCKS):
+            if self.unwanted:
+                raise Spoilt("it has been given up")
+            yield step
+
+
+class Standbys:
+    """At most one for each job. Thread-safe."""
+
+    def __init__(self, directory: Path, room: Room) -> None:
+        remove_tree(directory)
+        self._directory = directory
+        self._room = room
+        self._lock = threading.Lock()
+        self._standbys: dict[JobId, Standby] = {}
+
+    def keep(self, job: JobId, reader: Reader) -> bool:
+        """Says whether the job's standby is now that version. Raises `BadCopy` if the version is."""
+        with self._lock:
+            if job not in self._standbys:
+                self._directory.mkdir(stat.S_IRWXU, exist_ok=True)
+                self._standbys[job] = Standby(job, Path(tempfile.mkdtemp(dir=self._directory)), self._room)
+            standby = self._standbys[job]
+        with self._closed_on_failure(job, standby):
+            standby.update(reader, lasting=True)
+            return True
+        return False
+
+    @contextmanager
+    def taken(self, job: JobId, reader: Reader) -> Iterator[dict[int, Path]]:
+        """The files, by entry, that are exactly that version's and may be moved away. Perhaps none."""
+        with self._lock:
+            standby = self._standbys.get(job)
+        paths: dict[int, Path] = {}
+        with ExitStack() as cleanup:
+            if standby:
+                cleanup.callback(self._close, job, standby)
+                cleanup.enter_context(standby.lock)
+                with self._closed_on_failure(job, standby):
+                    standby.update(reader, lasting=False)
+                    paths = standby.paths()
+            yield paths
+
+    def verify(self, job: JobId) -> None:
+        if standby := self._standbys.get(job):
+            with self._closed_on_failure(job, standby):
+                standby.verify()
+
+    def drop(self, job: JobId) -> None:
+        if standby := self._standbys.get(job):
+            self._close(job, standby)
+
+    def jobs(self) -> list[JobId]:
+        return list(self._standbys)
+
+    def _close(self, job: JobId, standby: Standby) -> None:
+        with self._lock:
+            if self._standbys.get(job) is standby:
+                del self._standbys[job]
+        standby.close()
+
+    @contextmanager
+    def _closed_on_failure(self, job: JobId, standby: Standby) -> Iterator[None]:
+        """The standby's own troubles end here."""
+        with standby.lock, ExitStack() as on_failure:
+            on_failure.callback(self._close, job, standby)
+            try:
+                yield
+                on_failure.pop_all()
+            except (Spoilt, NoRoom, OSError) as error:
+                log.info("Job %s: no standby: %s", job, error)
+
+
+def _large_files(manifest: Manifest) -> list[_File]:
+    files, row = [], 0
+    paths: list[int] = []
+    for index, entry in enumerate(manifest.entries):
+        paths[entry.depth :] = [hash((paths[entry.depth - 1], entry.name)) if entry.depth else 0]
+        if entry.kind is Kind.FILE and entry.size >= LARGE_FILE_BYTES:
+            files.append(_File(index, paths[-1], entry.size, range(row, row + entry.rows)))
+        row += entry.rows
+    return files
+
+
+def _pair(files: list[_File], formers: list[_File]) -> tuple[list[tuple[_File, _File | None]], list[_File]]:
+    """Each file with the one to make it from, by path or else by size, and the formers that are left over.
+
+    A wrong guess only costs time.
+    """
+    unused = {former.entry: former for former in formers}
+    by_path = {former.path: former.entry for former in formers}
+    pairs = [(file, unused.pop(by_path.get(file.path, -1), None)) for file in files]
+    left_over = sorted(unused.values(), key=lambda former: former.size)
+    pairs.sort(key=lambda pair: -pair[0].size)
+    return [(file, former or (left_over.pop() if left_over else None)) for file, former in pairs], left_over
+
+
+def _differences(
+    new: Manifest, file: _File, old: Manifest | None, former: _File | None
+) -> tuple[Array, Array]:
+    """The rows that the former file does not have in place, and the positions that only it has."""
+    rows = np.arange(file.rows.start, file.rows.stop)
+    if not (old and former):
+        return rows, np.zeros(0, "<u4")
+    positions = new.positions[file.rows.start : file.rows.stop]
+    old_positions = old.positions[former.rows.start : former.rows.stop]
+    same = np.zeros(len(rows), bool)
+    for part in spans(len(rows)):
+        found = find(old_positions, positions[part])
+        same[part][found >= 0] = (
+            new.names[rows[part][found >= 0]] == old.names[found[found >= 0] + former.rows.start]
+        )
+    if file.size != former.size:
+        same &= positions != former.size // BLOCK  # its hash also covers what lay past the old end
+    emptied = (find(positions, old_positions) < 0) & (old_positions < -(-file.size // BLOCK))
+    return rows[~same], old_positions[emptied]
+
+
+def _read_blocks(descriptor: int, positions: Array) -> Array:
+    """Sixteen pages for each. What lies past the end of the file is zeros."""
+    blocks = np.zeros((len(positions), BLOCK_PAGES, PAGE), np.uint8)
+    for start, stop in consecutive_runs(positions):
+        os.preadv(descriptor, [blocks[start:stop].data], int(positions[start]) * BLOCK)
+    return blocks
+
+
+def _write_blocks(descriptor: int, size: int, positions: Array, present: Array, pages: Array) -> int:
+    """Makes those blocks have `pages` where `present` says, and holes elsewhere. Says how much it wrote."""
+    if present.all():
+        wanted = pages
+    else:
+        wanted = np.zeros((present.size, PAGE), np.uint8)
+        wanted[present.reshape(-1)] = pages
+    found = _read_blocks(descriptor, positions).reshape(-1, PAGE)
+    places = block_pages(positions.astype(np.int64)).reshape(-1)
+    differs = (wanted.view(np.uint64) != found.view(np.uint64)).any(axis=1) & (places * PAGE < size)
+    places, wanted, zeros = places[differs], wanted[differs], ~present.reshape(-1)[differs]
+    for start, stop in consecutive_runs(places):
+        offset = int(places[start]) * PAGE
+        write_all(descriptor, wanted[start:stop].reshape(-1).data[: size - offset], offset)
+    for start, stop in consecutive_runs(holes := places[zeros]):  # zeros were written, as punching may fail
+        punch_hole(descriptor, int(holes[start]) * PAGE, (stop - start) * PAGE)
+    return len(places) * PAGE
+
+
+@contextmanager
+def _opened(path: Path, flags: int = 0) -> Iterator[int]:
+    descriptor = os.open(path, os.O_RDWR | os.O_NOFOLLOW | flags, 0o600)
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+@contextmanager
+def _spoilt_if_bad() -> Iterator[None]:
+    """`BadCopy` would set the copy aside, which is not to blame."""
+    try:
+        yield
+    except BadCopy as error:
+        raise Spoilt(error.message) from error
