@@ -46,8 +46,8 @@ ELSEWHERE = Placement("other", "theirs", 1)
 class Script:
     """One host and one job. Each step returns the names of the work that it causes."""
 
-    def __init__(self, copies=(), disk=50 * GIB, spec=None, **record):
-        offer = Offer(1, Resources(2 * GIB, disk, 1), "x86_64")
+    def __init__(self, copies=(), disk=50 * GIB, spec=None, daily_writes=None, **record):
+        offer = Offer(1, Resources(2 * GIB, disk, 1), "x86_64", daily_writes=daily_writes)
         self.core = HostCore("me", "run", offer, 0.0, [("7", events.Copy(c, GIB, 0)) for c in copies])
         self.now = 0.0
         self.spec = spec or JobSpec(("true",))

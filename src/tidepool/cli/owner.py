@@ -6,7 +6,7 @@ import click
 
 from tidepool.cli.text import fields, printable
 from tidepool.config.node_file import HostSettings
-from tidepool.model.units import counted, format_size
+from tidepool.model.units import counted, format_rate, format_size
 from tidepool.model.views import Role
 from tidepool.node.folder import Folder, writing_in
 
@@ -34,11 +34,10 @@ def host_status(directory: Path) -> None:
             ("Pool", "in touch" if now.in_touch else "out of touch"),
             ("Jobs", f"{now.jobs} of at most {lent.slots}"),
             ("Copies", format_size(now.copy_bytes)),
+            ("Written", f"{format_size(now.written)} in the last 24 hours"),
         ]
-    sizes = f"{format_size(lent.memory)} of memory, {format_size(lent.disk)} of disk"
-    limits = f"{counted(lent.cores, 'core')}, {sizes}"
     in_use = "serves the copies that it has" if lent.serve_in_use else "leaves the pool, and serves nothing"
-    click.echo(fields([*rows, ("Limits", limits), ("When", when_lent(lent)), ("Otherwise", in_use)]))
+    click.echo(fields([*rows, ("Limits", _limits(lent)), ("When", when_lent(lent)), ("Otherwise", in_use)]))
 
 
 @click.command("leave")
@@ -58,6 +57,19 @@ def host_leave(directory: Path, yes: bool) -> None:
     for path in left:
         click.echo(printable(f"Kept {path}, which the agent did not make."))
     click.echo(f"Left. An administrator can strike it off with: tidepool revoke {folder.name}")
+
+
+def _limits(lent: HostSettings) -> str:
+    limits = [
+        counted(lent.cores, "core"),
+        f"{format_size(lent.memory)} of memory",
+        f"{format_size(lent.disk)} of disk",
+    ]
+    if lent.network_rate:
+        limits.append(f"{format_rate(lent.network_rate)} each way")
+    if lent.daily_writes:
+        limits.append(f"{format_size(lent.daily_writes)} written a day")
+    return ", ".join(limits)
 
 
 def when_lent(settings: HostSettings) -> str:

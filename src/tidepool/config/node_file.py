@@ -1,11 +1,12 @@
 """A node's node.toml: what its administrator may change. Who the node is comes from its credentials."""
 
 import platform
+from decimal import Decimal
 from typing import Annotated
 
 from msgspec import Meta, Struct, field, json, structs
 
-from tidepool.config.fields import Count, HostAndPort, Name, Size, parsed_by
+from tidepool.config.fields import Count, HostAndPort, Name, Rate, Size, parsed_by
 from tidepool.config.reader import BadValue
 from tidepool.config.timetable import checked_period
 from tidepool.model.flavours import Vms
@@ -15,7 +16,9 @@ from tidepool.model.spec import Resources
 from tidepool.model.units import exact_size
 from tidepool.net.addresses import checked_listen_address
 
-_SIZES = ("memory", "disk", "default_quota")
+_SIZES = ("memory", "disk", "default_quota", "daily_writes")
+LEAST_NETWORK_RATE = 125_000  # any slower, and transfers would time out
+LEAST_DAILY_WRITES = 1 << 20
 
 
 class BrokerSettings(Struct, frozen=True):
@@ -32,20 +35,31 @@ class HostSettings(Struct, frozen=True):
     disk: Size
     labels: tuple[Name, ...] = ()
     architecture: Name = field(default_factory=platform.machine)
-    vms: Vms = Vms.EMULATED
+    vms: Vms = Vms.KVM
     always: bool = False  # lent whether or not it is idle
     hours: tuple[Annotated[str, parsed_by(checked_period)], ...] = ()
     busy_cores: Annotated[float, Meta(gt=0, le=1 << 31)] = 0.75  # of other work, above which it is not idle
     serve_in_use: bool = True
+    network_rate: Rate | None = None  # each way
+    daily_writes: Size | None = None
 
     def __post_init__(self) -> None:
         if self.always and self.hours:
             raise BadValue(("hours",), "a host that is lent `always` has no `hours`. Give only one of them.")
+        if self.network_rate is not None and self.network_rate < LEAST_NETWORK_RATE:
+            raise BadValue(("network_rate",), "`network_rate` is at least 1Mbit. Leave it out for no limit.")
+        if self.daily_writes is not None and self.daily_writes < LEAST_DAILY_WRITES:
+            raise BadValue(("daily_writes",), "`daily_writes` is at least 1MB. Leave it out for no limit.")
 
     @property
     def offer(self) -> Offer:
         return Offer(
-            self.slots, Resources(self.memory, self.disk, self.cores), self.architecture, self.labels
+            self.slots,
+            Resources(self.memory, self.disk, self.cores),
+            self.architecture,
+            self.labels,
+            network_rate=self.network_rate,
+            daily_writes=self.daily_writes,
         )
 
 
@@ -60,7 +74,8 @@ class NodeFile(Struct, frozen=True):
         lines = ["# This node's settings. Restart it after a change."]
         for key, value in structs.asdict(self).items():
             if isinstance(value, Struct):
-                lines += ["", f"[{key}]", *(_line(*item) for item in structs.asdict(value).items())]
+                given = (item for item in structs.asdict(value).items() if item[1] is not None)
+                lines += ["", f"[{key}]", *(_line(*item) for item in given)]
             elif value:
                 lines.append(_line(key, value))
         return "\n".join(lines) + "\n"
@@ -69,4 +84,6 @@ class NodeFile(Struct, frozen=True):
 def _line(key: str, value: object) -> str:
     """TOML spells text, numbers and lists as JSON does."""
     shown = exact_size(value) if key in _SIZES and isinstance(value, int) else value
+    if key == "network_rate" and isinstance(value, int):
+        shown = f"{Decimal(value * 8) / 1_000_000:f}Mbit"
     return f"{key} = {json.format(json.encode(shown), indent=0).decode()}"

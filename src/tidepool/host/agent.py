@@ -21,6 +21,7 @@ from tidepool.host.runtime.interface import Runtime
 from tidepool.host.shelf import HostShelf
 from tidepool.host.status import Status
 from tidepool.host.tasks import in_thread
+from tidepool.host.throttle import Throttle
 from tidepool.host.vault import VaultClient
 from tidepool.host.worker import Worker
 from tidepool.host.workplace import Services, Workplace
@@ -61,7 +62,8 @@ class Agent:
         self._core = core
         self._memory = memory
         self._group = group
-        vault = VaultClient(http, self.link.brokers)
+        throttle = Throttle(core.offer.network_rate)
+        vault = VaultClient(http, self.link.brokers, throttle=throttle)
         self._inputs = Inputs(work / "inputs", http, vault, self.spawn)
         self._peers = HostPeers(http, self.shelf, self.spawn, self.tell)
         self._services = Services(work, runtime, self.shelf, self._inputs, vault, self.spawn, self.tell)
@@ -75,10 +77,13 @@ class Agent:
     def is_busy(self) -> bool:
         return self._core.is_busy
 
-    def status(self) -> Status:
-        return Status(
-            self._core.reason, self._core.instances, self.shelf.store.used(), self.link.is_connected
-        )
+    @property
+    def has_jobs(self) -> bool:
+        return self._core.instances > 0
+
+    def status(self, written: int) -> Status:
+        core = self._core
+        return Status(core.reason, core.instances, self.shelf.store.used(), self.link.is_connected, written)
 
     def routes(self) -> list[web.RouteDef]:
         return [web.get(COPY_PATH, self._peers.answer), web.get(INPUTS_PATH, self._inputs.answer)]
@@ -155,6 +160,10 @@ class Agent:
                 self._peers.cancel(effect.job, effect.id)
             case effects.DropCopy():
                 self.shelf.drop(effect.job, effect.checkpoint)
+            case effects.KeepStandby():
+                self.spawn(self.shelf.keep_standby(effect.job, effect.checkpoint))
+            case effects.DropStandby():
+                self.shelf.drop_standby(effect.job)
             case effects.VerifyCopy():
                 self.spawn(self.shelf.verify(effect.job, effect.checkpoint))
             case _:

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 from msgspec import Struct
@@ -17,6 +18,8 @@ from tidepool.model.job import Stamp
 
 log = logging.getLogger(__name__)
 
+Kept = TypeVar("Kept")
+
 WRITE_EVERY_SECONDS = 5.0  # a slightly old stamp only weakens a last defence, so writes are batched
 
 
@@ -30,7 +33,7 @@ class Known(Struct, frozen=True):
 class Memory:
     def __init__(self, path: Path) -> None:
         self.path = path
-        self.known = self._written = _read(path)
+        self.known = self._written = recall(path, Known)
         self._changed = asyncio.Event()
 
     def witness(self, stamp: Stamp) -> None:
@@ -68,11 +71,12 @@ class Memory:
                 log.warning("Cannot write %s: %s", self.path, error)
 
 
-def _read(path: Path) -> Known:
+def recall(path: Path, kind: type[Kept]) -> Kept:
+    """What an earlier run wrote, or else the defaults."""
     try:
-        return msgspec.json.decode(path.read_bytes(), type=Known)
+        return msgspec.json.decode(path.read_bytes(), type=kind)
     except FileNotFoundError:
-        return Known()
+        return kind()
     except msgspec.DecodeError as error:
         raise TidepoolError(
             Code.UNKNOWN_FORMAT, f"{path} is damaged ({error}). Delete it and start the agent again."

@@ -1,8 +1,9 @@
 """The host agent's process. Under its data folder:
 
-copies/     checkpoints, its own and other hosts'; the only thing of value
-work/       working directories and cached inputs, which no later run may use (rule 7)
-known.json  the pool's addresses, and the highest generation and stamp seen
+copies/       checkpoints, its own and other hosts'; the only thing of value
+work/         working directories and cached inputs, which no later run may use (rule 7)
+known.json    the pool's addresses, and the highest generation and stamp seen
+written.json  the bytes written in each hour of the last day
 """
 
 import asyncio
@@ -26,10 +27,11 @@ from tidepool.host.runtime.interface import Runtime
 from tidepool.host.senses import Senses
 from tidepool.host.shelf import verify_what_is_left
 from tidepool.host.tasks import in_thread
+from tidepool.host.writes import WriteMeter
 from tidepool.model.errors import TidepoolError
 from tidepool.net.http import client_session, serve
-from tidepool.net.tls import client_context, server_context
 from tidepool.node.folder import Folder
+from tidepool.node.renewal import NodeTls
 
 log = logging.getLogger(__name__)
 
@@ -43,6 +45,7 @@ async def run(folder: Folder) -> None:
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(THREADS))
     offer, work, runtime = folder.host.offer, folder.data / "work", Runtimes(folder.host.vms)
     memory = Memory(folder.data / "known.json")
+    meter = WriteMeter(folder.data, offer.daily_writes)
     store = await in_thread(CopyStore, folder.data / "copies", offer.total.disk)
     await in_thread(_empty, work)
     offer = await runtime.added_to(offer, work)
@@ -50,28 +53,32 @@ async def run(folder: Folder) -> None:
     core = HostCore(folder.name, secrets.token_hex(8), offer, time.monotonic(), copies)
     problem = await _probe(runtime, work)
 
-    http = client_session(client_context(folder.credentials), folder.source_ip)
+    tls = NodeTls(folder)
+    http = client_session(tls.client, folder.source_ip)
     async with http, asyncio.TaskGroup() as group:
         agent = Agent(core, store, runtime, memory, work, folder.brokers, http, group)
         agent.tell(events.Probed(problem))
+        agent.tell(events.Written(meter.last_day))
+        agent.spawn(meter.keep_counting(agent.tell))
         agent.spawn(_keep_probing(agent, runtime, work, problem))
         agent.spawn(footprint.keep_trimmed())
         agent.spawn(memory.keep_written())
-        await _serve(folder, agent)
+        agent.spawn(tls.keep_renewed(lambda: memory.known.brokers))
+        await _serve(folder, tls, agent, meter)
 
 
-async def _serve(folder: Folder, agent: Agent) -> None:
+async def _serve(folder: Folder, tls: NodeTls, agent: Agent, meter: WriteMeter) -> None:
     lender = Lender(folder.host, agent.tell)
 
     def answer_owner(allowed: bool) -> None:
         lender.allow(allowed)
-        agent.spawn(in_thread(status.answer, folder.path, agent.status()))
+        agent.spawn(in_thread(status.answer, folder.path, agent.status(meter.last_day)))
 
     app = web.Application()
     app.add_routes(agent.routes())
-    async with serve(app, folder.listen, server_context(folder.credentials)) as agent.port:
+    async with serve(app, folder.listen, tls.server) as agent.port:
         with owner.obeying(folder.path, answer_owner):
-            agent.spawn(lender.keep_watch(Senses(), lambda: agent.status().jobs > 0))
+            agent.spawn(lender.keep_watch(Senses(), lambda: agent.has_jobs))
             agent.spawn(agent.link.keep_connected())
             agent.spawn(agent.shelf.keep_swept())
             try:

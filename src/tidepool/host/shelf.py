@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 from tidepool.checkpoint.store import CopyStore
-from tidepool.host.core.events import Copy, CopyDamaged
+from tidepool.host.core.events import Copy, CopyDamaged, StandbyKept
 from tidepool.host.tasks import Spawn, Tell, in_thread
 from tidepool.model.ids import JobId
 from tidepool.model.job import Checkpoint
@@ -57,6 +57,15 @@ class HostShelf:
     async def verify(self, job: JobId, checkpoint: Checkpoint) -> None:
         if not await in_thread(_is_good, self.store, job, checkpoint):
             self._tell(CopyDamaged(job, checkpoint))
+
+    async def keep_standby(self, job: JobId, checkpoint: Checkpoint) -> None:
+        with self.noticing_damage(job):
+            kept = await in_thread(self.store.keep_standby, job, checkpoint)
+        self._tell(StandbyKept(job, checkpoint if kept else None))
+
+    def drop_standby(self, job: JobId) -> None:
+        """An update that is under way stops."""
+        self._spawn(_delete(job, lambda: self.store.standbys.drop(job)))
 
     def drop(self, job: JobId, checkpoint: Checkpoint) -> None:
         if self._is_held(job):

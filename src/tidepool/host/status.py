@@ -21,6 +21,7 @@ class Status(msgspec.Struct, frozen=True):
     jobs: int
     copy_bytes: int
     in_touch: bool
+    written: int = 0  # in the last day
 
 
 def answer(directory: Path, status: Status) -> None:

@@ -16,6 +16,7 @@ from tidepool.files.blobs import MAX_BLOB_BYTES, BlobFolder, DamagedBlob
 from tidepool.files.bundle import read_manifest
 from tidepool.files.pack import Packed
 from tidepool.host.pipe import Pacer
+from tidepool.host.throttle import Throttle
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address, Digest, JobId
 from tidepool.model.job import Head, Output, ResultsReceipt, SegmentReceipt, Stream
@@ -43,7 +44,9 @@ class VaultClient:
         session: aiohttp.ClientSession,
         brokers: Callable[[], Sequence[Address]],
         patience: float = PATIENCE_SECONDS,
+        throttle: Throttle | None = None,
     ) -> None:
+        self._throttle = throttle or Throttle()
         self._session = session
         self._brokers = brokers
         self._patience = patience
@@ -132,9 +135,12 @@ class VaultClient:
     async def _request(self, method: str, path: str, body: bytes | None = None) -> bytes:
         give_up, pause = time.monotonic() + self._patience, FIRST_PAUSE_SECONDS
         while True:
+            await self._throttle.up.admit(len(body or b""))
             address = self._choose()
             try:
-                return await self._attempt(address, method, path, body)
+                answer = await self._attempt(address, method, path, body)
+                await self._throttle.down.admit(len(answer))
+                return answer
             except TidepoolError as error:
                 if error.code is not Code.UNAVAILABLE or time.monotonic() >= give_up:
                     raise

@@ -131,7 +131,7 @@ def _certificate(folder: Folder, now: datetime) -> Finding:
         return Finding("Certificate", False, f"Its files are missing, damaged or not each other's. {fix}")
     until = min(own.not_valid_after_utc, authority.not_valid_after_utc)
     if until - now < EXPIRY_WARNING:
-        advice = "Check the clock. If it is right, revoke the node and join under a new name."
+        advice = "Check the clock. If it is right, start the node: it renews by itself, or logs why not."
         return Finding("Certificate", False, f"It is valid only until {until:%Y-%m-%d}. {advice}")
     if files.key.stat().st_mode & 0o077:
         return Finding("Certificate", False, f"Its key is open to other users. Run: chmod 600 {files.key}")

@@ -25,9 +25,14 @@ class Capacity:
         return self._offer.total.disk - self._kept_bytes - self._arriving_bytes - self.instance_bytes
 
     @property
+    def idle_bytes(self) -> int:
+        """What neither a copy, a base nor an instance's snapshot may want."""
+        return self.spare_bytes - self.instance_bytes - self._evictable_bytes
+
+    @property
     def must_evict(self) -> bool:
         """Bases also give way to each instance's snapshot, which may be as large as its directory."""
-        return self._evictable_bytes > 0 and self._evictable_bytes > self.spare_bytes - self.instance_bytes
+        return self._evictable_bytes > 0 and self.idle_bytes < 0
 
     def count(self, share: Share) -> None:
         """Bring the totals up to date with one job's part of them."""

@@ -101,7 +101,18 @@ class VerifyCopy(Struct, frozen=True):
     checkpoint: Checkpoint
 
 
+class KeepStandby(Struct, frozen=True):
+    """Write that copy out ahead of a restore, or only what has changed since the last: `StandbyKept`."""
+
+    job: JobId
+    checkpoint: Checkpoint
+
+
+class DropStandby(Struct, frozen=True):
+    job: JobId
+
+
 Report: TypeAlias = Holding | Vitals | TransferFailed  # for the controller; dropped while there is none
 InstanceWork: TypeAlias = MakeCandidate | Start | SetDue | Continue | Capture | UploadEnd | Kill | Remove
 CopyWork: TypeAlias = SendCopy | ReceiveCopy | SetRate | CancelTransfer | DropCopy | VerifyCopy
-Effect: TypeAlias = Report | InstanceWork | CopyWork
+Effect: TypeAlias = Report | InstanceWork | CopyWork | KeepStandby | DropStandby

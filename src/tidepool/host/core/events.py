@@ -64,6 +64,12 @@ class TransferEnded(Struct, frozen=True):
     id: str
     fault: TransferFault | None = None
     copy: Copy | None = None  # on the target, after a success
+    needs: int = 0  # as in `TransferFailed`
+
+
+class StandbyKept(Struct, frozen=True):
+    job: JobId
+    checkpoint: Checkpoint | None  # None if there is no standby after all
 
 
 class CopyDamaged(Struct, frozen=True):
@@ -77,6 +83,10 @@ class Lending(Struct, frozen=True):
     lending: bool
     reason: str = ""  # why not, unless its owner has reclaimed it
     serving: bool = True  # whether it may still send the copies that it has
+
+
+class Written(Struct, frozen=True):
+    last_day: int  # bytes, by the agent and its jobs
 
 
 class Probed(Struct, frozen=True):
@@ -97,5 +107,5 @@ class Wake(Struct, frozen=True):
 
 Order: TypeAlias = News | Prepare | Discard | Due | Transfer | Abort | Ask
 Progress: TypeAlias = Prepared | SafePoint | Captured | CaptureFailed | Stopped | EndUploaded | ResultsRefused
-JobEvent: TypeAlias = Order | Progress | TransferEnded | CopyDamaged
-Event: TypeAlias = JobEvent | Lending | Probed | Shutdown | Revoked | Wake
+JobEvent: TypeAlias = Order | Progress | TransferEnded | CopyDamaged | StandbyKept
+Event: TypeAlias = JobEvent | Lending | Written | Probed | Shutdown | Revoked | Wake

@@ -14,6 +14,8 @@ from tidepool.host.core.effects import Effect, MakeCandidate, ReceiveCopy, SendC
 from tidepool.host.core.events import Copy, Event, JobEvent
 from tidepool.host.core.instance import Instance, can_start
 from tidepool.host.core.share import Share
+from tidepool.host.core.standbys import Standbys
+from tidepool.host.core.wear import Wear
 from tidepool.model.fleet import Offer, Room
 from tidepool.model.host_messages import (
     Abort,
@@ -61,6 +63,8 @@ class HostCore:
         self._effects: list[Effect] = []
         self._shares: dict[JobId, Share] = {}
         self._capacity = Capacity(offer)
+        self._standbys = Standbys(self._shares, self._capacity, self._effects)
+        self._wear = Wear(offer.daily_writes)
         self._sequence = self._tickets = 0
         self._not_lending = self._unfit = ""
         self._scrub_at = inf
@@ -96,7 +100,7 @@ class HostCore:
     @property
     def reason(self) -> str:
         """Why it takes no jobs, or nothing."""
-        return self._vitals.reason
+        return self._not_lending or self._wear.reason or self._unfit
 
     def has_any_of(self, job: JobId) -> bool:
         return job in self._shares
@@ -129,6 +133,9 @@ class HostCore:
                 touched = self._with_instances()
                 for instance in self._capacity.instances.values():
                     instance.abandon(Outcome(Cause.LOST, detail="the host was revoked"), now)
+            case events.Written():
+                self._wear.count(event.last_day)
+                touched = list(self._shares.values()) if self._wear.reason else []
             case events.Probed():
                 touched = []
                 self._unfit = event.problem
@@ -168,6 +175,8 @@ class HostCore:
                 share.copies.cancel(event.id)
             case Ask():
                 share.must_report = True
+            case events.StandbyKept():
+                self._standbys.kept(share, event)
             case events.CopyDamaged():
                 self._lose_copy(share, event.checkpoint, now)
             case _:
@@ -215,8 +224,10 @@ class HostCore:
             self._effects.append(MakeCandidate(order.job, instance.ticket, order))
 
     def _refuse(self, share: Share, candidate: Instance) -> Outcome | None:
-        if reason := self._not_lending or self._unfit:
-            return Outcome(Cause.NO_ROOM, detail=reason)
+        if self.reason:
+            return Outcome(Cause.NO_ROOM, detail=self.reason)
+        if share.record and share.record.saved and not self._wear.affords(share.record.saved.size):
+            return Outcome(Cause.NO_ROOM, detail="the host may not write that much more today")
         # A job that needs the whole offer is not refused for its inputs, or it could run nowhere.
         wanted = max(candidate.needs.disk, min(candidate.disk_bytes, self.offer.total.disk))
         if wanted > self._capacity.spare_bytes:
@@ -250,14 +261,15 @@ class HostCore:
             return None if order.checkpoint in share.copies.kept else TransferFault.BAD_SOURCE
         # Beside another copy it may need far less than `size`. The store knows, and refuses before the bytes.
         fits = bool(share.copies.kept) or order.size <= self._capacity.spare_bytes
-        return None if fits and not self._not_lending else TransferFault.FULL
+        may_write = self._wear.affords(order.size) and not self._wear.reason
+        return None if fits and may_write and not self._not_lending else TransferFault.FULL
 
     def _end_transfer(self, share: Share, ended: events.TransferEnded, now: float) -> None:
         order = share.copies.transfers.pop(ended.id, None)
         if ended.copy:
             self._keep(share, ended.copy, now)
         elif order and ended.fault:
-            self._effects.append(TransferFailed(ended.job, ended.id, ended.fault))
+            self._effects.append(TransferFailed(ended.job, ended.id, ended.fault, ended.needs))
             if ended.fault is TransferFault.BAD_SOURCE and order.source.name == self.name:
                 share.copies.verify(now)
 
@@ -309,8 +321,12 @@ class HostCore:
     def _settle(self, touched: list[Share], now: float) -> None:
         """Do what has become possible, and report what has changed."""
         for share in touched:
+            self._wear.wind_down(share, now)
             share.advance(now)
             self._capacity.count(share)
+        # A standby is one more write of every save, which a limited disk is better spent without.
+        may_stand_by = not self.reason and self.offer.daily_writes is None
+        touched += self._standbys.settle(touched, takes_jobs=may_stand_by)
         if self._capacity.must_evict:
             self._evict()
         room = self._capacity.room()
@@ -337,18 +353,21 @@ class HostCore:
         return (
             is_worth_telling(room, told.room)
             or told.fit == bool(self._unfit)
-            or told.reason != (self._not_lending or self._unfit)
+            or told.reason != self.reason
+            or self._wear.is_news(told.writes_left)
         )
 
     def _new_vitals(self, room: Room) -> Vitals:
         self._sequence += 1
-        reason = self._not_lending or self._unfit
-        return Vitals(self._sequence, room, not self._not_lending, not self._unfit, reason)
+        lending = not (self._not_lending or self._wear.reason)
+        return Vitals(self._sequence, room, lending, not self._unfit, self.reason, self._wear.left)
 
     def _holding(self, share: Share, now: float) -> Holding:
         self._sequence += 1
         report = share.instance.report(now) if share.instance else None
-        return Holding(share.job, self.run, self._sequence, report, tuple(share.copies.kept))
+        return Holding(
+            share.job, self.run, self._sequence, report, tuple(share.copies.kept), share.copies.ready
+        )
 
     def _share(self, job: JobId) -> Share:
         if job not in self._shares:

@@ -3,6 +3,7 @@
 from tidepool.host.core.copies import Copies, DiskUse
 from tidepool.host.core.effects import Effect
 from tidepool.host.core.instance import Instance
+from tidepool.model.host_messages import TransferFailed, TransferFault
 from tidepool.model.ids import HostName, JobId
 from tidepool.model.job import JobRecord
 
@@ -15,6 +16,7 @@ class Share:
         self.copies = Copies(host, job, effects)
         self.must_report = False
         self.disk = DiskUse()  # as it was last counted
+        self._host, self._effects = host, effects
         self._reported_instance: object = None
 
     @property
@@ -35,6 +37,12 @@ class Share:
         if self.instance:
             self.instance.remove()
             self.instance = None
+
+    def refuse_arrivals(self) -> None:
+        for order in list(self.copies.transfers.values()):
+            if order.target.name == self._host:
+                self.copies.cancel(order.id)
+                self._effects.append(TransferFailed(self.job, order.id, TransferFault.FULL))
 
     def advance(self, now: float) -> None:
         state = None

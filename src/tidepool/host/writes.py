@@ -1,0 +1,72 @@
+"""Counts what the agent and its jobs write to the disk, and remembers the last day's across restarts."""
+
+import asyncio
+import logging
+import os
+import time
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from tidepool import process_tree
+from tidepool.durable import write_file
+from tidepool.host.core import events
+from tidepool.host.core.wear import Diary
+from tidepool.host.memory import recall
+from tidepool.host.tasks import Tell, in_thread
+
+log = logging.getLogger(__name__)
+
+WRITES_FILE = "written.json"
+COUNT_SECONDS = 1.0
+UNLIMITED_COUNT_SECONDS = 10.0  # the figure is then only for the owner to read
+FORGETTABLE_FRACTION = 100  # of the limit, which a crash may lose; recording every count would wear the disk
+MOST_FORGETTABLE_BYTES = 64 << 20
+
+
+class WriteMeter:
+    def __init__(self, data: Path, limit: int | None) -> None:
+        self._path = data / WRITES_FILE
+        self._every = COUNT_SECONDS if limit else UNLIMITED_COUNT_SECONDS
+        self._forgettable = MOST_FORGETTABLE_BYTES
+        if limit:
+            self._forgettable = min(limit // FORGETTABLE_FRACTION, MOST_FORGETTABLE_BYTES)
+        self._diary = recall(self._path, Diary)
+        self._diary.add(0, time.time())
+        self._seen = _written_by_tree()
+        self._unrecorded = 0
+
+    @property
+    def last_day(self) -> int:
+        return self._diary.total
+
+    async def keep_counting(self, tell: Tell) -> None:
+        try:
+            while True:
+                await asyncio.sleep(self._every)
+                await in_thread(self._count, self._forgettable)
+                tell(events.Written(self.last_day))
+        finally:
+            await in_thread(self._count, 0)
+
+    def _count(self, forgettable: int) -> None:
+        before, self._seen = self._seen, _written_by_tree()
+        fresh = max(self._seen - before, 0)  # a process that dies with its sandbox takes its count along
+        self._diary.add(fresh, time.time())
+        self._unrecorded += fresh
+        if self._unrecorded > forgettable:
+            try:
+                write_file(self._path, msgspec.json.encode(self._diary))
+                self._unrecorded = 0
+            except OSError as error:
+                log.warning("Cannot write %s: %s", self._path, error)
+
+
+def _written_by_tree() -> int:
+    """The kernel counts each page as it is made dirty, and adds a collected child's count to its parent's."""
+    total = 0
+    for pid in process_tree.tree(os.getpid()):
+        with suppress(PermissionError):  # a sandbox's init shows its count only by ending
+            total += int(process_tree.read_fields(f"/proc/{pid}/io").get("write_bytes", 0))
+    return total
