@@ -28,8 +28,8 @@ from tidepool.net.channel import SMALL_FRAME_BYTES, Channel, accept, connect
 from tidepool.net.http import client_session, require_member, serve
 from tidepool.net.identity import Role, tls_name
 from tidepool.net.knock import knock
-from tidepool.net.tls import client_context, server_context
 from tidepool.node.folder import Folder
+from tidepool.node.renewal import NodeTls
 from tidepool.node.servers import ask_for_servers
 from tidepool.policy.tuning import Tuning
 from tidepool.site.controller import ControllerCore, Probe, ToConnection
@@ -48,13 +48,15 @@ log = logging.getLogger(__name__)
 
 
 async def run(folder: Folder) -> None:
-    session = client_session(client_context(folder.credentials), folder.source_ip)
+    tls = NodeTls(folder)
+    session = client_session(tls.client, folder.source_ip)
     async with session, asyncio.TaskGroup() as tasks:
         controller = Controller(folder, session, tasks)
+        tasks.create_task(tls.keep_renewed(lambda: controller.known.addresses))
         app = web.Application()
         app.router.add_get("/host", controller.serve_host)
         app.router.add_get("/standby", partial(controller.serve_host, idle=True))
-        async with serve(app, folder.listen, server_context(folder.credentials)):
+        async with serve(app, folder.listen, tls.server):
             await controller.act()
 
 
@@ -64,7 +66,7 @@ class Controller:
         self._session = session
         self._tasks = tasks
         self._core = ControllerCore(folder.address, Tuning(), random.Random(), time.monotonic())
-        self._known = KnownBrokers(folder)
+        self.known = KnownBrokers(folder)
         self._dialling: set[Address] = set()
         self._leader: Channel[ToSite, FromSite] | None = None
         self._leaderless = asyncio.Event()
@@ -77,7 +79,7 @@ class Controller:
         """Carry out the core's effects, in one batch for all the events of a turn of the loop."""
         self._dial_new_brokers()
         self._tasks.create_task(self._beat())
-        self._tasks.create_task(self._known.keep_saved())
+        self._tasks.create_task(self.known.keep_saved())
         self._tasks.create_task(self._ask_for_brokers())
         loop = asyncio.get_running_loop()
         while self._bug is None:
@@ -189,20 +191,20 @@ class Controller:
             await self._leaderless.wait()
             await asyncio.sleep(ASK_SECONDS)
             if self._leader is None and (
-                servers := await ask_for_servers(self._session, self._known.addresses)
+                servers := await ask_for_servers(self._session, self.known.addresses)
             ):
-                self._known.learn(servers.brokers)
+                self.known.learn(servers.brokers)
                 self._dial_new_brokers()
 
     def _dial_new_brokers(self) -> None:
-        for address in self._known.addresses:
+        for address in self.known.addresses:
             if address not in self._dialling:
                 self._dialling.add(address)
                 self._tasks.create_task(self._dial(address))
 
     async def _dial(self, address: Address) -> None:
         """Every broker is tried at once, so that a paused one delays nothing. Only the leader accepts."""
-        while address in self._known.addresses:
+        while address in self.known.addresses:
             await self._leaderless.wait()
             try:
                 async with connect(
@@ -237,7 +239,7 @@ class Controller:
                     if not isinstance(message, Beat):
                         self._core.from_broker(message, time.monotonic())
                     if isinstance(message, Roster):
-                        self._known.learn(message.brokers)
+                        self.known.learn(message.brokers)
                         self._dial_new_brokers()
                 self._stirred.set()
         except TimeoutError:

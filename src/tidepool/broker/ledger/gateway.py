@@ -94,12 +94,15 @@ class Gateway:
         """It may be applied more than once, and late, so `guards` must make that harmless."""
         return await self.ask("kv/txn", {"compare": guards, "success": then, "failure": otherwise}, Outcome)
 
-    async def pages(self, prefix: bytes) -> AsyncIterator[list[Pair]]:
-        """Each page is a linearizable read of its own. etcd limits only its count, so that is adjusted."""
+    async def pages(self, prefix: bytes, revision: int = 0) -> AsyncIterator[list[Pair]]:
+        """Without a revision, each page is a linearizable read of its own.
+
+        etcd limits only a page's count, so that is adjusted.
+        """
         start, end = prefix, prefix[:-1] + bytes([prefix[-1] + 1])
         limit = FEWEST_PAIRS
         while True:
-            body = {"key": start, "range_end": end, "limit": limit}
+            body = {"key": start, "range_end": end, "limit": limit, "revision": revision}
             try:
                 page = await self.ask("kv/range", body, Range, extra_seconds=1.0)
             except Unanswered:
