@@ -153,6 +153,8 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     exit_code: int | None = None
     results: Bundle | None = None
     former_holders: tuple[HostName, ...] = ()  # replaced holders and runners that may still have `saved`
+    # The runner's latest checkpoint that went only to its own lab. It is not saved, but still can be.
+    draft: Checkpoint | None = None
 
     @property
     def checkpoint(self) -> Checkpoint | None:
@@ -161,6 +163,12 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     @property
     def possible_holders(self) -> tuple[HostName, ...]:
         return (*self.holders, *self.former_holders)
+
+    @property
+    def next_number(self) -> int:
+        """Of the checkpoint that the runner is to propose next."""
+        latest = self.draft or self.checkpoint
+        return latest.number + 1 if latest else 1
 
     def has_closed(self, epoch: int) -> bool:
         """Whether that epoch can never commit again. Once true of a record, it is true of all later ones."""
@@ -182,6 +190,9 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
                 return False
             if checkpoint.number <= self.saved.checkpoint.number:
                 return True
+        draft = self.draft
+        if draft and checkpoint.epoch == draft.epoch and checkpoint.number < draft.number:
+            return True
         return self.has_closed(checkpoint.epoch)
 
 

@@ -19,6 +19,12 @@ class Save(Message, frozen=True):
     holders: tuple[HostName, ...]
 
 
+class Draft(Message, frozen=True):
+    """Let the runner go on to its next checkpoint without saving this one. Earlier drafts are outlived."""
+
+    checkpoint: Checkpoint
+
+
 class Claim(Message, frozen=True):
     """Grant a candidate the next epoch, or promote the trial that has this ticket."""
 
@@ -141,6 +147,7 @@ class Assign(Message, frozen=True):
     plans: tuple[CampusPlan, ...]  # of every campus
     hosts: tuple[HostInfo, ...]  # every enrolled host of the pool
     jobs: tuple["JobNews", ...]  # every job that this campus looks after
+    takes_drafts: bool = False
 
 
 class Plans(Message, frozen=True):
