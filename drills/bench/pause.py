@@ -1,11 +1,12 @@
 """Measures what a checkpoint costs a real sandboxed job, by the job's own clock, and the work around it.
 
-    taskset -c 0-3 python -m drills.bench.pause [--mib 3072] [--changed 40 300 2000] [--styles STYLE...]
+    taskset -c 0-3 python -m drills.bench.pause [--mib 3072] [--changed 40 300 2000] [--files 50000]
 
 The agent's own code runs the job and saves it, with this program in place of the controller. The styles are:
   steady     changes a long-lived mapping, and keeps at it until the safe point
   burst      the same, but makes all of its changes just before the safe point
   rewritten  writes a new file just before the safe point, and closes it
+  unasked    is as burst, but offers a safe point that is not due, so there is no head start
 The last checkpoint is restored and compared with the job's file. It needs disk for five times the state.
 """
 
@@ -36,7 +37,7 @@ from tidepool.model.host_messages import Prepare
 from tidepool.model.job import Checkpoint, JobRecord, JobState, Output
 from tidepool.model.spec import JobSpec
 
-STYLES = ("steady", "burst", "rewritten")
+STYLES = ("steady", "burst", "rewritten", "unasked")
 TICKET = "bench"
 STEP_SECONDS = 600
 Event = TypeVar("Event")
@@ -63,16 +64,13 @@ class Bench:
         self.worker.do(effects.Start(JOB, TICKET, 1))
         await self._next(events.SafePoint)
 
-    async def save(self, row: str) -> None:
+    async def save(self, row: str, asked: bool) -> None:
         """Begins at the safe point that opens a round of the job, and ends at the one that closes it."""
         self._row, base = row, self.saved
         self.worker.do(effects.Continue(JOB, TICKET))
-        with self.timing("Notice"):
-            self.worker.do(effects.SetDue(JOB, TICKET, base))
-            while not (self.worker.place.folder / "scratch/control/due").exists():
-                await asyncio.sleep(0.002)
-                if not self._heard[events.SafePoint].empty():
-                    break
+        if asked:
+            with self.timing("Notice"):
+                await self._ask(base)
         await self._next(events.SafePoint)
         with self.timing("Sealed"):
             self.worker.do(effects.Capture(JOB, TICKET, 1, base.number + 1 if base else 1, base, Output(), 0))
@@ -90,6 +88,12 @@ class Bench:
         latest = (f"{step} {laps[-1] * 1000:.0f}" for step, laps in sorted(self.seconds[row].items()))
         print(row, *latest, file=sys.stderr, flush=True)
 
+    async def _ask(self, base: Checkpoint | None) -> None:
+        self.worker.do(effects.SetDue(JOB, TICKET, base))
+        due = self.worker.place.folder / "scratch/control/due"
+        while not due.exists() and self._heard[events.SafePoint].empty():
+            await asyncio.sleep(0.002)
+
     async def go_on(self) -> None:
         self.worker.do(effects.Continue(JOB, TICKET))
         await self._next(events.SafePoint)
@@ -101,7 +105,9 @@ class Bench:
             good = self.store.verify(JOB, self.saved)
         with self.timing("Restore"):
             self.store.materialise(JOB, self.saved, scratch)
-        if not (good and filecmp.cmp(scratch / "state", self.worker.place.directory / "state", False)):
+        live = self.worker.place.directory
+        names = [path.relative_to(live) for path in live.rglob("*") if path.is_file()]
+        if not (good and all(filecmp.cmp(scratch / name, live / name, False) for name in names)):
             raise SystemExit("The last checkpoint is not the job's state.")
 
     @contextmanager
@@ -128,19 +134,19 @@ async def _watch_loop(lags: list[float]) -> None:
         lags.append(time.perf_counter() - began - 0.05)
 
 
-async def measure(top: Path, mib: int, rounds: list[str], with_holder: bool) -> None:
+async def measure(top: Path, mib: int, files: int, rounds: list[str], with_holder: bool) -> None:
     source = Path(__file__).with_name("pause_job.py").read_text()
-    spec = JobSpec(("python3", "-c", source, str(mib), "steady:1", *rounds), disk=(3 * mib + 64) * MIB)
+    command = ("python3", "-c", source, str(mib), str(files), *rounds)
+    spec = JobSpec(command, disk=(3 * mib + files // 64 + 64) * MIB)
     lags: list[float] = []
     async with asyncio.TaskGroup() as tasks:
         bench = Bench(top, spec, tasks, with_holder)
         watching = tasks.create_task(_watch_loop(lags))
         try:
             await bench.start()
-            await bench.save("the first")
             for plan in rounds:
                 await bench.go_on()
-                await bench.save(plan)
+                await bench.save(plan if bench.saved else "the first", asked="unasked" not in plan)
             await asyncio.to_thread(bench.check, top / "restored")
         finally:
             watching.cancel()
@@ -162,7 +168,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--mib", type=int, default=3072, help="the size of the state")
     parser.add_argument("--changed", type=int, nargs="+", default=[40, 300, 2000], help="in MiB")
-    parser.add_argument("--styles", nargs="+", choices=STYLES, default=STYLES)
+    parser.add_argument("--styles", nargs="+", choices=STYLES, default=STYLES[:3])
+    parser.add_argument("--first", choices=STYLES, default="steady", help="the style of the first save")
+    parser.add_argument("--files", type=int, default=0, help="small files beside the state")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--push", action="store_true", help="also send each checkpoint to a holder")
     parser.add_argument("--scratch", help="a directory on the disk to be measured")
@@ -172,7 +180,9 @@ def main() -> None:
     footprint.use_one_heap()  # as the agent does
     rounds = [f"{style}:{mib}" for mib in options.changed for style in options.styles] * options.repeats
     with tempfile.TemporaryDirectory(dir=options.scratch) as top:
-        asyncio.run(measure(Path(top), options.mib, rounds, options.push))
+        asyncio.run(
+            measure(Path(top), options.mib, options.files, [f"{options.first}:1", *rounds], options.push)
+        )
 
 
 if __name__ == "__main__":

@@ -1,7 +1,8 @@
-"""The job that `drills.bench.pause` runs in a sandbox: pause_job.py MIB STYLE:CHANGED_MIB...
+"""The job that `drills.bench.pause` runs in a sandbox: pause_job.py MIB FILES STYLE:CHANGED_MIB...
 
 For each round it changes that much, in pages scattered at random, offers a safe point to say so, and offers
-another when it is due. It appends the seconds that this one cost it to /tmp/pauses.
+another when it is due. It appends the seconds that this one cost it to /tmp/pauses. It also keeps FILES small
+files, and rewrites 3% of them just before each timed safe point.
 """
 
 import mmap
@@ -10,6 +11,7 @@ import random
 import shutil
 import sys
 import time
+from collections.abc import Iterable
 
 from tidepool import guest
 
@@ -54,9 +56,19 @@ class State:
             done += owed
 
 
-def timed_round(state: State, style: str, mib: int) -> float:
+def write_small_files(numbers: Iterable[int]) -> None:
+    for number in numbers:
+        os.makedirs(folder := f"small/{number % 100}", exist_ok=True)
+        with open(f"{folder}/{number}", "wb") as file:
+            file.write(os.urandom(random.randrange(100, 2 * PAGE)))
+
+
+def timed_round(state: State, files: int, style: str, mib: int) -> float:
     state.choose(mib)
-    if style == "burst":
+    if style == "unasked":
+        guest.safe_point()
+        state.change()
+    elif style == "burst":
         state.work_until_due(0)
         state.change()
     elif style == "steady":
@@ -67,16 +79,19 @@ def timed_round(state: State, style: str, mib: int) -> float:
         state.memory.close()
         state.work_until_due(0)
         os.replace(shutil.copyfile("state", "new"), "state")
+    write_small_files(random.sample(range(files), files * 3 // 100))
     began = time.perf_counter()
     guest.safe_point()
     return time.perf_counter() - began
 
 
 def main() -> None:
-    state = State(int(sys.argv[1]))
-    for plan in sys.argv[2:]:
+    guest.safe_point()  # so that none of the later ones is let pass as a first
+    state, files = State(int(sys.argv[1])), int(sys.argv[2])
+    write_small_files(range(files))
+    for plan in sys.argv[3:]:
         style, mib = plan.split(":")
-        seconds = timed_round(state, style, int(mib))
+        seconds = timed_round(state, files, style, int(mib))
         with open("/tmp/pauses", "a") as pauses:
             print(seconds, file=pauses)
         guest.safe_point()  # held until the checkpoint has been sealed and checked

@@ -1,12 +1,12 @@
-"""What shortens the pause: a head start on the job's large files."""
+"""What shortens the pause: a head start on the job's files, and sweepers."""
 
-import errno
 import mmap
 import os
 import random
 import signal
 import subprocess
 import threading
+from contextlib import suppress
 
 import pytest
 
@@ -23,7 +23,8 @@ from tests.checkpoint.copy_helpers import (
     write_at,
 )
 from tidepool import process_tree
-from tidepool.checkpoint import compare, head_start, sweeper
+from tidepool.checkpoint import compare, crew, head_start, survey, sweeper
+from tidepool.checkpoint.errors import BadCopy
 
 SEEDS = range(int(os.environ.get("TIDEPOOL_TEST_SEEDS", 25)) // 2)
 SIZE = 5 * MIB + 1234
@@ -31,8 +32,12 @@ SIZE = 5 * MIB + 1234
 
 @pytest.fixture(autouse=True)
 def small_files_count_as_large(monkeypatch, runner):
-    for name in ("LARGE_FILE_BYTES", "MIN_BYTES", "BYTES_PER_SWEEPER"):
-        monkeypatch.setattr(head_start, name, 2 * MIB)
+    for module, name in (
+        (survey, "LARGE_FILE_BYTES"),
+        (head_start, "MIN_BYTES"),
+        (crew, "BYTES_PER_SWEEPER"),
+    ):
+        monkeypatch.setattr(module, name, 2 * MIB)
     yield
     runner.cool(JOB)
 
@@ -51,14 +56,17 @@ def memory(state):
 
 @pytest.fixture
 def compared(monkeypatch):
-    """How many blocks of large files each comparison covered."""
-    counts, original = [], compare.Comparer.update_from_file
+    """How many blocks each comparison in the agent covered."""
+    counts = []
 
-    def counting(self, blocks, *arguments):
-        counts.append(len(blocks.positions))
-        original(self, blocks, *arguments)
+    def counting(original):
+        return lambda self, blocks, *more: (
+            counts.append(len(blocks.positions)),
+            original(self, blocks, *more),
+        )
 
-    monkeypatch.setattr(compare.Comparer, "update_from_file", counting)
+    for name in ("update_from_file", "update_from_pages"):
+        monkeypatch.setattr(compare.Comparer, name, counting(getattr(compare.Comparer, name)))
     return counts
 
 
@@ -92,9 +100,7 @@ def test_a_mapped_file_is_captured_within_the_pause(runner, work, memory, tmp_pa
     assert content(runner, captured, 1, tmp_path) == expected
 
 
-def test_with_a_head_start_the_pause_compares_only_the_last_partial_block(
-    runner, work, state, memory, tmp_path, compared
-):
+def test_with_a_head_start_the_pause_compares_nothing(runner, work, state, memory, tmp_path, compared):
     memory[0] ^= 1
     base, before = save(runner, work, 1), state.stat()
     memory[MIB : 2 * MIB] = noise(MIB, 1)
@@ -104,10 +110,10 @@ def test_with_a_head_start_the_pause_compares_only_the_last_partial_block(
     os.utime(state, ns=(before.st_atime_ns, before.st_mtime_ns))
     compared.clear()
     expected, captured = describe(work), runner.begin_capture(JOB, work, base)
-    assert compared == [1]
+    assert compared == []
     memory[:] = noise(SIZE, 2)
     assert content(runner, captured, 2, tmp_path) == expected
-    assert sum(compared) == 3
+    assert sum(compared) == 2
     assert sweepers() == []
 
 
@@ -177,46 +183,187 @@ def test_the_pause_does_without_a_sweeper_that_dies_or_hangs(
     base = save(runner, work, 1)
     memory[MIB] ^= 1
     runner.warm(JOB, base, work)
-    monkeypatch.setattr(sweeper, "ANSWER_SECONDS", 0.05)
+    monkeypatch.setattr(crew, "ANSWER_SECONDS", 0.05)
     os.kill(sweepers()[0], fate)
     memory[::MIB] = b"latest"
     assert content(runner, runner.begin_capture(JOB, work, base), 2, tmp_path) == describe(work)
     assert sweepers() == []
 
 
-def test_staged_blocks_that_the_disk_has_lost_are_never_saved(runner, work, memory, monkeypatch):
-    """After a failed write-back, an evicted page reads as zeros, and only a sync tells of it."""
-    base, fsync = save(runner, work, 1), os.fsync
+@pytest.mark.parametrize("left", [bytes(PAGE), b"?"], ids=["zeros", "one wrong byte"])
+def test_staged_blocks_that_the_disk_has_lost_are_never_saved(runner, work, memory, left):
+    """After a failed write-back, an evicted page reads as zeros."""
+    base = save(runner, work, 1)
     runner.warm(JOB, base, work)
-    memory[0] ^= 1
+    memory[0] = 0
     captured = runner.begin_capture(JOB, work, base)
-    _, staging, _ = captured._scan._early._shares[0]
-    os.pwrite(staging, bytes(PAGE), 0)
-    lost = os.dup(staging)
-
-    def failing(descriptor):
-        if os.path.sameopenfile(descriptor, lost):
-            raise OSError(errno.EIO, "Input/output error")
-        fsync(descriptor)
-
-    monkeypatch.setattr(os, "fsync", failing)
-    with open(lost, "rb"), pytest.raises(OSError, match="Input/output"):
+    os.pwrite(captured._scan._early.crew._members[0].staging, left, 0)
+    with pytest.raises(OSError, match="Input/output"):
         runner.seal(captured, 1, 2)
+    assert runner.versions(JOB) == (base,)
 
 
-def test_a_file_cut_short_under_the_sweepers_kills_only_them(
+def test_a_moved_block_that_rots_in_the_base_after_the_pause_is_never_saved(runner, work, memory, tmp_path):
+    base = save(runner, work, 1)
+    runner.warm(JOB, base, work)
+    memory[MIB : 2 * MIB] = memory[:MIB]
+    captured = runner.begin_capture(JOB, work, base)
+    flip(tmp_path / "runner/jobs" / JOB / "pages", 16 * PAGE)
+    with pytest.raises(BadCopy):
+        runner.seal(captured, 1, 2)
+    assert runner.versions(JOB) == ()
+
+
+def test_a_file_cut_short_under_the_sweepers_spoils_nothing(
     runner, work, state, memory, tmp_path, monkeypatch
 ):
-    base, sweep = save(runner, work, 1), head_start.HeadStart.sweep
+    base, tag_blocks = save(runner, work, 1), crew.Crew._tag_blocks
+    cuts = [None, PAGE]  # the second sweep is sent to blocks that it has mapped, and that are gone
 
-    def sweep_then_cut(self, still):
-        sweep(self, still)
-        os.truncate(state, PAGE)
+    def cut_then_tag(self, files, still):
+        if cuts and (size := cuts.pop(0)):
+            os.truncate(state, size)
+        tag_blocks(self, files, still)
 
-    monkeypatch.setattr(head_start.HeadStart, "sweep", sweep_then_cut)
+    monkeypatch.setattr(crew.Crew, "_tag_blocks", cut_then_tag)
     runner.warm(JOB, base, work)
-    assert sweepers() == []
+    assert state.stat().st_size == PAGE
     assert content(runner, runner.begin_capture(JOB, work, base), 2, tmp_path) == describe(work)
+    assert sweepers() == []
+
+
+@pytest.mark.parametrize("warmed", [False, True])
+def test_a_first_capture_compares_nothing_in_its_pause(
+    runner, work, memory, tmp_path, compared, monkeypatch, warmed
+):
+    monkeypatch.setattr(head_start, "MIN_BYTES_IN_A_PAUSE", 2 * MIB)
+    if warmed:
+        runner.warm(JOB, None, work)
+    memory[MIB] ^= 1
+    compared.clear()
+    expected, captured = describe(work), runner.begin_capture(JOB, work, None)
+    assert compared == []
+    memory[:] = noise(SIZE, 1)
+    assert content(runner, captured, 1, tmp_path) == expected
+    assert sum(compared) == (2 if warmed else SIZE // (16 * PAGE) + 1)
+
+
+@pytest.mark.parametrize("name", ["state", "state.2"])
+def test_of_a_file_written_anew_only_the_changed_blocks_are_compared(
+    runner, work, state, tmp_path, compared, name
+):
+    base = save(runner, work, 1)
+    runner.warm(JOB, base, work)
+    (work / "new").write_bytes(b"changed" + noise(SIZE)[7:])
+    state.unlink()
+    (work / "new").rename(work / name)
+    compared.clear()
+    assert content(runner, runner.begin_capture(JOB, work, base), 2, tmp_path) == describe(work)
+    assert compared == [1]
+
+
+def test_of_many_small_files_only_the_changed_are_compared_whatever_their_times(
+    runner, work, tmp_path, compared
+):
+    for number in range(200):
+        (work / str(number)).write_bytes(noise(100 + number, number))
+    base = save(runner, work, 1)
+    with (work / "7").open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapped:
+        mapped[0] ^= 1
+        runner.warm(JOB, base, work)
+        mapped[1] ^= 1  # the page is dirty already, so no time moves
+        compared.clear()
+        expected, captured = describe(work), runner.begin_capture(JOB, work, base)
+        mapped[2] ^= 1
+    assert content(runner, captured, 2, tmp_path) == expected
+    assert compared == [1]
+
+
+class Vandal:
+    """Changes a tree in every way that a job can."""
+
+    SIZES = (0, 1, PAGE - 1, PAGE, 16 * PAGE, 16 * PAGE + 1, 50 * PAGE, 2 * MIB, 2 * MIB + 5)
+    NAMES = ("a", "a.b", "a b", "b", "\x01", "é", "\udcff", "\uffff", "z")
+
+    def __init__(self, top, seed):
+        self.top, self.rng = top, random.Random(seed)
+
+    def act(self, times):
+        changes = [self.write] * 4 + [self.edit] * 4 + [self.rearrange] * 5
+        for change in self.rng.choices(changes, k=times):
+            found = [self.top, *sorted(self.top.rglob("*"))]
+            real = [path for path in found if not path.is_symlink()]
+            fresh = self.rng.choice([path for path in real if path.is_dir()]) / self.rng.choice(self.NAMES)
+            files = [path for path in real if path.is_file()]
+            with suppress(OSError):
+                (change if files else self.write)(
+                    fresh, files and self.rng.choice(files), self.rng.choice(found)
+                )
+
+    def write(self, fresh, file, anything):
+        size = self.rng.choice(self.SIZES)
+        old = file.read_bytes() if file else b""
+        contents = [self.rng.randbytes(size), bytes(size), b"x" * size, old, old + b"\0", old[16 * PAGE :]]
+        (self.top / "new").write_bytes(self.rng.choice(contents))
+        (self.top / "new").replace(fresh)
+
+    def edit(self, fresh, file, anything):
+        before = file.stat()
+        if self.rng.random() < 0.3:
+            os.truncate(file, self.rng.choice(self.SIZES))
+        else:
+            write_at(file, self.rng.randrange(before.st_size + 1), self.rng.choice([b"!", bytes(2 * PAGE)]))
+        os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+    def rearrange(self, fresh, file, anything):
+        ways = [
+            fresh.mkdir,
+            fresh.mkdir,
+            file.unlink,
+            lambda: file.chmod(0o750),
+            lambda: os.link(file, fresh),
+        ]
+        ways += [
+            lambda: fresh.symlink_to("nowhere"),
+            lambda: os.mkfifo(fresh),
+            lambda: anything.rename(fresh),
+        ]
+        self.rng.choice(ways)()
+
+
+@pytest.mark.parametrize("seed", SEEDS[::2])
+def test_whatever_a_job_does_to_its_tree_is_saved_exactly(runner, holder, work, state, tmp_path, seed):
+    vandal, base = Vandal(work, seed), None
+    for number in (1, 2):
+        vandal.act(30)
+        job = threading.Thread(target=vandal.act, args=[60 * (seed % 4)])
+        job.start()
+        runner.warm(JOB, base, work)
+        job.join()
+        vandal.act(15)
+        expected, captured = describe(work), runner.begin_capture(JOB, work, base)
+        vandal.act(15)
+        checkpoint = runner.seal(captured, 1, number).checkpoint
+        push(runner, holder, checkpoint)
+        for store in (runner, holder):
+            if base:
+                store.drop(JOB, base)
+            assert describe(restored(store, checkpoint, tmp_path)) == expected
+        base = checkpoint
+
+
+@pytest.mark.parametrize("obstacle", ["deep", "grown"])
+def test_what_sweepers_cannot_do_the_agent_does(runner, work, state, tmp_path, compared, obstacle):
+    base = save(runner, work, 1)
+    runner.warm(JOB, base, work)
+    if obstacle == "deep":
+        work.joinpath(*"d" * (survey.MAX_DEPTH + 1)).mkdir(parents=True)
+    for number in range(12 * (obstacle == "grown")):
+        (work / str(number)).write_bytes(noise(MIB, number + 1))
+    compared.clear()
+    captured = runner.begin_capture(JOB, work, base)
+    assert compared and sweepers() == []
+    assert content(runner, captured, 2, tmp_path) == describe(work)
 
 
 @pytest.mark.parametrize("damage", ["flipped", "lost"])

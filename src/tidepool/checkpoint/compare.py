@@ -10,9 +10,10 @@ import errno
 import os
 import threading
 from bisect import bisect_left
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import reduce
 
 from tidepool.checkpoint.arrays import (
     BLOCK,
@@ -46,14 +47,12 @@ class Base:
         self.reader = reader
         self.checkpoint = reader.manifest.checkpoint
         self._children: dict[tuple[int, bytes], int] = {}
-        self._parents = [0] * len(reader.manifest.entries)
         parents: list[int] = []
         large = []
         for index, entry in enumerate(reader.manifest.entries):
             del parents[entry.depth :]
             if parents:
                 self._children[parents[-1], entry.name] = entry.same_as or index
-                self._parents[index] = parents[-1]
             parents.append(index)
             if entry.size > BLOCK:
                 large.append((entry.size, -entry.mtime_ns, index))
@@ -63,30 +62,24 @@ class Base:
     def child(self, parent: int, name: bytes) -> int:
         return self._children.get((parent, name), -1)
 
-    def nearest_in_size(self, size: int) -> int:
-        """A guess for a file with a new name: the newest of that size. A wrong guess only costs time."""
+    def at(self, path: Iterable[bytes]) -> int:
+        return reduce(self.child, path, 0)
+
+    def former_of(self, namesake: int, size: int) -> int:
+        """For a large file with a new name, it guesses the newest of that size. A wrong guess costs time."""
+        if namesake >= 0 or size <= BLOCK:
+            return namesake
         at = bisect_left(self._large, (size,))
         near = [*self._large[max(at - 1, 0) : at], *self._large[at : at + 1]]
         return min(near, key=lambda file: abs(file[0] - size))[2] if near else -1
 
-    def files_of_at_least(self, size: int) -> list[int]:
-        """The largest comes first."""
-        return [index for length, _, index in reversed(self._large) if length >= size]
-
-    def path(self, index: int) -> list[bytes]:
-        names = []
-        while index:
-            names.append(self.reader.manifest.entries[index].name)
-            index = self._parents[index]
-        return names[::-1]
-
-    def preload(self, but: Array) -> None:
-        """Caches the pages of all other rows, so that the pause waits neither for the disk nor for memory."""
+    def preload(self) -> None:
+        """Caches its pages, so that the pause waits neither for the disk nor for memory."""
         size = min(CHUNK_PAGES, int(self.reader.manifest.page_counts.sum()))
         if size == CHUNK_PAGES:
             self.buffers = [np.ones((size, PAGE), np.uint8) for _ in range(2 * _THREADS)]
         buffer = np.empty((size, PAGE), np.uint8)
-        for rows in self.reader.batches(np.setdiff1d(np.arange(len(self.reader.manifest)), but)):
+        for rows in self.reader.batches(np.arange(len(self.reader.manifest))):
             slots = self.reader.table.slots[rows]
             self.reader.file.read(slots[slots != 0], buffer)
 

@@ -1,151 +1,155 @@
-"""Captures a job's large files while it still runs, so that the pause only catches up.
+"""Gets a job's content into the store while it still runs, so that the pause only catches up.
 
-The early copy may be torn, which is harmless: its blocks are tagged as they lie in the heap, and in the pause
-sweepers tag every block of the files again and stage those that differ. They are compared after the pause.
+The large files are copied early. That copy may be torn, which is harmless: its blocks and the base's are
+tagged as they lie in the heap. In the pause, sweepers tag every block of the directory and stage those with
+new tags. So the pause alone decides what is saved, and `resolve` turns its tags back into blocks afterwards.
 """
 
 from __future__ import annotations
 
+import errno
 import os
-import tempfile
 from contextlib import ExitStack, suppress
-from dataclasses import dataclass
 from pathlib import Path
 
-from tidepool.checkpoint import tree
-from tidepool.checkpoint.arrays import BLOCK, BLOCK_PAGES, PAGE, Array, find, np
-from tidepool.checkpoint.compare import Base, Blocks, Comparer, are_zeros, data_positions
-from tidepool.checkpoint.manifest import MAX_BLOCKS, MAX_FILE_BYTES
-from tidepool.checkpoint.sweeper import TAG_BYTES, Sweeper, new_key, tagger
-from tidepool.checkpoint.version import Draft
+from tidepool.checkpoint import survey
+from tidepool.checkpoint.arrays import BLOCK, BLOCK_PAGES, PAGE, Array, batches, find, in_parallel, np
+from tidepool.checkpoint.compare import CHUNK_PAGES, Blocks, Comparer, are_zeros, data_positions
+from tidepool.checkpoint.crew import TAG_TYPE, Crew
+from tidepool.checkpoint.errors import BadCopy
+from tidepool.checkpoint.manifest import MAX_BLOCKS, MAX_FILE_BYTES, place_keys
+from tidepool.checkpoint.survey import Names, Survey
+from tidepool.checkpoint.sweeper import Identity, tagger
+from tidepool.model.limits import MAX_FILES
 
-LARGE_FILE_BYTES = 16 * 2**20  # a smaller one is compared in a few milliseconds
-MAX_LARGE_FILES = 64  # each takes a descriptor
-MIN_BYTES = 48 * 2**20  # less does not pay for starting a process
-BYTES_PER_SWEEPER = 32 * 2**20
-MAX_SWEEPERS = 4  # they are as fast as a desktop's memory
-_STRIPE_BLOCKS = 32  # sweepers take turns at this many, so that they share any stretch of change
-_TAGGED_BLOCKS = 8  # at a time, which stay in the processor's cache
-
-
-@dataclass
-class EarlyFile:
-    descriptor: int  # held, so that no other file can get its inode number
-    status: os.stat_result
-    former: int  # its entry in the base
-    positions: Array  # of the whole blocks that were copied
-    first_row: int
+MIN_BYTES = 48 * 2**20  # less work does not pay for starting a process
+MIN_BYTES_IN_A_PAUSE = 256 * 2**20  # nor this, if the job has to wait for that too
+_TAGGED_PAGES = 128  # at a time, which stay in the processor's cache
+_THREADS = 2
 
 
-def open_large_files(directory: Path, base: Base, cleanup: ExitStack) -> list[EarlyFile]:
-    """The base's large files, as they are now, if a head start on them pays."""
-    files: list[EarlyFile] = []
-    rows = 0
-    with ExitStack() as opened:
-        for former in base.files_of_at_least(LARGE_FILE_BYTES)[:MAX_LARGE_FILES]:
-            with suppress(OSError), ExitStack() as one:
-                descriptor = tree.open_beneath(directory, base.path(former))
-                one.callback(os.close, descriptor)
-                status = os.fstat(descriptor)
-                if status.st_size > MAX_FILE_BYTES or rows == MAX_BLOCKS:
-                    continue
-                positions = data_positions(descriptor, status.st_size // BLOCK * BLOCK, MAX_BLOCKS - rows)
-                if len(positions):
-                    files.append(EarlyFile(descriptor, status, former, positions, rows))
-                    rows += len(positions)
-                    opened.push(one.pop_all())
-        if rows * BLOCK < MIN_BYTES:
-            return []
-        cleanup.push(opened.pop_all())
-    return files
+def worth_sweeping(directory: Path, in_pause: bool = False) -> Survey | None:
+    with suppress(OSError):
+        found = survey.survey(directory, MAX_FILES)
+        if found.work >= (MIN_BYTES_IN_A_PAUSE if in_pause else MIN_BYTES):
+            return found
+    return None
 
 
 class HeadStart:
-    def __init__(self, comparer: Comparer, files: list[EarlyFile], scratch: Draft, folder: Path) -> None:
-        """Takes about as long as reading the files three times. Closing `scratch` ends the sweepers."""
+    """The *known* blocks are the early copy's, whose owners number its files, and the rest of the base's."""
+
+    def __init__(self, comparer: Comparer, crew: Crew, directory: Path, to_copy: list[Names]) -> None:
+        """Takes about as long as reading the files twice."""
+        self.crew = crew
+        self.copied: dict[Identity, int] = {}  # each file's number
         self._comparer = comparer
-        self._files = files
-        self._scratch = scratch
-        count = sum(len(file.positions) for file in files)
-        scratch.reserve(count * BLOCK)  # every block may be staged
-        sweepers = min(MAX_SWEEPERS, len(os.sched_getaffinity(0)), max(count * BLOCK // BYTES_PER_SWEEPER, 1))
-        turns = np.arange(count) // _STRIPE_BLOCKS % sweepers
-        self._shares = [
-            self._start_sweeper(folder, np.flatnonzero(turns == turn)) for turn in np.unique(turns)
-        ]
-        self.blocks = Blocks.join([self._copy(file) for file in files])
-        self._staged: Array = np.zeros(count, bool)
-        key = new_key()
-        tags = self._tag_copy(key)
-        descriptors = np.repeat([file.descriptor for file in files], [len(file.positions) for file in files])
-        for sweeper, _, rows in self._shares:
-            places = descriptors[rows].tolist(), self.blocks.positions[rows].tolist()
-            sweeper.assign(key, BLOCK, *places, tags[rows].tobytes())
-        for _ in range(
-            2
-        ):  # the first is slow, as it maps the files and finds all that changed since the copy
-            self.sweep(still=False)
+        early = self._copy(directory, to_copy)
+        self._early_places = place_keys(early.owners, early.positions)
+        self._known, self._lengths = self._with_rest_of_base(early)
+        key = os.urandom(16)
+        self._tag = tagger(key)
+        self._tags = self._tag_known()
+        crew.brief(key, self._tags)
 
-    def file_for(self, status: os.stat_result) -> EarlyFile | None:
-        for file in self._files:
-            if os.path.samestat(file.status, status) and file.status.st_size <= status.st_size:
-                return file
-        return None
+    def resolve(self, blocks: Blocks, tags: Array, copied: Array) -> None:
+        """Makes inherited blocks describe the content with those tags. `copied` has their files' numbers."""
+        known = self._known
+        rows = find(self._early_places, place_keys(copied, blocks.positions))
+        by_source = (rows < 0) & (blocks.sources >= 0)
+        rows[by_source] = find(known.sources, blocks.sources[by_source], np.argsort(known.sources))
+        same = rows >= 0
+        same[same] = self._tags[rows[same]] == tags[same]
+        blocks.table.put(same, known.table.take(rows[same]))
+        blocks.sources[same] = known.sources[rows[same]]
+        self._compare(blocks, np.flatnonzero(~same), tags[~same])
+        self._discard(np.setdiff1d(np.arange(len(self._early_places)), rows[same]))
 
-    def sweep(self, still: bool) -> None:
-        """After an `OSError` the head start is of no use."""
-        for sweeper, _, _ in self._shares:
-            sweeper.begin(still)
-        for sweeper, _, rows in self._shares:
-            self._staged[rows] = np.frombuffer(sweeper.finish(), bool)
+    def _copy(self, directory: Path, paths: list[Names]) -> Blocks:
+        parts, room, base = [], MAX_BLOCKS, self._comparer.base
+        for number, path in enumerate(paths):
+            with ExitStack() as cleanup:
+                try:
+                    descriptor = survey.open_regular((str(directory), *path))
+                except OSError:
+                    continue  # the job has renamed it, say
+                cleanup.callback(os.close, descriptor)
+                status = os.fstat(descriptor)
+                size, identity = status.st_size, (status.st_dev, status.st_ino)
+                if size > MAX_FILE_BYTES or not room or self.copied.setdefault(identity, number) != number:
+                    continue
+                former = base.former_of(base.at(map(os.fsencode, path)), size) if base else -1
+                positions = data_positions(descriptor, size // BLOCK * BLOCK, room)
+                room -= len(positions)
+                parts.append(blocks := self._comparer.inherit_file(number, former, positions))
+                self._comparer.update_from_file(blocks, descriptor, size, positions)
+        return Blocks.join(parts)
 
-    def hand_over(self, file: EarlyFile, owner: int, positions: Array) -> Array:
-        """Gives a file's blocks at those positions to an entry. Returns the positions that it lacks."""
-        rows = find(file.positions, positions)
-        self.blocks.owners[file.first_row + rows[rows >= 0]] = owner
-        lacking: Array = positions[rows < 0]
-        return lacking
+    def _with_rest_of_base(self, early: Blocks) -> tuple[Blocks, Array]:
+        """Also returns each block's length."""
+        lengths = np.full(len(early.owners), BLOCK)
+        if not self._comparer.base:
+            return early, lengths
+        manifest, table = self._comparer.base.reader.manifest, self._comparer.base.reader.table
+        rows = np.setdiff1d(np.arange(len(manifest)), early.sources)
+        rest = Blocks(np.full(len(rows), -1), manifest.positions[rows], rows, table.take(rows))
+        sizes = np.array([entry.size for entry in manifest.entries])[manifest.places[rows] >> 32]
+        rest_lengths = np.minimum(sizes - rest.positions.astype(np.int64) * BLOCK, BLOCK)
+        return Blocks.join([early, rest]), np.concatenate([lengths, rest_lengths])
 
-    def settle(self) -> Blocks:
-        """After the pause: the blocks that were handed over, as they were at the last sweep."""
-        assert self._comparer.base is not None
-        wanted = self.blocks.owners >= 0
-        for sweeper, staging, rows in self._shares:
-            sweeper.close()
-            places = np.flatnonzero((self._staged & wanted)[rows])
-            blocks = self.blocks.take(rows[places])
-            outdated, blocks.table = blocks.table, self._comparer.base.reader.table.take(blocks.sources)
-            self._comparer.draft.file.discard(outdated.homes[outdated.homes != blocks.table.homes])
-            self._comparer.update_from_file(blocks, staging, len(rows) * BLOCK, places)
-            self.blocks.table.put(rows[places], blocks.table)
-            os.ftruncate(staging, 0)  # before the kernel writes it to the disk
-        for _, staging, _ in self._shares:
-            os.fsync(staging)  # fails if the kernel had tried, and lost a page that we then read back
-        self._scratch.close()
-        return self.blocks.take(np.flatnonzero(wanted))
-
-    def _start_sweeper(self, folder: Path, rows: Array) -> tuple[Sweeper, int, Array]:
-        """Each stages to a file of its own, because the kernel lets only one write to a file at a time."""
-        cleanup = self._scratch.cleanup
-        staging = cleanup.enter_context(tempfile.TemporaryFile(dir=folder)).fileno()  # noqa: SIM115
-        sweeper = Sweeper([file.descriptor for file in self._files], staging)
-        cleanup.callback(sweeper.close)
-        return sweeper, staging, rows
-
-    def _copy(self, file: EarlyFile) -> Blocks:
-        blocks = self._comparer.inherit_file(-1, file.former, file.positions)
-        self._comparer.update_from_file(blocks, file.descriptor, file.status.st_size, file.positions)
-        return blocks
-
-    def _tag_copy(self, key: bytes) -> Array:
-        tag, slots = tagger(key), self.blocks.table.slots
-        tags = np.zeros((len(slots), TAG_BYTES), np.uint8)
-        buffer = np.empty((_TAGGED_BLOCKS * BLOCK_PAGES, PAGE), np.uint8)
-        for start in range(0, len(slots), _TAGGED_BLOCKS):
-            rows = slice(start, start + _TAGGED_BLOCKS)
-            pages = self._comparer.draft.file.read(slots[rows].reshape(-1), buffer)
-            found = b"".join([tag(block.data) for block in pages.reshape(-1, BLOCK)])
-            tags[rows] = np.frombuffer(found, np.uint8).reshape(-1, TAG_BYTES)
-            lost = are_zeros(pages, among=slots[rows].reshape(-1) != 0)
-            tags[rows][lost.reshape(-1, BLOCK_PAGES).any(axis=1)] = 0  # so that they count as changed
+    def _tag_known(self) -> Array:
+        tags = np.zeros(len(self._lengths), TAG_TYPE)
+        buffer = np.empty((_TAGGED_PAGES + BLOCK_PAGES, PAGE), np.uint8)
+        page_counts = -(-self._lengths // PAGE)
+        for rows in batches(np.arange(len(tags)), page_counts, _TAGGED_PAGES, _TAGGED_PAGES):
+            slots = self._known.table.slots[rows][np.arange(BLOCK_PAGES) < page_counts[rows, None]]
+            pages = self._comparer.draft.file.read(slots, buffer)
+            tags[rows] = self._tags_of(pages, self._lengths[rows])
+            lost = are_zeros(pages, among=slots != 0)
+            tags[np.repeat(rows, page_counts[rows])[lost]] = b""  # so that they count as changed
         return tags
+
+    def _tags_of(self, pages: Array, lengths: Array) -> Array:
+        content = pages.reshape(-1).data
+        found = [self._tag(content[start : start + length]) for start, length in _spans(lengths)]
+        return np.frombuffer(b"".join(found), TAG_TYPE)
+
+    def _compare(self, blocks: Blocks, changed: Array, tags: Array) -> None:
+        """Each tag is that of a staged block, or of a known one that has moved."""
+        staged_tags, descriptors, offsets, staged_lengths = self.crew.dismiss()
+        every_tag = np.concatenate([staged_tags, self._tags])
+        homes = find(every_tag, tags, np.argsort(every_tag))
+        lengths = np.concatenate([staged_lengths, self._lengths])[homes]
+        page_counts = -(-lengths // PAGE)
+
+        def compare_chunk(rows: Array) -> None:
+            pages = np.zeros((int(page_counts[rows].sum()), PAGE), np.uint8)
+            content = pages.reshape(-1).data
+            for home, (start, length) in zip(homes[rows].tolist(), _spans(lengths[rows]), strict=True):
+                if home < len(staged_tags):
+                    os.preadv(descriptors[home], [content[start : start + length]], offsets[home])
+                else:
+                    slots = self._known.table.slots[home - len(staged_tags), : -(-length // PAGE)]
+                    self._comparer.draft.file.read(slots, pages[start // PAGE :])
+            if (wrong := self._tags_of(pages, lengths[rows]) != tags[rows]).any():
+                if self._comparer.base and (homes[rows][wrong] >= len(staged_tags)).all():
+                    raise BadCopy("The disk has changed a block since it was tagged.")
+                raise OSError(errno.EIO, "Input/output error: the disk has lost a captured block")
+            chunk = blocks.take(changed[rows])
+            self._comparer.update_from_pages(chunk, pages, page_counts[rows])
+            blocks.table.put(changed[rows], chunk.table)
+
+        chunks = batches(np.arange(len(changed)), page_counts, CHUNK_PAGES - BLOCK_PAGES, CHUNK_PAGES)
+        in_parallel(compare_chunk, list(chunks), _THREADS)
+
+    def _discard(self, unused: Array) -> None:
+        """Spares the disk what was copied early in vain."""
+        homes, base = self._known.table.homes[unused], self._comparer.base
+        inherited = base.reader.table.take(self._known.sources[unused]).homes if base else 0
+        self._comparer.draft.file.discard(homes[homes != inherited])
+
+
+def _spans(lengths: Array) -> list[tuple[int, int]]:
+    """The start and length of blocks that lie one after another, each from the start of a page."""
+    padded = -(-lengths // PAGE) * PAGE
+    return list(zip((np.cumsum(padded) - padded).tolist(), lengths.tolist(), strict=True))

@@ -8,11 +8,11 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from tidepool.checkpoint.arrays import np
 from tidepool.checkpoint.capture import Scan
 from tidepool.checkpoint.compare import Base, Comparer
+from tidepool.checkpoint.crew import Crew
 from tidepool.checkpoint.errors import BadCopy, NoRoom
-from tidepool.checkpoint.head_start import HeadStart, open_large_files
+from tidepool.checkpoint.head_start import HeadStart, worth_sweeping
 from tidepool.checkpoint.room import full_disk_as_no_room
 from tidepool.checkpoint.shelf import JobShelf, Standing
 from tidepool.model.job import Checkpoint
@@ -36,21 +36,21 @@ class Capture:
             self._cleanup = cleanup.pop_all()
 
     def is_against(self, base: Checkpoint | None) -> bool:
-        """Whether it has that base, and the base is still good."""
-        return bool(
-            self._base and self._base.checkpoint == base and base in self.shelf.listed(Standing.VERIFIED)
-        )
+        """Whether it has that base and the base is still good, or else a head start on a first capture."""
+        usable = base in self.shelf.listed(Standing.VERIFIED)
+        return (usable and self._base.checkpoint == base) if self._base else bool(self._early and not usable)
 
     def prepare(self, directory: Path | None) -> None:
-        if not self._base:
-            return
         with self._step():
-            if directory and self.shelf.may_defer:
-                self._get_head_start(directory, self._base)
-            self._base.preload(but=self._early.blocks.sources if self._early else np.zeros(0, int))
+            if directory:
+                self._get_head_start(directory, in_pause=False)
+            if self._base and not self._early:
+                self._base.preload()
 
     def secure(self, directory: Path) -> None:
         with self._step():
+            if not (self._base or self._early):  # sweepers copy everything far sooner than one thread can
+                self._get_head_start(directory, in_pause=True)
             self._scan, self._early = Scan(self._comparer, self._early), None
             self._scan.run(directory)
 
@@ -74,19 +74,25 @@ class Capture:
         """Gives up the capture. Harmless during or after `seal`, and when repeated."""
         self.take()[1].close()
 
-    def _get_head_start(self, directory: Path, base: Base) -> None:
+    def _get_head_start(self, directory: Path, in_pause: bool) -> None:
         """It writes to a draft of its own, so that one that fails leaves nothing behind."""
+        if not (self.shelf.may_defer and (found := worth_sweeping(directory, in_pause))):
+            return
         with ExitStack() as cleanup:
             scratch = cleanup.enter_context(self.shelf.draft())
-            if not (files := open_large_files(directory, base, scratch.cleanup)):
-                return
-            comparer = Comparer(cleanup.enter_context(self.shelf.draft()), base)
+            comparer = Comparer(cleanup.enter_context(self.shelf.draft()), self._base)
             try:
-                self._early = HeadStart(comparer, files, scratch, self.shelf.directory)
+                if not self._base:
+                    comparer.draft.reserve(found.large_bytes + found.small_bytes)
+                crew = Crew(directory, found, scratch, self.shelf.directory)
+                early = HeadStart(comparer, crew, directory, [] if in_pause else found.large_files)
+                # The first is slow, as it maps the files and finds all that changed since the copy.
+                for _ in range(0 if in_pause else 2):
+                    crew.sweep(still=False)
             except (OSError, NoRoom) as error:
                 log.info("Job %s: no head start on its checkpoint: %s", self.shelf.job, error)
                 return
-            self._comparer = comparer
+            self._comparer, self._early = comparer, early
             self._cleanup.push(cleanup.pop_all())
 
     @contextmanager
@@ -96,7 +102,7 @@ class Capture:
             try:
                 yield
             except BadCopy as error:
-                assert self._base is not None  # nothing else is read from the store
-                self.shelf.set_aside(self._base.checkpoint, error)
+                if self._base:
+                    self.shelf.set_aside(self._base.checkpoint, error)
                 raise
             on_failure.pop_all()

@@ -1,30 +1,47 @@
-"""A short-lived process that finds the blocks of mapped files that have changed, and stages copies of them.
+"""A short-lived process that tags its share of a job's blocks, and stages those whose tags it does not know.
 
 It is a process so that it has a core to itself, and so that the SIGBUS from a file cut short or a bad sector
-kills nothing else. It ends when its socket does.
+kills nothing else. `crew` starts it and gives it orders, and it ends when its socket does.
 
 A block's *tag* is its GMAC under a key that is new for each capture. No job sees a key or a tag, so two
 different blocks share a tag with a chance below 2^-115, whatever their content.
 """
 
+import gc
 import marshal
 import mmap
 import os
 import resource
 import socket
-import subprocess
 import sys
-from collections.abc import Callable
+from array import array
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, suppress
 from functools import partial
 from io import BufferedRWPair
+from typing import Any, NamedTuple
+
+from tidepool.checkpoint.arrays import BLOCK
+from tidepool.checkpoint.survey import READ_FLAGS, Names, folders, is_large, open_regular
 
 TAG_BYTES = 16
-ANSWER_SECONDS = 60.0
-_WHILE_RUNNING, _WHILE_STILL = b"r", b"s"
+_MAX_MAPPINGS = 256  # each takes a descriptor
+
+Identity = tuple[int, int]  # a device and an inode
 
 
-def new_key() -> bytes:
-    return os.urandom(16)
+class Listed(NamedTuple):
+    """One entry of the directory. It travels as a plain tuple."""
+
+    folder: Names
+    name: str
+    st_mode: int
+    st_mtime_ns: int
+    st_size: int
+    st_nlink: int
+    st_dev: int
+    st_ino: int
+    content: bytes | None  # a link's target, or the tags of a small file's blocks
 
 
 def tagger(key: bytes) -> Callable[[bytes | memoryview], bytes]:
@@ -34,66 +51,132 @@ def tagger(key: bytes) -> Callable[[bytes | memoryview], bytes]:
     return partial(AESGCM(key).encrypt, bytes(12), b"")
 
 
-class Sweeper:
-    """The agent's end. Every method raises `OSError` if the process has died or hangs."""
+class _Sweeper:
+    """While the job is `still`, any trouble ends the process. While it runs, a sweep is only preparation."""
 
-    def __init__(self, files: list[int], staging: int) -> None:
-        self._staging = staging
-        self._socket, theirs = socket.socketpair()
-        with theirs:
-            self._process = subprocess.Popen(
-                [sys.executable, "-P", "-m", __name__],
-                stdin=theirs.fileno(),
-                stdout=subprocess.DEVNULL,
-                pass_fds=[*files, staging],
+    def __init__(self, top: str, staging: int, key: bytes, known: bytes) -> None:
+        self._top = top
+        self._staging = os.fdopen(staging, "wb", BLOCK // 2)
+        self._tag = tagger(key)
+        self._known = {known[at : at + TAG_BYTES] for at in range(0, len(known), TAG_BYTES)}
+        self._mappings: dict[Identity, memoryview] = {}
+        self._staged_tags, self._staged_lengths = bytearray(), array("I")
+        self._still, self._room = False, 0
+
+    def obey(
+        self, method: str, still: bool, room: int, arguments: tuple[Any, ...]
+    ) -> tuple[Any, bytes, bytes]:
+        """Returns the answer, and the tags and lengths of what it has added to its staging file."""
+        self._still, self._room = still, room
+        self._staged_tags, self._staged_lengths = bytearray(), array("I")
+        answer = getattr(self, method)(*arguments)
+        self._staging.flush()
+        return answer, bytes(self._staged_tags), self._staged_lengths.tobytes()
+
+    def list_share(
+        self, turn: int, turns: int, large: int, max_entries: int
+    ) -> tuple[list[Names], int, bytes]:
+        """Returns the large files, how many blocks the others have, and the `Listed` tuples, marshalled."""
+        listing, large_files, tag_bytes = [], [], 0
+        for path, folder, entries in folders(self._top, max_entries, self._still):
+            for entry in [entry for entry in entries if entry.inode() % turns == turn]:
+                try:
+                    if not entry.is_file(follow_symlinks=False):
+                        it, content = _look_at(folder, entry)
+                    else:
+                        it, content = self._read(folder, entry.name, large)
+                        if content is None:
+                            large_files.append((*path, entry.name))
+                        else:
+                            tag_bytes += len(content)
+                except OSError:
+                    if self._still:
+                        raise
+                    continue
+                facts = it.st_mode, it.st_mtime_ns, it.st_size, it.st_nlink, it.st_dev, it.st_ino
+                listing.append((path, entry.name, *facts, content))
+        return large_files, tag_bytes // TAG_BYTES, marshal.dumps(listing)
+
+    def tag_blocks(self, files: list[tuple[Names, bytes]]) -> list[bytes]:
+        """For each large file, the tags of the blocks at those positions."""
+        answers = []
+        for path, positions in files:
+            with suppress(*(() if self._still else (OSError, ValueError))):
+                answers.append(b"".join(map(self._secure, self._blocks_of(path, positions))))
+        return answers
+
+    def _read(self, folder: int, name: str, large: int) -> tuple[os.stat_result, bytes | None]:
+        file = os.open(name, READ_FLAGS, dir_fd=folder) if self._still else open_regular((name,), folder)
+        try:
+            status = os.fstat(file)
+            size = status.st_size
+            if 0 < size <= BLOCK:
+                return status, self._secure(_read_block(file, size, 0))
+            if is_large(status, large):
+                return status, None
+            return status, b"".join(
+                [self._secure(_read_block(file, size, at)) for at in range(0, size, BLOCK)]
             )
-        self._socket.settimeout(ANSWER_SECONDS)
-        self._count = 0
+        finally:
+            os.close(file)
 
-    def assign(self, key: bytes, unit: int, files: list[int], positions: list[int], tags: bytes) -> None:
-        """Gives each block's descriptor, position and tag. The Nth is staged at offset N x `unit`."""
-        self._count = len(files)
-        self._socket.sendall(marshal.dumps(marshal.dumps((self._staging, key, unit, files, positions, tags))))
+    def _blocks_of(self, path: Names, positions: bytes) -> Iterator[bytes | memoryview]:
+        with ExitStack() as cleanup:
+            file = open_regular((self._top, *path))
+            cleanup.callback(os.close, file)
+            status = os.fstat(file)
+            identity = status.st_dev, status.st_ino  # no other file can get it while this one is mapped
+            if identity not in self._mappings and len(self._mappings) < _MAX_MAPPINGS:
+                self._mappings[identity] = memoryview(mmap.mmap(file, 0, prot=mmap.PROT_READ))
+            view = self._mappings.get(identity, memoryview(b""))
+            last_mapped = min(len(view), status.st_size) - BLOCK
+            for position in memoryview(positions).cast("I"):
+                at = position * BLOCK
+                yield view[at : at + BLOCK] if at <= last_mapped else _read_block(file, status.st_size, at)
 
-    def begin(self, still: bool) -> None:
-        """Starts a sweep. `still` promises that nothing writes to the files until `finish` returns."""
-        self._socket.sendall(_WHILE_STILL if still else _WHILE_RUNNING)
+    def _secure(self, block: bytes | memoryview) -> bytes:
+        tag = self._tag(block)
+        if tag in self._known:
+            return tag
+        if len(block) > self._room:
+            if self._still:
+                raise OSError("There is no room to stage a block")
+            return tag
+        if not self._still:  # the job may write between two reads, and the tag must be that of what is staged
+            tag = self._tag(block := bytes(block))
+        try:
+            self._room -= self._staging.write(block)
+        except OSError:
+            sys.exit(1)  # part of it may have been written, which would misplace every later block
+        self._known.add(tag)
+        self._staged_tags += tag
+        self._staged_lengths.append(len(block))
+        return tag
 
-    def finish(self) -> bytes:
-        """For each block, whether any sweep so far has staged it."""
-        self._socket.settimeout(ANSWER_SECONDS)
-        with self._socket.makefile("rb") as answers:
-            staged = answers.read(self._count)
-        if len(staged) != self._count:
-            raise OSError("A sweeper has died")
-        return staged
 
-    def close(self) -> None:
-        self._socket.close()
-        self._process.kill()
-        self._process.wait()
+def _look_at(folder: int, entry: os.DirEntry[str]) -> tuple[os.stat_result, bytes | None]:
+    target = os.readlink(os.fsencode(entry.name), dir_fd=folder) if entry.is_symlink() else None
+    return entry.stat(follow_symlinks=False), target
+
+
+def _read_block(file: int, size: int, at: int) -> bytes:
+    wanted = max(min(BLOCK, size - at), 0)
+    if len(block := os.pread(file, wanted, at)) != wanted or not wanted:
+        raise OSError("A file changed while it was being read")
+    return block
 
 
 def _serve(link: BufferedRWPair) -> None:
-    staging, key, unit, files, positions, joined_tags = marshal.loads(marshal.load(link))
-    tag = tagger(key)
-    tags = [joined_tags[at : at + TAG_BYTES] for at in range(0, len(joined_tags), TAG_BYTES)]
-    views = {file: memoryview(mmap.mmap(file, 0, prot=mmap.PROT_READ)) for file in set(files)}
-    blocks = [views[file][at * unit : (at + 1) * unit] for file, at in zip(files, positions, strict=True)]
-    staged = bytearray(len(blocks))
-    while order := link.read(1):
-        for index, block in enumerate(blocks):
-            if (found := tag(block)) != tags[index]:
-                # A running job may write between two reads, and the tag must be that of what is staged.
-                content = block if order == _WHILE_STILL else bytes(block)
-                if os.pwrite(staging, content, index * unit) != unit:
-                    return
-                tags[index], staged[index] = found if content is block else tag(content), True
-        link.write(staged)
+    tagger(bytes(16))  # loads the library while the agent is still busy
+    sweeper = _Sweeper(*marshal.loads(marshal.load(link)))
+    while True:
+        answer = sweeper.obey(*marshal.loads(marshal.load(link)))
+        marshal.dump(marshal.dumps(answer), link)
         link.flush()
 
 
 if __name__ == "__main__":
+    gc.disable()
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
     try:
         _serve(socket.socket(fileno=0).makefile("rwb"))

@@ -38,20 +38,6 @@ def open_file(parent: int, name: bytes) -> int:
         return descriptor
 
 
-def open_beneath(top: Path, names: list[bytes]) -> int:
-    """Opens a regular file of a running job, so unlike the rest of this module it changes no mode."""
-    handle = os.open(top, os.O_PATH | os.O_NOFOLLOW)
-    try:
-        for name in names:
-            parent, handle = handle, os.open(name, os.O_PATH | os.O_NOFOLLOW, dir_fd=handle)
-            os.close(parent)
-        if not stat.S_ISREG(os.fstat(handle).st_mode):
-            raise OSError(f"{names[-1]!r} is no longer a file")
-        return os.open(f"/proc/self/fd/{handle}", _FILE & ~os.O_NOFOLLOW)
-    finally:
-        os.close(handle)
-
-
 class Cursor:
     """A place in a tree. It holds one descriptor at any depth, and has `bits` on the directories above it."""
 

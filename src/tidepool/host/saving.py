@@ -7,6 +7,7 @@ import msgspec
 
 from tidepool.checkpoint import store
 from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom
+from tidepool.checkpoint.head_start import worth_sweeping
 from tidepool.host.core import effects, events
 from tidepool.host.runtime.interface import OutputPositions, Sandbox
 from tidepool.host.tasks import in_thread, uninterrupted
@@ -17,6 +18,7 @@ from tidepool.model.job import Checkpoint, Output, Proposal, SegmentReceipt
 log = logging.getLogger(__name__)
 
 FREEZE_ATTEMPTS = 3
+LITTLE_WORK_SECONDS = 30.0
 
 
 async def restore(place: Workplace, origin: Checkpoint) -> None:
@@ -25,6 +27,11 @@ async def restore(place: Workplace, origin: Checkpoint) -> None:
         covered = await in_thread(shelf.store.materialise, place.job, origin, place.directory)
     if covered != _covering(place.order.record.output):
         raise TidepoolError(Code.INVALID, "The saved checkpoint does not go with the committed output.")
+
+
+async def is_worth_passing(place: Workplace, ran_seconds: float) -> bool:
+    """Whether a job's first safe point would save little work, in a pause that a head start would shorten."""
+    return ran_seconds < LITTLE_WORK_SECONDS and bool(await in_thread(worth_sweeping, place.directory))
 
 
 class Save(ExitStack):

@@ -7,12 +7,13 @@ import time
 from collections.abc import Awaitable, Callable
 from typing import assert_never
 
+from tidepool.checkpoint.compare import warm_up
 from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.core import effects, events
 from tidepool.host.ending import upload_end
 from tidepool.host.runtime.interface import Sandbox
-from tidepool.host.saving import Save, restore
+from tidepool.host.saving import Save, is_worth_passing, restore
 from tidepool.host.tasks import in_thread, uninterrupted
 from tidepool.host.workplace import Workplace
 from tidepool.model.errors import Code, TidepoolError
@@ -31,7 +32,8 @@ class Worker:
         self._tasks: set[asyncio.Task[None]] = set()
         self._sandbox: Sandbox | None = None
         self._killing: asyncio.Future[None] | None = None
-        self._prepared = self._due = self._warming = self._killed = False
+        self._warming: asyncio.Task[None] | None = None
+        self._prepared = self._due = self._killed = False
         self._paused_at = 0.0
         self._may_go_on = asyncio.Event()
 
@@ -62,10 +64,11 @@ class Worker:
             case _:
                 assert_never(effect)
 
-    def _begin(self, work: Callable[[], Awaitable[None]]) -> None:
+    def _begin(self, work: Callable[[], Awaitable[None]]) -> asyncio.Task[None]:
         task = self._services.spawn(self._guard(work))
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
+        return task
 
     async def _guard(self, work: Callable[[], Awaitable[None]]) -> None:
         try:
@@ -95,8 +98,9 @@ class Worker:
 
     async def _run(self, epoch: int) -> None:
         sandbox = await uninterrupted(self._start(epoch))
-        if self.place.order.record.saved is None:
-            self._begin(lambda: self._warm(None))  # its first safe point is taken without being due
+        self._paused_at = time.monotonic()
+        if first := self.place.order.record.saved is None:  # its first safe point is taken without being due
+            self._begin(lambda: in_thread(warm_up))
         while not self._killed:
             event = await sandbox.next_event()
             if self._killed:
@@ -105,8 +109,11 @@ class Worker:
                 self._stop(event)
                 break
             previous, self._paused_at = self._paused_at, time.monotonic()
+            ran, unasked, first = self._paused_at - previous, first and not self._due, False
             # Once the store is warm, the pause will be far shorter.
-            if event.exited or not self._warming or self._paused_at - previous > FREQUENT_SECONDS:
+            if unasked and not event.exited and await is_worth_passing(self.place, ran):
+                self._warm(None)
+            elif event.exited or not self._is_warming or ran > FREQUENT_SECONDS:
                 self._may_go_on.clear()
                 self._services.tell(events.SafePoint(self.place.job, self.place.ticket))
                 await self._may_go_on.wait()
@@ -124,16 +131,25 @@ class Worker:
         return sandbox
 
     async def _show_due(self, order: effects.SetDue) -> None:
-        self._warming = order.base is not None
-        await self._warm(order.base)
-        self._warming = False
+        await asyncio.wait([self._warm(order.base)])
         if self._sandbox and self._due:
             self._sandbox.set_due(True)
 
-    async def _warm(self, base: Checkpoint | None) -> None:
-        shelf = self._services.shelf
-        with shelf.noticing_damage(self.place.job):
-            await in_thread(shelf.store.warm, self.place.job, base, self.place.directory)
+    @property
+    def _is_warming(self) -> bool:
+        return self._warming is not None and not self._warming.done()
+
+    def _warm(self, base: Checkpoint | None) -> asyncio.Task[None]:
+        shelf, earlier = self._services.shelf, self._warming
+
+        async def warm() -> None:
+            if earlier:
+                await asyncio.wait([earlier])
+            with shelf.noticing_damage(self.place.job):
+                await in_thread(shelf.store.warm, self.place.job, base, self.place.directory)
+
+        self._warming = self._begin(warm)
+        return self._warming
 
     async def _save(self, order: effects.Capture) -> None:
         assert self._sandbox is not None

@@ -1,0 +1,183 @@
+"""The agent's end of the sweepers of one capture. After an `OSError` or `NoRoom` they are of no more use."""
+
+from __future__ import annotations
+
+import marshal
+import os
+import socket
+import subprocess
+import sys
+import tempfile
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from tidepool.checkpoint import survey, sweeper
+from tidepool.checkpoint.arrays import BLOCK, Array, np
+from tidepool.checkpoint.compare import data_positions
+from tidepool.checkpoint.manifest import MAX_BLOCKS, MAX_FILE_BYTES
+from tidepool.checkpoint.survey import Names, Survey
+from tidepool.checkpoint.sweeper import TAG_BYTES, Identity, Listed
+from tidepool.checkpoint.version import Draft
+from tidepool.model.limits import MAX_FILES
+
+TAG_TYPE = f"S{TAG_BYTES}"
+ANSWER_SECONDS = 60.0
+BYTES_PER_SWEEPER = 32 * 2**20
+MAX_SWEEPERS = 8  # they are faster than a desktop's memory
+_STRIPE_BLOCKS = 32  # sweepers take turns at this many, so that they share any stretch of change
+
+
+@dataclass
+class LargeFile:
+    path: Names
+    positions: Array  # of the blocks that are not holes
+    tags: Array
+
+
+@dataclass
+class Sweep:
+    """The whole directory at one moment, with a tag in place of each block."""
+
+    top: os.stat_result
+    large_files: dict[Identity, LargeFile]
+    listings: list[bytes]
+
+    def entries(self) -> list[Listed]:
+        """Parents first, and then by name."""
+        found = [Listed(*facts) for listing in self.listings for facts in marshal.loads(listing)]
+        found.sort(key=lambda entry: os.fsencode("\0".join((*entry.folder, entry.name))))
+        return found
+
+
+class _Member:
+    def __init__(self, staging: int) -> None:
+        self.staging = staging  # its own, because the kernel lets only one write to a file at a time
+        self.staged_tags, self.staged_lengths = bytearray(), bytearray()
+        self.staged_bytes = 0
+        self._socket, theirs = socket.socketpair()
+        with theirs:
+            self._process = subprocess.Popen(
+                [sys.executable, "-P", "-m", sweeper.__name__],
+                stdin=theirs.fileno(),
+                stdout=subprocess.DEVNULL,
+                pass_fds=[staging],
+            )
+
+    def send(self, *message: Any) -> None:
+        self._socket.settimeout(ANSWER_SECONDS)
+        self._socket.sendall(marshal.dumps(marshal.dumps(message)))  # the outer gives the length
+
+    def answer(self) -> Any:
+        try:
+            with self._socket.makefile("rb") as answers:
+                answer, tags, lengths = marshal.loads(marshal.load(answers))
+        except EOFError:
+            raise OSError("A sweeper has given up") from None
+        self.staged_tags += tags
+        self.staged_lengths += lengths
+        self.staged_bytes += int(np.frombuffer(lengths, np.uint32).sum())
+        return answer
+
+    def kill(self) -> None:
+        self._process.kill()
+
+    def close(self) -> None:
+        self._socket.close()
+        self.kill()
+        self._process.wait()
+
+
+class Crew:
+    def __init__(self, directory: Path, found: Survey, scratch: Draft, folder: Path) -> None:
+        """Stages in `folder`, on the account of `scratch`. Closing that ends the sweepers."""
+        self._top = str(directory)
+        self._scratch = scratch
+        count = min(MAX_SWEEPERS, len(os.sched_getaffinity(0)), max(found.work // BYTES_PER_SWEEPER, 1))
+        # What each may stage in all, before the pause and then for its small files.
+        self._early_room = (found.small_bytes + found.large_bytes // 4) // count
+        self._room = (2 * found.small_bytes + found.large_bytes) // count + survey.LARGE_FILE_BYTES
+        scratch.reserve(self._room * count)
+        self._members: list[_Member] = []
+        for _ in range(count):
+            staging = scratch.cleanup.enter_context(tempfile.TemporaryFile(dir=folder))  # noqa: SIM115
+            self._members.append(member := _Member(staging.fileno()))
+            scratch.cleanup.callback(member.close)
+
+    def brief(self, key: bytes, known_tags: Array) -> None:
+        """Comes first. A block with one of those tags is never staged."""
+        for member in self._members:
+            member.send(self._top, member.staging, key, known_tags.tobytes())
+
+    def sweep(self, still: bool) -> Sweep:
+        """The result holds only if the job is `still`. Otherwise this maps its files and stages changes."""
+        turns = len(self._members)
+        orders = [(turn, turns, survey.LARGE_FILE_BYTES, MAX_FILES) for turn in range(turns)]
+        paths, counts, listings = zip(*self._ask("list_share", still, self._room, orders), strict=True)
+        files = self._find_blocks([path for share in paths for path in share], sum(counts), still)
+        self._tag_blocks(list(files.values()), still)
+        return Sweep(os.lstat(self._top), files, list(listings))
+
+    def dismiss(self) -> tuple[Array, Array, Array, Array]:
+        """Ends the sweepers. Returns the tag, descriptor, offset and length of each staged block."""
+        columns = []
+        for member in self._members:
+            member.kill()
+            tags = np.frombuffer(member.staged_tags, TAG_TYPE)
+            lengths = np.frombuffer(member.staged_lengths, np.uint32).astype(np.int64)
+            columns.append((tags, np.full(len(tags), member.staging), np.cumsum(lengths) - lengths, lengths))
+        tags, descriptors, offsets, lengths = map(np.concatenate, zip(*columns, strict=True))
+        return tags, descriptors, offsets, lengths
+
+    def close(self) -> None:
+        self._scratch.close()
+
+    def _find_blocks(self, paths: list[Names], blocks: int, still: bool) -> dict[Identity, LargeFile]:
+        files: dict[Identity, LargeFile] = {}
+        for path in paths:
+            with suppress(*(() if still else (OSError,))):
+                status, positions = _blocks_of(self._top, path, max(MAX_BLOCKS + 1 - blocks, 1))
+                blocks += len(positions)
+                files[status.st_dev, status.st_ino] = LargeFile(
+                    path, positions, np.zeros(len(positions), TAG_TYPE)
+                )
+        if blocks > MAX_BLOCKS:
+            raise OSError("The directory holds too much")
+        return files
+
+    def _tag_blocks(self, files: list[LargeFile], still: bool) -> None:
+        turns = len(self._members)
+        takers = [
+            (np.arange(len(file.positions)) // _STRIPE_BLOCKS + at) % turns for at, file in enumerate(files)
+        ]
+        shares = [
+            [(file, taker == turn) for file, taker in zip(files, takers, strict=True)]
+            for turn in range(turns)
+        ]
+        most = sum(member.staged_bytes for member in self._members) + sum(map(len, takers)) * BLOCK
+        if still:
+            self._scratch.reserve(most)
+        orders = [
+            ([(file.path, file.positions[rows].tobytes()) for file, rows in share],) for share in shares
+        ]
+        answers = self._ask("tag_blocks", still, most, orders)
+        for share, answer in zip(shares, answers, strict=True) if still else ():
+            for (file, rows), tags in zip(share, answer, strict=True):
+                file.tags[rows] = np.frombuffer(tags, TAG_TYPE)
+
+    def _ask(self, method: str, still: bool, room: int, orders: list[Any]) -> list[Any]:
+        for member, arguments in zip(self._members, orders, strict=True):
+            member.send(method, still, (room if still else self._early_room) - member.staged_bytes, arguments)
+        return [member.answer() for member in self._members]
+
+
+def _blocks_of(top: str, path: Names, at_most: int) -> tuple[os.stat_result, Array]:
+    descriptor = survey.open_regular((top, *path))
+    try:
+        status = os.fstat(descriptor)
+        if status.st_size > MAX_FILE_BYTES:
+            raise OSError(f"{path[-1]!r} is too long")
+        return status, data_positions(descriptor, status.st_size, at_most)
+    finally:
+        os.close(descriptor)
