@@ -41,6 +41,7 @@ class Vaults:
         self.now = 0
         self.leader = "b1"
         self.members = {}
+        self.rosters = {}  # of brokers that believe in other members than the leader does
         self.running = {}
         self.awake = {}
         self.puts = 0
@@ -130,7 +131,7 @@ class Vaults:
             name=name,
             notary=self.notary,
             call=call,
-            brokers=lambda: self.members,
+            brokers=lambda: self.rosters.get(name, self.members),
             replicated=lambda: len(self.members) >= 3,
             session=self.session(Role.BROKER, name),
         )

@@ -5,7 +5,9 @@ import shutil
 
 import pytest
 
+from tidepool.broker.vault.questions import Fates
 from tidepool.broker.vault.replicas import Replicas
+from tidepool.broker.vault.shelf import VaultShelf
 from tidepool.broker.vault.upkeep import scrub
 from tidepool.client.vault import fetch_results, upload_inputs
 from tidepool.files.results import pack_results
@@ -195,3 +197,28 @@ async def test_a_second_broker_holds_nothing_up_until_the_ledger_is_replicated(o
     await one.stop("b2")
     [receipt] = await one.print(one.host(via=["b1"], patience=0), job, b"x")
     assert holders(one, receipt.after.digest) == {"b1"}
+
+
+async def test_a_broker_on_an_old_disk_does_not_call_a_blob_lost_that_a_newer_broker_has(three, tmp_path):
+    job = three.run_job()
+    [receipt] = await three.print(three.host(via=["b1"]), job, b"hello")
+    await three.catch_up()
+    for lacking in ("b1", "b2"):
+        three.blobs(lacking)[receipt.after.digest].unlink()
+    three.rosters["b2"] = {name: three.members[name] for name in ("b1", "b2")}
+    await three.running["b2"].authority.ask(Fates(()))  # as every read begins with a question
+    assert await three.read("b2", job, receipt.after) == b"hello"
+
+
+async def test_a_wiped_broker_is_counted_only_for_what_it_has_synced_since(three):
+    await three.stop("b3")
+    job, vault = three.run_job(), three.running["b1"]
+    [receipt] = await three.print(three.host(via=["b1"]), job, b"hello")
+    await three.stop("b2", wipe=True)
+    await three.start("b2", "b3")
+    shelf, digests = VaultShelf.of_job("ada", job), [receipt.after.digest]
+    assert await vault.replicas.not_on_majority(shelf, digests, three.members) == digests
+    await three.stop("b1")
+    with pytest.raises(TidepoolError) as caught:
+        await three.read("b2", job, receipt.after)
+    assert caught.value.code is Code.UNAVAILABLE  # though a majority lacks it

@@ -71,7 +71,8 @@ async def test_a_broken_fetch_resumes(one, folder, tmp_path):
     one.end(job, results=await one.host().upload_results(job, 1, packed))
 
     def interrupt(done, total):
-        raise InterruptedError
+        if done:
+            raise InterruptedError
 
     with refused(Code.INVALID):
         await one.as_user(fetch_results, job, packed.bundle, tmp_path / "out", interrupt)

@@ -33,14 +33,14 @@ from tidepool.broker.vault.service import Vault
 from tidepool.broker.web.routes import page_routes
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address
+from tidepool.model.upkeep import HEALTH_PATH, BrokerHealth
 from tidepool.net.addresses import split_address
-from tidepool.net.http import client_session, json_response, serve
+from tidepool.net.http import client_session, json_response, require_member, serve
 from tidepool.net.identity import Role
 from tidepool.net.tls import client_context
 from tidepool.node.folder import Folder
 from tidepool.node.renewal import NodeTls
 
-STATUS_PATH = "/v1/broker"
 ANNOUNCE_SECONDS = 0.1
 LISTEN_FIRST_SECONDS = 0.5
 
@@ -56,6 +56,7 @@ async def run(folder: Folder) -> None:
 class Broker:
     def __init__(self, folder: Folder, session: aiohttp.ClientSession) -> None:
         self._folder = folder
+        self._retired = folder.pool_keys().retired
         self._notary = Notary(folder.pool_keys().secret)
         self._peers = peers.BrokerPeers(folder, session)
         if (folder.brokers or self._peers.roster.replicated) and not has_etcd():
@@ -90,16 +91,24 @@ class Broker:
         app.add_routes(vault_routes(self._vault))
         app.add_routes(metrics.routes(self._leadership, self._broker_health))
         app.add_routes(page_routes())
-        app.router.add_get(STATUS_PATH, self._status)
+        app.router.add_get(HEALTH_PATH, self._status)
         app.router.add_get(sites.PATH, partial(sites.serve_site, self._leadership))
-        app.router.add_post(peers.PATH, self._peers.answer)
+        app.router.add_post(peers.PATH, self._answer_peer)
         return app
 
     @web.middleware
     async def _pass_to_leader(self, request: web.Request, handler: Handler) -> web.StreamResponse:
-        if self._leadership.leading or not request.path.startswith("/v1/") or request.path == STATUS_PATH:
+        if self._leadership.leading or not request.path.startswith("/v1/") or request.path == HEALTH_PATH:
             return await handler(request)
         return await self._forwarder.forward(request)
+
+    async def _answer_peer(self, request: web.Request) -> web.Response:
+        if require_member(request, Role.BROKER).name in self._retired:
+            raise TidepoolError(
+                Code.FORBIDDEN,
+                "The pool was restored from a backup without you. Stop, and erase this folder.",
+            )
+        return await self._peers.answer(request)
 
     async def _status(self, _: web.Request) -> web.Response:
         leading, standing = self._leadership.leading, self._peers.standing
@@ -107,15 +116,8 @@ class Broker:
         in_place = standing.voting if self._peers.roster.replicated else bool(self._peers.roster.brokers)
         problem = self._leadership.halted or standing.waiting
         role = "leading" if leading else "following" if led else "looking for a leader"
-        return json_response(
-            {
-                "name": self._folder.name,
-                "leader": leading,
-                "ready": led and in_place and not problem,
-                "state": problem or role,
-                "lagging_vaults": self._vault.lagging(),
-            }
-        )
+        ready, lagging = led and in_place and not problem, tuple(self._vault.lagging())
+        return json_response(BrokerHealth(self._folder.name, leading, ready, problem or role, lagging))
 
     def _broker_health(self) -> metrics.Brokers:
         heard = {self._folder.address, *self._peers.reports}

@@ -33,6 +33,8 @@ SECTIONS: dict[str, dict[str, tuple[str, ...]]] = {
         "deploy": ("init", "token", "fleet", "revoke", "broker", "site", "host"),
         "doctor": ("doctor",),
         "overview": ("users",),
+        "upkeep": ("user", "usage", "drain", "undrain", "brokers"),
+        "backup": ("backup",),
     },
     "Your shell": {"completion": ("completion",)},
 }

@@ -2,6 +2,8 @@
 
 import socket
 import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -12,14 +14,16 @@ from tidepool.cli.owner import host_leave, host_status, when_lent
 from tidepool.cli.text import printable
 from tidepool.config.fleet_file import read_fleet
 from tidepool.config.node_file import BrokerSettings, NodeFile
+from tidepool.config.reader import BadValue
 from tidepool.config.timetable import checked_period
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.flavours import Vms
-from tidepool.model.units import format_size
+from tidepool.model.units import format_size, parse_rate
 from tidepool.model.views import JoinGrant, Role
 from tidepool.net.addresses import checked_address, checked_listen_address
 from tidepool.node.folder import Folder, writing_in
 from tidepool.node.machine import host_settings
+from tidepool.node.service import prepare_service, start_service, unit_name
 from tidepool.node.tokens import JoinToken
 
 _directory = click.argument("directory", metavar="DIR", type=click.Path(file_okay=False, path_type=Path))
@@ -30,6 +34,7 @@ _name = click.option(
 _campus = click.option("--campus", required=True, help="The campus that the machine is on.")
 _listen = click.option("--listen", required=True, metavar="IP:PORT", help="Where to listen.")
 _advertise = click.option("--advertise", metavar="HOST:PORT", help="Where others dial it, if not there.")
+_service = click.option("--service", is_flag=True, help="Also run it under systemd, now and at every boot.")
 
 
 @click.command()
@@ -38,7 +43,10 @@ _advertise = click.option("--advertise", metavar="HOST:PORT", help="Where others
 @_campus
 @_name
 @_advertise
-def init(directory: Path, listen: str, campus: str, name: str | None, advertise: str | None) -> None:
+@_service
+def init(
+    directory: Path, listen: str, campus: str, name: str | None, advertise: str | None, service: bool
+) -> None:
     """Found a pool, with DIR as its first broker's folder.
 
     A broker uses PORT and the two ports after it.
@@ -46,9 +54,9 @@ def init(directory: Path, listen: str, campus: str, name: str | None, advertise:
     from tidepool.client.deployment import ADMIN_FILE, init_pool
 
     settings = _settings(listen, advertise=advertise, broker=BrokerSettings())
-    with writing_in(directory):
+    with _making(Role.BROKER, directory, service):
         init_pool(directory, name or _default_name(Role.BROKER), campus, settings)
-    click.echo(f"Made a pool. Start it with: tidepool broker run {directory}")
+        click.echo("Made a pool.")
     click.echo(f"Administer it with: export TIDEPOOL_CONFIG={directory.absolute() / ADMIN_FILE}")
 
 
@@ -100,7 +108,6 @@ def fleet() -> None:
 @click.argument("file", type=click.Path(path_type=Path))
 def fleet_apply(file: Path) -> None:
     """Give the pool the links and closing times in FILE."""
-
     plans = read_fleet(file).plans
     connect().admin.apply_fleet(plans)
     click.echo(f"Applied the plans of {', '.join(plan.name for plan in plans)}.")
@@ -138,8 +145,9 @@ def broker() -> None:
 @_listen
 @_name
 @_advertise
+@_service
 def broker_join(
-    directory: Path, join_token: str, listen: str, name: str | None, advertise: str | None
+    directory: Path, join_token: str, listen: str, name: str | None, advertise: str | None, service: bool
 ) -> None:
     """Make DIR a further broker's folder.
 
@@ -150,13 +158,8 @@ def broker_join(
     if not has_etcd():  # once it is enrolled, the others count on it
         raise TidepoolError(Code.UNFIT_MACHINE, NEEDS_ETCD)
 
-    _join(
-        Role.BROKER,
-        directory,
-        join_token,
-        name,
-        _settings(listen, advertise=advertise, broker=BrokerSettings()),
-    )
+    settings = _settings(listen, advertise=advertise, broker=BrokerSettings())
+    _join(Role.BROKER, directory, join_token, name, settings, service)
 
 
 @broker.command("run")
@@ -188,12 +191,15 @@ def site() -> None:
 @_listen
 @_name
 @_advertise
-def site_join(directory: Path, join_token: str, listen: str, name: str | None, advertise: str | None) -> None:
+@_service
+def site_join(
+    directory: Path, join_token: str, listen: str, name: str | None, advertise: str | None, service: bool
+) -> None:
     """Make DIR a site controller's folder.
 
     TOKEN may be - for standard input.
     """
-    _join(Role.SITE, directory, join_token, name, _settings(listen, advertise=advertise))
+    _join(Role.SITE, directory, join_token, name, _settings(listen, advertise=advertise), service)
 
 
 @site.command("run")
@@ -223,8 +229,8 @@ def host() -> None:
 @click.option(
     "--vms",
     type=click.Choice(Vms, case_sensitive=False),
-    default=Vms.EMULATED,
-    help="How to run virtual machines, if QEMU is installed.  [default: emulated]",
+    default=Vms.KVM,
+    help="How to run virtual machines, if QEMU is installed. kvm falls back to emulation.  [default: kvm]",
 )
 @click.option("--always", is_flag=True, help="Lend it even when it is not idle. For a dedicated machine.")
 @click.option(
@@ -238,15 +244,29 @@ def host() -> None:
     default=True,
     help="Whether it serves its copies while it is not lent.  [default: it does]",
 )
-def host_join(directory: Path, join_token: str, name: str | None, listen: str, **lent: Any) -> None:
+@click.option(
+    "--network-rate",
+    type=Parsed("rate", parse_rate),
+    help="The most that it sends, and receives, as in 100Mbit.  [default: no limit]",
+)
+@click.option(
+    "--daily-writes", type=SIZE, help="The most that it writes to disk in a day.  [default: no limit]"
+)
+@_service
+def host_join(
+    directory: Path, join_token: str, name: str | None, listen: str, service: bool, **lent: Any
+) -> None:
     """Make DIR a host's folder.
 
     TOKEN may be - for standard input. What is lent can be changed later in DIR/node.toml.
     """
     if lent["always"] and lent["hours"]:
         raise click.UsageError("Give only one of --always and --hours.")
-    settings = host_settings(directory, **lent)
-    _join(Role.HOST, directory, join_token, name, _settings(listen, host=settings))
+    try:
+        settings = host_settings(directory, **lent)
+    except BadValue as error:
+        raise click.UsageError(str(error)) from None
+    _join(Role.HOST, directory, join_token, name, _settings(listen, host=settings), service)
     click.echo(
         f"It lends slots: {settings.slots}, cores: {settings.cores}, "
         f"memory: {format_size(settings.memory)}, disk: {format_size(settings.disk)}."
@@ -286,11 +306,12 @@ def host_lend(directory: Path) -> None:
 
 
 def _print_join_token(role: Role, campus: str, lab: str | None = None) -> None:
-
     click.echo(connect().admin.add_join_token(JoinGrant(role, campus, lab)))
 
 
-def _join(role: Role, directory: Path, text: str, name: str | None, settings: NodeFile) -> None:
+def _join(
+    role: Role, directory: Path, text: str, name: str | None, settings: NodeFile, service: bool
+) -> None:
     from tidepool.client.deployment import join_pool
 
     given = JoinToken.decode(sys.stdin.read(1 << 16) if text == "-" else text)
@@ -298,10 +319,23 @@ def _join(role: Role, directory: Path, text: str, name: str | None, settings: No
         raise TidepoolError(
             Code.INVALID, f"That token is for a {given.role}. Get one from `tidepool token {role}`."
         )
-    with writing_in(directory):
+    with _making(role, directory, service):
         joined = join_pool(directory, given, name or _default_name(role), settings).identity
-    click.echo(printable(f"Joined as {role} {joined.name} in {joined.lab or joined.campus}."))
-    click.echo(f"Start it with: tidepool {role} run {directory}")
+        click.echo(printable(f"Joined as {role} {joined.name} in {joined.lab or joined.campus}."))
+
+
+@contextmanager
+def _making(role: Role, directory: Path, service: bool) -> Iterator[None]:
+    """Around the making of a node's folder: starts it as a service, or says how to run it."""
+    if service:
+        prepare_service(role, directory)
+    with writing_in(directory):
+        yield
+    if service:
+        start_service(role)
+    click.echo(
+        f"It runs as {unit_name(role)}." if service else f"Start it with: tidepool {role} run {directory}"
+    )
 
 
 def _run(role: Role, directory: Path) -> None:
@@ -312,7 +346,6 @@ def _run(role: Role, directory: Path) -> None:
 
 
 def _settings(listen: str, advertise: str | None = None, **tables: Any) -> NodeFile:
-
     return NodeFile(
         checked_listen_address(listen), checked_address(advertise) if advertise else None, **tables
     )

@@ -21,12 +21,14 @@ UNDIALLABLE = "peers cannot dial it, so it holds no copies"
 @json_option
 def hosts(campus: str | None, lab: str | None, as_json: bool) -> None:
     """List the pool's hosts."""
-    found = [host for host in connect().hosts(campus=campus) if lab in (None, host.lab)]
+    client = connect()
+    found = [host for host in client.hosts(campus=campus) if lab in (None, host.lab)]
     if as_json:
         print_json(found)
         return
     headings = ("HOST", "CAMPUS", "LAB", "STATE", "BUSY", "CORES", "MEMORY", "DISK", "KIND", "NOTE")
-    click.echo(table(headings, map(_host_row, found)))
+    plans = [each.plan for each in client.pool().campuses]
+    click.echo(table(headings, (_host_row(host, any(plan.drains(host) for plan in plans)) for host in found)))
     states = tally(Counter(host.state for host in found))
     click.echo(counted(len(found), "host") + (f": {states}" if states else ""))
 
@@ -73,9 +75,11 @@ def users(as_json: bool) -> None:
     click.echo(table(("USER", "ROLE", "TOKENS", "SHARES", "STORAGE", "JOBS"), rows))
 
 
-def _host_row(host: HostInfo) -> tuple[object, ...]:
+def _host_row(host: HostInfo, is_drained: bool) -> tuple[object, ...]:
     place, offer = (host.name, host.campus, host.lab, host.state), host.offer
     remark = host.reason or (UNDIALLABLE if host.state.in_touch and host.address is None else None)
+    if is_drained:
+        remark = f"drained; {remark}" if remark else "drained"
     if offer is None:
         return *place, None, None, None, None, None, remark
     vms = {"vm:kvm" if flavour.uses_kvm else "vm:emulated" for flavour in offer.flavours}

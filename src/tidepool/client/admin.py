@@ -2,14 +2,27 @@
 
 import secrets
 from collections.abc import Iterable
+from contextlib import closing
+
+import msgspec
 
 from tidepool.client.calls import Caller
 from tidepool.client.config import ClientConfig
+from tidepool.client.transport import Transport
 from tidepool.model import routes
+from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import CampusPlan
 from tidepool.model.ids import Address, UserName
-from tidepool.model.routes import FleetRequest, ImageRequest, JoinTokenRequest, Nothing, TokenRequest
+from tidepool.model.routes import (
+    FleetRequest,
+    ImageRequest,
+    JoinTokenRequest,
+    Nothing,
+    TokenRequest,
+    UsageQuery,
+)
 from tidepool.model.spec import Bundle
+from tidepool.model.upkeep import HEALTH_PATH, BrokerHealth, DrainView, Usage
 from tidepool.model.views import JoinGrant, Member, UserRequest, UserView
 from tidepool.node.tokens import JoinToken
 
@@ -64,6 +77,38 @@ class Admin:
 
     def apply_fleet(self, campuses: Iterable[CampusPlan]) -> None:
         self._call(routes.APPLY_FLEET, FleetRequest(tuple(campuses)))
+
+    def drain(self, name: str) -> DrainView:
+        """Move jobs and copies off that lab or host, and give it no more. `drains` shows the progress."""
+        return self._call(routes.DRAIN, Nothing(), name)
+
+    def undrain(self, name: str) -> DrainView:
+        return self._call(routes.UNDRAIN, Nothing(), name)
+
+    def drains(self) -> tuple[DrainView, ...]:
+        return self._call(routes.DRAINS, Nothing()).drains
+
+    def usage(self, first: str | None = None, last: str | None = None) -> Usage:
+        """From the month `first` to `last`, as 2027-01. Any user may ask, and sees no other user's."""
+        return self._call(routes.USAGE, UsageQuery(first, last))
+
+    def broker_health(self) -> dict[Address, BrokerHealth | None]:
+        """Each broker's own word, or None if it is silent. With no leader, the client file names them."""
+        try:
+            brokers = self._call(routes.POOL, Nothing(), patience=0).brokers
+        except TidepoolError as error:
+            if error.code is not Code.UNAVAILABLE:
+                raise
+            brokers = self._config.brokers
+        return {address: self._health_of(address) for address in brokers}
+
+    def _health_of(self, broker: Address) -> BrokerHealth | None:
+        config = msgspec.structs.replace(self._config, brokers=(broker,))
+        try:
+            with closing(Transport(config, patience=0)) as transport:
+                return msgspec.json.decode(transport.request("GET", HEALTH_PATH).body, type=BrokerHealth)
+        except TidepoolError:
+            return None
 
     def set_default_image(self, image: Bundle) -> None:
         """For every VM job that names none, from now on. Upload it first."""

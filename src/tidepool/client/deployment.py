@@ -24,8 +24,12 @@ JOIN_PATIENCE_SECONDS = 30.0
 def init_pool(path: Path, name: str, campus: str, settings: NodeFile) -> Folder:
     """Makes the first broker's folder, with the administrator's client file in it."""
     folder = found_pool(path, name, campus, settings)
-    write_file(path / ADMIN_FILE, admin_config(folder).to_toml().encode())
+    write_admin_file(folder)
     return folder
+
+
+def write_admin_file(broker: Folder) -> None:
+    write_file(broker.path / ADMIN_FILE, admin_config(broker).to_toml().encode())
 
 
 def admin_config(broker: Folder) -> ClientConfig:

@@ -10,6 +10,7 @@ class Format(Enum):
     VAULT = ("vault", 1)
     BUNDLE = ("bundle", 1)
     COPY_STORE = ("copy store", 1)
+    BACKUP = ("backup", 1)
     WIRE = ("wire", 1)
 
     def __init__(self, label: str, version: int) -> None:

@@ -15,6 +15,7 @@ from tidepool.model.limits import MAX_PAGE
 from tidepool.model.overview import Overview
 from tidepool.model.problem import Problem
 from tidepool.model.spec import Bundle, JobSpec
+from tidepool.model.upkeep import MONTH_PATTERN, Drains, DrainView, Usage
 from tidepool.model.views import (
     Affected,
     History,
@@ -41,6 +42,7 @@ ACT_AS_HEADER = "Tidepool-User"  # lets an administrator see and control that us
 Wait: TypeAlias = Annotated[float, Meta(ge=0, le=MAX_WAIT_SECONDS)]
 Offset: TypeAlias = Annotated[int, Meta(ge=0, le=1 << 62)]
 Limit: TypeAlias = Annotated[int, Meta(ge=1, le=MAX_PAGE)]
+Month: TypeAlias = Annotated[str, Meta(pattern=MONTH_PATTERN)]
 Secret: TypeAlias = Annotated[str, Meta(min_length=22, max_length=200)]
 
 
@@ -79,10 +81,11 @@ class OutputQuery(Request, frozen=True):
     wait: Wait = 0
 
 
-class OutputPart(Struct, frozen=True):
+class OutputPart(Struct, frozen=True, omit_defaults=True):
     data: bytes  # from the offset asked for; ask again for more
     length: int  # of all that is committed
     final: bool  # the job is over, so `length` will not grow
+    era: int = 0  # if this changes, the ledger went back in time, and earlier parts may no longer hold
 
 
 class TailQuery(Request, frozen=True):
@@ -103,6 +106,13 @@ class HostsQuery(Request, frozen=True):
     lab: LabName | None = None
     after: HostName | None = None
     limit: Limit = MAX_PAGE
+
+
+class UsageQuery(Request, frozen=True):
+    """The first and the last month to count, as 2027-01. Either may be left open."""
+
+    first: Month | None = None
+    last: Month | None = None
 
 
 class TokenRequest(Request, frozen=True):
@@ -175,6 +185,7 @@ HOSTS = Route("GET", "/v1/hosts", HostsQuery, HostPage, "List the hosts")
 POOL = Route("GET", "/v1/pool", Nothing, PoolView, "Show the campuses, links and queue")
 OVERVIEW = Route("GET", "/v1/overview", Nothing, Overview, "Show each host's state, the risks and shares")
 ME = Route("GET", "/v1/me", Nothing, UserView, "Show your quota and usage")
+USAGE = Route("GET", "/v1/usage", UsageQuery, Usage, "Show the time that was used and lent")
 DEFAULT_IMAGE = Route("GET", "/v1/image", Nothing, DefaultImage, "Show the image for VMs that name none")
 SET_DEFAULT_IMAGE = Route("POST", "/v1/image", ImageRequest, Nothing, "Set that image", admin=True)
 USERS = Route("GET", "/v1/users", Nothing, Users, "List the users", admin=True)
@@ -188,6 +199,11 @@ REVOKE_JOIN_TOKEN = Route(
 MEMBERS = Route("GET", "/v1/members", Nothing, Members, "List the enrolled nodes", admin=True)
 REVOKE_MEMBER = Route("DELETE", "/v1/members/{name}", Nothing, Member, "Revoke a node", admin=True)
 APPLY_FLEET = Route("POST", "/v1/fleet", FleetRequest, Nothing, "Set campuses' links and hours", admin=True)
+DRAINS = Route(
+    "GET", "/v1/drains", Nothing, Drains, "Show what is left on drained labs and hosts", admin=True
+)
+DRAIN = Route("POST", "/v1/drains/{name}", Nothing, DrainView, "Empty a lab or a host", admin=True)
+UNDRAIN = Route("DELETE", "/v1/drains/{name}", Nothing, DrainView, "Use it again", admin=True)
 
 ROUTES: dict[str, Route[Any, Any]] = {
     name.lower(): route for name, route in list(globals().items()) if isinstance(route, Route)

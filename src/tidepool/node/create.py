@@ -74,12 +74,17 @@ def node_key(path: Path) -> str:
     """The folder's private key, which is made on first use and never leaves it."""
     layout = Layout(path)
     if not layout.credentials.key.exists():
-        if not layout.keys.exists() and _has_files(path):
+        if not layout.keys.exists() and has_files(path):
             raise TidepoolError(Code.CONFLICT, f"{path} is not empty. Give the node a folder of its own.")
-        make_directory(layout.keys)
-        layout.keys.chmod(0o700)
-        write_file(layout.credentials.key, new_key().encode())
+        write_key(path, new_key())
     return layout.credentials.key.read_text()
+
+
+def write_key(path: Path, key: str) -> None:
+    layout = Layout(path)
+    make_directory(layout.keys)
+    layout.keys.chmod(0o700)
+    write_file(layout.credentials.key, key.encode())
 
 
 def complete(path: Path, settings: NodeFile, authority: str, enrolled: Enrolled) -> Folder:
@@ -98,7 +103,7 @@ def write_settings(path: Path, settings: NodeFile) -> None:
     write_file(Layout(path).settings, settings.as_toml().encode(), 0o644)
 
 
-def _has_files(path: Path) -> bool:
+def has_files(path: Path) -> bool:
     return path.exists() and any(
         entry.name != "lost+found" and not entry.name.startswith(TEMPORARY_PREFIX) for entry in path.iterdir()
     )

@@ -43,6 +43,7 @@ class PoolKeys(msgspec.Struct, frozen=True):
     secret: bytes
     authority: str
     authority_key: str
+    retired: tuple[str, ...] = ()  # brokers from before a restore, whose ledgers must never be heard of
 
     @property
     def admin_token(self) -> str:

@@ -18,10 +18,12 @@ def host_settings(
     memory: int | None = None,
     disk: int | None = None,
     labels: tuple[str, ...] = (),
-    vms: Vms = Vms.EMULATED,
+    vms: Vms = Vms.KVM,
     always: bool = False,
     hours: tuple[str, ...] = (),
     serve_in_use: bool = True,
+    network_rate: int | None = None,
+    daily_writes: int | None = None,
 ) -> HostSettings:
     """Every core, three quarters of the memory and half the free disk, in slots of the default job's size."""
     for label in labels:
@@ -34,7 +36,17 @@ def host_settings(
         disk = _whole_gigabytes(shutil.disk_usage(nearest).free // 2)
     slots = slots or max(1, min(cores, memory // Resources().memory))
     return HostSettings(
-        slots, cores, memory, disk, labels, vms=vms, always=always, hours=hours, serve_in_use=serve_in_use
+        slots,
+        cores,
+        memory,
+        disk,
+        labels,
+        vms=vms,
+        always=always,
+        hours=hours,
+        serve_in_use=serve_in_use,
+        network_rate=network_rate,
+        daily_writes=daily_writes,
     )
 
 

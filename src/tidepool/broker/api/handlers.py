@@ -28,6 +28,7 @@ from tidepool.model.routes import (
     TokenRequest,
     Users,
 )
+from tidepool.model.upkeep import Drains
 from tidepool.model.views import JobView, Role, UserRequest, UserView
 
 OUTPUT_PART_BYTES = 1 << 20  # reading stops at the first segment that reaches this
@@ -54,9 +55,9 @@ async def _status(call: Call, query: StatusQuery) -> JobView:
 
 
 async def _output(call: Call, query: OutputQuery) -> OutputPart:
-    view = await call.watch(
-        lambda core, user: _one_job(core, user, call.subject),
-        lambda view: view.is_over or view.output.head(query.stream).length > query.offset,
+    view, era = await call.watch(
+        lambda core, user: (_one_job(core, user, call.subject), core.era),
+        lambda seen: seen[0].is_over or seen[0].output.head(query.stream).length > query.offset,
         query.wait,
     )
     head, data = view.output.head(query.stream), bytearray()
@@ -66,7 +67,7 @@ async def _output(call: Call, query: OutputQuery) -> OutputPart:
                 data += piece
                 if len(data) >= OUTPUT_PART_BYTES:
                     break
-    return OutputPart(bytes(data), head.length, view.is_over)
+    return OutputPart(bytes(data), head.length, view.is_over, era)
 
 
 async def _tail(call: Call, query: TailQuery) -> LiveTail:
@@ -154,6 +155,10 @@ _step(
 _step(routes.POOL, lambda core, *_: core.reports.pool())
 _step(routes.OVERVIEW, lambda core, user, *_: core.surveyor.overview(user))
 _step(routes.ME, lambda core, user, *_: core.reports.user(user))
+_step(routes.USAGE, lambda core, user, _, q: core.meter.report(core.accounts.get(user), q.first, q.last))
+_step(routes.DRAINS, lambda core, *_: Drains(core.drainer.views()))
+_step(routes.DRAIN, lambda core, _, name, __: core.drainer.set(name, True))
+_step(routes.UNDRAIN, lambda core, _, name, __: core.drainer.set(name, False))
 _step(routes.DEFAULT_IMAGE, lambda core, *_: DefaultImage(core.storage.default_image))
 _step(routes.SET_DEFAULT_IMAGE, _set_default_image)
 _step(routes.USERS, lambda core, *_: Users(core.reports.users()))

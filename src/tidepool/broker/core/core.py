@@ -8,17 +8,20 @@ from tidepool.broker.core.changes import Changes
 from tidepool.broker.core.control import Control
 from tidepool.broker.core.directory import Demand, Directory
 from tidepool.broker.core.dispatch import Dispatcher
+from tidepool.broker.core.drains import Drainer
 from tidepool.broker.core.history import Histories
 from tidepool.broker.core.jobs import Jobs
 from tidepool.broker.core.members import Members
 from tidepool.broker.core.outbox import Batch, Outbox
 from tidepool.broker.core.postings import Postings
+from tidepool.broker.core.recovery import SEQUENCES_PER_ERA
 from tidepool.broker.core.reports import Reports
 from tidepool.broker.core.schema import Snapshot
 from tidepool.broker.core.settings import Clock, Settings
 from tidepool.broker.core.sites import Sites
 from tidepool.broker.core.storage import Storage
 from tidepool.broker.core.survey import Surveyor
+from tidepool.broker.core.usage import Meter
 from tidepool.broker.notary import Notary
 from tidepool.model.job import Stamp
 from tidepool.model.views import Role
@@ -50,7 +53,7 @@ class BrokerCore:
         outbox = self._outbox = Outbox(snapshot, term, notary)
         accounts = self.accounts = Accounts(snapshot, outbox, settings.default_quota, queue.set_shares)
         members = self.members = Members(snapshot, outbox)
-        directory = Directory(snapshot, outbox, members.of_role(Role.HOST))
+        directory = Directory(snapshot, outbox, members.of_role(Role.HOST), members.drained)
         histories = Histories(snapshot, outbox, directory, clock)
         jobs = self._jobs = Jobs(snapshot, outbox, queue, histories, settings.volume_jobs)
         storage = Storage(snapshot, outbox, jobs, accounts, directory, clock, settings.inputs_pin_seconds)
@@ -76,6 +79,8 @@ class BrokerCore:
             settings,
         )
         self.surveyor = Surveyor(self.reports, jobs, histories, queue, accounts, directory, clock)
+        self.drainer = Drainer(members, directory, jobs, dispatcher)
+        self.meter = Meter(snapshot, outbox, jobs, directory, clock)
         if not self.halted:
             self.control.finish_sweeps()
 
@@ -83,6 +88,11 @@ class BrokerCore:
     def halted(self) -> str | None:
         """Why the broker must answer nothing until `recover` has been run (rule 15)."""
         return self._outbox.halt.message if self._outbox.halt else None
+
+    @property
+    def era(self) -> int:
+        """Rises with each recovery, which may take back what was shown before it."""
+        return self._outbox.floors.sequence // SEQUENCES_PER_ERA
 
     def require_running(self) -> None:
         self._outbox.require_running()
@@ -100,6 +110,7 @@ class BrokerCore:
             self._postings.review()
             self._dispatcher.tick()
             self.storage.expire_pins()
+            self.meter.tick()
             self._jobs.purge()
             self._jobs.archive.pack()
 
@@ -107,4 +118,7 @@ class BrokerCore:
         """Dispatches what can be, and returns all that has been decided since the last call."""
         if not self.halted:
             self._dispatcher.run()
-        return self._outbox.drain()
+        batches = self._outbox.drain()
+        for batch in batches:
+            self.meter.follow(batch.changed)
+        return batches

@@ -64,8 +64,10 @@ class CampusHosts:
     census: Counter[tuple[Offer | None, HostState]] = field(default_factory=Counter)
     slots: int = 0  # of ready hosts
     free_slots: int = 0
-    free: dict[Offer, dict[HostName, Room]] = field(default_factory=dict)  # ready hosts with a free slot
+    free: dict[Offer, dict[HostName, Room]] = field(default_factory=dict)  # lent hosts with a free slot
     misfits: set[Demand] = field(default_factory=set)  # known to fit none of those
+    lent_hosts: Counter[LabName] = field(default_factory=Counter)  # ready, and not drained
+    lent_slots: Counter[LabName] = field(default_factory=Counter)
 
     def places_for(self, demand: Demand) -> Iterator[HostName]:
         """A host's name for each such job that would fit on it now."""
@@ -83,15 +85,19 @@ class CampusHosts:
                 self.misfits.clear()
             self.misfits.add(demand)
 
-    def count(self, line: HostInfo, change: int) -> None:
+    def count(self, line: HostInfo, change: int, is_drained: bool) -> None:
         _tally(self.census, (line.offer, line.state), change)
         offer, room = line.offer, line.room
         if line.state is not HostState.READY or offer is None or room is None:
             return
         self.slots += change * offer.slots
+        self.free_slots += change * max(0, room.slots)
+        if is_drained:
+            return
+        _tally(self.lent_hosts, line.lab, change)
+        _tally(self.lent_slots, line.lab, change * offer.slots)
         if room.slots <= 0:
             return
-        self.free_slots += change * room.slots
         if change > 0:
             self.free.setdefault(offer, {})[line.name] = room
             self.misfits -= {d for d in self.misfits if room.fits(d.needs) and d.met_by(offer)}
@@ -102,8 +108,11 @@ class CampusHosts:
 
 
 class Directory:
-    def __init__(self, snapshot: Snapshot, outbox: Outbox, hosts: Iterable[Member]) -> None:
+    def __init__(
+        self, snapshot: Snapshot, outbox: Outbox, hosts: Iterable[Member], drained: Iterable[str] = ()
+    ) -> None:
         self._outbox = outbox
+        self._drained = frozenset(drained)
         self.lines: dict[HostName, HostInfo] = {}
         self.campuses: dict[CampusName, CampusHosts] = {}
         self.offers: Counter[Offer] = Counter()  # of unrevoked hosts
@@ -140,6 +149,17 @@ class Directory:
         line = self.lines.get(host)
         return line if line and line.state is not HostState.REVOKED else None
 
+    def set_drained(self, names: Iterable[str]) -> None:
+        """`names` are all the labs and hosts that are drained from now on."""
+        drained = frozenset(names)
+        changed = drained ^ self._drained
+        lines = [line for line in self.lines.values() if line.name in changed or line.lab in changed]
+        for line in lines:
+            self._count(line, -1)
+        self._drained = drained
+        for line in lines:
+            self._count(line, +1)
+
     def _set(self, line: HostInfo) -> None:
         if line.name in self.lines:
             self._count(self.lines[line.name], -1)
@@ -147,7 +167,9 @@ class Directory:
         self._count(line, +1)
 
     def _count(self, line: HostInfo, change: int) -> None:
-        self.campuses[line.campus].count(line, change)
+        self.campuses[line.campus].count(
+            line, change, line.name in self._drained or line.lab in self._drained
+        )
         if line.offer and line.state is not HostState.REVOKED:
             _tally(self.offers, line.offer, change)
 

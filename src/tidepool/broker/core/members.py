@@ -24,6 +24,7 @@ class Members:
         self._outbox = outbox
         self._grants = dict(snapshot.rows(Table.JOIN, JoinGrant))
         self._plans = dict(snapshot.rows(Table.PLAN, CampusPlan))
+        self.drained = dict(snapshot.rows(Table.DRAIN, CampusName))  # labs and hosts, with their campuses
         self._members: dict[str, Member] = {}
         self._by_role: dict[Role, dict[str, Member]] = {role: {} for role in Role}
         self._meanings: dict[str, str] = {}  # what each node's, lab's and campus's name stands for
@@ -56,7 +57,8 @@ class Members:
         return tuple(broker.address for broker in brokers if broker.address and not broker.revoked)
 
     def plan(self, campus: CampusName) -> CampusPlan:
-        return self._plans.get(campus) or CampusPlan(campus)
+        drained = tuple(sorted(name for name, place in self.drained.items() if place == campus))
+        return replace(self._plans.get(campus) or CampusPlan(campus), drained=drained)
 
     def plans(self) -> tuple[CampusPlan, ...]:
         """Those that an administrator has applied."""
@@ -122,8 +124,8 @@ class Members:
         return self._members[name]
 
     def apply_plans(self, plans: Iterable[CampusPlan]) -> None:
-        """Replaces the plans of these campuses, and leaves the others'."""
-        plans = tuple(plans)
+        """Replaces the plans of these campuses, and leaves the others'. What is drained stays so."""
+        plans = tuple(replace(plan, drained=()) for plan in plans)
         for plan in plans:
             _check_plan(plan)
         self._meanings.update(self._check_names([name for plan in plans for name in _plan_names(plan)]))
@@ -131,6 +133,18 @@ class Members:
             self._outbox.boundary()
             self._plans[plan.name] = plan
             self._outbox.put(Table.PLAN.key(plan.name), plan)
+        self.on_plans()
+
+    def set_drained(self, campus: CampusName, name: str, drained: bool) -> None:
+        if drained == (name in self.drained):
+            return
+        self._outbox.boundary()
+        if drained:
+            self.drained[name] = campus
+            self._outbox.put(Table.DRAIN.key(name), campus)
+        else:
+            del self.drained[name]
+            self._outbox.delete(Table.DRAIN.key(name))
         self.on_plans()
 
     def _store(self, member: Member) -> None:

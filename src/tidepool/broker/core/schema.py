@@ -33,6 +33,10 @@ class Table(StrEnum):
     MEMBER = "member"  # member: Member
     OFFER = "offer"  # host: Offer
     PLAN = "plan"  # campus: CampusPlan
+    DRAIN = "drain"  # lab or host: its campus
+    USAGE = (
+        "usage"  # month/user/USER/campus or month/lab/LAB/campus: the seconds of a UserUsage or a LabUsage
+    )
     POSTING = "posting"  # campus: Appointment
     INPUTS = "inputs"  # user/digest: Inputs
     SUBMISSION = "submission"  # id: Submission

@@ -9,10 +9,11 @@ from tidepool.broker.core.accounts import Accounts
 from tidepool.broker.core.directory import Demand, Directory
 from tidepool.broker.core.history import Histories
 from tidepool.broker.core.jobs import Jobs
+from tidepool.broker.core.placed import placed_jobs
 from tidepool.broker.core.reports import Reports
 from tidepool.broker.core.settings import Clock
 from tidepool.model.fleet import HostState
-from tidepool.model.ids import CampusName, HostName, LabName, UserName, task_of
+from tidepool.model.ids import CampusName, HostName, LabName, UserName
 from tidepool.model.job import JobRecord, JobState
 from tidepool.model.overview import BUSY_MARK, MARKS, Exposure, LabView, Overview, Protection, Risk, Share
 from tidepool.policy.fair_share import FairQueue
@@ -113,11 +114,9 @@ class Surveyor:
 
     def _started(self) -> Iterator[tuple[str, JobRecord]]:
         """The name and the record of each job that has something to lose."""
-        for families in self._jobs.on_campus.values():
-            for job, family in families.items():
-                record = self._jobs.record(family, task_of(job))
-                if record and (record.runner or record.saved):
-                    yield family.submission.spec.name, record
+        for family, record in placed_jobs(self._jobs):
+            if record.runner or record.saved:
+                yield family.submission.spec.name, record
 
     def _at_risk_seconds(self, record: JobRecord) -> float:
         runner, saved = record.runner, record.saved

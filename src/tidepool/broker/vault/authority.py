@@ -50,6 +50,7 @@ class Authority:
             raise TidepoolError(Code.UNAVAILABLE, "No leading broker is in reach. Try again.") from None
         if answer.refusal:
             raise TidepoolError(answer.refusal.code, answer.refusal.message)
+        self._peers.named_by_leader = answer.brokers
         return answer
 
     async def grant(self, question: Question) -> tuple[Grant, Brokers]:

@@ -55,6 +55,7 @@ class VaultPeers:
     ) -> None:
         self.me = me
         self.brokers = brokers
+        self.named_by_leader: Mapping[str, Address] = {}
         self._session = session
 
     def among(self, brokers: Mapping[str, Address]) -> list[Peer]:
@@ -62,6 +63,10 @@ class VaultPeers:
 
     def current(self) -> list[Peer]:
         return self.among(self.brokers())
+
+    def possible_holders(self) -> list[Peer]:
+        """After a start on an old disk, this broker's own list may lack the only one that has a blob."""
+        return self.among({**self.brokers(), **self.named_by_leader})
 
 
 async def first_success(attempts: Iterable[Callable[[], Coroutine[Any, Any, T]]], head_start: float) -> T:

@@ -139,7 +139,7 @@ class Replicas:
             await asyncio.gather(*(fetch() for _ in range(FETCHES_AT_ONCE)))
 
     def _likeliest_first(self) -> list[Peer]:
-        return sorted(self.peers.current(), key=lambda peer: peer.name != self._last_source)
+        return sorted(self.peers.possible_holders(), key=lambda peer: peer.name != self._last_source)
 
     async def _recover(self, shelf: VaultShelf, digest: Digest, own_failure: TidepoolError) -> bytes:
         peers = self._likeliest_first()

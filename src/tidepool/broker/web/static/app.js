@@ -6,6 +6,7 @@ import { jobView } from "./job.js";
 import { jobsView } from "./jobs.js";
 import { labView } from "./lab.js";
 import { poolView } from "./pool.js";
+import { usageView } from "./usage.js";
 
 const REFRESH_MS = 2000;
 const MAX_CLIENT_FILE_BYTES = 64 * 1024;
@@ -20,6 +21,7 @@ function place() {
   const [section, subject] = path.split("/");
   const query = Object.fromEntries(new URLSearchParams(search));
   if (section === "jobs") return { view: subject ? jobView : jobsView, tab: "to-jobs", subject, query };
+  if (section === "usage") return { view: usageView, tab: "to-usage", query };
   return { view: section === "labs" && subject ? labView : poolView, tab: "to-pool", subject, query };
 }
 

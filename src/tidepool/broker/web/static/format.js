@@ -2,11 +2,13 @@
 
 const whole = new Intl.NumberFormat("en");
 const short = new Intl.NumberFormat("en", { maximumFractionDigits: 1 });
+const twoPlaces = new Intl.NumberFormat("en", { minimumFractionDigits: 2, maximumFractionDigits: 2 });
 const dayAndTime = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium", timeStyle: "medium" });
 
 export const count = (number) => whole.format(number ?? 0);
 export const counted = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
 export const percent = (share) => `${Math.round(share * 100)}%`;
+export const hours = (seconds) => twoPlaces.format(seconds / 3600);
 export const moment = (seconds) => dayAndTime.format(seconds * 1000);
 export const sum = (numbers) => numbers.reduce((total, number) => total + (number ?? 0), 0);
 

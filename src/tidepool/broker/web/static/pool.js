@@ -62,15 +62,15 @@ function campusCard(campus, labs) {
       restores > 0 && badge(`${counted(restores, "restore")} waiting`, "warn"),
       html("span", "uplink", linkLoad("Uplink", use[name]), quiet(budget)),
     ],
-    labs.length ? html("div", "labs", labs.map((lab) => labTile(lab, use[lab.name]))) : empty("No host has joined."),
+    labs.length ? html("div", "labs", labs.map((lab) => labTile(lab, use[lab.name], plan))) : empty("No host has joined."),
   );
 }
 
-const labTile = (lab, use) =>
+const labTile = (lab, use, { drained }) =>
   html(
     "a",
     { class: "lab", href: address(`labs/${lab.name}`) },
-    html("span", "name", lab.name),
+    html("span", "name", lab.name, drained.includes(lab.name) && [" ", badge("drained", "warn")]),
     hostGrid(lab.hosts),
     html("span", "load", linkLoad("link", use)),
   );

@@ -1,0 +1,112 @@
+"""The vault's files that a ledger refers to. A backup gathers them as a wiped broker would: by reading."""
+
+import asyncio
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from functools import partial
+from pathlib import Path
+from typing import NamedTuple
+
+import aiohttp
+
+from tidepool.broker.core import BrokerCore
+from tidepool.broker.core.schema import Inputs, Snapshot, Table
+from tidepool.broker.ledger.interface import Record
+from tidepool.broker.notary import Notary
+from tidepool.broker.vault.contents import Contents
+from tidepool.broker.vault.disk import Disk
+from tidepool.broker.vault.peers import VaultPeers
+from tidepool.broker.vault.replicas import Replicas
+from tidepool.broker.vault.shelf import VaultShelf
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import Address, JobId
+from tidepool.model.job import JobState, Output
+from tidepool.model.limits import MAX_PAGE
+from tidepool.model.spec import Bundle
+from tidepool.model.views import JobPage, JobView
+from tidepool.node.folder import PoolKeys
+
+SHELVES_AT_ONCE = 8
+
+
+class Need(NamedTuple):
+    shelf: VaultShelf
+    output: Output
+    bundle: Bundle | None
+
+
+class Inventory:
+    """What a ledger holds, as a leader would show it."""
+
+    def __init__(self, records: list[Record], keys: PoolKeys) -> None:
+        self.core = BrokerCore(records, "backup", Notary(keys.secret), now=0.0, wall=0.0)
+        self.needs = [
+            Need(VaultShelf.of_job(job.user, job.id), job.output, job.results)
+            for job in self._jobs()
+            if job.output_bytes or job.results
+        ]
+        for name, inputs in Snapshot(records).rows(Table.INPUTS, Inputs):
+            if inputs.whole:
+                shelf = VaultShelf.of_inputs(name.partition("/")[0], inputs.bundle.digest, inputs.number)
+                self.needs.append(Need(shelf, Output(), inputs.bundle))
+
+    def _jobs(self) -> Iterator[JobView]:
+        """Except the queued jobs of arrays, which may be millions and have committed nothing."""
+        reports = self.core.reports
+        for user in self.core.accounts.names():
+            for job in _paged(partial(reports.jobs, user)):
+                if job.counts is None:
+                    yield job
+                for state in job.counts or ():
+                    if state is not JobState.QUEUED:
+                        yield from _paged(partial(reports.tasks, user, job.id, state=state))
+
+
+def _paged(read: Callable[..., JobPage]) -> Iterator[JobView]:
+    after: JobId | None = None
+    while True:
+        page = read(after=after, limit=MAX_PAGE)
+        yield from page.jobs
+        if (after := page.next) is None:
+            return
+
+
+class Reader:
+    """Reads a backup's vault, which verifies it. What is missing or damaged is fetched from `brokers`."""
+
+    def __init__(
+        self, directory: Path, session: aiohttp.ClientSession, brokers: Mapping[str, Address]
+    ) -> None:
+        self.disk = Disk(directory, reserve=0)
+        self.sizes: dict[Need, int] = {}  # in bytes, of those that have been read whole
+        self._replicas = Replicas(self.disk, VaultPeers("", lambda: brokers, session), self._not_stored)
+        self._contents = Contents(self._replicas)
+
+    async def read(self, needs: Iterable[Need], copy_to: Disk | None = None) -> dict[Need, TidepoolError]:
+        """Returns those that cannot be had."""
+        unread = (need for need in needs if need not in self.sizes)
+        failures: dict[Need, TidepoolError] = {}
+
+        async def work() -> None:
+            for need in unread:
+                try:
+                    self.sizes[need] = await self._read_one(need, copy_to)
+                except TidepoolError as error:
+                    failures[need] = error
+
+        await asyncio.gather(*(work() for _ in range(SHELVES_AT_ONCE)))
+        return failures
+
+    async def aclose(self) -> None:
+        await self._replicas.close()
+
+    async def _read_one(self, need: Need, copy_to: Disk | None) -> int:
+        size = 0
+        for digest in await self._contents.referred_to(*need):
+            blob = await self._replicas.read(need.shelf, digest)
+            if copy_to:
+                await self._replicas.off_loop(copy_to.put, need.shelf, digest, blob)
+            size += len(blob)
+        return size
+
+    def _not_stored(self, _name: str, _shelf: VaultShelf) -> None:
+        raise TidepoolError(Code.UNFIT_MACHINE, "The backup's disk is full, or cannot be written.")

@@ -1,0 +1,77 @@
+"""A backup's folder.
+
+format     the version of all this
+pool       a BLAKE3 hash, then the `Backup` in msgpack and zstd; replacing it is the commit point
+vault/     as a broker's, with at least what that ledger refers to
+restored   the ledger's sequence after the last restore, so that the next one reuses no id
+"""
+
+from pathlib import Path
+
+import msgspec
+import zstandard
+from blake3 import blake3
+
+from tidepool.broker.ledger.interface import Record
+from tidepool.durable import make_directory, open_versioned_directory, write_file
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.formats import Format
+from tidepool.net.identity import Identity
+from tidepool.node.create import has_files
+from tidepool.node.folder import PoolKeys
+
+_HASH_BYTES = 32
+
+
+class Backup(msgspec.Struct, frozen=True):
+    taken_at: float
+    records: list[Record]
+    broker: Identity
+    settings: str  # its node.toml
+    key: str
+    certificate: str
+    pool_keys: PoolKeys
+
+
+class BackupFolder:
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.vault = path / "vault"
+        self._format = path / "format"
+        self._pool = path / "pool"
+        self._restored = path / "restored"
+
+    def prepare(self) -> None:
+        if not self._format.exists():
+            if has_files(self.path):
+                raise TidepoolError(
+                    Code.CONFLICT, f"{self.path} is not empty, and not a backup. Name a new folder."
+                )
+            make_directory(self.path)
+            self.path.chmod(0o700)
+        open_versioned_directory(self.path, Format.BACKUP)
+
+    @property
+    def is_complete(self) -> bool:
+        return self._format.exists() and self._pool.exists()
+
+    def read(self) -> Backup:
+        if not self.is_complete:
+            raise TidepoolError(
+                Code.NOT_FOUND, f"{self.path} holds no finished backup. Take one with `tidepool backup take`."
+            )
+        Format.BACKUP.require(self._format.read_text(errors="replace"))
+        content = self._pool.read_bytes()
+        if blake3(content[_HASH_BYTES:]).digest() != content[:_HASH_BYTES]:
+            raise TidepoolError(Code.INVALID, f"{self._pool} is damaged. Use another backup.")
+        return msgspec.msgpack.decode(zstandard.decompress(content[_HASH_BYTES:]), type=Backup)
+
+    def commit(self, backup: Backup) -> None:
+        packed = zstandard.compress(msgspec.msgpack.encode(backup))
+        write_file(self._pool, blake3(packed).digest() + packed)
+
+    def restored_sequence(self) -> int:
+        return int(self._restored.read_text()) if self._restored.exists() else 0
+
+    def note_restored(self, sequence: int) -> None:
+        write_file(self._restored, b"%d\n" % sequence)

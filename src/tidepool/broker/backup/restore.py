@@ -1,0 +1,104 @@
+"""Verifies a backup, and makes a lone broker's folder of it.
+
+Its ledger has gone back in time, so it is recovered (rule 15) before any broker can answer from it. The other
+brokers are retired, because a cold start would prefer their disks to it. The pool then grows again as usual.
+"""
+
+import asyncio
+from contextlib import aclosing, closing
+from pathlib import Path
+
+import aiohttp
+import msgspec
+from msgspec.structs import replace
+
+from tidepool.broker.backup.files import Inventory, Reader
+from tidepool.broker.backup.folder import Backup, BackupFolder
+from tidepool.broker.backup.summary import Summary, summarise
+from tidepool.broker.core import recover
+from tidepool.broker.core.schema import ONLY, Halt, Snapshot, Table
+from tidepool.broker.ledger.interface import Record, split_writes
+from tidepool.broker.ledger.sqlite import SqliteLedger
+from tidepool.broker.replication.storage import Storage
+from tidepool.broker.vault.disk import Disk
+from tidepool.config.node_file import NodeFile
+from tidepool.config.reader import read_toml
+from tidepool.durable import write_file
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.views import Member, Role
+from tidepool.net.addresses import split_address
+from tidepool.node.create import complete, has_files, write_key
+from tidepool.node.enrolment import Enrolled
+from tidepool.node.folder import Layout
+
+KNOCK_SECONDS = 3.0
+
+
+async def verify_backup(source: BackupFolder) -> Summary:
+    """Reads every byte that a restore would need."""
+    backup = source.read()
+    return await _read_whole(source, backup, Inventory(backup.records, backup.pool_keys))
+
+
+async def restore_backup(source: BackupFolder, path: Path) -> Summary:
+    """`path` is no node's folder until the last step, so a restore that fails starts nothing."""
+    if has_files(path):
+        raise TidepoolError(Code.CONFLICT, f"{path} is not empty. Move it aside, or name a new folder.")
+    backup = source.read()
+    inventory = Inventory(backup.records, backup.pool_keys)
+    brokers = inventory.core.members.of_role(Role.BROKER)
+    await asyncio.gather(*(_require_stopped(broker) for broker in brokers if not broker.revoked))
+    await _read_whole(source, backup, inventory)
+    others = [broker for broker in brokers if broker.name != backup.broker.name]
+    records = _recovered(backup.records, others, source.restored_sequence())
+    source.note_restored(Snapshot(records).floors().sequence)
+
+    layout = Layout(path)
+    write_key(path, backup.key)
+    summary = await _read_whole(source, backup, inventory, copy_to=Disk(layout.data / "vault"))
+    with closing(SqliteLedger(Storage(layout.data).sqlite)) as ledger:
+        term = await ledger.take()
+        for writes in split_writes(records):
+            await term.write(writes)
+    write_file(layout.settings, backup.settings.encode(), 0o644)
+    keys = replace(backup.pool_keys, retired=tuple(broker.name for broker in others))
+    enrolled = Enrolled(backup.broker, backup.certificate, (), keys)
+    complete(path, read_toml(layout.settings, NodeFile), keys.authority, enrolled)
+    return summary
+
+
+async def _read_whole(
+    source: BackupFolder, backup: Backup, inventory: Inventory, copy_to: Disk | None = None
+) -> Summary:
+    async with aiohttp.ClientSession() as session, aclosing(Reader(source.vault, session, {})) as reader:
+        for need, error in (await reader.read(inventory.needs, copy_to)).items():
+            if error.code is not Code.NOT_FOUND:
+                raise error
+            raise TidepoolError(
+                Code.INVALID,
+                f"Part of {need.shelf} is missing or damaged in {source.path}. Use another backup, or mend "
+                "this one by taking it again.",
+            )
+    return summarise(backup, inventory, reader)
+
+
+async def _require_stopped(broker: Member) -> None:
+    try:
+        async with asyncio.timeout(KNOCK_SECONDS):
+            _, writer = await asyncio.open_connection(*split_address(broker.address or ""))
+    except OSError:
+        return
+    writer.close()
+    raise TidepoolError(
+        Code.CONFLICT, f"{broker.name} still answers at {broker.address}. Stop every broker before a restore."
+    )
+
+
+def _recovered(records: list[Record], retired: list[Member], used_sequence: int) -> list[Record]:
+    ledger: dict[str, bytes | None] = dict(records)
+    for broker in retired:
+        ledger[Table.MEMBER.key(broker.name)] = msgspec.msgpack.encode(replace(broker, revoked=True))
+    halt = (Table.HALT.key(ONLY), msgspec.msgpack.encode(Halt(used_sequence, "It was restored.")))
+    for writes in recover([*records, halt]):
+        ledger.update(writes)
+    return [(key, value) for key, value in ledger.items() if value is not None]

@@ -1,0 +1,114 @@
+"""Takes a backup beside a running broker, which does nothing for it but serve blobs.
+
+The ledger is read first, at one moment. Files never change, so whatever it refers to can be fetched later,
+unless a user removes it meanwhile. Then the ledger is read again, and only what is new is fetched.
+"""
+
+import sqlite3
+import tempfile
+import time
+from contextlib import aclosing, closing
+from pathlib import Path
+
+from tidepool.broker.backup.files import Inventory, Reader
+from tidepool.broker.backup.folder import Backup, BackupFolder
+from tidepool.broker.backup.summary import Summary, summarise
+from tidepool.broker.core.schema import ONLY, Halt, Snapshot, Table
+from tidepool.broker.ledger.etcd import OPEN, RECORDS
+from tidepool.broker.ledger.gateway import Gateway, Unanswered, get
+from tidepool.broker.ledger.interface import Record
+from tidepool.broker.peers import read_roster
+from tidepool.broker.replication.process import client_endpoint, make_credentials
+from tidepool.broker.replication.storage import Storage
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.net.http import client_session
+from tidepool.net.tls import client_context
+from tidepool.node.folder import Folder, Layout
+
+MOST_PASSES = 20
+
+
+async def take_backup(broker: Folder, target: BackupFolder) -> Summary:
+    """An earlier backup in `target` is brought up to date, and stays whole until that is done."""
+    keys, files = broker.pool_keys(), broker.credentials
+    earlier = target.read() if target.is_complete else None
+    if earlier and earlier.pool_keys.secret != keys.secret:
+        raise TidepoolError(Code.CONFLICT, f"{target.path} is a backup of another pool. Name a new folder.")
+    async with (
+        client_session(client_context(files), broker.source_ip) as session,
+        aclosing(Reader(target.vault, session, read_roster(broker).brokers)) as reader,
+    ):
+        missed_before: set[object] = set()
+        for _ in range(MOST_PASSES):
+            taken_at, records = time.time(), await _read_ledger(broker)
+            _require_progress(Snapshot(records), earlier, target.path)
+            inventory = Inventory(records, keys)
+            inventory.core.members.require(broker.name)
+            if not (missed := await reader.read(inventory.needs)):
+                break
+            for need, error in missed.items():
+                if need.shelf in missed_before:
+                    raise TidepoolError(error.code, f"No backup was taken, for want of {need.shelf}. {error}")
+            missed_before = {need.shelf for need in missed}
+        else:
+            raise TidepoolError(
+                Code.UNAVAILABLE, "Jobs were removed faster than they were copied. Try again."
+            )
+    texts = (path.read_text() for path in (Layout(broker.path).settings, files.key, files.certificate))
+    settings, key, certificate = texts
+    backup = Backup(taken_at, records, broker.identity, settings, key, certificate, keys)
+    target.commit(backup)
+    for shelf in set(reader.disk.shelves()) - {need.shelf for need in inventory.needs}:
+        reader.disk.remove(shelf)
+    return summarise(backup, inventory, reader)
+
+
+def _require_progress(ledger: Snapshot, earlier: Backup | None, path: Path) -> None:
+    """A nightly backup must not replace a good one with a ledger that has lost writes."""
+    if halt := ledger.row(Table.HALT, ONLY, Halt):
+        raise TidepoolError(Code.CONFLICT, f"No backup was taken. {halt.message}")
+    if earlier:
+        old = Snapshot(earlier.records)
+        terms = dict(ledger.rows(Table.TERM, int))
+        if ledger.floors() != old.floors() or any(
+            terms.get(term, 0) < last for term, last in old.rows(Table.TERM, int)
+        ):
+            raise TidepoolError(
+                Code.CONFLICT,
+                f"The pool has lost writes or been recovered since {path} was taken, so that may hold what "
+                "the pool lacks. Name a new folder.",
+            )
+
+
+async def _read_ledger(broker: Folder) -> list[Record]:
+    roster = read_roster(broker)
+    if broker.brokers and not roster.replicated:
+        raise TidepoolError(
+            Code.INVALID, f"{broker.name} does not keep the ledger. Run this on the pool's first broker."
+        )
+    try:
+        return await _read_etcd(broker) if roster.replicated else _read_sqlite(Storage(broker.data).sqlite)
+    except (OSError, sqlite3.Error, Unanswered) as error:
+        raise TidepoolError(
+            Code.UNAVAILABLE, f"Cannot read the ledger ({error}). See that `tidepool brokers` finds it ready."
+        ) from None
+
+
+def _read_sqlite(path: Path) -> list[Record]:
+    """One statement sees one moment, and holds up no writer."""
+    with closing(sqlite3.connect(f"{path.as_uri()}?mode=ro", uri=True)) as database:
+        return database.execute("SELECT key, value FROM records ORDER BY key").fetchall()
+
+
+async def _read_etcd(broker: Folder) -> list[Record]:
+    with tempfile.TemporaryDirectory() as keys:
+        tls = client_context(make_credentials(Path(keys), broker.pool_keys().secret, "backup.invalid"))
+    async with client_session(tls, broker.source_ip) as session:
+        gateway = Gateway(session, lambda: [client_endpoint(broker.address)])
+        start = await gateway.transact([], [get(OPEN)])
+        if not start.pairs:
+            raise Unanswered("it is not open yet")
+        pairs = [pair async for page in gateway.pages(RECORDS, start.header.revision) for pair in page]
+        if (await gateway.transact([], [get(OPEN)])).header.member_id != start.header.member_id:
+            raise Unanswered("the broker started again meanwhile")  # and may have renumbered the revisions
+    return [(pair.key.removeprefix(RECORDS).decode(), pair.value) for pair in pairs]

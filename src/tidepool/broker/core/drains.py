@@ -1,0 +1,57 @@
+"""The labs and hosts that an administrator wants empty. Controllers hear of them in the campuses' plans."""
+
+from tidepool.broker.core.directory import Directory
+from tidepool.broker.core.dispatch import Dispatcher
+from tidepool.broker.core.jobs import Jobs
+from tidepool.broker.core.members import Members
+from tidepool.broker.core.placed import placed_jobs
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import CampusName, HostName
+from tidepool.model.upkeep import DrainView
+
+
+class Drainer:
+    def __init__(self, members: Members, directory: Directory, jobs: Jobs, dispatcher: Dispatcher) -> None:
+        self._members = members
+        self._directory = directory
+        self._jobs = jobs
+        self._dispatcher = dispatcher
+
+    def set(self, name: str, drained: bool) -> DrainView:
+        campus = self._campus_of(name)
+        self._members.set_drained(campus, name, drained)
+        self._directory.set_drained(self._members.drained)
+        self._dispatcher.wake()
+        return self._views({name: campus})[0]
+
+    def views(self) -> tuple[DrainView, ...]:
+        return self._views(self._members.drained)
+
+    def _campus_of(self, name: str) -> CampusName:
+        if host := self._directory.lines.get(name):
+            return host.campus
+        for campus, hosts in self._directory.campuses.items():
+            if name in hosts.labs:
+                return campus
+        raise TidepoolError(
+            Code.NOT_FOUND, f"There is no lab or host called {name[:80]!r}. `tidepool hosts` lists them."
+        )
+
+    def _views(self, places: dict[str, CampusName]) -> tuple[DrainView, ...]:
+        jobs, copies = dict.fromkeys(places, 0), dict.fromkeys(places, 0)
+
+        def places_of(host: HostName) -> list[str]:
+            line = self._directory.usable(host)
+            return [name for name in (line.name, line.lab) if name in places] if line else []
+
+        for _, record in placed_jobs(self._jobs) if places else ():
+            running = (placement.host for placement in (record.runner, record.trial) if placement)
+            for name in {name for host in running for name in places_of(host)}:
+                jobs[name] += 1
+            for holder in record.holders:
+                for name in places_of(holder):
+                    copies[name] += 1
+        return tuple(
+            DrainView(name, campus, name in self._members.drained, jobs[name], copies[name])
+            for name, campus in sorted(places.items())
+        )

@@ -1,0 +1,125 @@
+"""Adds up, by month, the time that users' jobs ran and the time that labs lent.
+
+It keeps count of what runs and what is lent, and once a second charges those counts. So its cost follows the
+number of labs and users, not of hosts or jobs. A leader that dies loses the minute that it had not stored.
+"""
+
+from collections import Counter
+from collections.abc import Iterable
+from datetime import UTC, datetime
+from typing import NamedTuple, TypeAlias
+
+from tidepool.broker.core.directory import Directory
+from tidepool.broker.core.jobs import Jobs
+from tidepool.broker.core.outbox import Outbox
+from tidepool.broker.core.placed import placed_jobs
+from tidepool.broker.core.schema import Account, Snapshot, Table
+from tidepool.broker.core.settings import Clock
+from tidepool.model.ids import CampusName, JobId, LabName, UserName, task_of
+from tidepool.model.job import JobRecord, JobState
+from tidepool.model.upkeep import CampusUsage, LabUsage, Usage, UserUsage
+
+CHARGE_SECONDS = 1.0
+LONGEST_CHARGE_SECONDS = 5.0  # a leader that was paused does not know what ran meanwhile
+STORE_SECONDS = 60.0
+FRESH_SECONDS = 2.0  # of a report, so that watchers cannot cause more writes than this allows
+
+USER, LAB = "user", "lab"
+Totals: TypeAlias = dict[tuple[str, ...], list[float]]  # by month, USER or LAB, its name and the campus
+
+
+class _Load(NamedTuple):
+    user: UserName
+    campus: CampusName
+    lab: LabName
+    cores: int
+
+
+class Meter:
+    def __init__(
+        self, snapshot: Snapshot, outbox: Outbox, jobs: Jobs, directory: Directory, clock: Clock
+    ) -> None:
+        self._outbox = outbox
+        self._jobs = jobs
+        self._directory = directory
+        self._clock = clock
+        rows = snapshot.rows(Table.USAGE, list[float])
+        self._stored: Totals = {tuple(name.split("/")): seconds for name, seconds in rows}
+        self._unstored: Totals = {}
+        self._charged_at = self._stored_at = clock.now
+        self._running: dict[JobId, _Load] = {}
+        self._loads: Counter[_Load] = Counter()
+        for _, record in placed_jobs(jobs):
+            self._follow(record.id, record)
+
+    def follow(self, changed: Iterable[JobId]) -> None:
+        for job in sorted(changed):
+            found = (each[job] for each in self._jobs.on_campus.values() if job in each)
+            family = next(found, None)
+            self._follow(job, self._jobs.record(family, task_of(job)) if family else None)
+
+    def tick(self) -> None:
+        if self._clock.now >= self._charged_at + CHARGE_SECONDS:
+            self._charge()
+        if self._clock.now >= self._stored_at + STORE_SECONDS:
+            self._store()
+
+    def report(self, asker: Account, first: str | None, last: str | None) -> Usage:
+        """Of those months and the ones between. It shows only what is stored."""
+        if self._clock.now >= self._stored_at + FRESH_SECONDS:
+            self._store()
+        sums: Totals = {}
+        for (month, kind, name, campus), seconds in self._stored.items():
+            is_shown = kind == LAB or asker.admin or name == asker.name
+            if is_shown and (first or month) <= month <= (last or month):
+                _add(sums, (kind, name, campus), seconds)
+        rows = sorted(sums.items())
+        labs = tuple(
+            LabUsage(name, campus, *seconds) for (kind, name, campus), seconds in rows if kind == LAB
+        )
+        users = (UserUsage(name, campus, *seconds) for (kind, name, campus), seconds in rows if kind == USER)
+        return Usage(tuple(sorted({key[0] for key in self._stored})), tuple(users), _by_campus(labs), labs)
+
+    def _follow(self, job: JobId, record: JobRecord | None) -> None:
+        if old := self._running.pop(job, None):
+            self._loads[old] -= 1
+        if record and record.runner and record.state in (JobState.RUNNING, JobState.FINISHING):
+            host = self._directory.lines[record.runner.host]
+            load = self._running[job] = _Load(record.user, host.campus, host.lab, record.needs.cores)
+            self._loads[load] += 1
+
+    def _charge(self) -> None:
+        """Nothing is known of a campus that no controller serves, so nothing is charged for it."""
+        seconds = min(self._clock.now - self._charged_at, LONGEST_CHARGE_SECONDS)
+        self._charged_at = self._clock.now
+        month = f"{datetime.fromtimestamp(self._clock.wall, UTC):%Y-%m}"
+        self._loads = +self._loads
+        for (user, campus, lab, cores), count in self._loads.items():
+            if campus in self._outbox.routes:
+                ran = count * seconds
+                _add(self._unstored, (month, USER, user, campus), [ran, ran * cores])
+                _add(self._unstored, (month, LAB, lab, campus), [0.0, 0.0, ran])
+        for campus in self._outbox.routes:
+            hosts = self._directory.campuses[campus]
+            for lab, count in hosts.lent_hosts.items():
+                lent = [count * seconds, hosts.lent_slots[lab] * seconds, 0.0]
+                _add(self._unstored, (month, LAB, lab, campus), lent)
+
+    def _store(self) -> None:
+        for key, seconds in self._unstored.items():
+            self._outbox.boundary()
+            _add(self._stored, key, seconds)
+            self._outbox.put(Table.USAGE.key("/".join(key)), self._stored[key])
+        self._unstored, self._stored_at = {}, self._clock.now
+
+
+def _add(totals: Totals, key: tuple[str, ...], seconds: list[float]) -> None:
+    before = totals.get(key)
+    totals[key] = [sum(pair) for pair in zip(before, seconds, strict=True)] if before else seconds
+
+
+def _by_campus(labs: Iterable[LabUsage]) -> tuple[CampusUsage, ...]:
+    sums: Totals = {}
+    for lab in labs:
+        _add(sums, (lab.campus,), [lab.lent_slot_seconds, lab.used_slot_seconds])
+    return tuple(CampusUsage(campus, *seconds) for (campus,), seconds in sorted(sums.items()))

@@ -1,0 +1,88 @@
+"""`tidepool backup`."""
+
+from collections.abc import Coroutine
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import click
+
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.units import counted, format_size
+from tidepool.model.views import Role
+from tidepool.node.folder import Folder, writing_in
+
+if TYPE_CHECKING:
+    from tidepool.broker.backup.summary import Summary
+
+_FOLDER = click.Path(file_okay=False, path_type=Path)
+_directory = click.argument("directory", metavar="DIR", type=_FOLDER)
+_backup = click.argument("place", metavar="BACKUP", type=_FOLDER)
+
+
+@click.group()
+def backup() -> None:
+    """Back up the ledger and the vault, and restore them."""
+
+
+@backup.command()
+@_directory
+@_backup
+def take(directory: Path, place: Path) -> None:
+    """Back up the pool of the running broker in DIR.
+
+    BACKUP is a new folder, or an earlier backup to bring up to date. It holds the pool's keys.
+    """
+    from tidepool.broker.backup.folder import BackupFolder
+    from tidepool.broker.backup.take import take_backup
+    from tidepool.node.running import locked
+
+    broker, target = Folder.load(directory, Role.BROKER), BackupFolder(place)
+    with writing_in(place):
+        target.prepare()
+    with locked(place, "Another backup"):
+        click.echo(f"Backed up {_run(take_backup(broker, target))}.")
+
+
+@backup.command()
+@_backup
+def verify(place: Path) -> None:
+    """Check every byte of a backup against its hashes."""
+    from tidepool.broker.backup.folder import BackupFolder
+    from tidepool.broker.backup.restore import verify_backup
+
+    click.echo(f"It is whole: {_run(verify_backup(BackupFolder(place)))}.")
+
+
+@backup.command()
+@_backup
+@_directory
+def restore(place: Path, directory: Path) -> None:
+    """Make DIR a lone broker's folder from a backup.
+
+    Stop every broker first. All that happened after the backup is lost.
+    """
+    from tidepool.broker.backup.folder import BackupFolder
+    from tidepool.broker.backup.restore import restore_backup
+    from tidepool.client.deployment import write_admin_file
+
+    click.echo(f"Restored {_run(restore_backup(BackupFolder(place), directory.absolute()))}.")
+    broker = Folder.load(directory)
+    write_admin_file(broker)
+    click.echo(f"Start it, at {broker.address}, with: tidepool broker run {directory}")
+    click.echo("Erase the other brokers' folders, and repeat any `revoke` that came after the backup.")
+
+
+def _run(work: Coroutine[Any, Any, "Summary"]) -> str:
+    import uvloop
+
+    try:
+        summary = uvloop.run(work)
+    except OSError as error:
+        raise TidepoolError(
+            Code.UNFIT_MACHINE, f"Cannot use {error.filename or 'the disk'}: {error.strerror}."
+        ) from None
+    return (
+        f"{counted(summary.jobs, 'job')} and {format_size(summary.vault_bytes)} of files, as "
+        f"{summary.broker} had them at {datetime.fromtimestamp(summary.taken_at, UTC):%Y-%m-%d %H:%M:%S} UTC"
+    )

@@ -1,0 +1,177 @@
+"""The commands that look after a running pool. docs/administering.md says when to use each."""
+
+import math
+import re
+import time
+from collections.abc import Callable, Iterable
+
+import click
+
+from tidepool.cli.options import DURATION, SIZE, Parsed, connect, json_option
+from tidepool.cli.text import note, print_json, table
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import Address
+from tidepool.model.units import counted, format_size
+from tidepool.model.upkeep import MONTH_PATTERN, BrokerHealth, DrainView
+
+POLL_SECONDS = 0.5
+
+_timeout = click.option("--timeout", type=DURATION, help="Give up waiting after this long, and exit 1.")
+
+
+def _month(text: str) -> str:
+    if not re.fullmatch(MONTH_PATTERN, text):
+        raise TidepoolError(Code.INVALID, f"{text[:40]!r} is not a month. Write one such as 2027-01.")
+    return text
+
+
+@click.command()
+@click.argument("name")
+@click.option("--quota", type=SIZE, help="Room for the user's inputs, output and results.")
+@click.option("--shares", type=click.IntRange(min=1), help="The user's weight in fair share.")
+@click.option("--admin/--no-admin", "is_admin", default=None, help="Whether the user is an administrator.")
+def user(name: str, quota: int | None, shares: int | None, is_admin: bool | None) -> None:
+    """Change a user's shares, quota or role."""
+    admin = connect().admin
+    if name not in {each.name for each in admin.users()}:
+        raise TidepoolError(
+            Code.NOT_FOUND, f"There is no user {name[:80]!r}. Add one with `tidepool token user`."
+        )
+    now = admin.set_user(name, quota=quota, shares=shares, admin=is_admin)
+    role = "an administrator" if now.admin else "a user"
+    click.echo(
+        f"{name} is {role} with {counted(now.shares, 'share')} and a quota of {format_size(now.quota)}."
+    )
+
+
+@click.command()
+@click.option("--from", "first", type=Parsed("month", _month), help="The first month to count, as 2027-01.")
+@click.option("--to", "last", type=Parsed("month", _month), help="The last month to count.")
+@json_option
+def usage(first: str | None, last: str | None, as_json: bool) -> None:
+    """Show the hours that users ran, and that each campus and lab lent.
+
+    Only an administrator sees other users'. Months are in UTC, and by default all count.
+    """
+    if first and last and first > last:
+        raise click.UsageError("--from is later than --to.")
+    found = connect().admin.usage(first, last)
+    if as_json:
+        print_json(found)
+        return
+    users = ((u.user, u.campus, _hours(u.slot_seconds), _hours(u.core_seconds)) for u in found.users)
+    campuses = ((c.campus, *_lent_and_used(c.lent_slot_seconds, c.used_slot_seconds)) for c in found.campuses)
+    labs = (
+        (
+            lab.lab,
+            lab.campus,
+            _hours(lab.lent_host_seconds),
+            *_lent_and_used(lab.lent_slot_seconds, lab.used_slot_seconds),
+        )
+        for lab in found.labs
+    )
+    slots = ("SLOT-HOURS LENT", "USED", "SHARE")
+    click.echo(table(("USER", "CAMPUS", "SLOT-HOURS", "CORE-HOURS"), users) + "\n")
+    click.echo(table(("CAMPUS", *slots), campuses) + "\n")
+    click.echo(table(("LAB", "CAMPUS", "HOST-HOURS LENT", *slots), labs))
+
+
+@click.command()
+@click.argument("names", metavar="[NAME]...", nargs=-1)
+@click.option("--wait", is_flag=True, help="Return only once they are empty.")
+@_timeout
+@json_option
+def drain(names: tuple[str, ...], wait: bool, timeout: float | None, as_json: bool) -> None:
+    """Move jobs and copies off labs or hosts, and give them no more.
+
+    With no NAME it shows what is left on those that are drained.
+    """
+    admin = connect().admin
+    for name in names:
+        admin.drain(name)
+
+    def views() -> list[DrainView]:
+        found = [view for view in admin.drains() if not names or view.name in names]
+        if undone := set(names) - {view.name for view in found}:
+            raise TidepoolError(Code.CONFLICT, f"Somebody has undrained {min(undone)}.")
+        return found
+
+    if wait or timeout is not None:
+        _wait_for(lambda: (_left_on(view) for view in views() if not view.is_empty), timeout)
+    if as_json:
+        print_json(views())
+        return
+    rows = [(v.name, v.campus, "empty" if v.is_empty else "draining", v.jobs, v.copies) for v in views()]
+    click.echo(table(("NAME", "CAMPUS", "STATE", "JOBS", "COPIES"), rows) if rows else "Nothing is drained.")
+
+
+@click.command()
+@click.argument("names", metavar="NAME...", nargs=-1, required=True)
+def undrain(names: tuple[str, ...]) -> None:
+    """Let drained labs or hosts take jobs and copies again."""
+    admin = connect().admin
+    for name in names:
+        admin.undrain(name)
+        click.echo(f"{name} is not drained.")
+
+
+@click.command()
+@click.option("--wait", is_flag=True, help="Return only once all are ready and no vault lags.")
+@_timeout
+@json_option
+def brokers(wait: bool, timeout: float | None, as_json: bool) -> None:
+    """Show how each broker is, and whether one may be stopped."""
+    admin = connect().admin
+    if wait or timeout is not None:
+        _wait_for(lambda: _unsettled(admin.broker_health()), timeout)
+    found = admin.broker_health()
+    if as_json:
+        print_json(found)
+        return
+    lagging = _lagging(found.values())
+    rows = (
+        (each.name, address, "lagging" if each.name in lagging else None, each.state)
+        if each
+        else (None, address, None, "does not answer")
+        for address, each in found.items()
+    )
+    click.echo(table(("BROKER", "ADDRESS", "VAULT", "STATE"), rows))
+    troubles = _unsettled(found)
+    click.echo(
+        f"Stop no broker yet: {'; '.join(troubles)}." if troubles else "All are ready, and no vault lags."
+    )
+
+
+def _wait_for(troubles: Callable[[], Iterable[str]], timeout: float | None) -> None:
+    deadline, told = time.monotonic() + (math.inf if timeout is None else timeout), ""
+    while left := "; ".join(troubles()):
+        if time.monotonic() >= deadline:
+            raise TidepoolError(Code.UNAVAILABLE, f"Gave up waiting: {left}.")
+        if left != told:
+            note(f"Waiting: {left}.")
+            told = left
+        time.sleep(POLL_SECONDS)
+
+
+def _left_on(view: DrainView) -> str:
+    return f"{view.name} runs {counted(view.jobs, 'job')} and holds {counted(view.copies, 'checkpoint')}"
+
+
+def _lagging(brokers: Iterable[BrokerHealth | None]) -> set[str]:
+    return {name for each in brokers if each for name in each.lagging_vaults}
+
+
+def _unsettled(found: dict[Address, BrokerHealth | None]) -> list[str]:
+    return [
+        *(f"{address} does not answer" for address, each in found.items() if each is None),
+        *(f"{each.name} is not ready" for each in found.values() if each and not each.ready),
+        *(f"the vault of {name} lags" for name in sorted(_lagging(found.values()))),
+    ]
+
+
+def _hours(seconds: float) -> str:
+    return f"{seconds / 3600:,.2f}"
+
+
+def _lent_and_used(lent: float, used: float) -> tuple[str, str, str | None]:
+    return _hours(lent), _hours(used), f"{used / lent:.0%}" if lent else None

@@ -1,0 +1,70 @@
+"""The API's answers for those who look after a pool: what is drained, and what was used and lent."""
+
+from msgspec import Struct
+
+from tidepool.model.ids import CampusName, HostName, LabName, UserName
+
+HEALTH_PATH = "/v1/broker"  # which each broker answers for itself
+MONTH_PATTERN = r"^[0-9]{4}-(0[1-9]|1[0-2])$"
+
+
+class DrainView(Struct, frozen=True):
+    name: LabName | HostName
+    campus: CampusName
+    drained: bool
+    jobs: int  # that still run there
+    copies: int  # of saved checkpoints, on which the pool still counts
+
+    @property
+    def is_empty(self) -> bool:
+        return not self.jobs and not self.copies
+
+
+class Drains(Struct, frozen=True):
+    drains: tuple[DrainView, ...]
+
+
+class UserUsage(Struct, frozen=True):
+    """Time for which a user's jobs ran on one campus, whether or not that work was saved."""
+
+    user: UserName
+    campus: CampusName
+    slot_seconds: float = 0.0
+    core_seconds: float = 0.0
+
+
+class LabUsage(Struct, frozen=True):
+    """A host is lent while it is ready and not drained, with or without a job."""
+
+    lab: LabName
+    campus: CampusName
+    lent_host_seconds: float = 0.0
+    lent_slot_seconds: float = 0.0
+    used_slot_seconds: float = 0.0
+
+
+class CampusUsage(Struct, frozen=True):
+    """The sums of its labs."""
+
+    campus: CampusName
+    lent_slot_seconds: float
+    used_slot_seconds: float
+
+
+class Usage(Struct, frozen=True):
+    """`users` is you alone, or for an administrator everyone."""
+
+    months: tuple[str, ...]  # all that have any record, as 2027-01, in UTC
+    users: tuple[UserUsage, ...]
+    campuses: tuple[CampusUsage, ...]
+    labs: tuple[LabUsage, ...]
+
+
+class BrokerHealth(Struct, frozen=True):
+    """One broker's own account of itself."""
+
+    name: str
+    leader: bool
+    ready: bool  # the pool has a leader, and this broker counts towards its quorum
+    state: str
+    lagging_vaults: tuple[str, ...]  # the brokers not yet known to have all of this one's files

@@ -1,0 +1,91 @@
+"""Hands a node's folder to systemd, as the user `tidepool`, with the unit in `units/`."""
+
+import os
+import pwd
+import subprocess
+import sys
+from importlib.resources import files
+from pathlib import Path
+
+from tidepool.durable import write_file
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.views import Role
+
+USER = "tidepool"
+HOME = Path("/var/lib/tidepool")
+UNITS = Path("/etc/systemd/system")
+_USUAL_PROGRAM = "/usr/local/bin/tidepool"
+
+
+def unit_name(role: Role) -> str:
+    return f"tidepool-{role}.service"
+
+
+def unit_text(role: Role) -> str:
+    """It runs the Tidepool that is running now."""
+    text = (files("tidepool.node") / "units" / unit_name(role)).read_text()
+    return text.replace(_USUAL_PROGRAM, f'"{_program()}"')
+
+
+def prepare_service(role: Role, path: Path) -> None:
+    """Refuses before anything has enrolled, if the service could not run."""
+    if path.absolute() != HOME / role:
+        raise TidepoolError(Code.INVALID, f"With --service, DIR must be {HOME / role}.")
+    if os.geteuid() != 0:
+        raise TidepoolError(Code.FORBIDDEN, "--service needs root. Run this with sudo.")
+    if not Path("/run/systemd/system").is_dir():
+        raise TidepoolError(
+            Code.UNFIT_MACHINE,
+            f"systemd does not run here. Leave out --service, and use `tidepool {role} run`.",
+        )
+    try:
+        pwd.getpwnam(USER)
+    except KeyError:
+        _call(
+            "useradd",
+            "--system",
+            "--user-group",
+            "--home-dir",
+            str(HOME),
+            "--shell",
+            "/usr/sbin/nologin",
+            USER,
+        )
+    advice = f"Install Tidepool where the user {USER} can read it, such as /opt/tidepool."
+    _call("runuser", "--user", USER, "--", str(_program()), "--version", advice=advice)
+    HOME.mkdir(0o755, exist_ok=True)
+
+
+def start_service(role: Role) -> None:
+    """Now, and at every boot. One that runs already is restarted, to read its settings again."""
+    _call("chown", "--recursive", "--no-dereference", f"{USER}:", str(HOME / role))
+    write_file(UNITS / unit_name(role), unit_text(role).encode(), 0o644)
+    _call("systemctl", "daemon-reload")
+    _call("systemctl", "enable", unit_name(role))
+    _call("systemctl", "restart", unit_name(role), advice=f"See `journalctl -u {unit_name(role)}`.")
+
+
+def remove_service(role: Role, path: Path) -> bool:
+    """Stops and removes the unit that runs that folder, if there is one. The user stays."""
+    unit = UNITS / unit_name(role)
+    if path.absolute() != HOME / role or not unit.exists():
+        return False
+    _call("systemctl", "disable", "--now", unit.name, advice="Run this with sudo.")
+    unit.unlink()
+    _call("systemctl", "daemon-reload")
+    return True
+
+
+def _program() -> Path:
+    """With links left as they are, so that an upgrade may turn one to a new version."""
+    return Path(sys.argv[0]).absolute()
+
+
+def _call(*command: str, advice: str = "") -> None:
+    try:
+        subprocess.run(command, check=True, capture_output=True, text=True, timeout=120, cwd="/")
+    except (OSError, subprocess.SubprocessError) as error:
+        why = (getattr(error, "stderr", "") or str(error)).strip()
+        raise TidepoolError(
+            Code.UNFIT_MACHINE, f"`{' '.join(command)}` failed: {why}\n{advice}".strip()
+        ) from None
