@@ -21,6 +21,7 @@ class GatedLedger:
         self.open = asyncio.Event()
         self.open.set()
         self.lost = False
+        self.staged, self.settles = {}, 0
 
     async def vacancy(self):
         pass
@@ -35,10 +36,21 @@ class GatedLedger:
         if self.lost:
             raise TermLost("another term has begun")
 
-    async def write(self, writes):
+    async def stage(self, writes):
         await self.confirm()
         self.writes += 1
-        self.records = {key: value for key, value in (self.records | writes).items() if value is not None}
+        self._keep_staged()
+        self.staged = writes
+        return False
+
+    async def settle(self):
+        await self.open.wait()
+        self.settles += 1
+        self._keep_staged()
+
+    def _keep_staged(self):
+        merged, self.staged = self.records | self.staged, {}
+        self.records = {key: value for key, value in merged.items() if value is not None}
 
     async def pages(self):
         yield sorted(self.records.items())
@@ -109,6 +121,31 @@ async def test_calls_that_arrive_during_a_write_share_the_next():
         ledger.open.set()
         assert len(set(await asyncio.gather(*answers))) == 50
         assert ledger.writes - before == 2
+
+
+async def test_a_write_is_answered_only_when_the_next_or_a_seal_has_made_it_durable():
+    async def submit_and_look():
+        job = await leadership.call(submit)
+        assert f"submission/{job}" in ledger.records
+
+    async with leading() as (leadership, ledger):
+        ledger.open.clear()
+        before = ledger.writes, ledger.settles
+        answers = [await begin(submit_and_look()) for _ in range(2)]
+        ledger.open.set()
+        await asyncio.gather(*answers)
+        assert (ledger.writes, ledger.settles) == (before[0] + 2, before[1] + 1)
+
+
+async def test_a_staged_write_is_not_answered_if_the_term_is_lost_before_its_seal():
+    async def fail():
+        raise TermLost("no member answered")
+
+    async with leading() as (leadership, ledger):
+        ledger.settle = fail
+        with pytest.raises(TidepoolError) as error:
+            await leadership.call(submit)
+        assert error.value.code is Code.UNAVAILABLE
 
 
 async def test_nothing_of_a_call_that_hit_a_bug_is_committed():

@@ -3,9 +3,9 @@
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
-from typing import Any, NoReturn, TypeVar
+from typing import Any, NamedTuple, NoReturn, TypeVar
 
 from tidepool.broker.core import Batch, BrokerCore, LinkId
 from tidepool.broker.ledger.interface import WRITE_BYTES, WRITE_RECORDS, Term, TermLost
@@ -22,6 +22,14 @@ TICK_SECONDS = 0.2
 MAX_WAITING_CALLS = 20_000
 
 
+class _Step(NamedTuple):
+    """One write, and what may be said once it is durable."""
+
+    batches: list[Batch]
+    waiters: Sequence[asyncio.Future[None]] = ()
+    stamp: Stamp | None = None
+
+
 class Reign:
     def __init__(self, core: BrokerCore, term: Term) -> None:
         self.links: dict[LinkId, Channel[Any, ToSite]] = {}
@@ -33,6 +41,7 @@ class Reign:
         self._work = asyncio.Event()
         self._uncommitted: list[asyncio.Future[None]] = []
         self._committing: list[asyncio.Future[None]] = []
+        self._staged: _Step | None = None  # applied, and waiting for the next write to make it durable
         self._watchers: defaultdict[JobId, set[asyncio.Event]] = defaultdict(set)
         self._broken = False
 
@@ -44,7 +53,8 @@ class Reign:
         """Commits until the term is lost."""
         try:
             while not self._broken:
-                await self._work.wait()
+                if not self._staged:
+                    await self._work.wait()
                 self._work.clear()
                 await self._commit()
             raise TermLost("a request hit a fault, so the core is being rebuilt from the ledger")
@@ -108,17 +118,35 @@ class Reign:
             return
         self._committing, self._uncommitted = self._uncommitted, []
         groups, stamp = list(_grouped(self._core.drain())), self._core.stamp()
-        if self._committing and not groups:
+        for group in groups[:-1]:
+            await self._take(_Step(group))
+        await self._take(_Step(groups[-1] if groups else [], self._committing, stamp))
+
+    async def _take(self, step: _Step) -> None:
+        if writes := {key: value for batch in step.batches for key, value in batch.writes.items()}:
+            is_durable = await self._term.stage(writes)
+            self._release_staged()
+            self._staged = step
+            if is_durable:
+                self._release_staged()
+            return
+        if self._staged:
+            await self._term.settle()
+            self._release_staged()
+        if step.batches or step.waiters:
             await self._term.confirm()
-        for group in groups:
-            if writes := {key: value for batch in group for key, value in batch.writes.items()}:
-                await self._term.write(writes)
-            else:
-                await self._term.confirm()
-            for batch in group:
-                self._speak(batch)
-        self.stamp = stamp
-        for waiter in self._committing:
+        self._release(step)
+
+    def _release_staged(self) -> None:
+        if self._staged:
+            self._release(self._staged)
+            self._staged = None
+
+    def _release(self, step: _Step) -> None:
+        for batch in step.batches:
+            self._speak(batch)
+        self.stamp = step.stamp or self.stamp
+        for waiter in step.waiters:
             if not waiter.done():
                 waiter.set_result(None)
 
@@ -138,7 +166,8 @@ class Reign:
 
     def _end(self) -> None:
         self.over = True
-        for waiter in (*self._committing, *self._uncommitted):
+        staged = self._staged.waiters if self._staged else ()
+        for waiter in (*staged, *self._committing, *self._uncommitted):
             if not waiter.done():
                 waiter.set_exception(_deposed())
         for channel in self.links.values():

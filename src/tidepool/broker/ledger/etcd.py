@@ -5,7 +5,8 @@ a few times a second, only so that the others can see that it lives.
 
 Each write is followed by a second one, its seal, before it counts. etcd acknowledges an entry once a majority
 has it, but a member learns that it was committed, durably, only with the next entry. After the seal, a
-majority of disks can each show the write unaided, which is what a cold start relies on.
+majority of disks can each show the write unaided, which is what a cold start relies on. A busy leader's next
+write is the seal of its last.
 """
 
 import asyncio
@@ -125,9 +126,22 @@ class EtcdTerm:
 
     async def begin(self, vacant_at: int) -> None:
         await self._advance(unchanged_since(HOLDER, vacant_at), [put(HOLDER, self._holder)])
+        await self.settle()
 
     async def write(self, writes: Writes) -> None:
-        await self._advance(has_value(WRITTEN, self._mark()), record_steps(writes))
+        if not await self.stage(writes):
+            await self.settle()
+
+    async def stage(self, writes: Writes) -> bool:
+        outcome = await self._advance(has_value(WRITTEN, self._mark()), record_steps(writes))
+        if outcome.header.raft_term == self._raft_term:
+            return False
+        await self.settle()  # after an election, one entry is no seal
+        return True
+
+    async def settle(self) -> None:
+        with _lost_if_unanswered():
+            self._raft_term = await seal(self._gateway, self._raft_term)
 
     async def confirm(self) -> None:
         await self._while_holder([])
@@ -143,15 +157,15 @@ class EtcdTerm:
             await self._while_holder([put(HOLDER, self._holder)])
             await asyncio.sleep(BEAT_SECONDS)
 
-    async def _advance(self, guard: Body, steps: Sequence[Body]) -> None:
+    async def _advance(self, guard: Body, steps: Sequence[Body]) -> Outcome:
         self._count += 1
         with _lost_if_unanswered():
             outcome = await self._gateway.transact(
                 [guard], [put(WRITTEN, self._mark()), *steps], otherwise=[get(WRITTEN)]
             )
-            if not outcome.succeeded and not self._was_applied(outcome):
-                raise TermLost("another term has begun")
-            self._raft_term = await seal(self._gateway, self._raft_term)
+        if not outcome.succeeded and not self._was_applied(outcome):
+            raise TermLost("another term has begun")
+        return outcome
 
     async def _while_holder(self, steps: Sequence[Body]) -> None:
         with _lost_if_unanswered():

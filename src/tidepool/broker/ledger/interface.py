@@ -23,6 +23,12 @@ class Term(Protocol):
     async def write(self, writes: Writes) -> None:
         """Apply all of these once, durably. One call at a time; none after a failure."""
 
+    async def stage(self, writes: Writes) -> bool:
+        """As `write`, but it is sure to make durable only what was staged before. True if these are too."""
+
+    async def settle(self) -> None:
+        """Make durable what was staged. It does not confirm the term."""
+
     async def confirm(self) -> None:
         """Return only if no later term had begun when this was called."""
 

@@ -70,6 +70,13 @@ class SqliteTerm:
 
         await self._guarded(apply)
 
+    async def stage(self, writes: Writes) -> bool:
+        await self.write(writes)
+        return True
+
+    async def settle(self) -> None:
+        """Every commit is synced."""
+
     async def confirm(self) -> None:
         await self._guarded(lambda _: None)
 
