@@ -14,8 +14,8 @@ from tidepool.model.errors import TidepoolError
 from tidepool.model.host_messages import Beat
 from tidepool.model.job import Stamp
 from tidepool.model.site_messages import (
+    SILENT_BEATS,
     SITE_BEAT_SECONDS,
-    SITE_SILENCE_SECONDS,
     FromCampus,
     FromSite,
     SiteHello,
@@ -27,8 +27,6 @@ from tidepool.net.http import require_member
 from tidepool.net.identity import Role
 
 PATH = "/site"
-# Silence is counted in our own beats, so that time for which this broker was paused or busy does not count.
-SILENT_BEATS = round(SITE_SILENCE_SECONDS / SITE_BEAT_SECONDS)
 
 log = logging.getLogger(__name__)
 

@@ -10,6 +10,8 @@ from tidepool.model.spec import JobSpec, Resources
 
 SITE_BEAT_SECONDS = 0.5
 SITE_SILENCE_SECONDS = 2.0  # after this, either end gives the connection up
+# Each counts silence in its own beats, so that time for which it was itself paused or busy does not count.
+SILENT_BEATS = round(SITE_SILENCE_SECONDS / SITE_BEAT_SECONDS)
 
 
 class Save(Message, frozen=True):

@@ -16,6 +16,7 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.host_messages import Beat, FromHost, Hello, ToHost, TurnAway
 from tidepool.model.ids import Address
 from tidepool.model.site_messages import (
+    SILENT_BEATS,
     SITE_BEAT_SECONDS,
     SITE_SILENCE_SECONDS,
     FromCampus,
@@ -69,6 +70,7 @@ class Controller:
         self.known = KnownBrokers(folder)
         self._dialling: set[Address] = set()
         self._leader: Channel[ToSite, FromSite] | None = None
+        self._beats_unheard = 0
         self._leaderless = asyncio.Event()
         self._leaderless.set()
         self._stirred = asyncio.Event()
@@ -182,7 +184,10 @@ class Controller:
     async def _beat(self) -> None:
         while True:
             await asyncio.sleep(SITE_BEAT_SECONDS)
-            if self._leader:
+            self._beats_unheard += 1
+            if self._leader and self._beats_unheard > SILENT_BEATS:
+                self._leader.abort("it fell silent")
+            elif self._leader:
                 self._leader.send(Beat(SITE_BEAT_SECONDS))
 
     async def _ask_for_brokers(self) -> None:
@@ -225,16 +230,13 @@ class Controller:
         self._dialling.remove(address)
 
     async def _follow(self, channel: Channel[ToSite, Any]) -> None:
-        self._leader = channel
+        self._leader, self._beats_unheard = channel, 0
         self._leaderless.clear()
         channel.send(self._core.greet_broker())
         log.info("Connected to broker %s", channel.peer.name)
         try:
-            while True:
-                async with asyncio.timeout(SITE_SILENCE_SECONDS):
-                    batch = await channel.receive_batch()
-                if not batch:
-                    return
+            while batch := await channel.receive_batch():
+                self._beats_unheard = 0
                 for message in batch:
                     if not isinstance(message, Beat):
                         self._core.from_broker(message, time.monotonic())
@@ -242,8 +244,6 @@ class Controller:
                         self.known.learn(message.brokers)
                         self._dial_new_brokers()
                 self._stirred.set()
-        except TimeoutError:
-            channel.abort("it fell silent")
         finally:
             if channel.reason:
                 log.warning("Lost broker %s: %s", channel.peer.name, channel.reason)

@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass
+from math import inf
 
 from msgspec.structs import replace
 
@@ -16,7 +17,14 @@ from tidepool.broker.core.settings import Clock, Settings
 from tidepool.model.fleet import CampusPlan
 from tidepool.model.host_messages import STANDBY_SPREAD_SECONDS
 from tidepool.model.ids import Address, CampusName, task_of
-from tidepool.model.site_messages import Assign, JobNews, Posting, Roster
+from tidepool.model.site_messages import (
+    SITE_BEAT_SECONDS,
+    SITE_SILENCE_SECONDS,
+    Assign,
+    JobNews,
+    Posting,
+    Roster,
+)
 
 
 @dataclass(frozen=True)
@@ -59,6 +67,8 @@ class Postings:
         self.connected: dict[str, Controller] = {}
         self._awaited: set[str] = set()  # controllers that keep their campuses until `_patient_until`
         self._patient_until = 0.0
+        self._reviewed_at = clock.now
+        self._woke_at = -inf
 
     def arrive(self, controller: Controller) -> None:
         if not self.connected:
@@ -71,10 +81,16 @@ class Postings:
 
     def leave(self, name: str) -> None:
         del self.connected[name]
+        self._notice_pause()
+        # After our own pause they all leave, one by one, and each would be given the others' campuses.
+        if self._clock.now < (until := self._woke_at + self._settings.controller_grace_seconds):
+            self._awaited.add(name)
+            self._patient_until = max(self._patient_until, until)
         self.review(announce=True)
 
     def review(self, announce: bool = False) -> None:
         """Brings appointments and routes into line with who is connected."""
+        self._notice_pause()
         if self._clock.now >= self._patient_until:
             self._awaited.clear()
         for campus in sorted(self._directory.campuses):
@@ -92,6 +108,11 @@ class Postings:
 
     def addresses(self) -> tuple[Address, ...]:
         return tuple(self.connected[name].address for name in sorted(self.connected))
+
+    def _notice_pause(self) -> None:
+        if self._clock.now - self._reviewed_at > SITE_SILENCE_SECONDS - SITE_BEAT_SECONDS:
+            self._woke_at = self._clock.now
+        self._reviewed_at = self._clock.now
 
     def _successor(self, campus: CampusName) -> Controller | None:
         """The controller that the campus should be given to now, if that is a change."""
