@@ -43,6 +43,7 @@ class Begin(Entry, frozen=True):
     network: str  # in words, what is enforced
     nodes: list[NodeEntry]
     budgets: dict[str, float]  # by campus or lab, the bytes a second that the pool may use each way
+    sentinels: str | None = None  # the class of jobs by which stalls are timed, if not all
 
 
 class Submit(Entry, frozen=True):
@@ -128,7 +129,7 @@ class Crash(Entry, frozen=True):
     """A node ended by itself."""
 
     node: str
-    code: int
+    code: int | None  # only its parent can know
 
 
 class End(Entry, frozen=True):

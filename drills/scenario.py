@@ -150,6 +150,7 @@ class Scenario(Struct, frozen=True):
     lab_link: Rate | None = None  # replaces every lab's link
     disk_rate: Rate = 200 * MB  # only a simulation can impose it
     campuses: tuple[CampusEntry, ...] = field(default=(), name="campus")
+    sentinels: Name | None = None  # the only class of jobs that saves often enough to time a stall by
     load: Load = Load()
     jobs: tuple[JobClass, ...] = field(default=(), name="job")
     churn: Churn = Churn()
@@ -221,6 +222,8 @@ def _problem_with(scenario: Scenario) -> str | None:
         return "there are no jobs. Add a [[job]] table."
     if any(job.count is None for job in scenario.jobs) != bool(scenario.unfinished_jobs):
         return "a [[job]] without `count` needs `running` or `backlog` under [load], and the other way round."
+    if scenario.sentinels not in (None, *(job.name for job in scenario.jobs)):
+        return f"`sentinels` is {scenario.sentinels}, and no [[job]] has that name."
     names = [campus.name for campus in scenario.campuses] + [lab.name for lab in scenario.labs]
     names += [node.name for node in scenario.nodes()] + list(Group)
     known = set(names)

@@ -5,11 +5,9 @@ Breaking that pool is up to you. docs/guarantees.md says how to add your faults 
 
 import asyncio
 import itertools
-import os
-import subprocess
 import sys
 import time
-import tomllib
+from collections.abc import Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -19,9 +17,11 @@ import click
 from drills import trace
 from drills.history.witness import Witness
 from drills.real.api import Api
-from drills.real.researcher import Researchers
+from drills.real.researcher import Researchers, probe
 from drills.record import Begin, End, NodeEntry, Recorder
 from drills.scenario import Scenario, read_scenario
+from tidepool.client import Client, ClientConfig
+from tidepool.durable import make_directory, write_file
 
 _FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 _ASKING_SECONDS = 60.0
@@ -39,35 +39,60 @@ def main(file: Path, admin_file: Path, folder: Path, seed: int, tidepool: str) -
     if folder.exists():
         raise click.ClickException(f"{folder} exists. Name a new folder.")
     folder.mkdir(parents=True)
-    asyncio.run(_run(file, admin_file, folder, seed, tidepool))
+    asyncio.run(_attach(file, admin_file, folder, seed, tidepool))
 
 
-async def _run(file: Path, admin_file: Path, folder: Path, seed: int, tidepool: str) -> None:
+async def _attach(file: Path, admin_file: Path, folder: Path, seed: int, tidepool: str) -> None:
     scenario = read_scenario(file)
-    brokers = tomllib.loads(admin_file.read_text())["brokers"]
-    files = {user: _add_user(user, admin_file, folder, tidepool) for user in trace.users(scenario)}
+    users = add_users(scenario, admin_file, folder)
+    brokers = list(ClientConfig.load(admin_file).brokers)
+    async with aiohttp.ClientSession() as session, asyncio.timeout(_ASKING_SECONDS):
+        nodes = await _nodes(Api(session, admin_file, brokers), brokers)
+    begin = Begin(file.stem, seed, scenario.duration, "separate machines", nodes, {}, scenario.sentinels)
+    await load(scenario, begin, admin_file, users, folder, tidepool)
+
+
+def add_users(scenario: Scenario, admin_file: Path, folder: Path) -> dict[str, Path]:
+    """Returns their client files."""
+    make_directory(folder / "users")
+    files = {user: folder / "users" / f"{user}.toml" for user in trace.users(scenario)}
+    with Client(admin_file) as pool:
+        for user, file in files.items():
+            pool.admin.set_user(user)
+            write_file(file, pool.admin.add_token(user).to_toml().encode())
+    return files
+
+
+async def load(
+    scenario: Scenario,
+    begin: Begin,
+    admin_file: Path,
+    users: dict[str, Path],
+    folder: Path,
+    tidepool: str,
+    probes_at: Sequence[float] = (),
+) -> None:
+    """Begins at `begin.at`, and returns once the jobs are judged or out of time."""
+    brokers = list(ClientConfig.load(admin_file).brokers)
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
         admin = Api(session, admin_file, brokers)
-        async with asyncio.timeout(_ASKING_SECONDS):
-            nodes = await _nodes(admin, brokers)
-        begin = Begin(file.stem, seed, scenario.duration, "separate machines", nodes, {})
+        apis = {user: Api(session, each, brokers) for user, each in users.items()}
+        await asyncio.sleep(begin.at - time.time())
         with closing(Recorder(folder, Witness(folder, admin_file, begin))) as record:
             record.write(begin)
-            apis = {user: Api(session, each, brokers) for user, each in files.items()}
             people = Researchers([tidepool], apis, record, folder, begin.at + scenario.duration)
             try:
                 with suppress(TimeoutError):
-                    await asyncio.wait_for(_work(scenario, seed, people), scenario.duration + scenario.drain)
+                    async with asyncio.timeout(scenario.duration + scenario.drain):
+                        await asyncio.gather(_work(scenario, begin, people), _probe(admin, record, probes_at))
             finally:
                 record.write(End())
 
 
-def _add_user(user: str, admin_file: Path, folder: Path, tidepool: str) -> Path:
-    environment = os.environ | {"TIDEPOOL_CONFIG": str(admin_file)}
-    file = folder / f"{user}.toml"
-    file.touch(0o600)
-    file.write_bytes(subprocess.check_output([tidepool, "token", "user", user], env=environment))
-    return file
+async def _probe(admin: Api, record: Recorder, times: Sequence[float]) -> None:
+    for at in times:
+        await asyncio.sleep(at - time.time())
+        await probe(admin, record, time.time())
 
 
 async def _nodes(admin: Api, brokers: list[str]) -> list[NodeEntry]:
@@ -80,8 +105,8 @@ async def _nodes(admin: Api, brokers: list[str]) -> list[NodeEntry]:
     ]
 
 
-async def _work(scenario: Scenario, seed: int, people: Researchers) -> None:
-    arrivals, zero, numbers = trace.Arrivals(scenario, seed), time.monotonic(), itertools.count()
+async def _work(scenario: Scenario, begin: Begin, people: Researchers) -> None:
+    arrivals, zero, numbers = trace.Arrivals(scenario, begin.seed), time.monotonic(), itertools.count()
     async with asyncio.TaskGroup() as group:
         while (now := time.monotonic() - zero) < scenario.duration:
             for batch in arrivals.due(now, people.unfinished):

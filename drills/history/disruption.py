@@ -10,6 +10,7 @@ from drills.history.testimony import Attempt
 STALL_SECONDS = 5.0
 _TAKES_EFFECT_SECONDS = 0.3  # a fault is recorded just before it is imposed
 _AFTERMATH_SECONDS = 5.0  # a host that has just returned may not have been heard from yet
+_CHURN = "churn"  # never stops in a large pool, so it excuses only the jobs that it touches
 
 
 @dataclass(frozen=True)
@@ -18,7 +19,7 @@ class Stall:
 
     outage: Outage
     from_its_end: bool
-    is_alone: bool  # no other fault was in force, or had just ended
+    is_alone: bool  # no other fault but churn was in force, or had just ended
     submission: float
     first_save: float
     slowest_save: float  # of the jobs that ran through it
@@ -36,7 +37,7 @@ def stalls(run: Evidence) -> Iterator[Stall]:
         felt = max(since, outage.begins + _TAKES_EFFECT_SECONDS)
         acks = [at for at in first_acks if at > felt]
         saves = list(_next_saves(run, outage, felt, () if is_total else outage.nodes))
-        others = [each for each in run.outages if each is not outage]
+        others = [each for each in run.outages if each is not outage and each.cause != _CHURN]
         yield Stall(
             outage,
             is_total,
@@ -62,7 +63,7 @@ def no_healthy_job_is_interrupted(run: Evidence) -> Iterator[str]:
     for job, instances in run.instances.items():
         for instance in instances[:-1]:
             life = instance["started_at"] - _AFTERMATH_SECONDS, instance["ended_at"]
-            if not any(instance["host"] in each.nodes and each.overlaps(*life) for each in run.outages):
+            if not run.has_fault(instance["host"], *life):
                 yield (
                     f"job {job} lost epoch {instance['epoch']} at {run.when(instance['ended_at'])} "
                     f"({instance['ended']}), with no fault on {instance['host']}"
@@ -70,10 +71,15 @@ def no_healthy_job_is_interrupted(run: Evidence) -> Iterator[str]:
 
 
 def _next_saves(run: Evidence, outage: Outage, felt: float, left_out: tuple[str, ...]) -> Iterator[float]:
-    """For each job that was running on any other host, and that did not end first."""
-    for statuses in run.statuses.values():
+    """For each sentinel that was running on any other host, clear of churn, and that did not end first."""
+    window = outage.begins - _AFTERMATH_SECONDS, felt + STALL_SECONDS
+    churned = {each.nodes[0] for each in run.outages if each.cause == _CHURN and each.overlaps(*window)}
+    for job in run.sentinels:
+        statuses = run.statuses.get(job, [])
         before = [each.view for each in statuses if each.at < outage.begins]
         if not before or before[-1]["state"] != "running" or before[-1]["host"] in left_out:
+            continue
+        if churned & {before[-1]["host"], *(holder["host"] for holder in before[-1]["holders"])}:
             continue
         views = [each.view for each in statuses]
         if times := [view["saved_at"] for view in views if (view["saved_at"] or 0) > felt]:

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Protocol, TypeAlias, TypeVar
 
 from drills.history.testimony import Heads, Testimony, read_testimony
-from drills.record import Begin, Event, Fault, History, Json, Output, Status, read_record
+from drills.record import Begin, Event, Fault, History, Json, Output, Status, Submit, read_record
 from drills.scenario import Action
 
 E = TypeVar("E")
@@ -77,7 +77,34 @@ class Evidence:
         return [entry for entry in self.entries if isinstance(entry, kind)]
 
     def wipes_of(self, host: str) -> list[Outage]:
-        return [each for each in self.outages if each.action is Action.WIPE and host in each.nodes]
+        return [each for each in self._outages_by_node.get(host, ()) if each.action is Action.WIPE]
+
+    def has_fault(self, node: str, since: float, until: float) -> bool:
+        return any(each.overlaps(since, until) for each in self._outages_by_node.get(node, ()))
+
+    @cached_property
+    def naming(self) -> dict[str, dict[str, list[Status]]]:
+        """By host and by job, the statuses that name it as a holder."""
+        pairs = ((holder["host"], each) for each in self.every(Status) for holder in each.view["holders"])
+        return {
+            host: grouped((status for _, status in same), lambda status: status.job)
+            for host, same in grouped(pairs, lambda pair: pair[0]).items()
+        }
+
+    @cached_property
+    def sentinels(self) -> list[str]:
+        """The jobs by which stalls are timed."""
+        if self.begin.sentinels is None:
+            return list(self.statuses)
+        return [job for each in self.every(Submit) if each.kind == self.begin.sentinels for job in each.jobs]
+
+    @cached_property
+    def _outages_by_node(self) -> dict[str, list[Outage]]:
+        found = defaultdict(list)
+        for outage in self.outages:
+            for node in outage.nodes:
+                found[node].append(outage)
+        return found
 
     def when(self, moment: float) -> str:
         return f"{moment - self.begin.at:.2f} s"

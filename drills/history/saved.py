@@ -72,14 +72,23 @@ def holders_have_their_copies(run: Evidence) -> Iterator[str]:
 def claims(run: Evidence) -> Iterator[tuple[Survey, str, Status, Status]]:
     """A survey, a job, the last status before it to name that holder, and the first status after it."""
     for survey in run.every(Survey):
-        for job in [survey.job] if survey.job else run.statuses:
-            statuses = run.statuses.get(job, [])
-            named = [each for each in statuses if each.at < survey.sent and survey.host in _holders(each)]
-            after = next((each for each in statuses if each.sent > survey.at), None)
-            if named and after and _has_a_save(after):
+        naming = run.naming.get(survey.host, {})
+        for job in [survey.job] if survey.job else naming:
+            named = [each for each in naming.get(job, ()) if each.at < survey.sent]
+            after = next((each for each in run.statuses.get(job, ()) if each.sent > survey.at), None)
+            if named and after and _has_a_save(after) and _was_still_named(survey, run.statuses[job]):
                 before = max(named, key=lambda status: status.view["saved_checkpoint"])
                 if not _wiped_since_saved(run, survey.host, before, survey.at):
                     yield survey, job, before, after
+
+
+def _was_still_named(survey: Survey, statuses: list[Status]) -> bool:
+    """On both sides of the disk's last change. Otherwise the host may have been told to drop its copy."""
+    if (moment := survey.unchanged_since) is None:
+        return True
+    last = next((each for each in reversed(statuses) if each.at < min(moment, survey.sent)), None)
+    first = next((each for each in statuses if each.sent > moment), None)
+    return all(each and survey.host in _holders(each) for each in (last, first))
 
 
 def _has_a_save(status: Status) -> bool:
@@ -104,6 +113,8 @@ def _is_being_wiped(run: Evidence, survey: Survey) -> bool:
 
 def _wiped_since_saved(run: Evidence, host: str, status: Status, until: float) -> bool:
     """A holder may vouch, be wiped, and only then have its vouch committed: hence the previous save."""
+    if not run.wipes_of(host):
+        return False
     earlier = [
         each.view["saved_at"] or run.begin.at
         for each in run.statuses[status.job]

@@ -63,6 +63,7 @@ class Survey(Entry, frozen=True):
     host: str
     job: str | None
     copies: list[Copy]
+    unchanged_since: float | None = None  # given by a machine that cannot see which holders `status` names
 
 
 Testimony: TypeAlias = Attempt | Cancelled | Refusal | Listing | Survey | Status | Output | Fault

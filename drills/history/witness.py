@@ -45,6 +45,7 @@ _PATIENCE_SECONDS = 45.0
 _IMPATIENCE_SECONDS = 0.004
 _CLOSING_SECONDS = 120.0
 _MOST_SUBMISSIONS_AT_ONCE = 64
+_OTHER_JOBS_A_ROUND = 8  # in a run with sentinels, which are read every round
 
 
 class Witness:
@@ -59,6 +60,8 @@ class Witness:
         self._chance = Random(begin.seed)
         self._file = (folder / WITNESS_FILE).open("wb")
         self._owners: dict[str, str] = {}  # of the jobs that are not over
+        self._sentinel_class = begin.sentinels
+        self._others: set[str] = set()
         self._users = {ADMIN}
         self._lengths: dict[str, int] = {}
         self._surveyed: set[tuple[str, int, str]] = set()
@@ -104,7 +107,12 @@ class Witness:
             submit = self._new.pop()
             self._users.add(submit.user)
             self._owners |= dict.fromkeys(submit.jobs, submit.user)
-        for job, user in self._owners.items():
+            if self._sentinel_class not in (None, submit.kind):
+                self._others.update(submit.jobs)
+        sentinels = [job for job in self._owners if job not in self._others]
+        others = [job for job in self._owners if job in self._others]
+        for job in sentinels + self._chance.sample(others, min(len(others), _OTHER_JOBS_A_ROUND)):
+            user = self._owners[job]
             self._spawn(self._reads, self._read_status(job, user))
             if self._chance.random() < 0.25:
                 self._spawn(self._reads, self._read_output(job, user))

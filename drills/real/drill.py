@@ -19,8 +19,8 @@ from drills import trace
 from drills.real.api import Api, DrillError
 from drills.real.network import Loopback, Namespaces, Network, may_make_namespaces
 from drills.real.pool import Pool
-from drills.real.researcher import Researchers
-from drills.record import Begin, Cores, Crash, End, Fault, Hook, Lent, Links, Probe, Recorder
+from drills.real.researcher import Researchers, probe
+from drills.record import Begin, Cores, Crash, End, Fault, Hook, Lent, Links, Recorder
 from drills.scenario import Action, Group, Scenario
 
 T = TypeVar("T")
@@ -130,10 +130,9 @@ class _Drill:
         for campus in self._scenario.campuses:
             budgets[campus.name] = campus.uplink * campus.share
             budgets |= {lab.name: lab.link * campus.share for lab in campus.labs}
-        setting, nodes = self._setting, self._pool.entries()
-        begin = Begin(
-            setting.name, setting.seed, self._scenario.duration, self._network.description, nodes, budgets
-        )
+        name, seed, scenario = self._setting.name, self._setting.seed, self._scenario
+        network, nodes = self._network.description, self._pool.entries()
+        begin = Begin(name, seed, scenario.duration, network, nodes, budgets, scenario.sentinels)
         self._zero = time.monotonic()
         self._record.write(begin)
         self._note_lent()
@@ -147,7 +146,7 @@ class _Drill:
 
             async def play(same: list[tuple[float, bool, trace.Outage]]) -> None:
                 if (at := await self._inject(same, admin, people)) is not None:
-                    probes.append(group.create_task(self._probe(admin, at)))
+                    probes.append(group.create_task(probe(admin, self._record, at)))
 
             async def play_rest() -> None:
                 for at, same in moments:
@@ -218,12 +217,6 @@ class _Drill:
         if outage.cause == Group.RUNNER:
             return (view["host"],) if view.get("host") else ()
         return tuple(holder["host"] for holder in view.get("holders", ()))
-
-    async def _probe(self, admin: Api, fault_at: float) -> None:
-        spec = {"command": ["true"], "name": "probe", "memory": 64 << 20, "disk": 64 << 20}
-        job = (await admin.post("/v1/jobs", {"spec": spec, "key": f"probe{fault_at}"}))["id"]
-        self._record.write(Probe(fault_at, job))
-        await admin.post(f"/v1/jobs/{job}/cancel", {})
 
     async def _watch(self, people: Researchers) -> None:
         for second in itertools.count(1):

@@ -14,13 +14,15 @@ from random import Random
 from drills.jobs import standard
 from drills.real.answers import WrongAnswer, check_program, check_standard
 from drills.real.api import Api, DrillError
-from drills.record import Answer, History, Json, Output, Recorder, Status, Submit, Withdraw
+from drills.record import Answer, History, Json, Output, Probe, Recorder, Status, Submit, Withdraw
 from drills.trace import Batch, Task
 
 OVER = ("succeeded", "failed", "cancelled")
 _SAMPLE_SECONDS = 0.25
 _JOB_SAMPLES_A_SECOND = 500  # over the whole run, so that watching does not become the load
 _FOLLOW_SECONDS = 5
+_SMALL_RUN_JOBS = 400  # with more unfinished, only a sample is followed from start to end
+_FOLLOWED_SHARE = 0.05
 _OVERLOADED_EXIT_CODE = 3
 
 
@@ -67,11 +69,10 @@ class Researchers:
                 for view in views:
                     if not jobs[view["id"]].is_over:
                         self._note(jobs[view["id"]], sent, view)
-                for job in [
-                    job for job in unfollowed.values() if job.view.get("state", "queued") != "queued"
-                ]:
+                pause = max(_SAMPLE_SECONDS, self.unfinished / _JOB_SAMPLES_A_SECOND)
+                for job in [job for job in unfollowed.values() if self._is_time_to_follow(job, pause)]:
                     followers.create_task(self._follow(unfollowed.pop(job.id)))
-                await asyncio.sleep(max(_SAMPLE_SECONDS, self.unfinished / _JOB_SAMPLES_A_SECOND))
+                await asyncio.sleep(pause)
             for job in unfollowed.values():
                 followers.create_task(self._follow(job))
 
@@ -103,6 +104,15 @@ class Researchers:
                 if code != _OVERLOADED_EXIT_CODE and "No broker" not in error:
                     raise DrillError(f"A job of class {batch.kind.name} was refused: {error}")
                 await asyncio.sleep(1)
+
+    def _is_time_to_follow(self, job: Job, pause: float) -> bool:
+        """Each follower holds a connection. Every job has one by its earliest end, which it times."""
+        if job.view.get("state", "queued") == "queued":
+            return False
+        if job.is_over or self.unfinished <= _SMALL_RUN_JOBS or Random(job.id).random() < _FOLLOWED_SHARE:
+            return True
+        started_at = job.view["started_at"]
+        return started_at is not None and time.time() + 2 * pause > started_at + job.task.length
 
     def _note(self, job: Job, sent: float, view: Json) -> None:
         ticking = {"at_risk_seconds": None}
@@ -166,6 +176,14 @@ class Researchers:
                 if process.returncode is None:
                     process.kill()
             return await process.wait(), printed.decode(), error.decode().strip()
+
+
+async def probe(admin: Api, record: Recorder, fault_at: float) -> None:
+    """Times a submission that is sent as a server's fault begins."""
+    spec = {"command": ["true"], "name": "probe", "memory": 64 << 20, "disk": 64 << 20}
+    job = (await admin.post("/v1/jobs", {"spec": spec, "key": f"probe{fault_at}"}))["id"]
+    record.write(Probe(fault_at, job))
+    await admin.post(f"/v1/jobs/{job}/cancel", {})
 
 
 async def _whole_output(job: Job, stream: str) -> bytes:

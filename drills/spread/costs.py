@@ -1,0 +1,40 @@
+"""What a run took of its machines."""
+
+import itertools
+import statistics
+from collections import defaultdict
+from collections.abc import Iterator
+
+from drills.spread.notes import Note, Usage
+from tidepool.model.units import format_size
+
+
+def describe_costs(notes: dict[str, list[Note]]) -> Iterator[str]:
+    """Means and peaks are over the intervals between readings."""
+    readings = [[note for note in own if isinstance(note, Usage)] for own in notes.values()]
+    cores: defaultdict[str, list[float]] = defaultdict(list)
+    memory: defaultdict[str, list[int]] = defaultdict(list)
+    for earlier, later in itertools.chain.from_iterable(map(itertools.pairwise, readings)):
+        for name in earlier.servers.keys() & later.servers.keys():
+            spent = later.servers[name].cpu_seconds - earlier.servers[name].cpu_seconds
+            if spent >= 0:  # or it was restarted
+                cores[name].append(spent / (later.at - earlier.at))
+                memory[name].append(later.servers[name].memory)
+    for name, shares in sorted(cores.items()):
+        yield (
+            f"{name:<15}{statistics.mean(shares):.0%} of a core, at most {max(shares):.0%}; "
+            f"{format_size(max(memory[name]))}"
+        )
+    if of_hosts := [own for own in readings if len(own) > 1 and not any(each.servers for each in own)]:
+        busy = [[_busy(*pair) for pair in itertools.pairwise(own)] for own in of_hosts]
+        everything = list(itertools.chain.from_iterable(of_hosts))
+        yield (
+            f"{'Hosts':<15}their machines were {statistics.mean(map(statistics.mean, busy)):.0%} busy, "
+            f"and the busiest {max(map(statistics.mean, busy)):.0%}; one used at most "
+            f"{format_size(max(each.memory for each in everything))} of memory and "
+            f"{format_size(max(each.disk for each in everything))} of disk"
+        )
+
+
+def _busy(earlier: Usage, later: Usage) -> float:
+    return 1 - (later.idle - earlier.idle) / max(1, later.total - earlier.total)

@@ -1,0 +1,61 @@
+"""What one machine writes down while it plays its part: one JSON object a line, in ADDRESS.jsonl."""
+
+from pathlib import Path
+from typing import TypeAlias
+
+import msgspec
+from msgspec import Struct
+
+from drills.history.testimony import Survey
+from drills.record import Crash, Entry
+
+
+class Imposed(Entry, frozen=True):
+    """This machine's part in the beginning or the end of an outage. A restarted machine repeats itself."""
+
+    outage: int  # its place in the trace
+    begins: bool
+    nodes: tuple[str, ...]
+
+
+class Crossed(Entry, frozen=True):
+    """Bytes to and from machines of other campuses, since the last such note."""
+
+    sent: int
+    received: int
+
+
+class Spent(Struct, frozen=True):
+    cpu_seconds: float  # since it started
+    memory: int  # resident
+
+
+class Usage(Entry, frozen=True):
+    idle: int  # the machine's clock ticks so far
+    total: int
+    memory: int  # in use by everything on it, without what the kernel could take back
+    disk: int
+    servers: dict[str, Spent]  # a broker's ledger member is NAME-ledger
+
+
+Note: TypeAlias = Imposed | Crossed | Usage | Survey | Crash
+
+
+class Notebook:
+    """Any thread may write. Each note is one append, so a machine that is cut down leaves whole lines."""
+
+    def __init__(self, folder: Path, address: str) -> None:
+        folder.mkdir(parents=True, exist_ok=True)
+        self._file = (folder / f"{address}.jsonl").open("ab", buffering=0)
+
+    def write(self, note: Note) -> None:
+        self._file.write(msgspec.json.encode(note) + b"\n")
+
+    def close(self) -> None:
+        self._file.close()
+
+
+def read_notes(folder: Path) -> dict[str, list[Note]]:
+    """By address."""
+    decoder = msgspec.json.Decoder(Note)
+    return {file.stem: decoder.decode_lines(file.read_bytes()) for file in sorted(folder.glob("*.jsonl"))}
