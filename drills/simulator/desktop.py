@@ -19,14 +19,17 @@ from tidepool.model.host_messages import (
     UNGRANTED_RATE,
     Drain,
     Holding,
+    Prepare,
     Transfer,
     TransferFailed,
     TransferFault,
     Vitals,
 )
 from tidepool.model.job import Cause, Checkpoint, Ending, Outcome, Output, Proposal
+from tidepool.model.spec import Bundle
 
 NO_OUTPUT = Output()
+INPUTS_SHARE_OF_DISK = 10  # as in host/agent.py
 
 
 @dataclass(slots=True, eq=False)
@@ -79,6 +82,7 @@ class Surroundings(Protocol):
     wires: Wires
     costs: Costs
     disk_rate: float
+    desktops: dict[str, "Desktop"]
     accounts_by_job: dict[str, Account]
     runs: dict[str, Run]  # by ticket
     carriages: dict[str, Carriage]
@@ -106,7 +110,7 @@ class Desktop:
         self._fetched: dict[
             str, tuple[float, float]
         ] = {}  # by job, when its last copy began and ended arriving
-        self._inputs: set[str] = set()
+        self.inputs: dict[str, int] = {}  # sizes by digest, the least recently used first
         self._do: dict[type, Callable[[Any], object]] = {
             effects.MakeCandidate: self._make_candidate,
             effects.Start: self._start,
@@ -143,6 +147,7 @@ class Desktop:
         self._boots += 1
         self._deferred.clear()
         self.runs.clear()
+        self.inputs.clear()
 
     def pause(self, cause: str) -> None:
         self._interrupt(cause)
@@ -218,15 +223,35 @@ class Desktop:
         run.work = origin
         self.runs[run.ticket] = around.runs[run.ticket] = run
         inputs = order.spec.inputs
-        if saved or inputs is None or inputs.digest in self._inputs:
-            size = account.task.state if saved else inputs.size if inputs else 0
-            self._later(around.costs.restore(size, around.disk_rate), self._prepared, run)
-            return
-        self._inputs = {inputs.digest}
-        wires = around.wires.between(order.nearby[0].name if order.nearby else None, self.name)
-        unpack = around.costs.restore(inputs.size, around.disk_rate)
-        run.stream = Stream(self._clock, wires, inputs.size, lambda: self._later(unpack, self._prepared, run))
-        run.pace(order.input_rate)
+        if saved or inputs is None:
+            self._later(
+                around.costs.restore(account.task.state if saved else 0, around.disk_rate),
+                self._prepared,
+                run,
+            )
+        elif inputs.digest in self.inputs:
+            self._unpack(run, inputs)
+        else:
+            self._fetch_inputs(run, order, inputs)
+
+    def _fetch_inputs(self, run: Run, order: Prepare, inputs: Bundle) -> None:
+        around = self._around
+        peers = [around.desktops[peer.name] for peer in order.nearby]
+        sharer = next((peer.name for peer in peers if inputs.digest in peer.inputs), None)
+        if sharer or order.from_vault or inputs.size < UNGRANTED_RATE:
+            wires = around.wires.between(sharer, self.name)
+            run.stream = Stream(self._clock, wires, inputs.size, lambda: self._unpack(run, inputs))
+            run.pace(order.input_rate)
+        else:
+            self._later(0.0, self.handle, events.Stopped(run.job, run.ticket, Outcome(Cause.BAD_COPY)))
+
+    def _unpack(self, run: Run, inputs: Bundle) -> None:
+        cache = self.inputs
+        cache.pop(inputs.digest, None)
+        while cache and sum(cache.values()) + inputs.size > self.offer.total.disk // INPUTS_SHARE_OF_DISK:
+            del cache[next(iter(cache))]
+        cache[inputs.digest] = inputs.size
+        self._later(self._around.costs.restore(inputs.size, self._around.disk_rate), self._prepared, run)
 
     def _prepared(self, run: Run) -> None:
         run.ready_at, run.stream = self._clock.now, None

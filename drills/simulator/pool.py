@@ -56,23 +56,23 @@ class Pool:
         self._arrivals = Arrivals(scenario, seed)
         self._outages = Outages()
         offers = {lab.name: _offer(lab) for lab in scenario.labs}
-        self._desktops = {
+        self.desktops = {
             node.name: Desktop(node.name, node.campus, node.lab, offers[node.lab], self)
             for node in scenario.nodes()
             if node.lab
         }
-        self._turns = dict.fromkeys(self._desktops, 0)  # voids what was planned for a host that has changed
+        self._turns = dict.fromkeys(self.desktops, 0)  # voids what was planned for a host that has changed
         self._absent: set[str] = set()  # by the trace, whatever the controllers believe
         self._slots = {c.name: sum(lab.hosts * lab.slots for lab in c.labs) for c in scenario.campuses}
         self._lent = [(0.0, sum(self._slots.values()))]
         self._lent_until = 0.0  # as far as it is booked
-        self._observer = Observer(self.accounts, self._desktops, self.runs)
+        self._observer = Observer(self.accounts, self.desktops, self.runs)
         self._servers = Servers(scenario, tuning, seed, self.clock, self._deliver, self._committed)
         self._servers.settle()
-        for desktop in self._desktops.values():
+        for desktop in self.desktops.values():
             self._boot(desktop, 0)
         for at, begins, outage in timeline(outages(scenario, seed)):
-            is_on_hosts = outage.nodes and all(node in self._desktops for node in outage.nodes)
+            is_on_hosts = outage.nodes and all(node in self.desktops for node in outage.nodes)
             if not is_on_hosts and outage.cause not in (Group.RUNNER, Group.HOLDERS):
                 raise TidepoolError(Code.INVALID, f"Only hosts fail in a simulation, and not {outage.cause}.")
             self.clock.at(at, self._begin if begins else self._end, outage)
@@ -106,7 +106,7 @@ class Pool:
         return cast(Host, self._servers.campuses[desktop.campus].host(desktop.name))
 
     def _deliver(self, host: str, order: JobOrder) -> None:
-        desktop = self._desktops[host]
+        desktop = self.desktops[host]
         if desktop.connected and isinstance(order, Drain):
             desktop.drain(order)
         elif desktop.connected and not isinstance(order, ShareInputs):
@@ -159,7 +159,7 @@ class Pool:
 
     def _apply(self, outage: Outage, nodes: tuple[str, ...]) -> None:
         for name in nodes:
-            desktop, actions = self._desktops[name], self._outages.actions(name)
+            desktop, actions = self.desktops[name], self._outages.actions(name)
             was_connected, was_busy = desktop.connected, desktop.core is not None and desktop.core.is_busy
             runs = list(desktop.runs.values())
             self._count_lent(desktop, absent=bool(actions))

@@ -1,6 +1,7 @@
 """Bytes on their way over wires, at a rate that their sender was told."""
 
 from collections.abc import Callable
+from math import inf
 
 from drills.simulator.clock import Clock
 from drills.simulator.wires import Wire
@@ -23,10 +24,10 @@ class Stream:
             return
         now = self._clock.now
         self._left -= self._rate * (now - self._since)
-        if rate != 0:
-            room = min(max(w.capacity - w.rate + self._rate, w.capacity / 20) for w in self._wires)
-            rate = room if rate is None else min(rate, room)
-        assert rate is not None
+        rate = inf if rate is None else rate
+        if rate:
+            for wire in self._wires:
+                rate = min(rate, max(wire.capacity - wire.rate + self._rate, wire.capacity / 20))
         for wire in self._wires:
             wire.change(rate - self._rate, now)
         self._rate, self._since = rate, now

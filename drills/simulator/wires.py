@@ -1,5 +1,7 @@
 """The pool's links, metered apart from the product's own accounts of them."""
 
+from collections import deque
+
 from drills.scenario import Scenario
 
 WINDOW_SECONDS = 10.0
@@ -8,43 +10,37 @@ WINDOW_SECONDS = 10.0
 class Wire:
     """One direction of a link."""
 
-    __slots__ = (
-        "_changed_at",
-        "_excess",
-        "_window",
-        "budget",
-        "capacity",
-        "carried",
-        "name",
-        "rate",
-        "worst",
-    )
+    __slots__ = ("_changed_at", "_past", "budget", "capacity", "carried", "name", "rate", "worst")
 
-    def __init__(self, name: str, capacity: float, share: float) -> None:
+    def __init__(self, name: str, capacity: float, share: float, *, metered: bool = True) -> None:
         self.name = name
         self.capacity = capacity
         self.budget = capacity * share
         self.rate = 0.0
         self.carried = 0.0
-        self.worst = 0.0  # the most used in any window, over the budget; an upper bound
+        self.worst = 0.0  # the most used in any window, over the budget
         self._changed_at = 0.0
-        self._window = -WINDOW_SECONDS
-        self._excess = 0.0
+        # The changes since the last one before the window: when, and the bytes carried until then.
+        self._past = deque([(-WINDOW_SECONDS, 0.0), (0.0, 0.0)]) if metered else None
 
     def change(self, by: float, now: float) -> None:
-        elapsed = now - self._changed_at
-        if elapsed and self.rate > 1:
-            self.carried += self.rate * elapsed
-            use = self.rate / self.budget
-            if use > 1.0001:
-                if self._changed_at - self._window > WINDOW_SECONDS:
-                    self._window, self._excess = self._changed_at, 0.0
-                self._excess += (use - 1) * min(elapsed, WINDOW_SECONDS)
-                use = 1 + self._excess / WINDOW_SECONDS
-            if use > self.worst:
-                self.worst = use
-        self._changed_at = now
+        if self._past is not None and now > self._changed_at and (self.rate or by):
+            self.carried += self.rate * (now - self._changed_at)
+            self._changed_at = now
+            self._slide(self._past, now)
         self.rate += by
+
+    def _slide(self, past: deque[tuple[float, float]], now: float) -> None:
+        """The fullest window begins or ends at a change, so only those are looked at."""
+        begin, most = now - WINDOW_SECONDS, 0.0
+        past.append((now, self.carried))
+        while past[1][0] <= begin:
+            past.popleft()
+            at, carried = past[0]
+            most = max(most, self.carried - self.rate * (begin - at) - carried)
+        (at, carried), (next_at, next_carried) = past[0], past[1]
+        most = max(most, self.carried - carried - (next_carried - carried) * (begin - at) / (next_at - at))
+        self.worst = max(self.worst, most / WINDOW_SECONDS / self.budget)
 
 
 class Wires:
@@ -63,7 +59,7 @@ class Wires:
         for node in scenario.nodes():
             if node.lab:
                 host_link, link, uplink = by_lab[node.lab]
-                self._ways[node.name] = [_both_ways(node.name, host_link, 1.0), link, uplink]
+                self._ways[node.name] = [_both_ways(node.name, host_link, 1.0, metered=False), link, uplink]
 
     def between(self, source: str | None, target: str | None) -> list[Wire]:
         """None stands for the vault, which is taken to be on another campus."""
@@ -81,5 +77,6 @@ class Wires:
             wire.change(0, now)
 
 
-def _both_ways(name: str, capacity: float, share: float) -> tuple[Wire, Wire]:
-    return Wire(f"{name} out", capacity, share), Wire(f"{name} in", capacity, share)
+def _both_ways(name: str, capacity: float, share: float, *, metered: bool = True) -> tuple[Wire, Wire]:
+    out, back = (Wire(f"{name} {way}", capacity, share, metered=metered) for way in ("out", "in"))
+    return out, back

@@ -42,6 +42,7 @@ class InstanceReport(Struct, frozen=True):
     proposal: Proposal | None = None
     ending: Ending | None = None  # set exactly when it has ended
     trouble: str = ""  # why its latest capture failed, until one succeeds
+    can_draft: bool = False  # it gives up a proposal that the record names as the draft
 
 
 class Holding(Message, frozen=True):
@@ -147,6 +148,8 @@ class Prepare(Message, frozen=True):
     spec: JobSpec
     nearby: tuple[Peer, ...] = ()  # hosts that were told to share the inputs
     input_rate: int | None = None
+    # If not, no uplink is booked: a large bundle that is neither cached nor `nearby` ends it with BAD_COPY.
+    from_vault: bool = True
 
 
 class ShareInputs(Message, frozen=True):

@@ -2,13 +2,16 @@
 
 One host of a campus fetches them from the vault, and each host that has them serves one other at a time.
 So the hosts that have them double with each round, and the bytes cross the uplink once.
+
+Which hosts have them is only a belief, as a host may trim its cache. So a host may use the vault only if the
+uplink is booked, and an attempt that fails ends the belief that it rested on.
 """
 
-from collections import OrderedDict, deque
-from itertools import islice
+from collections import OrderedDict
+from itertools import islice, product
 
 from tidepool.model.host_messages import Prepare, ShareInputs
-from tidepool.model.ids import Digest
+from tidepool.model.ids import Digest, RunId
 from tidepool.model.spec import Bundle
 from tidepool.policy.links import path
 from tidepool.policy.rationing import LEAST_RATE
@@ -25,7 +28,8 @@ class Inputs:
     def __init__(self, desk: Desk, transfers: Transfers) -> None:
         self._desk = desk
         self._transfers = transfers
-        self._cached_on: OrderedDict[Digest, deque[Host]] = OrderedDict()
+        self._cached_on: OrderedDict[Digest, dict[Host, RunId]] = OrderedDict()  # lost at a restart
+        self._relied_on: dict[Job, list[Host]] = {}
         self._fetchers: dict[Digest, Job] = {}
         self._followers: dict[Digest, dict[Job, None]] = {}
         self._sharers: dict[Job, Host | None] = {}
@@ -36,7 +40,8 @@ class Inputs:
         # While it waited, another job may have brought them to this very host.
         lacking = self._lacking[job] if job in self._sharers else self._lacked_by(host, job)
         if not lacking:
-            return Prepare(job.id, job.record, job.spec)
+            self._relied_on[job] = [host]
+            return Prepare(job.id, job.record, job.spec, from_vault=False)
         self._lacking[job], bundle = lacking, lacking[0]
         if job not in self._sharers:
             sharer = self._nearest(bundle.digest, host)
@@ -46,7 +51,11 @@ class Inputs:
                 return None
             self._followers.get(bundle.digest, {}).pop(job, None)
             self._sharers[job] = sharer
-            links = path(sharer, host) if sharer else [duplex.inward for duplex in host.links]
+            links = path(sharer, host) if sharer else []
+            if sharer and all(self._has(sharer, each.digest) for each in lacking):
+                self._relied_on[job] = [host, sharer]
+            else:
+                links += [duplex.inward for duplex in host.links if duplex.inward not in links]
             self._transfers.reserve(job, links, sum(each.size for each in lacking))
         rate, sharer = self._transfers.reserved_rate(job), self._sharers[job]
         if not rate:
@@ -54,10 +63,15 @@ class Inputs:
         if sharer:
             for each in lacking:
                 self._desk.order(sharer, ShareInputs(job.id, each.digest, host.name))
-        return Prepare(job.id, job.record, job.spec, (sharer.peer,) if sharer else (), rate)
+        nearby = (sharer.peer,) if sharer else ()
+        return Prepare(job.id, job.record, job.spec, nearby, rate, from_vault=job not in self._relied_on)
 
     def done(self, job: Job, arrived_on: Host | None) -> None:
         """The job's inputs have arrived on that host, or are no longer wanted."""
+        relied_on = self._relied_on.pop(job, [])
+        if arrived_on is None:
+            for bundle, host in product(job.spec.bundles(), relied_on):
+                self._cached_on.get(bundle.digest, {}).pop(host, None)
         if not (lacking := self._lacking.pop(job, None)):
             return
         digest = lacking[0].digest
@@ -73,13 +87,17 @@ class Inputs:
     def _lacked_by(self, host: Host, job: Job) -> list[Bundle]:
         """Those that are large enough to ration."""
         large = (each for each in job.spec.bundles(job.record.saved is not None) if each.size >= LEAST_RATE)
-        lacking = (each for each in large if host not in self._cached_on.get(each.digest, ()))
+        lacking = (each for each in large if not self._has(host, each.digest))
         return sorted(lacking, key=lambda bundle: -bundle.size)
 
+    def _has(self, host: Host, digest: Digest) -> bool:
+        return self._cached_on.get(digest, {}).get(host) == host.run
+
     def _remember(self, digest: Digest, host: Host) -> None:
-        hosts = self._cached_on.setdefault(digest, deque(maxlen=HOSTS_REMEMBERED))
-        if host not in hosts:
-            hosts.append(host)
+        hosts = self._cached_on.setdefault(digest, {})
+        hosts[host] = host.run
+        if len(hosts) > HOSTS_REMEMBERED:
+            del hosts[next(iter(hosts))]
         self._cached_on.move_to_end(digest)
         if len(self._cached_on) > BUNDLES_REMEMBERED:
             self._cached_on.popitem(last=False)
@@ -94,9 +112,8 @@ class Inputs:
             self._followers[digest] = followers
 
     def _peers(self, digest: Digest, host: Host) -> list[Host]:
-        return [
-            peer for peer in self._cached_on.get(digest, ()) if host.local and peer.in_touch and peer.address
-        ]
+        known = self._cached_on.get(digest, {}) if host.local else {}
+        return [peer for peer, run in known.items() if peer.run == run and peer.in_touch and peer.address]
 
     def _may_use_vault(self, job: Job, digest: Digest, host: Host) -> bool:
         return not self._peers(digest, host) and self._fetchers.setdefault(digest, job) is job
