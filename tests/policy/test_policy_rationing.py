@@ -24,23 +24,32 @@ def test_a_save_waits_for_the_link_and_then_has_all_of_it():
 
 
 @pytest.mark.parametrize(
-    ("size", "worth", "rate"), [(3000 * MB, Worth.RESTORE, 98), (50 * MB, Worth.SAVE, 25)]
+    ("size", "worth", "rate"), [(3000 * MB, Worth.RESTORE, 98), (40 * MB, Worth.SAVE, 20)]
 )
-def test_a_restore_or_a_small_save_overtakes_and_gives_the_link_back(size, worth, rate):
+def test_a_restore_or_a_small_save_overtakes(size, worth, rate):
     rationing, link = Rationing(), Link("lab", 100 * MB)
     heavy = started(rationing, link, 1000 * MB, Worth.SAVE)
     urgent = started(rationing, link, size, worth)
     assert (round(urgent.rate / MB), round(heavy.rate / MB)) == (rate, 100 - rate)
-    rationing.close(urgent)
-    rationing.grant()
-    assert heavy.rate == 100 * MB
 
 
-def test_an_overdue_save_goes_ahead_of_its_equals():
+@pytest.mark.parametrize(
+    ("size", "worth", "rate"), [(3000 * MB, Worth.RESTORE, 100), (2 * MB, Worth.SAVE, 99)]
+)
+def test_an_overtaken_save_is_sped_up_again_only_if_it_gains_much(size, worth, rate):
     rationing, link = Rationing(), Link("lab", 100 * MB)
-    first, second = (started(rationing, link, 1000 * MB, Worth.SAVE) for _ in range(2))
-    rationing.hasten(second)
-    assert second.rate > 90 * MB > first.rate > 0
+    heavy = started(rationing, link, 1000 * MB, Worth.SAVE)
+    rationing.close(started(rationing, link, size, worth))
+    rationing.grant()
+    assert round(heavy.rate / MB) == rate
+
+
+def test_overdue_saves_start_beside_their_equals_but_none_is_left_to_crawl():
+    rationing, link = Rationing(), Link("lab", 100 * MB)
+    first, *late = (started(rationing, link, 1000 * MB, Worth.SAVE) for _ in range(60))
+    for flow in late:
+        rationing.hasten(flow)
+    assert [round(flow.rate / MB) for flow in (first, *late) if flow.rate] == [50, 25, 25]
 
 
 @pytest.mark.parametrize("seed", range(20))

@@ -2,6 +2,7 @@
 
 A few transfers at full speed beat many that crawl, so a transfer waits until it can have a fair part of its
 path. It waits at the link that stopped it, and is looked at again only when that link has room.
+Each change of a rate costs a message, so rates change only when that saves seconds.
 """
 
 import heapq
@@ -11,11 +12,15 @@ from typing import Generic, TypeVar
 
 from tidepool.policy.links import Link
 
-LEAST_SHARE = 0.2  # of the rate that it could use, for a transfer to start or be sped up
-TRICKLE_SHARE = 0.02  # what a transfer keeps when it makes way, so that neither end thinks it stalled
+# Shares of the rate that a transfer could use
+LEAST_SHARE = 0.25  # to start with, and the most that it takes by force unless it is a restore
+KEPT_SHARE = 0.4  # when it makes way; with less, crawling transfers pile up until they fill the link
+TRICKLE_SHARE = 0.02  # when it makes way for a restore, so that neither end thinks it stalled
+
+LEAST_GAIN = 0.5  # of its rate, for a transfer to be sped up
 BRIEF_SECONDS = 0.1  # a small transfer takes about this long at any rate, so it is granted no more
-OVERTAKING_SHARE = 0.25  # of the rate that it could use, which is all that a small transfer takes by force
-OVERTAKING_RATIO = 5  # a transfer makes way for one that is this much smaller
+PROMPT_SECONDS = 2.0  # one that can be done in this long starts at once, and is not sped up
+OVERTAKING_RATIO = 20  # a transfer makes way for one that is this much smaller
 OVERDUE_FACTOR = 5  # times as long as it would take alone; then others make way for it, so none starves
 OVERDUE_FLOOR_SECONDS = 10.0
 LEAST_RATE = 1 << 20
@@ -38,6 +43,7 @@ class Flow(Generic[Cargo]):
         "links",
         "overdue",
         "overdue_at",
+        "prompt_rate",
         "rank",
         "rate",
         "size",
@@ -50,6 +56,7 @@ class Flow(Generic[Cargo]):
         self.size = size
         line_rate = min(link.budget for link in links)
         self.top_rate = min(line_rate, max(size / BRIEF_SECONDS, LEAST_RATE))
+        self.prompt_rate = max(size / PROMPT_SECONDS, 1.0)
         # Small ones go first, which saves the most work for each byte, but age wins in the end.
         self.rank = (worth, since + 2 * size / line_rate)
         self.fixed = False  # its rate was agreed with another controller, and cannot change
@@ -58,12 +65,17 @@ class Flow(Generic[Cargo]):
         self.rate = 0
         self.closed = False
 
-    def yields_to(self, other: "Flow[Cargo]") -> bool:
-        if self.fixed or self.rank[0] is Worth.RESTORE:
-            return False
-        if other.rank[0] is Worth.RESTORE or (other.overdue and not self.overdue):
-            return True
-        return other.size * OVERTAKING_RATIO < self.size
+    def can_give(self, other: "Flow[Cargo]") -> int:
+        """The rate that it must give up to that one, if asked."""
+        if self is other or self.fixed or self.rank[0] is Worth.RESTORE:
+            return 0
+        if other.rank[0] is Worth.RESTORE:
+            kept = TRICKLE_SHARE
+        elif (other.overdue and not self.overdue) or other.size * OVERTAKING_RATIO < self.size:
+            kept = KEPT_SHARE
+        else:
+            return 0
+        return max(0, self.rate - 1 - int(self.top_rate * kept))
 
 
 class Rationing(Generic[Cargo]):
@@ -107,7 +119,7 @@ class Rationing(Generic[Cargo]):
 
     def unthrottle(self, flow: Flow[Cargo]) -> None:
         """The transfer has turned out larger than was thought."""
-        flow.top_rate = min(link.budget for link in flow.links)
+        flow.top_rate = flow.prompt_rate = min(link.budget for link in flow.links)
         self._speed_up(flow)
 
     def hasten(self, flow: Flow[Cargo]) -> None:
@@ -116,21 +128,22 @@ class Rationing(Generic[Cargo]):
             self._start(flow)  # its place in a queue lapses if it starts
         elif not flow.fixed:
             room = (link.spare + self._yieldable(link, flow) for link in flow.links)
-            if (gain := int(min(flow.top_rate - flow.rate, *room))) > 0:
+            if (gain := int(min(flow.top_rate * LEAST_SHARE - flow.rate, *room))) > 0:
                 for link in flow.links:
                     self._make_way(link, gain, flow)
                 self._set_rate(flow, flow.rate + gain)
 
     def grant(self) -> list[Flow[Cargo]]:
         """The flows whose rate has been set or changed since the last call."""
+        if not (self._eased or self._arrived or self._changed):
+            return []
         eased, self._eased = self._eased, {}
         for link in eased:
             for flow in self._moving[link]:
-                if flow.rate < flow.top_rate:
-                    self._speed_up(flow)
+                self._speed_up(flow)
             self._serve_queue(link)
         arrived, self._arrived = self._arrived, []
-        for flow in sorted(arrived, key=lambda flow: flow.rank):
+        for flow in sorted(arrived, key=lambda flow: flow.rank) if len(arrived) > 1 else arrived:
             if not (flow.closed or flow.rate) and (blocker := self._start(flow)):
                 self._wait(flow, blocker)
         changed, self._changed = self._changed, {}
@@ -153,7 +166,8 @@ class Rationing(Generic[Cargo]):
     def _start(self, flow: Flow[Cargo]) -> Link | None:
         """Start the flow, or return the link that stops it."""
         # Overtaking at full speed would stop a large transfer dead, and leave its other links idle.
-        forced = flow.top_rate * (1 if flow.rank[0] is Worth.RESTORE or flow.overdue else OVERTAKING_SHARE)
+        least = min(flow.top_rate * LEAST_SHARE, flow.prompt_rate)
+        forced = flow.top_rate if flow.rank[0] is Worth.RESTORE else least
         rate, tightest = flow.top_rate, flow.links[0]
         for link in flow.links:
             room = link.spare
@@ -161,7 +175,7 @@ class Rationing(Generic[Cargo]):
                 room = min(forced, room + self._yieldable(link, flow))
             if room < rate:
                 rate, tightest = room, link
-        if rate < flow.top_rate * LEAST_SHARE and tightest.granted:
+        if rate < least and tightest.granted:
             return tightest
         for link in flow.links:
             if link.spare < rate:
@@ -170,27 +184,24 @@ class Rationing(Generic[Cargo]):
         return None
 
     def _speed_up(self, flow: Flow[Cargo]) -> None:
-        gain = min(flow.top_rate - flow.rate, *(link.spare for link in flow.links))
-        if not flow.fixed and flow.rate and gain >= max(1, flow.rate * LEAST_SHARE):
+        if flow.fixed or not flow.rate or flow.rate + 1 > flow.prompt_rate:
+            return
+        gain = flow.top_rate - flow.rate
+        for link in flow.links:
+            gain = min(gain, link.spare)
+        if gain >= max(1, flow.rate * LEAST_GAIN):
             self._set_rate(flow, flow.rate + int(gain))
 
-    def _givers(self, link: Link, to: Flow[Cargo]) -> list[tuple[Flow[Cargo], int]]:
-        """The flows on a link that must make way for that one, each with the rate that it can give."""
-        return [
-            (flow, max(0, flow.rate - 1 - int(flow.top_rate * TRICKLE_SHARE)))
-            for flow in self._moving.get(link, ())
-            if flow is not to and flow.yields_to(to)
-        ]
-
     def _yieldable(self, link: Link, to: Flow[Cargo]) -> int:
-        return sum(rate for _, rate in self._givers(link, to))
+        return sum(flow.can_give(to) for flow in self._moving.get(link, ()))
 
     def _make_way(self, link: Link, rate: float, to: Flow[Cargo]) -> None:
-        for flow, can_give in reversed(self._givers(link, to)):
+        for flow in reversed(list(self._moving.get(link, ()))):
             short = rate - link.spare
             if short <= 0:
                 return
-            self._set_rate(flow, flow.rate - min(can_give, int(short) + 1))
+            if can_give := flow.can_give(to):
+                self._set_rate(flow, flow.rate - min(can_give, int(short) + 1))
 
     def _set_rate(self, flow: Flow[Cargo], rate: int) -> None:
         for link in flow.links:

@@ -50,6 +50,7 @@ class Transfers:
         self.rationing: Rationing[Cargo] = Rationing()
         self._shipments: dict[JobId, dict[Host, Shipment]] = {}
         self._breaks: dict[JobId, int] = {}
+        self._needs: dict[JobId, int] = {}  # the size to order, after a push that outgrew its order
         self._busy: dict[JobId, tuple[int, float]] = {}  # refusals by another campus, and when to ask again
         self._guests: dict[str, tuple[Flow[Cargo], float]] = {}
         self._refused: dict[JobId, tuple[float, float]] = {}  # guests: since when, and when that lapses
@@ -75,7 +76,9 @@ class Transfers:
             return True
         source = sources[0] if len(sources) == 1 else min(sources, key=lambda s: self._cost(job, s, target))
         is_delta = job.proposal is not None and target.has_copy(job.id, job.record.checkpoint)
-        size = job.proposal.delta_size if job.proposal and is_delta else job.size
+        size = max(
+            job.proposal.delta_size if job.proposal and is_delta else job.size, self._needs.get(job.id, 0)
+        )
         since = job.captured_at if job.proposal else desk.now
         shipment = Shipment(f"{self._id_prefix}-{next(self._numbers)}", job, checkpoint, source, target)
         shipment.flow = Flow(shipment, path(source, target), size, worth, since)
@@ -94,8 +97,7 @@ class Transfers:
         for shipment in list(self.of(job).values()):
             source, target = shipment.source, shipment.target
             if target.has_copy(job.id, shipment.checkpoint):
-                self._breaks.pop(job.id, None)
-                self._busy.pop(job.id, None)
+                self._forgive(job)
                 self._close(shipment, tell=not (source.local and target.local))
             elif not (source.in_touch and target.in_touch) or job.record.has_outlived(shipment.checkpoint):
                 self.cancel(shipment)
@@ -115,10 +117,12 @@ class Transfers:
     def forget(self, job: Job) -> None:
         for shipment in list(self.of(job).values()):
             self.cancel(shipment)
-        for table in (self._shipments, self._breaks, self._busy):
-            table.pop(job.id, None)
+        self._shipments.pop(job.id, None)
+        self._forgive(job)
 
     def failed(self, job: Job, failure: TransferFailed) -> None:
+        if failure.needs:  # the source's plain word of the break may have closed the shipment already
+            self._needs[job.id] = min(failure.needs, _limit(job))
         shipment = next((s for s in self.of(job).values() if s.id == failure.id), None)
         if shipment is None:
             return
@@ -204,10 +208,18 @@ class Transfers:
 
     def grant(self) -> None:
         for flow in self.rationing.grant():
-            if isinstance(flow.cargo, Shipment):
-                self._order(flow.cargo)
-            elif flow.cargo:
-                self._desk.stirred[flow.cargo] = None
+            cargo = flow.cargo
+            if isinstance(cargo, Job):
+                self._desk.stirred[cargo] = None
+            elif cargo and cargo.ordered_at is None:
+                self._order(cargo)
+            elif cargo:
+                self._desk.order(cargo.source, _as_order(cargo))  # the sender alone keeps the pace
+
+    def _forgive(self, job: Job) -> None:
+        self._breaks.pop(job.id, None)
+        self._needs.pop(job.id, None)
+        self._busy.pop(job.id, None)
 
     def _cost(self, job: Job, source: Host, target: Host) -> tuple[bool, float]:
         seconds = max((link.owed_bytes + job.size) / link.budget for link in path(source, target))
@@ -215,14 +227,12 @@ class Transfers:
         return job.shuns(source, self._desk.now), seconds * (2 if runs_it and self._desk.tuning.relay else 1)
 
     def _order(self, shipment: Shipment) -> None:
-        desk, job, source, target = self._desk, shipment.job, shipment.source, shipment.target
-        size, rate = shipment.flow.size, shipment.flow.rate
-        order = Transfer(job.id, shipment.id, shipment.checkpoint, source.peer, target.peer, size, rate)
-        desk.order(target, order)
-        desk.order(source, order)
+        desk, order = self._desk, _as_order(shipment)
+        desk.order(shipment.target, order)
+        desk.order(shipment.source, order)
         shipment.ordered_at = desk.now
         shipment.first_ordered_at = min(shipment.first_ordered_at, desk.now)
-        desk.wake(job, self._nudge_at(shipment, desk.now))
+        desk.wake(shipment.job, self._nudge_at(shipment, desk.now))
 
     def _hasten(self, shipment: Shipment) -> None:
         flow, now = shipment.flow, self._desk.now
@@ -255,6 +265,17 @@ class Transfers:
         if tell and shipment.ordered_at is not None:
             for end in (shipment.source, shipment.target):
                 self._desk.order(end, Abort(shipment.job.id, shipment.id))
+
+
+def _as_order(shipment: Shipment) -> Transfer:
+    job, flow, source, target = shipment.job, shipment.flow, shipment.source.peer, shipment.target.peer
+    return Transfer(
+        job.id, shipment.id, shipment.checkpoint, source, target, flow.size, flow.rate, _limit(job)
+    )
+
+
+def _limit(job: Job) -> int:
+    return 2 * (job.record.needs.disk + job.spec.extra_disk)
 
 
 def _home_links(source: Host, target: Host) -> list[Link]:
