@@ -6,7 +6,6 @@ from tests.broker_core.harness import Pool, refused
 from tidepool.model import site_messages as site
 from tidepool.model.errors import Code
 from tidepool.model.fleet import CampusPlan, HostState
-from tidepool.model.spec import Resources
 from tidepool.model.upkeep import CampusUsage, LabUsage, UserUsage
 from tidepool.model.views import UserRequest
 
@@ -73,7 +72,7 @@ def test_no_job_is_sent_to_a_campus_whose_labs_are_all_drained(pool):
 
 
 def test_usage_adds_up_what_ran_beside_what_was_lent(pool):
-    job = pool.running("north-a1", resources=Resources(cores=2))
+    job = pool.running("north-a1", cores=2)
     run_for(pool, 10)
     pool.end(job)
     pool.report("north", "north-a2", state=HostState.RECLAIMED)
