@@ -81,6 +81,9 @@ class Archive:
             family.stored_bytes = stored_bytes(record)
         return family
 
+    def state_of(self, number: int) -> JobState:
+        return self._singles[number].state
+
     def record(self, volume: Volume, task: int) -> JobRecord:
         return _decode_record(self._open(volume)[task].record or b"")
 

@@ -17,7 +17,16 @@ from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.schema import Snapshot, Submission, Table
 from tidepool.broker.core.transitions import CANCELLED_BY_OWNER, HELD_BY_OWNER
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.ids import JOB_ID_PATTERN, CampusName, Digest, JobId, UserName, submission_of, task_of
+from tidepool.model.ids import (
+    JOB_ID_PATTERN,
+    CampusName,
+    Digest,
+    HostName,
+    JobId,
+    UserName,
+    submission_of,
+    task_of,
+)
 from tidepool.model.job import FINAL_STATES, JobRecord, JobState
 from tidepool.model.site_messages import JobNews
 from tidepool.policy.fair_share import FairQueue
@@ -70,6 +79,7 @@ class Jobs:
         self.portfolios: defaultdict[UserName, Portfolio] = defaultdict(Portfolio)
         self.counts: Counter[JobState] = Counter()
         self.on_campus: defaultdict[CampusName, dict[JobId, Family]] = defaultdict(dict)
+        self.invited: dict[JobId, tuple[HostName, ...]] = {}  # to read inputs, while a campus has the job
         self.queue_grew = False  # since dispatch last looked
         self._orphans: list[Iterator[JobId | Volume]] = []  # of removed submissions, still to be deleted
         self._load(snapshot)
@@ -78,6 +88,11 @@ class Jobs:
         family = self._family(str(number))
         assert family is not None
         return family
+
+    def has_any(self, number: int, state: JobState) -> bool:
+        """Whether a job of that submission is in that state. It opens no volume."""
+        family = self.families.get(str(number))
+        return state in family.counts if family else self.archive.state_of(number) is state
 
     def find(self, job: JobId) -> tuple[Family, JobRecord] | None:
         number, dot, index = job.partition(".")
@@ -154,6 +169,8 @@ class Jobs:
     ) -> None:
         """Writes the record, and tells the campus that had the job and the one that has it now."""
         self._swap(family, task_of(new.id), old, new)
+        if not looked_after_by(new):
+            self.invited.pop(new.id, None)
         outbox = self._outbox
         outbox.put(Table.JOB.key(new.id), new)
         outbox.note_change(new.id)

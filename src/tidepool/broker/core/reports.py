@@ -89,12 +89,14 @@ class Reports:
         end = len(numbers) if after is None else bisect.bisect_left(numbers, int(submission_of(after)))
 
         def view(position: int) -> JobView | None:
-            family = self._jobs.numbered(numbers[position])
-            if state and state not in family.counts:
+            if state and not self._jobs.has_any(numbers[position], state):
                 return None
+            family = self._jobs.numbered(numbers[position])
             record = None if family.is_array else self._jobs.record(family, 0)
             return viewer.job(family, record) if record else viewer.array(family)
 
+        if state and not self._jobs.portfolios[user].counts[state]:
+            return JobPage(())
         return _page(range(end - 1, -1, -1), limit, view, lambda position: str(numbers[position]))
 
     def tasks(

@@ -22,7 +22,7 @@ from tidepool.model.spec import Bundle
 from tidepool.model.units import format_size
 
 UPLOAD_COUNTER = "upload"
-MAX_INVITATIONS = 100_000
+MAX_INVITATIONS = 64  # for one job
 EXPIRIES_PER_TICK = 1_000
 
 
@@ -46,7 +46,6 @@ class Storage:
         self._inputs: dict[tuple[UserName, Digest], Inputs] = {}
         self._input_bytes: Counter[UserName] = Counter()
         self._pins: OrderedDict[tuple[UserName, Digest], float] = OrderedDict()  # soonest to expire first
-        self._invitations: OrderedDict[tuple[JobId, HostName], None] = OrderedDict()
         self.default_image: Bundle | None = None
         self.image_lender: UserName = ""
         for name, inputs in snapshot.rows(Table.INPUTS, Inputs):
@@ -96,10 +95,8 @@ class Storage:
 
     def invite(self, host: HostName, job: JobId) -> None:
         """The job's controller has chosen that host. No write keeps this: it tells each new leader."""
-        self._invitations[job, host] = None
-        self._invitations.move_to_end((job, host))
-        if len(self._invitations) > MAX_INVITATIONS:
-            self._invitations.popitem(last=False)
+        others = [each for each in self._jobs.invited.get(job, ()) if each != host]
+        self._jobs.invited[job] = (*others, host)[-MAX_INVITATIONS:]
 
     def open_inputs(self, user: UserName, bundle: Bundle) -> int:
         """Begins or resumes an upload, pins it for a while, and returns its number."""
@@ -178,7 +175,7 @@ class Storage:
 
     def _is_named(self, host: HostName, record: JobRecord) -> bool:
         placed = [placement.host for placement in (record.runner, record.trial) if placement]
-        return host in (*placed, *record.holders) or (record.id, host) in self._invitations
+        return host in (*placed, *record.holders, *self._jobs.invited.get(record.id, ()))
 
     def _require_room(self, user: UserName, size: int) -> None:
         left = max(0, self.quota_left(user))
