@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Any
 
 import click
 
+from tidepool.cli.deploy import making, service_option
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.units import counted, format_size
 from tidepool.model.views import Role
@@ -57,7 +58,8 @@ def verify(place: Path) -> None:
 @backup.command()
 @_backup
 @_directory
-def restore(place: Path, directory: Path) -> None:
+@service_option
+def restore(place: Path, directory: Path, service: bool) -> None:
     """Make DIR a lone broker's folder from a backup.
 
     Stop every broker first. All that happened after the backup is lost.
@@ -66,10 +68,11 @@ def restore(place: Path, directory: Path) -> None:
     from tidepool.broker.backup.restore import restore_backup
     from tidepool.client.deployment import write_admin_file
 
-    click.echo(f"Restored {_run(restore_backup(BackupFolder(place), directory.absolute()))}.")
-    broker = Folder.load(directory)
-    write_admin_file(broker)
-    click.echo(f"Start it, at {broker.address}, with: tidepool broker run {directory}")
+    with making(Role.BROKER, directory, service):
+        click.echo(f"Restored {_run(restore_backup(BackupFolder(place), directory.absolute()))}.")
+        broker = Folder.load(directory)
+        write_admin_file(broker)
+        click.echo(f"The pool's nodes and users will look for it at {broker.address}.")
     click.echo("Erase the other brokers' folders, and repeat any `revoke` that came after the backup.")
 
 

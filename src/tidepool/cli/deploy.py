@@ -34,7 +34,9 @@ _name = click.option(
 _campus = click.option("--campus", required=True, help="The campus that the machine is on.")
 _listen = click.option("--listen", required=True, metavar="IP:PORT", help="Where to listen.")
 _advertise = click.option("--advertise", metavar="HOST:PORT", help="Where others dial it, if not there.")
-_service = click.option("--service", is_flag=True, help="Also run it under systemd, now and at every boot.")
+service_option = click.option(
+    "--service", is_flag=True, help="Also run it under systemd, now and at every boot."
+)
 
 
 @click.command()
@@ -43,7 +45,7 @@ _service = click.option("--service", is_flag=True, help="Also run it under syste
 @_campus
 @_name
 @_advertise
-@_service
+@service_option
 def init(
     directory: Path, listen: str, campus: str, name: str | None, advertise: str | None, service: bool
 ) -> None:
@@ -54,7 +56,7 @@ def init(
     from tidepool.client.deployment import ADMIN_FILE, init_pool
 
     settings = _settings(listen, advertise=advertise, broker=BrokerSettings())
-    with _making(Role.BROKER, directory, service):
+    with making(Role.BROKER, directory, service):
         init_pool(directory, name or _default_name(Role.BROKER), campus, settings)
         click.echo("Made a pool.")
     click.echo(f"Administer it with: export TIDEPOOL_CONFIG={directory.absolute() / ADMIN_FILE}")
@@ -145,7 +147,7 @@ def broker() -> None:
 @_listen
 @_name
 @_advertise
-@_service
+@service_option
 def broker_join(
     directory: Path, join_token: str, listen: str, name: str | None, advertise: str | None, service: bool
 ) -> None:
@@ -191,7 +193,7 @@ def site() -> None:
 @_listen
 @_name
 @_advertise
-@_service
+@service_option
 def site_join(
     directory: Path, join_token: str, listen: str, name: str | None, advertise: str | None, service: bool
 ) -> None:
@@ -252,7 +254,7 @@ def host() -> None:
 @click.option(
     "--daily-writes", type=SIZE, help="The most that it writes to disk in a day.  [default: no limit]"
 )
-@_service
+@service_option
 def host_join(
     directory: Path, join_token: str, name: str | None, listen: str, service: bool, **lent: Any
 ) -> None:
@@ -319,13 +321,13 @@ def _join(
         raise TidepoolError(
             Code.INVALID, f"That token is for a {given.role}. Get one from `tidepool token {role}`."
         )
-    with _making(role, directory, service):
+    with making(role, directory, service):
         joined = join_pool(directory, given, name or _default_name(role), settings).identity
         click.echo(printable(f"Joined as {role} {joined.name} in {joined.lab or joined.campus}."))
 
 
 @contextmanager
-def _making(role: Role, directory: Path, service: bool) -> Iterator[None]:
+def making(role: Role, directory: Path, service: bool) -> Iterator[None]:
     """Around the making of a node's folder: starts it as a service, or says how to run it."""
     if service:
         prepare_service(role, directory)
