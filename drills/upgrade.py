@@ -1,0 +1,208 @@
+"""Upgrades a real pool from one commit to another, node by node and under load, and checks every answer.
+
+    python -m drills.upgrade --old e820cf2 [--new HEAD] [--brokers 3] [--hosts-first]
+
+Users keep the old client throughout. Long jobs run across the whole upgrade, and short ones keep arriving.
+"""
+
+import argparse
+import json
+import math
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from itertools import count
+from pathlib import Path
+from typing import Any
+
+from drills.real.answers import WrongAnswer, check_standard
+from drills.real.researcher import _submit_arguments
+from drills.scenario import MB, JobClass
+from drills.trace import Batch, Task
+from tidepool.local import processes
+from tidepool.local.processes import Process
+from tidepool.node.folder import Folder
+from tidepool.node.renewal import expiry_of
+
+LONG_JOBS = 5
+STREAMS_OF_SHORT_JOBS = 2
+SHORT_SECONDS = 2.0
+SETTLE_SECONDS = 3.0  # after each step, so that each mixture of versions has to work
+PATIENCE_SECONDS = 600
+KIND = JobClass("upgrade", (1.0,), memory=256 * MB, disk=256 * MB, checkpoint_every=2.0, input_size=MB)
+
+
+class Version:
+    """The `tidepool` command of one commit."""
+
+    def __init__(self, commit: str, folder: Path, client_file: Path) -> None:
+        folder.mkdir()
+        archive = subprocess.check_output(["git", "archive", commit, "src"], cwd=Path(__file__).parents[1])
+        subprocess.run(["tar", "-x", "-C", folder], input=archive, check=True)
+        self._environment = os.environ | {
+            "PYTHONPATH": str(folder / "src"),
+            "TIDEPOOL_CONFIG": str(client_file),
+        }
+
+    def __call__(self, *arguments: object) -> str:
+        command = [sys.executable, "-m", "tidepool.cli", *map(str, arguments)]
+        done = subprocess.run(
+            command, env=self._environment, capture_output=True, text=True, timeout=PATIENCE_SECONDS
+        )
+        if done.returncode:
+            raise WrongAnswer(f"`tidepool {' '.join(command[3:])[:200]}` failed: {done.stderr.strip()}")
+        return done.stdout
+
+    def json(self, *arguments: object) -> Any:
+        return json.loads(self(*arguments, "--json"))
+
+
+class Drill:
+    def __init__(self, folder: Path, old: str, new: str) -> None:
+        self.pool = folder / "pool"
+        self.old = Version(old, folder / "old", self.pool / "client.toml")
+        self.new = Version(new, folder / "new", self.pool / "client.toml")
+        self._folder = folder
+        self._upgraded = threading.Event()
+        self._long: dict[str, dict[str, Any]] = {}  # each long job's latest status
+        self._right: list[str] = []
+
+    def run(self, length: float, hosts_first: bool) -> None:
+        with ThreadPoolExecutor(LONG_JOBS + STREAMS_OF_SHORT_JOBS) as users:
+            jobs = [self._submit(f"long-{number}", length) for number in range(LONG_JOBS)]
+            work = [users.submit(self._see_through, job, length) for job in jobs]
+            work += [users.submit(self._keep_submitting, number) for number in range(STREAMS_OF_SHORT_JOBS)]
+            try:
+                self._long = {job: {"saved_checkpoint": 0} for job in jobs}
+                self._await_saves()
+                self.new("backup", "take", self._nodes("broker")[0]["dir"], self._folder / "backup")
+                for step in (self._upgrade_servers, self._upgrade_hosts)[:: -1 if hosts_first else 1]:
+                    step(hosts_first)
+            finally:
+                self._upgraded.set()
+            for each in work:
+                each.result()
+        self._check_the_end(jobs)
+
+    def _upgrade_servers(self, _: bool) -> None:
+        epochs = {job: view["epoch"] for job, view in self._long.items()}
+        for node in sorted(self._nodes("broker"), key=lambda node: node["leader"]) + self._nodes("site"):
+            self.new("brokers", "--timeout", PATIENCE_SECONDS)
+            self._restart([node])
+        if interrupted := [job for job, view in self._long.items() if view["epoch"] != epochs[job]]:
+            raise WrongAnswer(f"upgrading the servers interrupted {interrupted}")
+
+    def _upgrade_hosts(self, servers_are_old: bool) -> None:
+        """Every other lab is drained first, if the servers know how."""
+        hosts = self._nodes("host")
+        for number, lab in enumerate(sorted({host["lab"] for host in hosts})):
+            drains = not servers_are_old and number % 2 == 0
+            if drains:
+                self.new("drain", lab, "--timeout", 60)
+            self._restart([host for host in hosts if host["lab"] == lab])
+            if drains:
+                self.new("undrain", lab)
+
+    def _restart(self, nodes: list[dict[str, Any]]) -> None:
+        began, names = time.monotonic(), [node["name"] for node in nodes]
+        running = [process for node in nodes if (process := Process.find(node["pid"]))]
+        for process in running:
+            process.send(signal.SIGTERM)
+        if len(running) < len(nodes) or processes.wait_until_gone(running, 30):
+            raise WrongAnswer(f"one of {names} had died, or would not stop")
+        self.new("local", "start", self.pool, *names)
+        self._await_saves()
+        print(f"{', '.join(names)}: every long job had saved again after {time.monotonic() - began:.1f} s")
+        time.sleep(SETTLE_SECONDS)
+
+    def _await_saves(self) -> None:
+        deadline = time.monotonic() + PATIENCE_SECONDS
+        goals = {job: self._status(job)["saved_checkpoint"] + 1 for job in self._long}
+        for job, goal in goals.items():
+            while (view := self._status(job))["saved_checkpoint"] < goal:
+                if time.monotonic() > deadline:
+                    raise WrongAnswer(f"job {job} saves no more: {view['state']}, {view['reason']}")
+                time.sleep(0.2)
+
+    def _status(self, job: str) -> dict[str, Any]:
+        view: dict[str, Any] = self.old.json("status", job)
+        if view["saved_checkpoint"] < self._long[job]["saved_checkpoint"]:
+            raise WrongAnswer(f"the saved checkpoint of job {job} went back")
+        if view["ended_at"]:
+            raise WrongAnswer(
+                f"job {job} was {view['state']} before the upgrade ended. Is --length too short?"
+            )
+        self._long[job] = view
+        return view
+
+    def _keep_submitting(self, stream: int) -> None:
+        for number in count():
+            self._see_through(self._submit(f"short-{stream}-{number}", SHORT_SECONDS), SHORT_SECONDS)
+            if self._upgraded.is_set():
+                return
+
+    def _submit(self, key: str, length: float) -> str:
+        batch = Batch("admin", KIND, (Task(length, 8 * MB),))
+        with tempfile.TemporaryDirectory() as scratch:
+            return self.old("submit", *_submit_arguments(key, batch, Path(scratch))).strip()
+
+    def _see_through(self, job: str, length: float) -> None:
+        """Checks the output as it was followed, and that the new client reads the same."""
+        folder = self._folder / "answers" / job
+        folder.mkdir(parents=True)
+        (folder / "stdout").write_text(followed := self.old("logs", job, "-f"))
+        self.old("wait", job)
+        self.old("fetch", job, folder / "results")
+        instances = self.old.json("history", job)["instances"]
+        check_standard(job, KIND, Task(length, 0), folder, instances, math.inf)
+        if self.new("logs", job) != followed:
+            raise WrongAnswer(f"the output of job {job} changed after it was followed")
+        self._right.append(job)
+
+    def _check_the_end(self, long_jobs: list[str]) -> None:
+        if self.new.json("pool")["jobs"] != {"succeeded": len(self._right)}:
+            raise WrongAnswer("the pool has other jobs than those that were submitted")
+        for node in self._nodes("broker", "site", "host"):
+            folder = Folder.load(Path(node["dir"]))
+            if node["state"] != "running" or "Traceback" in (folder.path / "node.log").read_text():
+                raise WrongAnswer(f"{folder.name} has stopped, or logged a fault")
+            if expiry_of(folder.credentials.certificate.read_text()) is None:
+                raise WrongAnswer(f"{folder.name} has not renewed its certificate")
+        self.new("backup", "verify", self._folder / "backup")
+        restores = sum(len(self.new.json("history", job)["instances"]) - 1 for job in long_jobs)
+        print(
+            f"All {len(self._right)} jobs were right. The long ones moved or were restored {restores} times."
+        )
+
+    def _nodes(self, *roles: str) -> list[dict[str, Any]]:
+        return [node for node in self.new.json("local", "ps", self.pool) if node["role"] in roles]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--old", required=True, metavar="COMMIT")
+    parser.add_argument("--new", default="HEAD", metavar="COMMIT")
+    parser.add_argument("--brokers", type=int, choices=(1, 3), default=3)
+    parser.add_argument("--hosts-first", action="store_true", help="the reverse of the manual's order")
+    parser.add_argument("--length", type=float, default=240, help="of a long job, in seconds")
+    parser.add_argument("--folder", type=Path, help="a new one, for the pool and its logs")
+    options = parser.parse_args()
+    folder = options.folder or Path(tempfile.mkdtemp(prefix="tidepool-upgrade-"))
+    folder.mkdir(exist_ok=True)
+    drill = Drill(folder.absolute(), options.old, options.new)
+    drill.old("local", "up", drill.pool, "--campuses", 2, "--labs", 3, "--brokers", options.brokers)
+    try:
+        drill.run(options.length, options.hosts_first)
+    except WrongAnswer as error:
+        sys.exit(f"FAILED: {error}. The logs are in {drill.pool}.")
+    finally:
+        drill.new("local", "down", drill.pool)
+
+
+if __name__ == "__main__":
+    main()
