@@ -41,6 +41,8 @@ JOBS = {
     "no safe point": ("echo done", 1, "offered no safe point before it ended"),
     "fails anyway": ("echo oops >&2; exit 2", 1, "left alone: it exits with code 2.\n  oops"),
     "random": (counting("cat /proc/sys/kernel/random/uuid"), 4, "not deterministic"),
+    "quiet": (counting(":", end="echo $n > result"), 0, "0 lines of stdout and 2 results match"),
+    "never reads its state": (counting(":", start="n=0"), 4, "may have started over"),
     "starts over": (counting(":", start="n=0", save=":", end="echo $n"), 4, "can only have started over"),
 }
 

@@ -36,6 +36,7 @@ class Saved(NamedTuple):
     sealed: Sealed
     positions: OutputPositions
     pause_seconds: float
+    offers: int  # of safe points, up to this one
 
 
 class Restored(NamedTuple):
@@ -51,6 +52,7 @@ class Run:
     folder: Path
     outcome: Outcome | None = None  # None if it was still running when its time was up
     seconds: float = 0.0  # of its last instance
+    offers: int = 0  # of safe points, without those of work that was lost
     saves: list[Saved] = field(default_factory=list)
     restores: list[Restored] = field(default_factory=list)
     results: dict[bytes, object] = field(default_factory=dict)  # by path, what a file holds
@@ -124,6 +126,7 @@ class Runner:
             output.touch()
         sandbox = await ProcessRuntime().start(launch)
         try:
+            sandbox.set_wanted(True)  # so that every offer is counted
             yield sandbox
         finally:
             run.seconds = time.monotonic() - began
@@ -134,6 +137,7 @@ class Runner:
             with suppress(TimeoutError):
                 event = await asyncio.wait_for(sandbox.next_event(), left)
                 if isinstance(event, SafePoint):
+                    self._run.offers += 1
                     return True
                 self._run.outcome = event
         return False
@@ -157,12 +161,13 @@ class Runner:
                         await sandbox.resume()
                         pause, epoch = time.monotonic() - paused_at, len(self._run.restores) + 1
                         sealed = await in_thread(store.seal, capture, epoch, len(saves) + 1)
-                        return saves.append(Saved(sealed, positions, pause))
+                        return saves.append(Saved(sealed, positions, pause, self._run.offers))
             await sandbox.resume()
         return sandbox.set_due(False)
 
     def _restore(self, store: CopyStore) -> None:
         run, saved = self._run, self._run.saves[-1]
+        run.offers = saved.offers
         store.cool(JOB)
         remove_tree(self._directory)
         os.truncate(run.stdout, saved.positions.stdout)

@@ -65,9 +65,8 @@ async def _try(subject: Subject, folder: Path, seconds: float, say: Say) -> Verd
     if failure := verdict.failure_of(plain, "even when it is left alone"):
         return failure
 
-    longest = (
-        5 * plain.seconds + 30 if plain.outcome else plain.seconds
-    )  # of waiting for a safe point or the end
+    # How long to wait for a safe point or the end.
+    longest = 5 * plain.seconds + 30 if plain.outcome else plain.seconds
     kept_back = min(seconds / 4, longest)  # for a second undisturbed run
     store = await in_thread(CopyStore, folder / "copies", shutil.disk_usage(folder).free)
     try:

@@ -14,6 +14,7 @@ from tidepool.model.units import counted, format_duration
 CHANCE_LINES = 20  # so many lines of random output do not agree by chance
 STDERR_TAIL_BYTES = 600
 TIMED_SECONDS = 5.0  # the times of a shorter job say little
+QUICKER = 0.7  # a run from halfway takes at most this share of a whole one
 NAMED_RESULTS = 5
 
 
@@ -70,7 +71,8 @@ def judge_difference(found: Comparison, control: Comparison, declared: bool) -> 
         lines = ["The job resumes wrongly: it differs where two undisturbed runs agree."]
         if _is_repeatable(found.stdout, control):
             lines += _parting(found.stdout, "resumed")
-            lines.append("Save all its state before each safe point, and print notes on resuming to stderr.")
+            lines.append("Before each safe point, save all its state in /work and flush its output.")
+            lines.append("Print notes on resuming to stderr.")
         if blamed:
             lines.append(f"These results differ: {_named(blamed)}.")
         if blamed and not declared:
@@ -126,9 +128,17 @@ def _doubt(plain: Run, resumed: Run, found: Comparison) -> str:
         return "It had written no file by its last checkpoint, so it can only have started over."
     if not found.both_ended:
         return "It printed too little to show that it did not start over. Give a longer --within."
-    if plain.seconds > TIMED_SECONDS and len(resumed.saves) > 2 and resumed.seconds > 0.9 * plain.seconds:
-        return "From halfway it took as long as a whole run, so it may have started over."
-    return ""
+    if _skipped_saved_work(plain, resumed):
+        return ""
+    return "It printed nothing before its checkpoints, and may have started over. Print its progress."
+
+
+def _skipped_saved_work(plain: Run, resumed: Run) -> bool:
+    """Judged by its safe points or, if it offers them only when they are due, by its time."""
+    repeated_offers = resumed.offers - plain.offers
+    if plain.offers:
+        return repeated_offers < resumed.restores[-1].saved.offers / 2
+    return plain.seconds > TIMED_SECONDS and resumed.seconds < QUICKER * plain.seconds
 
 
 def _is_repeatable(difference: Lines, control: Comparison) -> bool:
