@@ -5,6 +5,7 @@ import pytest
 from tidepool.client import TidepoolError
 from tidepool.client.inputs import input_sources
 from tidepool.client.job_file import JobFile, read_job_file
+from tidepool.client.slips import slips_in
 from tidepool.model.spec import GIB, JobSpec, architecture_name
 
 FULL = """\
@@ -63,11 +64,12 @@ def test_a_command_alone_gets_the_default_size_and_this_architecture(read):
     assert spec.architecture == architecture_name(platform.machine())
 
 
-def test_a_file_saved_on_windows_reads_like_any_other(read):
-    assert read(FULL.replace("\n", "\r\n").encode("utf-8-sig")) == read(FULL)
+@pytest.mark.parametrize("line_end", ["\r\n", "\r"])
+def test_a_file_saved_on_windows_reads_like_any_other(read, line_end):
+    assert read(FULL.replace("\n", line_end).encode("utf-8-sig")) == read(FULL)
 
 
-@pytest.mark.parametrize("size", ["2GB", "2 gb", "2G", "2GiB", "2048MB"])
+@pytest.mark.parametrize("size", ["2GB", "2 gb", "2G", "2GiB", "2048MB", "2 Gigabytes"])
 def test_sizes_have_many_spellings(read, size):
     assert read(f'memory = "{size}"').memory == 1 << 31
 
@@ -79,7 +81,9 @@ def test_sizes_have_many_spellings(read, size):
         ('checkpoint-every = "2m"', "`checkpoint_every`"),
         ("memory = 2048", "no unit"),
         ("time_limit = 60", "no unit"),
-        ("memory = 2GB", "not valid TOML"),
+        ("memory = 2GB", 'memory = "2GB"'),
+        ("```toml", "Remove the lines"),
+        ('time_limit = "1:30"', "not a duration"),
         ('command = "./run.sh --fast"', "[brackets]"),
         ("command = []", "must name a program"),
         ("array = 0", "from 1 to"),
@@ -120,3 +124,29 @@ def test_inputs_start_from_the_files_folder_and_land_under_their_base_names(
 def test_a_missing_input_is_named(tmp_path):
     with pytest.raises(TidepoolError, match=r"absent\.dat"):
         input_sources([tmp_path / "absent.dat"])
+
+
+@pytest.mark.parametrize(
+    ("text", "warning"),
+    [
+        ('command = ["./good.sh"]', None),
+        ('command = ["sh", "-c", "./made-later"]', None),
+        ('command = ["sh", "plain.sh"]', None),
+        ('command = ["./windows.sh"]', "dos2unix"),
+        ('command = ["bash", "windows.sh"]', "dos2unix"),
+        ('command = ["./marked.sh"]', "dos2unix"),
+        ('command = ["./plain.sh"]', "chmod +x"),
+        ('command = ["good.sh"]', "write ./good.sh"),
+        ('command = ["./absent.sh"]', "not among the inputs"),
+        ('command = ["python3 run.py"]', "each word apart"),
+        ('command = ["true"]\n[env]\nA = "1"\nmemory = "8GB"', "move it above"),
+    ],
+)
+@pytest.mark.parametrize("inputs", [["."], ["good.sh", "windows.sh", "marked.sh", "plain.sh"]])
+def test_a_slip_that_would_show_only_on_a_host_is_pointed_out(read, tmp_path, inputs, text, warning):
+    scripts = {"good": "#!/bin/sh\n", "windows": "#!/bin/sh\r\n", "marked": "\ufeff#!/bin/sh\n", "plain": ":"}
+    for name, script in scripts.items():
+        (tmp_path / f"{name}.sh").write_bytes(script.encode())
+        (tmp_path / f"{name}.sh").chmod(0o644 if name == "plain" else 0o755)
+    slips = list(slips_in(read(f"inputs = {inputs}\n{text}")))
+    assert [warning in slip for slip in slips] == ([True] if warning else [])

@@ -50,7 +50,7 @@ def test_a_fleet_file_reads_the_same_from_any_system(tmp_path, encoding, newline
         ('link = "1Gbit"', "link = 1000", 20, '"1000Mbit"'),
         ('name = "physics"', 'name = "north"', 19, "used twice"),
         ('name = "physics"', "hosts = 3", 18, "`name` is missing"),
-        ('name = "south"', "name = south", 15, 'key = "text"'),
+        ('name = "south"', "name = south", 15, 'name = "south"'),
         ('name = "south"', "name = \u201csouth\u201d", 15, "straight quotes"),
         ("share = 0.25", "share =\u00a00.25", 16, "invisible character"),
         ("share = 0.25", "share = 25", 16, "<= 1"),

@@ -21,7 +21,16 @@ def test_every_spelling_of_two_gigabytes_is_the_same(text):
 
 @pytest.mark.parametrize(
     ("text", "seconds"),
-    [("1.5h", 5400), ("1h30m", 5400), ("1 hour 30 minutes", 5400), ("15 min", 900), ("250ms", 0.25)],
+    [
+        ("1.5h", 5400),
+        ("1h30m", 5400),
+        ("1 hour 30 minutes", 5400),
+        ("15 min", 900),
+        ("250ms", 0.25),
+        ("36:00:00", 129_600),
+        ("1-12:00:01", 129_601),
+        ("1 day, 2 hours and 1 min", 93_660),
+    ],
 )
 def test_durations_are_read_as_typed(text, seconds):
     assert parse_duration(text) == seconds

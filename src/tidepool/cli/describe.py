@@ -1,5 +1,6 @@
 """Jobs in words."""
 
+import math
 import time
 from collections.abc import Iterable, Mapping
 from typing import TypeVar
@@ -39,7 +40,7 @@ def details(view: JobView) -> str:
 
 
 def job_table(views: Iterable[JobView]) -> str:
-    return table(("ID", "NAME", "STATE", "HOST", "SAVED", "AGE", "NOTE"), map(_row, views))
+    return table(("ID", "NAME", "STATE", "HOST", "SAVED", "AT RISK", "AGE", "NOTE"), map(_row, views))
 
 
 def history_table(histories: Iterable[History]) -> str:
@@ -51,12 +52,13 @@ def history_table(histories: Iterable[History]) -> str:
 
 def _progress(view: JobView) -> list[tuple[str, object]]:
     place = f"{view.host} (lab {view.lab}, campus {view.campus}), epoch {view.epoch}" if view.host else None
+    at_risk = _at_risk(view)
     return [
         ("Exit code", view.exit_code),
         ("Host", place),
         ("Saved", _saved(view)),
         ("Copies", ", ".join(f"{each.host} (lab {each.lab})" for each in view.holders)),
-        ("At risk", f"{format_duration(view.at_risk_seconds)} of work" if view.at_risk_seconds else None),
+        ("At risk", f"{at_risk} of work" if at_risk else None),
         ("Warning", None if view.warning == view.reason else view.warning),
         ("Output", f"{format_size(view.output_bytes)} committed"),
         ("Results", format_size(view.results.size) if view.results else None),
@@ -71,6 +73,10 @@ def _saved(view: JobView) -> str | None:
     return f"checkpoint {view.saved_checkpoint}{age}"
 
 
+def _at_risk(view: JobView) -> str | None:
+    return format_duration(math.ceil(view.at_risk_seconds)) if view.at_risk_seconds else None
+
+
 def _needs(view: JobView) -> str:
     needs = view.needs
     limit = f", at most {format_duration(view.time_limit)}" if view.time_limit else ""
@@ -81,7 +87,7 @@ def _needs(view: JobView) -> str:
 def _row(view: JobView) -> tuple[object, ...]:
     remark = view.reason or view.warning if view.counts is None else tally(view.counts)
     saved = view.saved_checkpoint or None
-    return view.id, view.name, view.state, view.host, saved, _age(view.submitted_at), remark
+    return view.id, view.name, view.state, view.host, saved, _at_risk(view), _age(view.submitted_at), remark
 
 
 def _instance(each: InstanceView) -> tuple[object, ...]:

@@ -8,8 +8,9 @@ import click
 
 from tidepool.cli.options import DURATION, SIZE, Parsed, connect, json_option
 from tidepool.cli.progress import progress_bar
-from tidepool.cli.text import print_json
+from tidepool.cli.text import note, print_json
 from tidepool.client.job_file import JobFile, read_job_file, signal_name
+from tidepool.client.slips import slips_in
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.spec import VM, architecture_name
 
@@ -82,6 +83,8 @@ def submit(
     """
     job = _job_file(files).overridden_by(_given(flags, ctx.meta[_COMMAND]))
     spec, software = job.spec(), job.software_folder()
+    for slip in slips_in(job):
+        note(f"Warning: {slip}")
     client = connect()
     if spec.runtime == VM and software is None:
         from tidepool.cli.image import provide_default_image

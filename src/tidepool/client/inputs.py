@@ -20,9 +20,15 @@ def input_sources(paths: Iterable[Path | str]) -> list[tuple[str, Path]]:
     sources = []
     for path in paths:
         if not os.path.exists(path):
-            raise TidepoolError(
-                Code.INVALID,
-                f"The input {os.fspath(path)!r} does not exist. Paths in a job file start from its folder.",
-            )
+            text = os.fspath(path)
+            raise TidepoolError(Code.INVALID, f"The input {text!r} does not exist. {_advice_on(text)}")
         sources.append((lands_as(path), Path(path).absolute()))
     return sources
+
+
+def _advice_on(missing: str) -> str:
+    if "\\" in missing:
+        return "Separate folders with /."
+    if "*" in missing or "?" in missing:
+        return "Inputs take no wildcards: name each file, or their folder."
+    return "Paths in a job file start from its folder."

@@ -5,6 +5,7 @@ A struct may check itself in `__post_init__`, by raising `BadValue` or `ValueErr
 
 import bisect
 import difflib
+import io
 import re
 import tomllib
 from pathlib import Path
@@ -46,7 +47,7 @@ def read_toml(path: Path, kind: type[T]) -> T:
     if len(content) > MAX_FILE_BYTES:
         raise TidepoolError(Code.TOO_LARGE, f"{path} is over 1 MB. Is it the right file?")
     try:
-        text = content.decode("utf-8-sig")
+        text = io.TextIOWrapper(io.BytesIO(content), "utf-8-sig").read()  # which takes any line ends
     except UnicodeDecodeError as error:
         line = content.count(b"\n", 0, error.start) + 1
         raise TidepoolError(
@@ -83,6 +84,8 @@ def _read(value: Any, kind: inspect.Type, place: Place) -> Any:
             return _read(value, inner, place)
         case inspect.UnionType(types=(inner, inspect.NoneType())), _:
             return _read(value, inner, place)
+        case inspect.EnumType(cls=choices), str() if value not in (names := [each.value for each in choices]):
+            raise BadValue(place, f"`{_key(place)}` must be one of {', '.join(names)}, not {value[:40]!r}.")
         case _, dict() if _holds_tables(kind):
             raise BadValue(place, f"there may be several of `{_key(place)}`, so use [[double brackets]].")
         case inspect.CollectionType(item_type=inner), list():
@@ -138,6 +141,10 @@ def _syntax_problem(text: str, error: Exception) -> str:
     problem = re.sub(r" \(at .*\)$", "", str(error))
     if "overwrite" in problem or "twice" in problem:
         advice = "Give each key only once."
+    elif line.startswith("```"):
+        advice = "Remove the lines of ``` that came with it."
+    elif (bare := re.fullmatch(r"([\w-]+) *= *([\w./:-][\w./: -]*)", line)) and line.isprintable():
+        advice = f'Put text in quotes: {bare[1]} = "{bare[2][:80]}"'
     elif re.search("[\u2018\u2019\u201c\u201d]", line):
         advice = 'Use straight quotes (").'
     elif not line.replace("\t", " ").isprintable():

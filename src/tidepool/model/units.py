@@ -15,7 +15,11 @@ _PREFIXES = ("", "K", "M", "G", "T", "P")
 _BYTES = {
     (prefix + ending).lower(): 1024**power
     for power, prefix in enumerate(_PREFIXES)
-    for ending in (("", "B", "i", "iB") if prefix else ("B", "byte", "bytes"))
+    for ending in (("", "B", "i", "iB") if prefix else ("B",))
+} | {
+    prefix + ending: 1024**power
+    for power, prefix in enumerate(("", "kilo", "mega", "giga", "tera"))
+    for ending in ("byte", "bytes")
 }
 _BITS = {prefix.lower(): 1000**power for power, prefix in enumerate(_PREFIXES)}
 _SECONDS = {
@@ -41,9 +45,14 @@ def parse_size(text: str) -> int:
 
 
 def parse_duration(text: str) -> float:
-    """Seconds, from `90s`, `15 min`, `1.5h` or `1h30m`."""
+    """Seconds, from `90s`, `15 min`, `1.5h`, `1h30m`, `1 day, 2 hours`, `36:00:00` or `1-12:00:00`.
+
+    `1:30` is refused, because it could mean minutes or hours.
+    """
     part = _AMOUNT + r"([a-z]+)\s*"
-    typed = text.strip().lower()
+    typed = re.sub(r"(?<=[a-z])(?:,? and |, ?)(?=[0-9])", " ", text.strip().lower())
+    if clock := re.fullmatch("(?:([0-9]+)-)?([0-9]+):([0-5][0-9]):([0-5][0-9])", typed):
+        typed = "{}d{}h{}m{}s".format(*clock.groups("0"))
     parts = re.findall(part, typed) if re.fullmatch(f"(?:{part})+", typed) else []
     if not parts or any(unit not in _SECONDS for _, unit in parts):
         raise _refusal(text, "duration", "s", "m", "h")
