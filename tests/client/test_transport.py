@@ -149,6 +149,17 @@ def test_following_outlasts_patience_and_gives_each_byte_once(broker, client_of)
     assert [path.split("offset=")[1][0] for _, path, _ in server.seen] == list("0222223")
 
 
+def test_following_never_splices_output_across_a_restored_ledger(broker, client_of):
+    server = broker(
+        (200, {"data": "YWI=", "length": 2, "final": False, "era": 1}),
+        (200, {"data": "Yw==", "length": 3, "final": True, "era": 2}),
+    )
+    output = client_of(server).logs("7", follow=True)
+    assert next(output) == b"ab"
+    with pytest.raises(TidepoolError, match="earlier state"):
+        next(output)
+
+
 def test_waiting_through_an_outage_ends_at_its_timeout(broker, client_of):
     with pytest.raises(TimeoutError):
         client_of(broker()).wait("7", timeout=0.05)

@@ -15,6 +15,7 @@ from tidepool.cli.progress import progress_bar
 from tidepool.cli.text import note, print_json
 from tidepool.client import Client, Code, JobState, JobView, Stream, TidepoolError
 from tidepool.client.client import Progress
+from tidepool.model.routes import OutputPart
 from tidepool.model.units import counted
 
 EXIT_TIMED_OUT = 124
@@ -38,9 +39,9 @@ def logs(job: str, follow: bool, stderr: bool, live: bool) -> None:
     client = connect(endless=follow)
     stream = Stream.STDERR if stderr else Stream.STDOUT
 
-    def beginning(view: JobView) -> bytes:
+    def beginning(view: JobView) -> OutputPart | None:
         has_any = view.output.head(stream).length and not (follow and live)
-        return client.output(view.id, stream, 0).data if has_any else b""
+        return client.output(view.id, stream, 0) if has_any else None
 
     for view, begun in ahead(beginning, _jobs_of(client, client.status(job))):
         if view.id != job:
@@ -139,11 +140,12 @@ def _trouble(view: JobView) -> str:
 
 
 def _print_output(
-    client: Client, view: JobView, stream: Stream, begun: bytes, *, follow: bool, live: bool
+    client: Client, view: JobView, stream: Stream, first: OutputPart | None, *, follow: bool, live: bool
 ) -> None:
     length, ends_a_line = 0, True
+    begun, era = (first.data, first.era) if first else (b"", None)
     is_whole = view.is_over and len(begun) == view.output.head(stream).length
-    rest = () if is_whole else client.logs(view.id, stream, offset=len(begun), follow=follow)
+    rest = () if is_whole else client.logs(view.id, stream, offset=len(begun), follow=follow, era=era)
     for data in chain([begun] if begun else [], rest):
         click.echo(data, nl=False)
         length, ends_a_line = length + len(data), data.endswith(b"\n")
@@ -156,11 +158,11 @@ def _print_output(
 
 def _follow_live(client: Client, job: str, stream: Stream) -> None:
     """Uncommitted lines go to stderr, so that stdout still gets each committed byte once."""
-    committed = shown = epoch = 0
+    committed = shown = epoch = era = 0
     while True:
-        part = client.output(job, stream, committed, wait=LIVE_SECONDS)
+        part = client.output(job, stream, committed, wait=LIVE_SECONDS, era=era)
         click.echo(part.data, nl=False)
-        committed += len(part.data)
+        committed, era = committed + len(part.data), part.era
         if committed < part.length:
             continue
         if part.final:

@@ -181,21 +181,39 @@ class Client:
         return next(view for view in self.watch(job, timeout=timeout) if view.is_over)
 
     def logs(
-        self, job: JobId, stream: Stream = Stream.STDOUT, *, offset: int = 0, follow: bool = False
+        self,
+        job: JobId,
+        stream: Stream = Stream.STDOUT,
+        *,
+        offset: int = 0,
+        follow: bool = False,
+        era: int | None = None,
     ) -> Iterator[bytes]:
         """Committed output, each byte once. `follow` goes on to the job's end, through any outage."""
         while True:
-            part = self.output(job, stream, offset, wait=POLL_SECONDS if follow else 0)
+            part = self.output(job, stream, offset, wait=POLL_SECONDS if follow else 0, era=era)
             if part.data:
                 yield part.data
-            offset += len(part.data)
+            offset, era = offset + len(part.data), part.era
             if offset >= part.length and (part.final or not follow):
                 return
 
-    def output(self, job: JobId, stream: Stream, offset: int, *, wait: float = 0) -> OutputPart:
-        """One step of `logs`. With `wait` it waits that long for more output, and outlasts any outage."""
+    def output(
+        self, job: JobId, stream: Stream, offset: int, *, wait: float = 0, era: int | None = None
+    ) -> OutputPart:
+        """One step of `logs`. With `wait` it waits that long for more output, and outlasts any outage.
+
+        Given the `era` of the part before, it refuses to go on from output that a restored ledger has lost.
+        """
         query = OutputQuery(stream, offset, wait)
-        return self._call(routes.OUTPUT, query, job, patience=FOREVER if wait else None)
+        part = self._call(routes.OUTPUT, query, job, patience=FOREVER if wait else None)
+        if offset and era not in (None, part.era):
+            raise TidepoolError(
+                Code.CONFLICT,
+                f"The pool went back to an earlier state, so what was shown of {job}'s output may no longer "
+                "hold. Read it again from the start.",
+            )
+        return part
 
     def tail(self, job: JobId, stream: Stream = Stream.STDOUT, *, offset: int = 0) -> LiveTail:
         """The end of what the running instance has written past `offset`. It is not committed."""

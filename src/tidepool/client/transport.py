@@ -36,6 +36,7 @@ LONGEST_PAUSE_SECONDS = 0.5
 QUIET_SECONDS = 3.0  # how long an outage lasts before it is worth a word
 MAX_ANSWER_BYTES = 256 << 20
 MAX_IDLE_CONNECTIONS = 32
+MAX_UNSENT_BYTES = 32 << 10
 
 
 class Response(NamedTuple):
@@ -54,6 +55,8 @@ class _Connection(http.client.HTTPConnection):
         self.address = address
         plain = socket.create_connection((self.host, self.port), timeout)
         plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        # Or a write on a slow link would wait for megabytes to drain, and pass for silence.
+        plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES)
         self.sock = context.wrap_socket(plain, server_hostname=tls_name(Role.BROKER))
 
 
@@ -75,6 +78,7 @@ class Transport:
         self._authorization = {"Authorization": f"Bearer {config.token}"}
         self._patience = patience
         self._on_outage = on_outage
+        self._told = False  # of the present outage, which all threads share
         self._idle: deque[_Connection] = deque()
 
     def request(
@@ -95,8 +99,8 @@ class Transport:
         """
         patience = self._patience if patience is None else patience
         all_headers = {**self._authorization, **(headers or {})}
-        started = time.monotonic()
-        deadline, pause, told = FIRST_DEADLINE_SECONDS, 0.01, False
+        started, outage_began = time.monotonic(), None
+        deadline, pause = FIRST_DEADLINE_SECONDS, 0.01
         while True:
             try:
                 return self._attempt(method, path, body, all_headers, deadline, wait)
@@ -108,13 +112,15 @@ class Transport:
                 trouble = str(error) or type(error).__name__
                 if isinstance(error, TimeoutError):
                     deadline = min(deadline * DEADLINE_GROWTH, LAST_DEADLINE_SECONDS)
-            elapsed = time.monotonic() - started
+            # A first attempt that outlasted its deadlines was moving bytes, which is no outage.
+            outage_began = outage_began or max(started, time.monotonic() - 2 * FIRST_DEADLINE_SECONDS - wait)
+            elapsed = time.monotonic() - outage_began
             deadline = max(min(deadline, patience - elapsed), FIRST_DEADLINE_SECONDS)
             outage = f"No broker at {', '.join(sorted(self._brokers))} is serving ({trouble.rstrip('.')})."
             if elapsed >= patience:
                 raise TidepoolError(Code.UNAVAILABLE, f"{outage} Gave up after {elapsed:.0f} s.")
-            if elapsed >= QUIET_SECONDS + wait and not told:
-                told = True
+            if elapsed >= QUIET_SECONDS + wait and not self._told:
+                self._told = True
                 self._on_outage(f"{outage} Still trying.")
             time.sleep(random.uniform(pause / 2, pause))
             pause = min(pause * 2, LONGEST_PAUSE_SECONDS)
@@ -148,6 +154,7 @@ class Transport:
             self._idle.append(connection)
         self._prefer(answer.headers.get(LEADER_HEADER))
         if response.status < 400:
+            self._told = False
             return response
         error = _error_in(response)
         if error.code is Code.UNAVAILABLE:

@@ -17,7 +17,7 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Digest, JobId
 from tidepool.model.spec import Bundle
 
-WAIT_SECONDS = 3.0  # a broker may have to sync a blob, or get it from another
+WAIT_SECONDS = 8.0  # a broker may have to sync or get a blob, and a slow link may starve one part for a while
 
 Progress: TypeAlias = Callable[[int, int], None]  # bytes done, and bytes in all
 
@@ -41,7 +41,7 @@ def upload_inputs(
         wanted = wire.parse(transport.request("PUT", path, manifest, wait=WAIT_SECONDS).body, wire.Wanted)
         if not wanted.parts:
             return packed.bundle
-        _move(send, {part: sizes[part] for part in wanted.parts}, progress)
+        _move(send, {part: sizes[part] for part in wanted.parts}, sum(sizes.values()), progress)
     raise TidepoolError(Code.UNAVAILABLE, "The brokers keep losing parts of the inputs. Try again later.")
 
 
@@ -65,8 +65,7 @@ def fetch_results(
         return transport.request("GET", f"/vault/jobs/{job}/results/{digest}", wait=WAIT_SECONDS).body
 
     def keep(digest: Digest) -> None:
-        if not spool.holds_intact(digest):
-            spool.put(digest, download(digest))
+        spool.put(digest, download(digest))
 
     described: dict[Digest, bytes] = {}
 
@@ -81,7 +80,9 @@ def fetch_results(
         survey(read_index(bundle, source), directory, overwrite=overwrite)
         if spool.path.is_symlink():
             raise TidepoolError(Code.CONFLICT, f"Remove the link {spool.path}, which is in the way.")
-        _move(keep, {part.digest: part.size for part in manifest.data}, progress)
+        sizes = {part.digest: part.size for part in manifest.data}
+        lacking = {digest: size for digest, size in sizes.items() if not spool.holds_intact(digest)}
+        _move(keep, lacking, sum(sizes.values()), progress)
         entries = unpack(bundle, source, directory, overwrite=overwrite)
         if manifest.data:
             shutil.rmtree(spool.path)
@@ -91,8 +92,12 @@ def fetch_results(
     return [os.fsdecode(entry.path) for entry in entries]
 
 
-def _move(move: Callable[[Digest], None], sizes: Mapping[Digest, int], progress: Progress) -> None:
-    done, total = 0, sum(sizes.values())
+def _move(
+    move: Callable[[Digest], None], sizes: Mapping[Digest, int], total: int, progress: Progress
+) -> None:
+    """`total` includes what an earlier attempt moved."""
+    done = total - sum(sizes.values())
+    progress(done, total)
     pool = ThreadPoolExecutor(wire.PARTS_IN_FLIGHT)
     try:
         for size, _ in zip(sizes.values(), pool.map(move, sizes), strict=True):
