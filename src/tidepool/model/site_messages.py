@@ -68,7 +68,7 @@ class HandBack(Message, frozen=True):
     """This campus has no slot for a job without a runner or a saved checkpoint. It keeps its turn."""
 
 
-Action: TypeAlias = Save | Claim | SetHolders | Note | End | Hold | HandBack
+Action: TypeAlias = Save | Draft | Claim | SetHolders | Note | End | Hold | HandBack
 
 
 class Change(Message, frozen=True):

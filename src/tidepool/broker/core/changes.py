@@ -19,6 +19,7 @@ from tidepool.model.fleet import HostInfo
 from tidepool.model.ids import CampusName, HostName
 from tidepool.model.job import (
     Cause,
+    Checkpoint,
     JobRecord,
     JobState,
     Outcome,
@@ -32,6 +33,7 @@ from tidepool.model.site_messages import (
     Action,
     Change,
     Claim,
+    Draft,
     End,
     HandBack,
     Hold,
@@ -95,6 +97,9 @@ class Changes:
         match action:
             case Save():
                 return self._save(record, action)
+            case Draft():
+                _check_is_next(record, action.checkpoint)
+                return replace(record, version=record.version + 1, draft=action.checkpoint)
             case Claim():
                 return self._claim(record, spec, action)
             case SetHolders():
@@ -113,24 +118,23 @@ class Changes:
                 assert_never(action)
 
     def _save(self, record: JobRecord, save: Save) -> JobRecord:
-        proposal, saved = save.proposal, record.saved
+        proposal = save.proposal
         runner = _runner_of(record, proposal.checkpoint.epoch)
         self._host(runner.host)
-        if saved and saved.end:
-            raise RefusedError("the job's end is already saved")
-        if proposal.checkpoint.number != (saved.checkpoint.number if saved else 0) + 1:
-            raise RefusedError("the checkpoint is not the next one")
+        if proposal.checkpoint != record.draft:
+            _check_is_next(record, proposal.checkpoint)
         if runner.host in save.holders:
             raise RefusedError("the runner is not one of the copies")
         if len({holder.lab for holder in self._holders(save.holders)}) < 2:
             raise RefusedError("the holders are not in two labs")
-        self._check_chain(record, proposal.receipts, proposal.output)
+        growth = self._check_chain(record, proposal.receipts, proposal.output)
         new = replace(
             record,
             version=record.version + 1,
             state=JobState.FINISHING if proposal.end else JobState.RUNNING,
             reason="",
             trial=None,
+            draft=None,
             saved=Saved(
                 proposal.checkpoint, proposal.size, self._clock.wall, proposal.end, proposal.ran_seconds
             ),
@@ -139,7 +143,6 @@ class Changes:
             output=proposal.output,
             faults=(),
         )
-        growth = sum(receipt.after.length - receipt.before.length for receipt in proposal.receipts)
         if growth and growth > self._storage.quota_left(record.user):
             return replace(_held_for(new, Outcome(Cause.OVER_QUOTA), 0.0), version=new.version)
         return new
@@ -194,12 +197,7 @@ class Changes:
     def _with_end(self, record: JobRecord, end: End) -> JobRecord:
         ending = end.ending
         if ending.output:
-            uncommitted = tuple(
-                receipt
-                for receipt in ending.receipts
-                if receipt.after.length > record.output.head(receipt.stream).length
-            )
-            self._check_chain(record, uncommitted, ending.output)
+            self._check_chain(record, ending.receipts, ending.output)
         if ending.results and not self._notary.made_results(record.id, ending.results):
             raise RefusedError("the vault has not vouched for the results")
         return replace(
@@ -209,9 +207,12 @@ class Changes:
             results=ending.results.bundle if ending.results else None,
         )
 
-    def _check_chain(self, record: JobRecord, receipts: tuple[SegmentReceipt, ...], goal: Output) -> None:
+    def _check_chain(self, record: JobRecord, receipts: tuple[SegmentReceipt, ...], goal: Output) -> int:
+        """Returns the bytes that it adds. It may begin with segments that were committed meanwhile."""
         heads = {Stream.STDOUT: record.output.stdout, Stream.STDERR: record.output.stderr}
         for receipt in receipts:
+            if receipt.after.length <= record.output.head(receipt.stream).length:
+                continue
             if receipt.before != heads[receipt.stream]:
                 raise RefusedError("the output does not extend what is committed")
             if not self._notary.made_segment(record.id, receipt):
@@ -219,6 +220,7 @@ class Changes:
             heads[receipt.stream] = receipt.after
         if heads[Stream.STDOUT] != goal.stdout or heads[Stream.STDERR] != goal.stderr:
             raise RefusedError("the receipts do not lead to that output")
+        return sum(goal.head(stream).length - record.output.head(stream).length for stream in Stream)
 
     def _holders(self, names: tuple[HostName, ...]) -> list[HostInfo]:
         if not 0 < len(names) <= MAX_HOLDERS or len(set(names)) != len(names):
@@ -245,6 +247,14 @@ def _runner_of(record: JobRecord, epoch: int) -> Placement:
     if record.runner is None or record.runner.epoch != epoch:
         raise RefusedError(f"epoch {epoch} is not the runner's")
     return record.runner
+
+
+def _check_is_next(record: JobRecord, checkpoint: Checkpoint) -> None:
+    _runner_of(record, checkpoint.epoch)
+    if record.saved and record.saved.end:
+        raise RefusedError("the job's end is already saved")
+    if checkpoint.number != record.next_number:
+        raise RefusedError("the checkpoint is not the next one")
 
 
 def _names(placement: Placement | None, claim: Claim) -> bool:

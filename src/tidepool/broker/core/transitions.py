@@ -46,6 +46,7 @@ def closed(record: JobRecord, state: JobState, reason: str, ran_seconds: float =
         reason=clipped(reason),
         runner=None,
         trial=None,
+        draft=None,
         ran_seconds=total_seconds(record, ran_seconds),
         former_holders=former_holders(record, [record.runner.host] if record.runner else []),
     )
