@@ -81,7 +81,7 @@ class Sites:
         self._names[link] = name
         self._witness(hello.stamp)
         if not self._outbox.halt:
-            if member.address is None:
+            if member.address != hello.address:
                 self._members.add(replace(member, address=hello.address))
             now = self._clock.now
             self._postings.arrive(
