@@ -17,6 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from itertools import islice
 
+from drills.bench.calls import time_calls
 from drills.bench.crowd import DOOMED_LAB, Crowd, empty_fleet, labs_of
 from drills.bench.gauges import (
     connect,
@@ -35,7 +36,7 @@ from drills.bench.gauges import (
     wait_for_brokers,
     wait_until,
 )
-from drills.bench.imitation import BRIEF, RARE_LABEL, Sighting
+from drills.bench.imitation import BRIEF, WAITING, Sighting
 from tidepool import process_tree
 from tidepool.local.pool import LocalPool
 from tidepool.model.host_messages import STANDBY_SPREAD_SECONDS
@@ -50,7 +51,6 @@ STEADY_SECONDS = 30.0
 OUTAGE_SECONDS = 40.0
 SETTLE_SECONDS = 8.0  # longer than a controller doubts itself, so that a false death would show
 BIGGEST_CAMPUS = "anchor"
-WAITING = JobSpec(("true",), labels=(RARE_LABEL,))
 
 
 class Bench:
@@ -139,6 +139,9 @@ class Bench:
             require(self.admin.wait(array).counts == {JobState.SUCCEEDED: count // 10}, f"{array} succeeded")
         rate, growth = count / (time.monotonic() - began), resident_mib(leader) - before
         show(f"{count:,} jobs finished", f"{rate:,.0f}/s, and the leader grew by {growth:.0f} MiB")
+
+    def calls(self) -> None:
+        time_calls(self.pool, self.crowd.size)
 
     def leader(self) -> None:
         self._lose("Leader killed", leader_of(self.pool).name, "")
@@ -251,6 +254,7 @@ TRIALS: dict[str, Callable[[Bench], None]] = {
         Bench.answers,
         Bench.silence,
         Bench.month,
+        Bench.calls,
         Bench.leader,
         Bench.outage,
         Bench.controller,

@@ -3,6 +3,7 @@
 import itertools
 import os
 import statistics
+import subprocess
 import sys
 import tempfile
 import threading
@@ -92,6 +93,17 @@ def timed(work: Callable[[], T]) -> tuple[float, T]:
     began = time.monotonic()
     result = work()
     return time.monotonic() - began, result
+
+
+def run_command(pool: LocalPool, *arguments: str) -> tuple[float, str]:
+    """How long the whole command took, and what it printed."""
+    environment = os.environ | {"TIDEPOOL_CONFIG": str(pool.client_file)}
+    began = time.monotonic()
+    ran = subprocess.run(
+        [TIDEPOOL, *arguments], env=environment, capture_output=True, text=True, timeout=PATIENCE_SECONDS
+    )
+    require(ran.returncode == 0, f"`{' '.join(arguments)}` succeeded: {ran.stderr}")
+    return time.monotonic() - began, ran.stdout
 
 
 def cpu_seconds(pid: int) -> float:

@@ -44,7 +44,7 @@ from tidepool.model.host_messages import (
 )
 from tidepool.model.ids import Address, HostName, JobId, LabName, Ticket
 from tidepool.model.job import Cause, Checkpoint, Ending, Outcome, Output, Proposal
-from tidepool.model.spec import GIB, Resources
+from tidepool.model.spec import GIB, JobSpec, Resources
 from tidepool.net.doorway import MAX_WAITING
 from tidepool.net.http import client_session
 from tidepool.net.tls import Credentials, client_context
@@ -57,6 +57,7 @@ PAUSE_SECONDS, SEAL_SECONDS, PREPARE_SECONDS, STEP_SECONDS = 0.015, 0.05, 0.15, 
 LENT = Resources(2 * GIB, 50 * GIB, 1)
 RARE_LABEL = "rare"
 BRIEF = ("brief",)  # the command of a job that succeeds at once
+WAITING = JobSpec(("true",), labels=(RARE_LABEL,))
 ENROLMENTS_AT_ONCE = 4
 
 Kind: TypeAlias = Literal["hello", "start", "save"]
