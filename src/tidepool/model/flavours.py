@@ -1,6 +1,7 @@
 """Kinds of virtual machine. A guest can be resumed only by the kind that started it."""
 
 from collections import Counter
+from collections.abc import Callable
 from enum import StrEnum
 
 from msgspec import Struct
@@ -27,7 +28,11 @@ class Vms(StrEnum):
     KVM = "kvm"  # where it works, and emulation as well
 
 
-def choose_flavour(hosts: Counter[Flavour]) -> Flavour:
-    """KVM is far quicker, but a flavour that few hosts have leaves a lost job nowhere to go."""
+def choose_flavour(
+    hosts: Counter[Flavour], spans_labs: Callable[[Flavour], bool] = lambda _: True
+) -> Flavour:
+    """KVM is far quicker, but a flavour that few hosts or one lab has leaves a lost job nowhere to go."""
     common = [flavour for flavour, count in hosts.items() if 2 * count >= max(hosts.values())]
-    return max(common, key=lambda flavour: (flavour.uses_kvm, hosts[flavour], flavour))
+    return max(
+        common, key=lambda each: (each.uses_kvm and spans_labs(each), hosts[each], each.uses_kvm, each)
+    )

@@ -82,6 +82,7 @@ class Hello(Message, frozen=True):
     holdings: tuple[Holding, ...]
     generation: int  # the highest that it has been welcomed with
     stamp: Stamp | None  # the highest that it has seen
+    can_stock: bool = False  # it understands `Prepare.stock_seconds`
 
 
 class Beat(Message, frozen=True):
@@ -150,6 +151,13 @@ class Prepare(Message, frozen=True):
     input_rate: int | None = None
     # If not, no uplink is booked: a large bundle that is neither cached nor `nearby` ends it with BAD_COPY.
     from_vault: bool = True
+    # If set, it makes no candidate. It has this long to fetch the software, and then answers `Stocked`.
+    stock_seconds: float = 0.0
+
+
+class Stocked(Message, frozen=True):
+    job: JobId
+    arrived: bool  # the job's software is in the host's cache
 
 
 class ShareInputs(Message, frozen=True):
