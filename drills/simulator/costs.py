@@ -18,6 +18,8 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     transfer_floor: float = 0.03  # a handshake, and the receiver's sync
     verify_per_gb_of_state: float = 0.4
     start_floor: float = 0.08
+    start_from_standby: float = 0.13
+    standby_floor: float = 0.05
     agent_start: float = 1.0
 
     def pause(self, state: float, changed: float) -> float:
@@ -38,3 +40,6 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
 
     def restore(self, state: float, disk_rate: float) -> float:
         return self.start_floor + state / disk_rate
+
+    def update_standby(self, changed: float, disk_rate: float) -> float:
+        return self.standby_floor + 2 * changed / disk_rate  # read and written

@@ -4,13 +4,13 @@ A checkpoint's root is the seconds of work that it holds, so any host can tell w
 """
 
 from collections.abc import Callable
-from dataclasses import dataclass, field
 from math import inf
 from typing import Any, Protocol
 
 from drills.simulator.accounts import Account
 from drills.simulator.clock import Clock
 from drills.simulator.costs import Costs
+from drills.simulator.runs import Run
 from drills.simulator.streams import Stream
 from drills.simulator.wires import Wires
 from tidepool.host.core import HostCore, effects, events
@@ -32,49 +32,14 @@ NO_OUTPUT = Output()
 INPUTS_SHARE_OF_DISK = 10  # as in host/agent.py
 
 
-@dataclass(slots=True, eq=False)
-class Run:
-    """One candidate or instance."""
-
-    account: Account
-    job: str
-    ticket: str
-    origin: float  # the work that it began with
-    asked_at: float
-    fetch_seconds: float
-    ready_at: float = inf
-    started_at: float = inf
-    work: float = 0.0  # as of `since`
-    since: float = inf  # infinite while it does not run
-    captured_at: float = 0.0
-    paused_seconds: float = 0.0
-    stalled_seconds: float = 0.0
-    stopped_at: float = inf
-    stopped_by: tuple[str, float] = ("move", inf)  # the outage's cause and time
-    noticed_at: float = inf
-    stream: Stream | None = None
-    rate: int | None = None
-
-    def pace(self, rate: int | None) -> None:
-        self.rate = rate
-        if self.stream:
-            self.stream.pace(rate)
-
-    def work_at(self, now: float) -> float:
-        return min(self.work + max(0.0, now - self.since), self.account.task.length)
-
-    def halt(self, now: float) -> None:
-        self.work, self.since = self.work_at(now), inf
-
-
-@dataclass(slots=True, eq=False)
 class Carriage:
     """One transfer, which moves only while both ends want it and are awake."""
 
-    order: Transfer
-    ends: list["Desktop"] = field(default_factory=list)
-    stream: Stream | None = None
-    began_at: float = 0.0
+    def __init__(self, order: Transfer, now: float) -> None:
+        self.order = order
+        self.ends: list[Desktop] = []
+        self.stream: Stream | None = None
+        self.began_at = now
 
 
 class Surroundings(Protocol):
@@ -111,6 +76,7 @@ class Desktop:
             str, tuple[float, float]
         ] = {}  # by job, when its last copy began and ended arriving
         self.inputs: dict[str, int] = {}  # sizes by digest, the least recently used first
+        self._standbys: dict[str, tuple[float, float]] = {}  # by job, the work in it and when it is ready
         self._do: dict[type, Callable[[Any], object]] = {
             effects.MakeCandidate: self._make_candidate,
             effects.Start: self._start,
@@ -125,6 +91,8 @@ class Desktop:
             effects.SetRate: self._set_rate,
             effects.CancelTransfer: lambda effect: self._leave_transfer(effect.id),
             effects.DropCopy: self._drop,
+            effects.KeepStandby: self._keep_standby,
+            effects.DropStandby: lambda effect: self._standbys.pop(effect.job, None),
             effects.VerifyCopy: lambda effect: None,
         }
 
@@ -148,6 +116,7 @@ class Desktop:
         self._deferred.clear()
         self.runs.clear()
         self.inputs.clear()
+        self._standbys.clear()
 
     def pause(self, cause: str) -> None:
         self._interrupt(cause)
@@ -223,16 +192,33 @@ class Desktop:
         run.work = origin
         self.runs[run.ticket] = around.runs[run.ticket] = run
         inputs = order.spec.inputs
-        if saved or inputs is None:
+        if run.job in self._standbys:
             self._later(
-                around.costs.restore(account.task.state if saved else 0, around.disk_rate),
-                self._prepared,
-                run,
+                around.costs.start_from_standby + self._update_standby(run.job, origin), self._prepared, run
             )
+            del self._standbys[run.job]
+        elif saved or inputs is None:
+            size = account.task.state if saved else 0
+            self._later(around.costs.restore(size, around.disk_rate), self._prepared, run)
         elif inputs.digest in self.inputs:
             self._unpack(run, inputs)
         else:
             self._fetch_inputs(run, order, inputs)
+
+    def _keep_standby(self, effect: effects.KeepStandby) -> None:
+        seconds = self._update_standby(effect.job, float(effect.checkpoint.root))
+        self._later(seconds, self.handle, events.StandbyKept(effect.job, effect.checkpoint))
+
+    def _update_standby(self, job: str, work: float) -> float:
+        """Returns how soon it will hold that much work, after any update that is under way."""
+        around, now, account = self._around, self._clock.now, self._around.accounts_by_job[job]
+        size, ready_at = float(account.task.state), now
+        if job in self._standbys:
+            held, ready_at = self._standbys[job]
+            size = account.batch.delta(abs(work - held))
+        ready_at = max(ready_at, now) + around.costs.update_standby(size, around.disk_rate)
+        self._standbys[job] = (work, ready_at)
+        return ready_at - now
 
     def _fetch_inputs(self, run: Run, order: Prepare, inputs: Bundle) -> None:
         around = self._around
@@ -317,12 +303,12 @@ class Desktop:
 
     def _join_transfer(self, effect: effects.SendCopy | effects.ReceiveCopy) -> None:
         around, order = self._around, effect.order
-        carriage = around.carriages.setdefault(order.id, Carriage(order))
-        self._carriages[order.id] = carriage
+        carriage = around.carriages.get(order.id) or Carriage(order, self._clock.now)
+        self._carriages[order.id] = around.carriages[order.id] = carriage
         carriage.ends.append(self)
         if len(carriage.ends) < 2:
             return
-        target = next(end for end in carriage.ends if end.name == order.target.name)
+        target = around.desktops[order.target.name]
         account, work = around.accounts_by_job[order.job], float(order.checkpoint.root)
         gaps = [abs(work - float(base.root)) for base in target.disk.get(order.job, ())]
         size = int(account.batch.delta(min(gaps))) if gaps else account.task.state
@@ -350,6 +336,7 @@ class Desktop:
             carriage.ends.remove(self)
             if carriage.stream:
                 carriage.stream.pace(0)
+                carriage.stream = None  # they refer to each other
             self._around.carriages.pop(transfer_id, None)
 
     def finish_transfer(self, carriage: Carriage, copy: events.Copy) -> None:

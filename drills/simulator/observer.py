@@ -4,7 +4,8 @@ from collections.abc import Iterator
 from math import inf
 
 from drills.simulator.accounts import Account, Accounts, Part, Restore
-from drills.simulator.desktop import Desktop, Run
+from drills.simulator.desktop import Desktop
+from drills.simulator.runs import Run
 from tidepool.model.job import JobRecord, JobState
 
 

@@ -10,8 +10,9 @@ from drills.scenario import Action, Group, Scenario
 from drills.simulator.accounts import Account, Accounts
 from drills.simulator.clock import Clock
 from drills.simulator.costs import Costs
-from drills.simulator.desktop import Carriage, Desktop, Run
+from drills.simulator.desktop import Carriage, Desktop
 from drills.simulator.observer import Observer
+from drills.simulator.runs import Run
 from drills.simulator.servers import Servers
 from drills.simulator.wires import Wires
 from drills.trace import Arrivals, Outage, Outages, outages, timeline

@@ -262,6 +262,7 @@ class Transfers:
     def _close(self, shipment: Shipment, *, tell: bool) -> None:
         del self._shipments[shipment.job.id][shipment.target]
         self.rationing.close(shipment.flow)
+        shipment.flow.cargo = None  # or the two would wait for the garbage collector
         if tell and shipment.ordered_at is not None:
             for end in (shipment.source, shipment.target):
                 self._desk.order(end, Abort(shipment.job.id, shipment.id))
