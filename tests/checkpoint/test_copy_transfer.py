@@ -21,7 +21,7 @@ from tests.checkpoint.copy_helpers import (
     save,
     write_at,
 )
-from tidepool.checkpoint import codec, transfer
+from tidepool.checkpoint import codec, shifts, transfer
 from tidepool.model.host_messages import TransferFault
 from tidepool.model.job import Checkpoint
 
@@ -98,7 +98,7 @@ def test_a_delta_costs_about_what_changed_and_is_relayed_as_it_is(
 
 
 def test_shifted_data_is_found_in_a_base_too_large_to_index_whole(runner, holder, work, first, monkeypatch):
-    monkeypatch.setattr(codec, "_MAX_ANCHORS", 40)
+    monkeypatch.setattr(shifts, "_MAX_ANCHORS", 40)
     push(runner, holder, first)
     splice(work / "state", 0, MIB + 3, b"")
     assert push(runner, holder, save(runner, work, 2, first)) < 6000

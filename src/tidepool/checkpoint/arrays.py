@@ -31,7 +31,7 @@ __all__ = ["BLOCK", "BLOCK_PAGES", "PAGE", "Array", "np"]
 PAGE = 4096  # the unit of comparing, storing and sending
 BLOCK_PAGES = 16
 BLOCK = PAGE * BLOCK_PAGES  # the unit of hashing
-SPAN_ROWS = 2**14
+_BATCHED_ROWS = 2**16  # at a time, which bounds the memory for it
 _ITEMS_PER_THREAD = 8  # fewer do not pay for starting it
 
 Item = TypeVar("Item")
@@ -69,17 +69,13 @@ def _runs(length: int, breaks: Array) -> Iterator[tuple[int, int]]:
     return pairwise([0, *edges, length] if length else [])
 
 
-def spans(length: int, step: int = SPAN_ROWS) -> Iterator[slice]:
-    """Cuts a table's rows into parts, so that no temporary array grows with the state."""
-    for start in range(0, length, step):
-        yield slice(start, min(start + step, length))
-
-
 def batches(rows: Array, pages: Array, about_pages: int, max_rows: int) -> Iterator[Array]:
     """Cuts `rows`, which have `pages` each, into batches."""
-    for start, stop in equal_runs((np.cumsum(pages) - pages) // about_pages):
-        for first in range(start, stop, max_rows):
-            yield rows[first : min(first + max_rows, stop)]
+    for offset in range(0, len(rows), _BATCHED_ROWS):
+        some, counts = rows[offset : offset + _BATCHED_ROWS], pages[offset : offset + _BATCHED_ROWS]
+        for start, stop in equal_runs((np.cumsum(counts) - counts) // about_pages):
+            for first in range(start, stop, max_rows):
+                yield some[first : min(first + max_rows, stop)]
 
 
 def find(haystack: Array, needles: Array, order: Array | None = None) -> Array:

@@ -5,7 +5,8 @@ from __future__ import annotations
 import threading
 from collections.abc import Callable
 
-from tidepool.checkpoint.arrays import Array, np
+from tidepool.checkpoint import spill
+from tidepool.checkpoint.arrays import PAGE, Array, np
 from tidepool.checkpoint.delta_file import DeltaWriter
 from tidepool.checkpoint.manifest import Manifest
 from tidepool.checkpoint.messages import Offer
@@ -29,12 +30,16 @@ class Arrival:
 
     def adopt(self, donor: Reader) -> None:
         """Shares every missing block that a verified version has, under whatever file name."""
-        rows = np.flatnonzero(self.missing)
-        found = donor.manifest.rows_named(self.manifest.names[rows])
-        rows, found = rows[found >= 0], found[found >= 0]
-        self.table.put(rows, donor.table.take(found))
-        self.missing[rows] = False
+        for span in spill.spans(len(self.manifest)):
+            rows = np.flatnonzero(self.missing[span]) + span.start
+            found = donor.manifest.rows_named(self.manifest.names[rows])
+            rows, found = rows[found >= 0], found[found >= 0]
+            self.table.put(rows, donor.table.take(found))
+            self.missing[rows] = False
         self.pin()
+
+    def missing_bytes(self) -> int:
+        return int(self.manifest.page_counts.sum(where=self.missing)) * PAGE
 
     def pin(self) -> None:
         """Claims the pages that it shares with other versions. Call before their readers close."""

@@ -6,22 +6,24 @@ No one encoding suits all state, so each frame uses the one that does best on it
 from __future__ import annotations
 
 from collections.abc import Iterator
-from functools import cached_property
+from contextlib import contextmanager
 
 import zstandard
 
-from tidepool.checkpoint.arrays import BLOCK_PAGES, PAGE, Array, batches, find, np, to_flags, to_masks
+from tidepool.checkpoint import spill
+from tidepool.checkpoint.arrays import PAGE, Array, batches, np, to_flags, to_masks
 from tidepool.checkpoint.errors import BadCopy
-from tidepool.checkpoint.manifest import Manifest
-from tidepool.checkpoint.messages import MAX_FRAME_ROWS, MAX_REFERENCE_ROWS, Encoding, Frame
+from tidepool.checkpoint.manifest import MAX_MANIFEST_BYTES, Manifest
+from tidepool.checkpoint.messages import MAX_FRAME_ROWS, Encoding, Frame, Offer, Outline, encode
+from tidepool.checkpoint.shifts import ShiftFinder
 from tidepool.checkpoint.version import Draft, Reader, Table
 
 FRAME_PAGES = 256
 _SAMPLE_STRIDE = 17  # shares no factor with the strides that arrays tend to have
 _WORD = 8
-_ANCHOR_BYTES = 32
-_MAX_ANCHORS = 2**18  # beyond that, only every nth page has one, and probes are n pages long
-_PROBES = 4  # in each frame
+_INCOMPRESSIBLE = 0.98  # a sample that keeps this much of its size
+_MAX_DICTIONARY_BYTES = 12 * 2**20  # zstd holds three times as much
+_ZSTD_HEADER_BYTES, _ZSTD_BLOCK_BYTES, _ZSTD_BLOCK_HEADER_BYTES = 10, 128 * 1024, 3
 _GOOD_RATIO = 32  # a frame that shrinks this much is not searched for shifted data
 
 
@@ -38,12 +40,47 @@ def compress(content: bytes | memoryview, reference: bytes = b"") -> bytes:
     )
 
 
-def decompress(payload: bytes, max_bytes: int, reference: bytes = b"") -> bytes:
-    try:
-        if not 0 <= zstandard.frame_content_size(payload) <= max_bytes:
-            raise BadCopy("A compressed message is larger than it may be.")
+def decompress(payload: bytes | memoryview, max_bytes: int, reference: bytes = b"") -> bytes:
+    with _malformed_as_bad():
+        _declared_size(payload, max_bytes)
         dictionary = _dictionary(reference) if reference else None
         return zstandard.ZstdDecompressor(dict_data=dictionary).decompress(payload)
+
+
+def offer_of(manifest: Manifest, base: Manifest | None = None) -> Offer:
+    name, encoded = base.checkpoint if base else None, manifest.encoded
+    if base and max(len(encoded), len(base.encoded)) <= _MAX_DICTIONARY_BYTES:
+        return Offer(name, memoryview(compress(encoded, bytes(base.encoded))))
+    stream = zstandard.ZstdCompressor(level=1).compressobj(len(encoded))
+    packed, length = spill.zeros(len(encoded) + len(encoded) // 128 + PAGE, np.uint8).data, 0
+    for piece in [*spill.pieces(encoded), None]:
+        part = stream.flush() if piece is None else stream.compress(piece)
+        spill.shed()
+        packed[length : length + len(part)] = part
+        length += len(part)
+    return Offer(name, packed[:length], alone=True)
+
+
+def manifest_in(offer: Offer, base: Manifest | None) -> memoryview:
+    dictionary = _dictionary(bytes(base.encoded)) if base and not offer.alone else None
+    with _malformed_as_bad():
+        encoded = spill.zeros(_declared_size(offer.manifest, MAX_MANIFEST_BYTES), np.uint8).data
+        with zstandard.ZstdDecompressor(dict_data=dictionary).stream_reader(offer.manifest) as stream:
+            for piece in spill.pieces(encoded):
+                stream.readinto(piece)  # the root hash will show if it fell short
+    return encoded
+
+
+def _declared_size(payload: bytes | memoryview, max_bytes: int) -> int:
+    if not 0 <= (size := zstandard.frame_content_size(payload)) <= max_bytes:
+        raise BadCopy("A compressed message is larger than it may be.")
+    return size
+
+
+@contextmanager
+def _malformed_as_bad() -> Iterator[None]:
+    try:
+        yield
     except zstandard.ZstdError as error:
         raise BadCopy(f"A compressed message is malformed: {error}") from None
 
@@ -60,12 +97,12 @@ def _transform(encoding: Encoding, pages: Array, former: Array) -> memoryview:
     return np.ascontiguousarray(pages).reshape(-1).data
 
 
-def _untransform(encoding: Encoding, content: bytes, former: Array) -> Array:
+def _untransform(encoding: Encoding, content: bytes, former: Array, differs: Array) -> Array:
     octets = np.frombuffer(content, np.uint8)
     if encoding is Encoding.XOR_SHUFFLE:
         octets = np.stack(list(octets.reshape(_WORD, -1)), axis=1)
     pages = octets.reshape(-1, PAGE)
-    return pages ^ former if encoding in (Encoding.XOR, Encoding.XOR_SHUFFLE) else pages
+    return pages ^ former[differs] if encoding in (Encoding.XOR, Encoding.XOR_SHUFFLE) else pages
 
 
 def whole_frames(reader: Reader, rows: Array) -> Iterator[Frame]:
@@ -76,6 +113,22 @@ def whole_frames(reader: Reader, rows: Array) -> Iterator[Frame]:
         yield Frame(batch.tolist(), [-1] * len(batch), masks, Encoding.PLAIN, [], payload)
 
 
+def frame_from(outline: Outline, reader: Reader) -> Frame:
+    """The pages are not verified, which would mean reading their whole blocks. The receiver does that."""
+    pages = reader.file.read(reader.table.slots[outline.rows][to_flags(np.array(outline.sent))])
+    payload = compress(pages.reshape(-1).data)
+    return Frame(outline.rows, outline.sources, outline.sent, Encoding.PLAIN, [], payload)
+
+
+def wire_bytes(frame: Frame | Outline) -> int:
+    """An outline is only made for pages that will not compress."""
+    if isinstance(frame, Frame):
+        return len(encode(frame))
+    size = sum(mask.bit_count() for mask in frame.sent) * PAGE
+    headers = _ZSTD_HEADER_BYTES + -(-size // _ZSTD_BLOCK_BYTES) * _ZSTD_BLOCK_HEADER_BYTES
+    return len(encode(frame)) + size + headers
+
+
 class DeltaEncoder:
     """Encodes the blocks that a base lacks. `sources` has the base's row that each row descends from."""
 
@@ -83,105 +136,65 @@ class DeltaEncoder:
         self._new = new
         self._base = base
         self._sources = sources
+        self._shifts = ShiftFinder(base, new.manifest)
 
-    def frames(self) -> Iterator[Frame]:
-        rows = np.flatnonzero(self._base.manifest.rows_named(self._new.manifest.names) < 0)
-        slots = self._new.table.slots[rows]
-        written = (slots != 0) & (slots != self._base.table.take(self._sources[rows]).slots)
-        for batch in batches(rows, written.sum(axis=1), FRAME_PAGES, MAX_FRAME_ROWS):
-            yield self._frame(batch)
+    def frames(self) -> Iterator[Frame | Outline]:
+        new = self._new.manifest
+        for span in spill.spans(len(new)):
+            rows = np.flatnonzero(self._base.manifest.rows_named(new.names[span]) < 0) + span.start
+            slots = self._new.table.slots[rows]
+            written = (slots != 0) & (slots != self._base.table.take(self._sources[rows]).slots)
+            for batch in batches(rows, written.sum(axis=1), FRAME_PAGES, MAX_FRAME_ROWS):
+                yield self._frame(batch)
 
-    def _frame(self, rows: Array) -> Frame:
-        present = self._new.manifest.present(rows)
+    def _frame(self, rows: Array) -> Frame | Outline:
         sources = self._sources[rows]
-        pages, former = self._new.read(rows), former_pages(self._base, sources, present)
-        differs = (pages.view(np.uint64) != former.view(np.uint64)).any(axis=1)
-        sent = np.zeros_like(present)
-        sent[present] = differs
-        pages, former = pages[differs], former[differs]
-
-        encoding = _best_encoding(pages, former)
-        payload = compress(_transform(encoding, pages, former))
+        sent, pages, former = self._changes(rows, sources)
+        present = self._new.manifest.present(rows)
+        # Data that has moved changes every page in its way, which scattered writes seldom do.
+        may_have_moved = 4 * sent[(sent == present).all(axis=1)].sum() >= len(pages)
+        encoding, compressible = _best_encoding(pages, former)
+        payload = b""
+        if compressible:
+            self._base.read(sources[sources >= 0])  # a payload made from a rotten page would be refused
+            payload = compress(_transform(encoding, pages, former))
         reference: list[int] = []
-        if len(payload) * _GOOD_RATIO > pages.nbytes > 0 and len(
-            similar := self._similar_rows(pages, sources)
+        size = len(payload) or pages.nbytes
+        if (
+            may_have_moved
+            and size * _GOOD_RATIO > pages.nbytes > 0
+            and len(similar := self._shifts.similar_rows(pages, sources))
         ):
             patch = compress(pages.reshape(-1).data, self._base.read(similar).tobytes())
-            if len(patch) < len(payload):
+            if len(patch) < size:
                 encoding, payload, reference = Encoding.PATCH, patch, similar.tolist()
-        if encoding is Encoding.PLAIN and differs.all():
+        if encoding is Encoding.PLAIN and (sent == present).all():
             sources = np.full(len(rows), -1)
-        return Frame(rows.tolist(), sources.tolist(), to_masks(sent).tolist(), encoding, reference, payload)
+        outline = rows.tolist(), sources.tolist(), to_masks(sent).tolist()
+        return Frame(*outline, encoding, reference, payload) if payload else Outline(*outline)
 
-    def _similar_rows(self, pages: Array, sources: Array) -> Array:
-        """Rows of the base that hold some of these bytes at any offset, with their neighbours; or none.
-
-        Any stretch of moved data that is a page long covers the start of one of the base's pages.
-        """
-        anchors, anchor_rows, stride = self._anchors
-        content = pages.reshape(-1)
-        near: list[int] = []
-        for page in sorted({len(pages) * (2 * probe + 1) // (2 * _PROBES) for probe in range(_PROBES)}):
-            stretch = content[page * PAGE : (page + stride) * PAGE + _ANCHOR_BYTES - 1]
-            windows = np.lib.stride_tricks.sliding_window_view(stretch, _ANCHOR_BYTES)
-            hits = find(anchors, np.sort(_fingerprints(windows)))
-            if (hits >= 0).any():
-                row = int(anchor_rows[hits[hits >= 0][0]])
-                near += range(
-                    row - (page + stride) // BLOCK_PAGES - 1, row + (len(pages) - page) // BLOCK_PAGES + 2
-                )
-        if near:
-            near += sources.tolist() if len(sources) * BLOCK_PAGES > len(pages) else []
-        valid = [row for row in dict.fromkeys(near) if 0 <= row < len(self._base.manifest)]
-        return np.array(sorted(valid[:MAX_REFERENCE_ROWS]), np.int64)
-
-    @cached_property
-    def _anchors(self) -> tuple[Array, Array, int]:
-        """Sorted fingerprints of the starts of the base's replaced pages, their rows, and their stride."""
-        manifest = self._base.manifest
-        replaced = np.flatnonzero(self._new.manifest.rows_named(manifest.names) < 0)
-        stride = int(manifest.page_counts[replaced].sum()) // _MAX_ANCHORS + 1
-        fingerprints, owners = [np.zeros(0, np.uint64)], [np.zeros(0, np.int64)]
-        for rows in self._base.batches(replaced):
-            fingerprints.append(_fingerprints(self._base.read(rows)[::stride, :_ANCHOR_BYTES]))
-            owners.append(np.repeat(rows, manifest.page_counts[rows])[::stride].copy())
-        anchors, first, counts = np.unique(
-            np.concatenate(fingerprints), return_index=True, return_counts=True
-        )
-        unique = counts == 1  # a common one says nothing about place
-        return anchors[unique], np.concatenate(owners)[first[unique]], stride
+    def _changes(self, rows: Array, sources: Array) -> tuple[Array, Array, Array]:
+        """Flags for the pages that differ, and those pages as they are and as they were, unverified."""
+        slots, former_slots = self._new.table.slots[rows], self._base.table.take(sources).slots
+        written = (slots != 0) & (slots != former_slots)
+        pages, former = self._new.file.read(slots[written]), self._base.file.read(former_slots[written])
+        differs = (pages.view(np.uint64) != former.view(np.uint64)).any(axis=1)
+        if differs.all():
+            return written, pages, former
+        sent = np.zeros_like(written)
+        sent[written] = differs
+        return sent, pages[differs], former[differs]
 
 
-def _fingerprints(windows: Array) -> Array:
-    words = np.ascontiguousarray(windows).view(np.uint64)
-    mixed: Array = words[:, 0]
-    for column in range(1, words.shape[1]):
-        mixed = (mixed ^ (mixed >> np.uint64(29))) * np.uint64(0x9E3779B97F4A7C15) + words[:, column]
-    return mixed
-
-
-def _best_encoding(pages: Array, former: Array) -> Encoding:
-    if not former.any():
-        return Encoding.PLAIN
-    stride = _SAMPLE_STRIDE if len(pages) > 4 * _SAMPLE_STRIDE else 1
-    return min(
-        (Encoding.PLAIN, Encoding.XOR, Encoding.XOR_SHUFFLE),
-        key=lambda encoding: len(compress(_transform(encoding, pages[::stride], former[::stride]))),
-    )
-
-
-def former_pages(base: Reader | None, sources: Array, present: Array) -> Array:
-    """For each page flagged in `present`, the verified page at that place in its source row, or zeros."""
-    pages = np.zeros((np.count_nonzero(present), PAGE), np.uint8)
-    known = sources >= 0
-    if base and known.any():
-        stored = np.zeros_like(present)
-        stored[known] = base.manifest.present(sources[known])
-        content, wanted = base.read(sources[known]), present[stored]
-        if wanted.all() and len(content) == len(pages):
-            return content
-        pages[stored[present]] = content[wanted]
-    return pages
+def _best_encoding(pages: Array, former: Array) -> tuple[Encoding, bool]:
+    """Also says whether it is worth running. A frame too small to sample always is."""
+    stride = _SAMPLE_STRIDE if len(pages) > 2 * _SAMPLE_STRIDE else 1
+    pages, former = pages[::stride], former[::stride]
+    choices = (Encoding.PLAIN, Encoding.XOR, Encoding.XOR_SHUFFLE) if former.any() else (Encoding.PLAIN,)
+    size, best = min((len(compress(_transform(encoding, pages, former))), encoding) for encoding in choices)
+    if stride > 1 and size >= _INCOMPRESSIBLE * pages.nbytes:
+        return Encoding.PLAIN, False
+    return best, True
 
 
 def check_frame(frame: Frame, manifest: Manifest, base: Reader | None) -> None:
@@ -211,13 +224,14 @@ def store_frame(frame: Frame, manifest: Manifest, base: Reader | None, draft: Dr
     content = decompress(frame.payload, size, reference)
     if len(content) != size:
         raise BadCopy("A frame is cut short.")
+    table = base.table.take(sources) if base else Table.blank(len(rows))
+    table.slots[~present] = 0
     if frame.stands_alone:
         pages = np.frombuffer(content, np.uint8).reshape(-1, PAGE)
     else:
-        pages = former_pages(base, sources, present)
-        pages[differs] = _untransform(frame.encoding, content, pages[differs])
+        pages = draft.file.read(table.slots[present])  # what is kept of these is verified with the rest
+        pages[differs] = _untransform(frame.encoding, content, pages, differs)
     manifest.check(rows, pages)
-    table = base.table.take(sources) if base else Table.blank(len(rows))
-    table.slots[~present] = 0
     draft.store(table, pages, present, sent)
+    draft.file.behind.wrote(size)
     return table

@@ -1,7 +1,7 @@
 """A version's encoded delta, kept so that it can be sent and relayed without encoding it again.
 
 It is only a cache. It is not synced, every message has a checksum, and whatever is missing from it is
-sent as whole blocks. It holds the frames, then the offer, then the offer's place in the file.
+sent as whole blocks. It holds the frames or their outlines, then the offer, then the offer's place.
 """
 
 import os
@@ -16,7 +16,7 @@ from blake3 import blake3
 from tidepool import durable
 from tidepool.checkpoint import messages
 from tidepool.checkpoint.errors import BadCopy
-from tidepool.checkpoint.messages import MAX_OFFER_BYTES, Frame, Message, Offer
+from tidepool.checkpoint.messages import MAX_OFFER_BYTES, Encoding, Frame, Message, Offer, Outline
 from tidepool.checkpoint.version import Draft
 
 _NUMBER_BYTES = 8
@@ -34,23 +34,30 @@ class DeltaWriter:
         self._file = os.fdopen(descriptor, "wb")
         draft.cleanup.callback(self._discard)
 
-    def add(self, frame: Frame) -> None:
-        if not frame.stands_alone:
-            self._append(frame)
+    def add(self, frame: Frame | Outline) -> int:
+        """Returns the disk that it takes."""
+        if isinstance(frame, Outline):
+            return self._append(frame) if max(frame.sources) >= 0 else 0
+        if frame.encoding is Encoding.PLAIN:
+            return self.add(Outline(frame.rows, frame.sources, frame.sent))
+        return self._append(frame)
 
-    def finish(self, offer: Offer) -> None:
+    def finish(self, offer: Offer) -> int:
+        """Returns the size of the offer."""
         place = self._file.tell()
-        self._append(offer)
+        size = self._append(offer) - _NUMBER_BYTES - _CHECKSUM_BYTES
         self._file.write(place.to_bytes(_NUMBER_BYTES, "little"))
         self._file.close()
         os.replace(self._temporary, self._path)
+        return size
 
-    def _append(self, message: Message) -> None:
+    def _append(self, message: Message) -> int:
         content = messages.encode(message)
         header = len(content).to_bytes(_NUMBER_BYTES, "little") + blake3(content).digest(_CHECKSUM_BYTES)
         self._draft.spend(len(header) + len(content))
         self._file.write(header)
         self._file.write(content)
+        return len(header) + len(content)
 
     def _discard(self) -> None:
         with suppress(OSError):  # a full disk fails the last flush
@@ -69,18 +76,18 @@ def read_offer(file: BinaryIO) -> Offer | None:
     return None
 
 
-def read_frames(file: BinaryIO) -> Iterator[Frame]:
+def read_frames(file: BinaryIO) -> Iterator[Frame | Outline]:
     """As many as are intact."""
     with suppress(OSError, BadCopy):
         file.seek(0)
-        while isinstance(frame := _read_message(file), Frame):
+        while isinstance(frame := _read_message(file), Frame | Outline):
             yield frame
 
 
 def _read_message(file: BinaryIO) -> Message:
     length = int.from_bytes(file.read(_NUMBER_BYTES), "little")
     checksum = file.read(_CHECKSUM_BYTES)
-    content = file.read(min(length, MAX_OFFER_BYTES))
+    content = file.read(min(length, MAX_OFFER_BYTES, os.fstat(file.fileno()).st_size))
     if blake3(content).digest(_CHECKSUM_BYTES) != checksum:
         raise BadCopy("A stored delta does not match its checksum.")
     return messages.decode(content)

@@ -32,9 +32,18 @@ class BadCopy(TidepoolError):
         super().__init__(Code.INVALID, message)
 
 
+class Outgrown(TidepoolError):
+    """A push is larger than its order said. `needs` bytes are enough for the rest."""
+
+    def __init__(self, needs: int) -> None:
+        super().__init__(Code.TOO_LARGE, "The transfer is larger than its order allows.")
+        self.needs = needs
+
+
 class TransferError(TidepoolError):
     """Both ends of a transfer raise this, with the same fault as far as the pipe allows."""
 
-    def __init__(self, fault: TransferFault, message: str) -> None:
+    def __init__(self, fault: TransferFault, message: str, needs: int = 0) -> None:
         super().__init__(Code.UNAVAILABLE, message)
         self.fault = fault
+        self.needs = needs  # as in `TransferFailed`

@@ -4,21 +4,33 @@ from __future__ import annotations
 
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
-from typing import BinaryIO
+from math import inf
+from typing import BinaryIO, NamedTuple
 
-from tidepool.checkpoint import codec
+from msgspec.structs import replace
+
+from tidepool.checkpoint import codec, spill
 from tidepool.checkpoint.arrays import PAGE, Array, np
 from tidepool.checkpoint.arrival import Arrival
 from tidepool.checkpoint.delta_file import DeltaWriter, read_frames, read_offer
-from tidepool.checkpoint.errors import BadCopy, NoCopy
-from tidepool.checkpoint.manifest import MAX_MANIFEST_BYTES, Manifest
-from tidepool.checkpoint.messages import MAX_HAVE, Frame, Have, Offer, Want
+from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom, Outgrown
+from tidepool.checkpoint.manifest import Manifest
+from tidepool.checkpoint.messages import MAX_HAVE, Frame, Have, Offer, Outline, Want
 from tidepool.checkpoint.shelf import JobShelf, Standing
 from tidepool.checkpoint.store import CopyStore
 from tidepool.checkpoint.version import Reader, record_bytes
 from tidepool.model.formats import Format
 from tidepool.model.ids import JobId
 from tidepool.model.job import Checkpoint
+
+_SLACK, _SLACK_BYTES = 1.25, 2**20  # a first copy's size is estimated from a sample
+
+
+class Bounds(NamedTuple):
+    """What a push may come to."""
+
+    wire_bytes: float = inf  # as it was ordered
+    state_bytes: float = inf  # of the checkpoint's pages
 
 
 @contextmanager
@@ -52,7 +64,7 @@ class Sender:
             if offer and offer.base in have.versions:
                 self._delta = file
                 return offer
-        return Offer(None, codec.compress(self._reader.manifest.encoded))
+        return codec.offer_of(self._reader.manifest)
 
     def wanted(self, want: Want) -> Array:
         rows = len(self._reader.manifest)
@@ -62,11 +74,11 @@ class Sender:
         return np.unpackbits(bits)[:rows].astype(bool)
 
     def frames(self, wanted: Array) -> Iterator[Frame]:
-        for frame in read_frames(self._delta) if self._delta else ():
-            if wanted[frame.rows].any():
-                wanted[frame.rows] = False
-                yield frame
         with _bad_copy_as_none(), self._shelf.guarding(self._checkpoint):
+            for frame in read_frames(self._delta) if self._delta else ():
+                if wanted[frame.rows].any():
+                    wanted[frame.rows] = False
+                    yield codec.frame_from(frame, self._reader) if isinstance(frame, Outline) else frame
             yield from codec.whole_frames(self._reader, np.flatnonzero(wanted))
 
     def close(self) -> None:
@@ -76,10 +88,12 @@ class Sender:
 class Receiver:
     _shelf: JobShelf
 
-    def __init__(self, store: CopyStore, job: JobId, checkpoint: Checkpoint) -> None:
+    def __init__(self, store: CopyStore, job: JobId, checkpoint: Checkpoint, bounds: Bounds) -> None:
         self._store = store
         self._job = job
         self._checkpoint = checkpoint
+        self._max_state_bytes = bounds.state_bytes
+        self._allowed_bytes = bounds.wire_bytes * _SLACK + _SLACK_BYTES
         self._base: Reader | None = None
         self._arrival: Arrival | None = None
         self._alarms = 0
@@ -98,14 +112,16 @@ class Receiver:
         self._base = self._shelf.open_if_verified(offer.base)
         if offer.base and not self._base:
             raise NoCopy("The base of the delta is no longer here.")
-        reference = self._base.manifest.encoded if self._base else b""
-        encoded = codec.decompress(offer.manifest, MAX_MANIFEST_BYTES, reference)
+        offer = replace(offer, manifest=spill.copied(offer.manifest))
+        encoded = codec.manifest_in(offer, self._base.manifest if self._base else None)
         manifest = Manifest(encoded, self._job, self._checkpoint)
+        if int(manifest.page_counts.sum()) * PAGE > self._max_state_bytes:
+            raise NoRoom("The checkpoint is larger than its job's disk limit allows.")
         arrival = self._store.arrivals.resume(self._shelf, self._checkpoint)
         arrival = self._arrival = arrival or Arrival(self._shelf, manifest, self._alarms)
         self._adopt_known_blocks(arrival)
 
-        size = int(manifest.page_counts[arrival.missing].sum()) * PAGE
+        size = arrival.missing_bytes()
         if self._base and arrival.missing.any():
             size = min(offer.disk_bytes, 2 * size + len(offer.manifest) + PAGE)
         arrival.draft.reserve(size + record_bytes(manifest))
@@ -117,6 +133,9 @@ class Receiver:
     def take(self, frame: Frame) -> None:
         arrival = self._arrival
         assert arrival is not None
+        if self._allowed_bytes < 0:  # so one frame may pass it, and every order makes headway
+            raise Outgrown(arrival.missing_bytes())
+        self._allowed_bytes -= len(frame.payload)
         codec.check_frame(frame, arrival.manifest, self._base)
         if not arrival.missing[frame.rows].any():
             raise BadCopy("A frame has no block that was asked for.")

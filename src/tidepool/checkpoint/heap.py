@@ -13,6 +13,7 @@ import os
 import threading
 from pathlib import Path
 
+from tidepool.checkpoint import spill
 from tidepool.checkpoint.arrays import (
     BLOCK,
     BLOCK_PAGES,
@@ -74,6 +75,7 @@ class PageFile:
 
     def read(self, slots: Array, buffer: Array | None = None) -> Array:
         pages = np.empty((len(slots), PAGE), np.uint8) if buffer is None else buffer[: len(slots)]
+        spill.shed_now_and_then()
         stored = slots.nonzero()[0]
         # One read spans the zero pages between its slots, which are blanked afterwards.
         for start, stop in equal_runs(slots[stored] - stored):
@@ -84,6 +86,7 @@ class PageFile:
         return pages
 
     def write(self, slots: Array, pages: Array) -> None:
+        spill.shed_now_and_then()
         for start, stop in consecutive_runs(slots):
             write_all(self._descriptor, pages[start:stop].reshape(-1).data, int(slots[start]) * PAGE)
 
@@ -91,6 +94,9 @@ class PageFile:
         """Spares the disk some groups that this writer filled, and does not need after all."""
         for start, stop in consecutive_runs(groups):
             punch_hole(self._descriptor, int(groups[start]) * BLOCK, (stop - start) * BLOCK)
+
+    def start_writing(self) -> None:
+        start_writing(self._descriptor)
 
     def sync(self) -> None:
         os.fsync(self._descriptor)
@@ -122,10 +128,15 @@ class Claim:
         self.masks = merged
 
 
+def highest(slots: Array) -> int:
+    return max((int(slots[span].max()) for span in spill.spans(len(slots))), default=0)
+
+
 def _masks_of(slots: Array) -> Array:
-    flags = np.zeros((int(slots.max(initial=0)) // BLOCK_PAGES + 1) * BLOCK_PAGES, bool)
-    flags[slots] = True
-    return to_masks(flags)
+    flags = spill.zeros((highest(slots) // BLOCK_PAGES + 1, BLOCK_PAGES), bool)
+    for span in spill.spans(len(slots)):
+        flags.reshape(-1)[slots[span]] = True
+    return np.concatenate([to_masks(flags[span]) for span in spill.spans(len(flags))])
 
 
 class Heap:
@@ -161,8 +172,8 @@ class Heap:
     def take_over(self, claim: Claim, slots: Array) -> Array:
         """Adds to the claim those of `slots` that no other claim covers, and says which they were."""
         with self._lock:
-            others = to_flags(self._taken(int(slots.max(initial=0)) // BLOCK_PAGES + 1, but=claim))
-            free: Array = ~others.reshape(-1)[slots]
+            others = self._taken(highest(slots) // BLOCK_PAGES + 1, but=claim)
+            free: Array = others[slots // BLOCK_PAGES] >> (slots % BLOCK_PAGES) & 1 == 0
             claim.add(_masks_of(slots[free]))
             self._claims.add(claim)
         return free
@@ -194,14 +205,15 @@ class Heap:
         unclaimed = masks & ~self._taken(len(masks))[: len(masks)]
         if self._abandoned or not unclaimed.any():
             return
-        flags = to_flags(unclaimed).reshape(-1)
         try:
             descriptor = os.open(self._path, os.O_WRONLY)
         except FileNotFoundError:
             return
         try:
-            for start, stop in equal_runs(flags):
-                if flags[start]:
-                    punch_hole(descriptor, start * PAGE, (stop - start) * PAGE)
+            for span in spill.spans(len(unclaimed)):
+                flags = to_flags(unclaimed[span]).reshape(-1)
+                for start, stop in equal_runs(flags):
+                    if flags[start]:
+                        punch_hole(descriptor, span.start * BLOCK + start * PAGE, (stop - start) * PAGE)
         finally:
             os.close(descriptor)

@@ -7,6 +7,7 @@ peer, so `Manifest` accepts only one that describes a tree that stays inside its
 
 from __future__ import annotations
 
+from collections.abc import Iterable
 from enum import IntEnum
 from functools import cached_property
 from typing import Annotated
@@ -15,6 +16,7 @@ import msgspec
 from blake3 import blake3
 from msgspec import Meta, Struct
 
+from tidepool.checkpoint import spill
 from tidepool.checkpoint.arrays import BLOCK, BLOCK_PAGES, PAGE, Array, find, np, to_flags
 from tidepool.checkpoint.errors import BadCopy
 from tidepool.model.formats import Format
@@ -62,8 +64,8 @@ class Document(Struct, array_like=True):
     number: int
     extra: Annotated[bytes, Meta(max_length=MAX_EXTRA_BYTES)]
     entries: Annotated[list[Entry], Meta(min_length=1, max_length=MAX_ENTRIES)]
-    positions: Annotated[bytes, Meta(max_length=4 * MAX_BLOCKS)]  # of each row, in blocks within its file
-    names: bytes  # of each row
+    positions: memoryview  # of each row, in blocks within its file
+    names: memoryview  # of each row
 
 
 _decoder = msgspec.msgpack.Decoder(Document)
@@ -76,9 +78,9 @@ def place_keys(entries: Array, positions: Array) -> Array:
 
 
 class Manifest:
-    def __init__(self, encoded: bytes, job: JobId, checkpoint: Checkpoint) -> None:
+    def __init__(self, encoded: bytes | memoryview, job: JobId, checkpoint: Checkpoint) -> None:
         """Raises `BadCopy` unless `encoded` is a sound manifest of exactly that checkpoint."""
-        _require(blake3(encoded).hexdigest() == checkpoint.root, "does not match the root hash")
+        _require(digest_of(spill.pieces(encoded)).hex() == checkpoint.root, "does not match the root hash")
         try:
             document = _decoder.decode(encoded)
         except (ValueError, RecursionError) as error:
@@ -89,20 +91,19 @@ class Manifest:
         _check_tree(document.entries)
         rows = sum(entry.rows for entry in document.entries)
         sizes = (len(document.positions), len(document.names))
-        _require(sizes == (4 * rows, NAME_BYTES * rows), "miscounts its blocks")
+        _require(rows <= MAX_BLOCKS and sizes == (4 * rows, NAME_BYTES * rows), "miscounts its blocks")
 
         self.encoded = encoded
         self.checkpoint = checkpoint
         self.extra = document.extra
         self.entries = document.entries
-        self.positions: Array = np.frombuffer(document.positions, "<u4")
+        self.positions = spill.joined([np.frombuffer(document.positions, "<u4")])
         self.names: Array = np.frombuffer(document.names, NAME_TYPE)
         self._name_bytes = document.names
-        self._masks: Array = self.names.view("<u2")[DIGEST_BYTES // 2 :: NAME_BYTES // 2]
-        self.page_counts: Array = to_flags(self._masks).sum(axis=1, dtype=np.int32)
-        owners = np.repeat(np.arange(len(self.entries)), [entry.rows for entry in self.entries])
-        self.places = place_keys(owners, self.positions)
-        self._check_blocks(owners)
+        self._masks = spill.zeros(rows, "<u2")
+        self.page_counts = spill.zeros(rows, np.int32)
+        self.places = spill.zeros(rows, np.int64)
+        self._index_blocks()
 
     def __len__(self) -> int:
         return len(self.names)
@@ -113,26 +114,61 @@ class Manifest:
 
     def rows_named(self, names: Array) -> Array:
         """For each name, a row with that content, or -1."""
-        return find(self.names, names, self._name_order)
+        rows = spill.zeros(len(names), np.int64)
+        keys, order = self._name_index
+        for span in spill.spans(len(names)):
+            found, wanted = rows[span], names[span]
+            found[:] = find(keys, _name_keys(wanted), order)
+            near = np.flatnonzero(found >= 0)
+            found[near[self.names[found[near]] != wanted[near]]] = -1
+        return rows
 
     def check(self, rows: Array, pages: Array) -> None:
         """Raises `BadCopy` unless `pages` are the non-zero pages of those rows."""
         digests = hash_blocks(pages, self.page_counts[rows])
         for row, digest in zip(rows.tolist(), digests, strict=True):
-            if not self._name_bytes.startswith(digest, row * NAME_BYTES):
+            if bytes(self._name_bytes[row * NAME_BYTES : row * NAME_BYTES + DIGEST_BYTES]) != digest:
                 raise BadCopy(f"Block {row} of checkpoint {self.checkpoint.number} does not match its hash.")
 
     @cached_property
-    def _name_order(self) -> Array:
-        return np.argsort(self.names)
+    def _name_index(self) -> tuple[Array, Array]:
+        """A key for each name, and their order. Two names with one key only cost a chance to share."""
+        keys = spill.zeros(len(self), np.uint64)
+        for span in spill.spans(len(self)):
+            keys[span] = _name_keys(self.names[span])
+        return keys, spill.kept(np.argsort(keys))
 
-    def _check_blocks(self, owners: Array) -> None:
-        _require(bool((np.diff(self.places) > 0).all()), "lists blocks out of order")
-        _require(bool(self._masks.all()), "lists an empty block")
-        sizes = np.array([entry.size for entry in self.entries])[owners]
-        pages_left = -((self.positions.astype(np.int64) * BLOCK - sizes) // PAGE)
-        beyond = self._masks >> np.clip(pages_left, 0, BLOCK_PAGES)
-        _require(not beyond.any(), "lists a page past the end of its file")
+    def _index_blocks(self) -> None:
+        stops = np.cumsum([entry.rows for entry in self.entries])
+        sizes = np.array([entry.size for entry in self.entries])
+        for span in spill.spans(len(self)):
+            owners = np.searchsorted(stops, np.arange(span.start, span.stop), side="right")
+            masks, positions = _name_masks(self.names[span]), self.positions[span]
+            self._masks[span], self.places[span] = masks, place_keys(owners, positions)
+            self.page_counts[span] = to_flags(masks).sum(axis=1)
+            in_order = np.diff(self.places[max(span.start - 1, 0) : span.stop]) > 0
+            _require(bool(in_order.all()), "lists blocks out of order")
+            _require(bool(masks.all()), "lists an empty block")
+            pages_left = -((positions.astype(np.int64) * BLOCK - sizes[owners]) // PAGE)
+            beyond = masks >> np.clip(pages_left, 0, BLOCK_PAGES)
+            _require(not beyond.any(), "lists a page past the end of its file")
+
+
+def _name_masks(names: Array) -> Array:
+    return names.view("<u2")[DIGEST_BYTES // 2 :: NAME_BYTES // 2]
+
+
+def _name_keys(names: Array) -> Array:
+    starts = np.ascontiguousarray(names.view(np.uint8).reshape(-1, NAME_BYTES)[:, :8])
+    keys: Array = starts.view(np.uint64)[:, 0] ^ _name_masks(names)
+    return keys
+
+
+def digest_of(pieces: Iterable[memoryview]) -> bytes:
+    hasher = blake3()
+    for piece in pieces:
+        hasher.update(piece)
+    return hasher.digest()
 
 
 def hash_blocks(pages: Array, page_counts: Array) -> list[bytes]:

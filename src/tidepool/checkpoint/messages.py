@@ -45,8 +45,9 @@ class Have(_Message, frozen=True):
 
 class Offer(_Message, frozen=True):
     base: Checkpoint | None  # one that the receiver has
-    manifest: bytes  # compressed, with the base's manifest as a dictionary
+    manifest: memoryview  # compressed, with the base's manifest as a dictionary
     disk_bytes: Annotated[int, Meta(ge=0)] = 0  # what a holder of the base should reserve for a delta
+    alone: bool = False  # the manifests are so long that no dictionary was used
 
 
 class Want(_Message, frozen=True):
@@ -67,6 +68,14 @@ class Frame(_Message, frozen=True):
         return self.encoding is Encoding.PLAIN and max(self.sources) < 0 and not self.reference
 
 
+class Outline(_Message, frozen=True):
+    """In a stored delta only, in place of a plain frame, whose payload can be read from the version."""
+
+    rows: list[_Row]
+    sources: list[_Source]
+    sent: list[_Mask]
+
+
 class End(_Message, frozen=True):
     pass
 
@@ -78,9 +87,10 @@ class Done(_Message, frozen=True):
 class Refuse(_Message, frozen=True):
     fault: TransferFault
     reason: Annotated[str, Meta(max_length=1000)]
+    needs: Annotated[int, Meta(ge=0)] = 0  # as in `TransferFailed`
 
 
-Message: TypeAlias = Have | Offer | Want | Frame | End | Done | Refuse
+Message: TypeAlias = Have | Offer | Want | Frame | Outline | End | Done | Refuse
 
 _decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
 

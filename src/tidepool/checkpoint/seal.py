@@ -2,13 +2,14 @@
 
 from __future__ import annotations
 
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 
 import msgspec
-from blake3 import blake3
 
-from tidepool.checkpoint import codec, messages
-from tidepool.checkpoint.arrays import BLOCK_PAGES, PAGE, Array, batches, np, to_flags, to_masks
+from tidepool.checkpoint import codec, spill
+from tidepool.checkpoint.arrays import BLOCK_PAGES, PAGE, Array, batches, in_parallel, np, to_flags, to_masks
 from tidepool.checkpoint.capture import Scan
 from tidepool.checkpoint.compare import Blocks
 from tidepool.checkpoint.delta_file import DeltaWriter
@@ -21,6 +22,7 @@ from tidepool.checkpoint.manifest import (
     NAME_TYPE,
     Document,
     Manifest,
+    digest_of,
     hash_blocks,
     place_keys,
 )
@@ -30,6 +32,7 @@ from tidepool.model.formats import Format
 from tidepool.model.job import Checkpoint
 
 _SAMPLE_BLOCKS = 64
+_THREADS = 2  # more only queue for the interpreter's lock
 
 
 @dataclass(frozen=True)
@@ -42,19 +45,23 @@ class Sealed:
 def seal(shelf: JobShelf, scan: Scan, epoch: int, number: int, extra: bytes) -> Sealed:
     if len(extra) > MAX_EXTRA_BYTES:
         raise TooLarge(f"A checkpoint's extra may have at most {MAX_EXTRA_BYTES:,} bytes.")
+    with ThreadPoolExecutor(1, "write-behind") as helper:
+        helper.submit(scan.draft.file.start_writing)  # the disk works while we hash
+        return _seal(shelf, scan, epoch, number, extra)
+
+
+def _seal(shelf: JobShelf, scan: Scan, epoch: int, number: int, extra: bytes) -> Sealed:
     draft, base = scan.draft, scan.base.reader if scan.base else None
     blocks = _without_zeros(scan.blocks)
     counts = np.bincount(blocks.owners, minlength=len(scan.entries)).tolist()
     for entry, rows in zip(scan.entries, counts, strict=True):
         entry.rows = rows
-    positions, names = blocks.positions.tobytes(), _name_blocks(draft, base, blocks).tobytes()
-    encoded = msgspec.msgpack.encode(
-        Document(Format.COPY_STORE.version, shelf.job, epoch, number, extra, scan.entries, positions, names)
+    columns = (column.view(np.uint8).data for column in (blocks.positions, _name_blocks(draft, base, blocks)))
+    encoded = _encode(
+        Document(Format.COPY_STORE.version, shelf.job, epoch, number, extra, scan.entries, *columns)
     )
     scan.entries.clear()
-    if len(encoded) > MAX_MANIFEST_BYTES:
-        raise TooLarge("The names and links in the job's directory are too long in all. Pack or delete some.")
-    manifest = Manifest(encoded, shelf.job, Checkpoint(epoch, number, blake3(encoded).hexdigest()))
+    manifest = Manifest(encoded, shelf.job, Checkpoint(epoch, number, digest_of(spill.pieces(encoded)).hex()))
 
     with Reader(draft.heap, shelf.measure, manifest, blocks.table) as new:
         size = delta_size = _estimate_size(new)
@@ -69,33 +76,50 @@ def seal(shelf: JobShelf, scan: Scan, epoch: int, number: int, extra: bytes) -> 
     return Sealed(manifest.checkpoint, size, delta_size)
 
 
+def _encode(document: Document) -> memoryview:
+    encoded = msgspec.msgpack.encode(document)
+    if len(encoded) > MAX_MANIFEST_BYTES:
+        raise TooLarge("The names and links in the job's directory are too long in all. Pack or delete some.")
+    return spill.copied(encoded)
+
+
 def _without_zeros(parts: list[Blocks]) -> Blocks:
     """Joins the parts in the manifest's order, and empties the list."""
     blocks = Blocks.join(parts)
     parts.clear()
+    has_pages = np.zeros(len(blocks.owners), bool)
+    for span in spill.spans(len(has_pages)):
+        has_pages[span] = blocks.table.slots[span].any(axis=1)
     order = np.argsort(place_keys(blocks.owners, blocks.positions), kind="stable")
-    return blocks.take(order[np.count_nonzero(blocks.table.slots, axis=1)[order] > 0])
+    blocks = blocks.take(order[has_pages[order]])
+    return Blocks(
+        spill.kept(blocks.owners), spill.kept(blocks.positions), spill.kept(blocks.sources), blocks.table
+    )
 
 
 def _name_blocks(draft: Draft, base: Reader | None, blocks: Blocks) -> Array:
-    slots = blocks.table.slots
-    names = np.zeros(len(slots), NAME_TYPE)
-    same = np.zeros(len(slots), bool)
-    if base:
-        same = (slots == base.table.take(blocks.sources).slots).all(axis=1)
-        names[same] = base.manifest.names[blocks.sources[same]]
-    octets = names.view(np.uint8).reshape(-1, NAME_BYTES)
-    changed = np.flatnonzero(~same)
-    for rows in batches(changed, np.count_nonzero(slots, axis=1)[changed], READ_PAGES, READ_PAGES):
-        present = slots[rows] != 0
-        digests = hash_blocks(draft.file.read(slots[rows][present]), present.sum(axis=1))
-        octets[rows, :DIGEST_BYTES] = np.frombuffer(b"".join(digests), np.uint8).reshape(-1, DIGEST_BYTES)
-        octets[rows, DIGEST_BYTES:] = to_masks(present).view(np.uint8).reshape(-1, 2)
+    names = spill.zeros(len(blocks.owners), NAME_TYPE)
+    for span in spill.spans(len(names)):
+        slots, sources = blocks.table.slots[span], blocks.sources[span]
+        same = np.zeros(len(slots), bool)
+        if base:
+            same = (slots == base.table.take(sources).slots).all(axis=1)
+            names[span][same] = base.manifest.names[sources[same]]
+        changed = np.flatnonzero(~same)
+        work = list(batches(changed, np.count_nonzero(slots[changed], axis=1), READ_PAGES, READ_PAGES))
+        in_parallel(partial(_hash_rows, draft, slots, names[span]), work, _THREADS)
     return names
 
 
+def _hash_rows(draft: Draft, slots: Array, names: Array, rows: Array) -> None:
+    octets, present = names.view(np.uint8).reshape(-1, NAME_BYTES), slots[rows] != 0
+    digests = hash_blocks(draft.file.read(slots[rows][present]), present.sum(axis=1))
+    octets[rows, :DIGEST_BYTES] = np.frombuffer(b"".join(digests), np.uint8).reshape(-1, DIGEST_BYTES)
+    octets[rows, DIGEST_BYTES:] = to_masks(present).view(np.uint8).reshape(-1, 2)
+
+
 def _estimate_size(new: Reader) -> int:
-    size = len(codec.compress(new.manifest.encoded))
+    size = len(codec.offer_of(new.manifest).manifest)
     page_stops = np.cumsum(new.manifest.page_counts)
     if len(page_stops):
         spots = np.linspace(0, page_stops[-1] - 1, _SAMPLE_BLOCKS)
@@ -112,15 +136,10 @@ def _write_delta(shelf: JobShelf, draft: Draft, new: Reader, base: Reader, sourc
     writer = DeltaWriter(draft, shelf.delta_path(new.manifest.checkpoint))
     wire_bytes = disk_bytes = 0
     for frame in codec.DeltaEncoder(new, base, sources).frames():
-        writer.add(frame)
-        size = len(messages.encode(frame))
         present, sent = new.manifest.page_counts[frame.rows], to_flags(np.array(frame.sent)).sum(axis=1)
         rehomed = gets_new_home(base.table.take(np.array(frame.sources)).homes, present, sent)
-        wire_bytes += size
-        disk_bytes += int(np.where(rehomed, present, sent).sum()) * PAGE + (
-            0 if frame.stands_alone else size + 32
-        )
-    manifest = codec.compress(new.manifest.encoded, base.manifest.encoded)
-    offer = messages.Offer(base.manifest.checkpoint, manifest, disk_bytes + len(manifest) + PAGE)
-    writer.finish(offer)
-    return wire_bytes + len(messages.encode(offer))
+        wire_bytes += codec.wire_bytes(frame)
+        disk_bytes += int(np.where(rehomed, present, sent).sum()) * PAGE + writer.add(frame)
+    offer = codec.offer_of(new.manifest, base.manifest)
+    offer = msgspec.structs.replace(offer, disk_bytes=disk_bytes + len(offer.manifest) + PAGE)
+    return wire_bytes + writer.finish(offer)

@@ -16,9 +16,10 @@ from enum import Enum
 from pathlib import Path
 
 from tidepool import durable
-from tidepool.checkpoint.arrays import Array, block_pages, find, np
+from tidepool.checkpoint import spill
+from tidepool.checkpoint.arrays import BLOCK_PAGES, Array, block_pages, np
 from tidepool.checkpoint.errors import BadCopy, NoCopy
-from tidepool.checkpoint.heap import Claim, Heap
+from tidepool.checkpoint.heap import Claim, Heap, PageFile, highest
 from tidepool.checkpoint.manifest import Manifest
 from tidepool.checkpoint.room import Reservation, Room
 from tidepool.checkpoint.version import (
@@ -36,6 +37,7 @@ from tidepool.model.job import Checkpoint
 log = logging.getLogger(__name__)
 
 _PAGES = "pages"
+_FOLD_ROWS = 4096  # at a time
 _RECORD = re.compile(r"([0-9]+)-([0-9]+)-([0-9a-f]{64})\.version")
 
 
@@ -158,6 +160,9 @@ class JobShelf:
             self.alarms += 1
             if checkpoint in self._standings:
                 self._standings[checkpoint] = Standing.SET_ASIDE
+            for delta in self.directory.glob("*.delta"):  # one may have been made from the bad page
+                with suppress(OSError):
+                    delta.unlink()
         for other in self.listed(Standing.VERIFIED):  # they may share the bad page
             self.verify(other)
 
@@ -226,22 +231,38 @@ class JobShelf:
         survivors = self.listed(Standing.VERIFIED)
         if not survivors:
             return
-        sources, targets = _moves(read_record(self._record_path(survivors[0]))[1])
-        free = heap.take_over(vacated, targets)
-        sources, targets = sources[free], targets[free]
-        if not len(sources):
-            return
+        table = read_record(self._record_path(survivors[0]))[1]
+        places = spill.zeros(max(highest(table.slots), (highest(table.homes) + 1) * BLOCK_PAGES) + 1, "<u4")
         with closing(heap.open()) as file:
-            for start in range(0, len(sources), READ_PAGES):
-                part = slice(start, start + READ_PAGES)
-                file.write(targets[part], file.read(sources[part]))
+            parts = (
+                Table(table.slots[span], table.homes[span])
+                for span in spill.spans(len(table.homes), _FOLD_ROWS)
+            )
+            if not sum(_copy_home(part, places, heap, vacated, file) for part in parts):
+                return
             file.sync()
         for checkpoint in survivors:
-            manifest, table = read_record(self._record_path(checkpoint))
-            moved = Table(_after_moves(table.slots, sources, targets), table.homes)
+            manifest, moved = read_record(self._record_path(checkpoint))
+            _follow(moved.slots, places)
             heap.hold(moved.slots, self._claims[checkpoint])  # if the write fails, either record may stay
             write_record(self._record_path(checkpoint), manifest, moved)
             self._replace_claim(checkpoint, heap.hold(moved.slots))
+
+
+def _copy_home(table: Table, places: Array, heap: Heap, vacated: Claim, file: PageFile) -> int:
+    """Returns how many pages it copied. `places` has the new slot of each that has moved, or else 0."""
+    sources, targets = _moves(table)
+    unused = (places[sources] == 0) & (places[targets] == 0)
+    if not unused.any():
+        return 0
+    sources, targets = sources[unused], targets[unused]
+    free = heap.take_over(vacated, targets)
+    sources, targets = sources[free], targets[free]
+    for start in range(0, len(sources), READ_PAGES):
+        part = slice(start, start + READ_PAGES)
+        file.write(targets[part], file.read(sources[part]))
+    places[sources] = places[targets] = targets  # the second keeps another row from taking the same home
+    return len(sources)
 
 
 def _moves(table: Table) -> tuple[Array, Array]:
@@ -253,10 +274,8 @@ def _moves(table: Table) -> tuple[Array, Array]:
     return sources, targets[first]
 
 
-def _after_moves(slots: Array, sources: Array, targets: Array) -> Array:
-    moved = slots.copy()
-    for start in range(0, len(moved), READ_PAGES):
-        part = moved[start : start + READ_PAGES].reshape(-1)
-        move = find(sources, part)
-        part[move >= 0] = targets[move[move >= 0]]
-    return moved
+def _follow(slots: Array, places: Array) -> None:
+    for span in spill.spans(len(slots)):
+        part = slots[span]
+        moved = places[np.where(part < len(places), part, 0)]
+        part[moved != 0] = moved[moved != 0]

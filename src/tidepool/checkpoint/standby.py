@@ -26,14 +26,14 @@ from tidepool.checkpoint.arrays import (
     consecutive_runs,
     find,
     np,
-    spans,
 )
 from tidepool.checkpoint.errors import BadCopy, NoRoom
 from tidepool.checkpoint.heap import WriteBehind, punch_hole, write_all
 from tidepool.checkpoint.manifest import Kind, Manifest
 from tidepool.checkpoint.room import Reservation, Room
+from tidepool.checkpoint.spill import pieces, shed_now_and_then, spans
 from tidepool.checkpoint.tree import remove_tree
-from tidepool.checkpoint.version import Reader
+from tidepool.checkpoint.version import Reader, read_whole
 from tidepool.model.ids import JobId
 from tidepool.model.job import Checkpoint
 
@@ -105,7 +105,8 @@ class Standby:
                 written[file.entry] = _Written(path, _seal(os.fstat(descriptor)))
         self._checkpoint, self._written = manifest.checkpoint, written
         if lasting:
-            (self._folder / _MANIFEST).write_bytes(manifest.encoded)
+            with (self._folder / _MANIFEST).open("wb") as stored:
+                stored.writelines(pieces(manifest.encoded))
             self._room.settle(
                 self._reservation, sum(p.stat().st_blocks for p in self._folder.iterdir()) * 512
             )
@@ -140,7 +141,7 @@ class Standby:
         if self._checkpoint is None:
             return None
         with _spoilt_if_bad():
-            return Manifest((self._folder / _MANIFEST).read_bytes(), self._job, self._checkpoint)
+            return Manifest(read_whole(self._folder / _MANIFEST), self._job, self._checkpoint)
 
     def _reserve(self, manifest: Manifest, files: list[_File]) -> None:
         pages = sum(int(manifest.page_counts[file.rows.start : file.rows.stop].sum()) for file in files)
@@ -163,10 +164,11 @@ class Standby:
             behind.wrote(_write_blocks(descriptor, file.size, positions, present, reader.read(rows)))
 
     def _steps(self, blocks: int) -> Iterator[slice]:
-        for step in spans(blocks, _STEP_BLOCKS):
+        for start in range(0, blocks, _STEP_BLOCKS):
             if self.unwanted:
                 raise Spoilt("it has been given up")
-            yield step
+            shed_now_and_then()
+            yield slice(start, min(start + _STEP_BLOCKS, blocks))
 
 
 class Standbys:

@@ -9,6 +9,7 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from tidepool import durable
+from tidepool.checkpoint import spill
 from tidepool.checkpoint.arrival import BrokenArrivals
 from tidepool.checkpoint.compare import warm_up
 from tidepool.checkpoint.errors import BadCopy, NoCopy
@@ -39,6 +40,7 @@ class CopyStore:
         durable.make_directory(self._jobs_directory)
         for directory in (root, self._jobs_directory):  # a run that was killed may have left them unsynced
             durable.sync_directory(directory)
+        spill.use_directory(root)
         self.arrivals = BrokenArrivals()
         self._room = Room(root, limit, self._give_up_caches)
         self.standbys = Standbys(root / "standbys", self._room)

@@ -1,18 +1,19 @@
 """Moves one version between two stores, over any pipe. The conversation is set out in `messages`.
 
 Each end does its disk and CPU work on a thread of its own, one step at a time. So when it is cancelled,
-its clean-up simply waits in line behind the step that is running.
+its clean-up simply waits in line behind the step that is running. One frame is worked on while the next
+or the last is on the wire.
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Callable
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import AsyncIterator, Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import asynccontextmanager, suppress
 from typing import Protocol, TypeVar, TypeVarTuple
 
 from tidepool.checkpoint import messages
-from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom, TransferError
-from tidepool.checkpoint.exchange import Receiver, Sender
+from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom, Outgrown, TransferError
+from tidepool.checkpoint.exchange import Bounds, Receiver, Sender
 from tidepool.checkpoint.messages import Done, End, Frame, Have, Message, Offer, Refuse, Want
 from tidepool.checkpoint.room import full_disk_as_no_room
 from tidepool.checkpoint.store import CopyStore
@@ -23,6 +24,7 @@ from tidepool.model.job import Checkpoint
 
 MAX_MESSAGE_BYTES = 256 * 1024
 IDLE_SECONDS = 120.0  # for one message of the pipe
+UNBOUNDED = Bounds()
 _PARTING_SECONDS = 2.0
 _PIECE_BYTES = MAX_MESSAGE_BYTES - 1
 _MORE, _LAST = b"+", b"."
@@ -49,7 +51,9 @@ async def send(store: CopyStore, job: JobId, checkpoint: Checkpoint, pipe: Pipe)
         await talk.say(await talk.work(sender.offer, _expect(have, Have)))
         frames = sender.frames(await talk.work(sender.wanted, _expect(await talk.hear(), Want)))
         try:
-            while frame := await talk.work(lambda: next(frames, None)):
+            making = talk.begin(_next_frame, frames)
+            while frame := await talk.result(making):
+                making = talk.begin(_next_frame, frames)
                 await talk.say(frame)
             await talk.say(End())
         except ConnectionError:
@@ -60,12 +64,14 @@ async def send(store: CopyStore, job: JobId, checkpoint: Checkpoint, pipe: Pipe)
         return talk.bytes_sent
 
 
-async def receive(store: CopyStore, job: JobId, checkpoint: Checkpoint, pipe: Pipe) -> None:
+async def receive(
+    store: CopyStore, job: JobId, checkpoint: Checkpoint, pipe: Pipe, bounds: Bounds = UNBOUNDED
+) -> None:
     """Returns once `store` lists the copy. Raises `TransferError`; may be cancelled.
 
     It reserves room before any content is sent, and keeps what arrived for the next attempt.
     """
-    receiver = Receiver(store, job, checkpoint)
+    receiver = Receiver(store, job, checkpoint, bounds)
 
     def close(fault: TransferFault | None) -> None:
         receiver.close(resumable=fault is not TransferFault.FULL)
@@ -73,13 +79,25 @@ async def receive(store: CopyStore, job: JobId, checkpoint: Checkpoint, pipe: Pi
     async with _conversation(pipe, close, source_is_to_blame=BadCopy) as talk:
         if have := await talk.work(receiver.have):
             await talk.say(have)
-            offer = _expect(await talk.hear(messages.MAX_OFFER_BYTES), Offer)
-            await talk.say(await talk.work(receiver.want, offer))
-            while not isinstance(message := await talk.hear(), End):
-                await talk.work(receiver.take, _expect(message, Frame))
+            await talk.say(
+                await talk.work(receiver.want, _expect(await talk.hear(messages.MAX_OFFER_BYTES), Offer))
+            )
+            message = await talk.hear()
+            while not isinstance(message, End):
+                taking = talk.begin(receiver.take, _expect(message, Frame))
+                try:
+                    message = await talk.hear()
+                except (TidepoolError, OSError):
+                    await talk.result(taking)  # its failure came first, and tells more
+                    raise
+                await talk.result(taking)
             await talk.work(receiver.finish)
         with suppress(ConnectionError, TimeoutError):  # the copy is here, whether or not the sender hears
             await talk.say(Done())
+
+
+def _next_frame(frames: Iterator[Frame]) -> Frame | None:
+    return next(frames, None)
 
 
 def _expect(message: Message, kind: type[Result]) -> Result:
@@ -95,8 +113,14 @@ class _Conversation:
         self._pipe = pipe
 
     async def work(self, step: Callable[[*Arguments], Result], *arguments: *Arguments) -> Result:
+        return await self.result(self.begin(step, *arguments))
+
+    def begin(self, step: Callable[[*Arguments], Result], *arguments: *Arguments) -> Future[Result]:
+        return self.thread.submit(lambda: step(*arguments))
+
+    async def result(self, step: Future[Result]) -> Result:
         with full_disk_as_no_room():
-            return await asyncio.wrap_future(self.thread.submit(lambda: step(*arguments)))
+            return step.result() if step.done() else await asyncio.wrap_future(step)
 
     async def say(self, message: Message) -> None:
         content = messages.encode(message)
@@ -121,7 +145,7 @@ class _Conversation:
                 raise BadCopy("The other end sent a malformed piece of a message.")
         message = messages.decode(content)
         if isinstance(message, Refuse):
-            raise TransferError(message.fault, f"The other end refused: {message.reason}")
+            raise TransferError(message.fault, f"The other end refused: {message.reason}", message.needs)
         return message
 
 
@@ -143,10 +167,11 @@ async def _conversation(
         }
         fault = next((its for kind, its in faults.items() if isinstance(error, kind)), TransferFault.BROKEN)
         reason = str(error)[:1000] or "The other end fell silent or went away."
+        needs = error.needs if isinstance(error, Outgrown) else 0
         with suppress(OSError):
             async with asyncio.timeout(_PARTING_SECONDS):
-                await talk.say(Refuse(fault, reason))
-        raise TransferError(fault, reason) from error
+                await talk.say(Refuse(fault, reason, needs))
+        raise TransferError(fault, reason, needs) from error
     finally:
         closed = talk.thread.submit(close, fault)
         talk.thread.shutdown(wait=False)

@@ -3,26 +3,30 @@
 from __future__ import annotations
 
 import errno
+import os
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from dataclasses import dataclass
+from itertools import chain
 from pathlib import Path
 from typing import Self
 
 import msgspec
-from blake3 import blake3
 
 from tidepool import durable
+from tidepool.checkpoint import spill
 from tidepool.checkpoint.arrays import BLOCK_PAGES, PAGE, Array, batches, block_pages, np
 from tidepool.checkpoint.errors import BadCopy
 from tidepool.checkpoint.heap import Claim, Heap
-from tidepool.checkpoint.manifest import DIGEST_BYTES, Manifest
+from tidepool.checkpoint.manifest import DIGEST_BYTES, Manifest, digest_of
 from tidepool.checkpoint.room import Reservation, Room
 
 READ_PAGES = 256  # at a time, by one thread
 _REWRITE_PAGES = BLOCK_PAGES // 2  # from here on, writing a block anew is no dearer than folding it later
 _ALLOCATE_GROUPS = 1024  # at a time; it costs no disk
+# msgpack's marks. A record is written piece by piece, which its encoder cannot do.
+_ARRAY_OF_THREE, _BYTES = b"\x93", b"\xc6"
 
 
 @dataclass
@@ -34,44 +38,64 @@ class Table:
 
     @classmethod
     def blank(cls, rows: int) -> Table:
-        return cls(np.zeros((rows, BLOCK_PAGES), "<u4"), np.zeros(rows, "<u4"))
+        return cls(spill.zeros((rows, BLOCK_PAGES), "<u4"), spill.zeros(rows, "<u4"))
+
+    @classmethod
+    def join(cls, tables: list[Table]) -> Table:
+        return cls(spill.joined([t.slots for t in tables]), spill.joined([t.homes for t in tables]))
 
     def take(self, rows: Array) -> Table:
         """A copy of those rows, in which row -1 is blank."""
-        if not len(self.homes):
-            return Table.blank(len(rows))
-        taken = Table(self.slots[rows], self.homes[rows])
-        taken.slots[rows < 0] = taken.homes[rows < 0] = 0
+        taken = Table.blank(len(rows))
+        for span in spill.spans(len(rows) if len(self.homes) else 0):
+            some, slots, homes = rows[span], taken.slots[span], taken.homes[span]
+            slots[:], homes[:] = self.slots[some], self.homes[some]
+            slots[some < 0] = homes[some < 0] = 0
         return taken
 
     def put(self, rows: Array, other: Table) -> None:
-        self.slots[rows] = other.slots
-        self.homes[rows] = other.homes
+        for span in spill.spans(len(rows)):
+            self.slots[rows[span]] = other.slots[span]
+            self.homes[rows[span]] = other.homes[span]
 
 
 def record_bytes(manifest: Manifest) -> int:
     return len(manifest.encoded) + 4 * (BLOCK_PAGES + 1) * len(manifest) + 2 * PAGE
 
 
-def write_record(path: Path, manifest: bytes, table: Table) -> None:
-    content = bytearray(DIGEST_BYTES)
-    parts = (manifest, table.slots.reshape(-1).data, table.homes.data)
-    msgspec.msgpack.Encoder().encode_into(parts, content, DIGEST_BYTES)
-    content[:DIGEST_BYTES] = blake3(memoryview(content)[DIGEST_BYTES:]).digest()
-    durable.write_file(path, bytes(content))
+def write_record(path: Path, manifest: bytes | memoryview, table: Table) -> None:
+    def body() -> Iterator[memoryview]:
+        yield memoryview(_ARRAY_OF_THREE)
+        for part in (
+            manifest,
+            *(column.reshape(-1).view(np.uint8).data for column in (table.slots, table.homes)),
+        ):
+            yield memoryview(_BYTES + len(part).to_bytes(4))
+            yield from spill.pieces(part)
+
+    durable.write_file(path, chain([memoryview(digest_of(body()))], body()))
 
 
-def read_record(path: Path) -> tuple[bytes, Table]:
+def read_record(path: Path) -> tuple[memoryview, Table]:
     try:
-        content = memoryview(path.read_bytes())
+        content = read_whole(path)
     except OSError as error:
         if error.errno not in (errno.EIO, errno.ENOENT):
             raise
         raise BadCopy(f"The record {path.name} cannot be read: {error.strerror}.") from error
-    if blake3(content[DIGEST_BYTES:]).digest() != content[:DIGEST_BYTES]:
+    if digest_of(spill.pieces(content[DIGEST_BYTES:])) != content[:DIGEST_BYTES]:
         raise BadCopy(f"The record {path.name} does not match its checksum.")
-    manifest, slots, homes = msgspec.msgpack.decode(content[DIGEST_BYTES:])
+    parts = msgspec.msgpack.decode(content[DIGEST_BYTES:], type=tuple[memoryview, memoryview, memoryview])
+    manifest, slots, homes = map(spill.copied, parts)  # which aligns them
     return manifest, Table(np.frombuffer(slots, "<u4").reshape(-1, BLOCK_PAGES), np.frombuffer(homes, "<u4"))
+
+
+def read_whole(path: Path) -> memoryview:
+    with path.open("rb") as file:
+        content = spill.zeros(os.fstat(file.fileno()).st_size, np.uint8).data
+        for piece in spill.pieces(content):
+            file.readinto(piece)
+    return content
 
 
 class Lease:
@@ -115,8 +139,9 @@ class Reader(Lease):
         return list(batches(rows, self.manifest.page_counts[rows], READ_PAGES, READ_PAGES))
 
     def verify(self) -> None:
-        for rows in self.batches(np.arange(len(self.manifest))):
-            self.read(rows)
+        for span in spill.spans(len(self.manifest)):
+            for rows in self.batches(np.arange(span.start, span.stop)):
+                self.read(rows)
 
 
 class Draft(Lease):
