@@ -7,6 +7,7 @@ import json
 import random
 from collections.abc import Callable, Iterable
 from contextlib import closing
+from pathlib import Path
 
 from drills.bench.crowd import DOOMED_LAB
 from drills.bench.gauges import connect, require, run_command, show, submit_singly, timed, wait_until
@@ -26,6 +27,8 @@ QUICK_SECONDS = 0.25
 class Calls:
     def __init__(self, pool: LocalPool, client: Client, hosts: int) -> None:
         self._pool, self._client, self._hosts = pool, client, hosts
+        self._config = pool.path / f"{USER}.toml"
+        self._config.write_text(client.config.to_toml())
         self.seconds: dict[str, float] = {}
         self._singles, self._tasks = (random.randint(hosts // 2, hosts) for _ in range(2))
         self._queued = random.randint(hosts * 2, hosts * 5)
@@ -50,13 +53,13 @@ class Calls:
         self._listing("tasks", lambda: client.tasks(array), self._tasks)
         self._listing("hosts", client.hosts, self._hosts)
         for command in (["status"], ["status", job], ["status", array], ["status", "--state", "running"]):
-            self._command(*command, "--user", USER)
+            self._command(*command)
         for name in ("logs", "wait", "history"):
-            self._command(name, job, "--user", USER)
-            self._command(name, array, "--user", USER)
-        self._command("fetch", array, str(self._pool.path / "fetched"), "--user", USER)
-        self._command("status", "--all", "--user", USER)
-        listed = self._command("status", array, "--tasks", "--json", "--user", USER)
+            self._command(name, job)
+            self._command(name, array)
+        self._command("fetch", array, str(self._pool.path / "fetched"))
+        self._command("status", "--all")
+        listed = self._command("status", array, "--tasks", "--json")
         require(len(json.loads(listed)) == self._tasks, "`status --tasks` lists every job")
 
     def change(self) -> None:
@@ -65,7 +68,7 @@ class Calls:
             require(self._method(name, waiting) == self._queued, f"{name} reached every job")
         require(self._method("remove", self._job, title="remove a job") == 1, "the job was removed")
         self._method("remove", f"{self._array}.{self._tasks // 2}", title="remove a task")
-        self._command("remove", self._array, "--user", USER)
+        self._command("remove", self._array)
 
     def administer(self, client: Client) -> None:
         for name in ("users", "members", "drains", "usage", "broker_health"):
@@ -84,7 +87,7 @@ class Calls:
             ["usage"],
             ["brokers"],
         ):
-            self._command(*command)
+            self._command(*command, config=self._pool.client_file)
         with closing(Transport(client.config)) as transport:
             for path in ("/v1/overview", "/v1/metrics", "/v1/openapi.json"):
                 self._method("request", "GET", path, of=transport, title=f"GET {path}")
@@ -98,22 +101,21 @@ class Calls:
         self.seconds[title], listed = timed(lambda: list(items()))
         require(len(listed) == count, f"{title} lists {count:,}")
 
-    def _command(self, *arguments: str) -> str:
+    def _command(self, *arguments: str, config: Path | None = None) -> str:
         names = {self._job: "JOB", self._array: "ARRAY"}
-        words = [
-            names.get(word, word) for word in arguments if word not in ("--user", USER) and "/" not in word
-        ]
-        self.seconds[f"`{' '.join(words)}`"], printed = run_command(self._pool, *arguments)
+        words = [names.get(word, word) for word in arguments if "/" not in word]
+        self.seconds[f"`{' '.join(words)}`"], printed = run_command(config or self._config, *arguments)
         return printed
 
 
 def time_calls(pool: LocalPool, hosts: int) -> None:
-    with connect(pool) as admin, connect(pool, USER) as client:
+    with connect(pool) as admin:
         admin.admin.set_user(USER)
-        calls = Calls(pool, client, hosts)
-        calls.read()
-        calls.administer(admin)
-        calls.change()
+        with Client(admin.admin.add_token(USER)) as client:
+            calls = Calls(pool, client, hosts)
+            calls.read()
+            calls.administer(admin)
+            calls.change()
     ranked = sorted(calls.seconds.items(), key=lambda each: -each[1])
     quick = sum(seconds <= QUICK_SECONDS for _, seconds in ranked)
     show("Calls", f"{calls.describe()}; {quick} of {len(ranked)} took {QUICK_SECONDS} s or less")

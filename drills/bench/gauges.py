@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import signal
 import statistics
 import subprocess
 import sys
@@ -39,6 +40,7 @@ SUBMIT_EVERY_SECONDS = 0.02
 
 @contextmanager
 def local_pool(fleet: Fleet, brokers: int = 1) -> Iterator[LocalPool]:
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # or its nodes would outlive us
     with tempfile.TemporaryDirectory(prefix="tidepool-bench-") as folder:
         pool = bring_up(Path(folder), replace(new_plan(fleet), brokers=brokers))
         try:
@@ -95,9 +97,9 @@ def timed(work: Callable[[], T]) -> tuple[float, T]:
     return time.monotonic() - began, result
 
 
-def run_command(pool: LocalPool, *arguments: str) -> tuple[float, str]:
+def run_command(config: Path, *arguments: str) -> tuple[float, str]:
     """How long the whole command took, and what it printed."""
-    environment = os.environ | {"TIDEPOOL_CONFIG": str(pool.client_file)}
+    environment = os.environ | {"TIDEPOOL_CONFIG": str(config)}
     began = time.monotonic()
     ran = subprocess.run(
         [TIDEPOOL, *arguments], env=environment, capture_output=True, text=True, timeout=PATIENCE_SECONDS

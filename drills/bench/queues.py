@@ -74,12 +74,14 @@ def _submit_in_threads(config: Path, threads: int, start: float) -> list[tuple[f
 def arrays() -> None:
     """Both are timed as whole commands, and the ten arrays make the million that `status` then faces."""
     with local_pool(NO_HOSTS, brokers=3) as pool, connect(pool) as client:
-        submitted = [run_command(pool, "submit", "--array", "100000", "--", "true") for _ in range(10)]
+        submitted = [
+            run_command(pool.client_file, "submit", "--array", "100000", "--", "true") for _ in range(10)
+        ]
         show("`submit --array 100000`", spread([seconds for seconds, _ in submitted]))
         require(client.pool().jobs == {JobState.QUEUED: 1_000_000}, "a million jobs are queued")
         array = submitted[0][1].strip()
         for arguments in (["status"], ["status", array], ["status", f"{array}.99999"]):
-            answers = [run_command(pool, *arguments) for _ in range(REPEATS)]
+            answers = [run_command(pool.client_file, *arguments) for _ in range(REPEATS)]
             require(all("queued" in printed for _, printed in answers), "`status` says that they are queued")
             show(
                 f"`{' '.join(arguments)}` with 1,000,000 queued", spread([seconds for seconds, _ in answers])
@@ -93,11 +95,11 @@ def sweep() -> None:
         array, folder = client.submit(spec), pool.path / "fetched"
         require(client.wait(array, timeout=300).state is JobState.SUCCEEDED, "the array succeeded")
         answers = [f"{task}\n" for task in range(SWEEP_JOBS)]
-        logs, printed = run_command(pool, "logs", array)
+        logs, printed = run_command(pool.client_file, "logs", array)
         require(printed == "".join(answers), "the output is each job's, in order")
-        history, printed = run_command(pool, "history", array, "--json")
+        history, printed = run_command(pool.client_file, "history", array, "--json")
         require(len(json.loads(printed)) == SWEEP_JOBS, "each job has a history")
-        fetch, _ = run_command(pool, "fetch", array, str(folder))
+        fetch, _ = run_command(pool.client_file, "fetch", array, str(folder))
         fetched = [(folder / f"{array}.{task}" / "answer").read_text() for task in range(SWEEP_JOBS)]
         require(fetched == answers, "the results are each job's")
         show(f"An array of {SWEEP_JOBS}", f"logs {logs:.2f} s, history {history:.2f} s, fetch {fetch:.2f} s")
