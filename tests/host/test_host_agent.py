@@ -289,7 +289,7 @@ async def test_inputs_come_from_a_nearby_host_that_was_told_to_share_them(pool, 
 
     monkeypatch.setattr(VaultClient, "_request", vault)
     site, spec = await pool.controller(), replace(SPEC, inputs=packed.bundle)
-    first, invited, uninvited = [await pool.start(name, site) for name in "abc"]
+    first, invited, uninvited, rationed = [await pool.start(name, site) for name in "abcd"]
 
     async def vault_requests(host, nearby):
         from_vault.clear()
@@ -302,6 +302,11 @@ async def test_inputs_come_from_a_nearby_host_that_was_told_to_share_them(pool, 
     first.channel.send(ShareInputs("7", packed.bundle.digest, "b"))
     assert await vault_requests(invited, (first.peer,)) == 0
     assert await vault_requests(uninvited, (first.peer,)) == everything > 0
+
+    from_vault.clear()
+    monkeypatch.setattr("tidepool.host.inputs.UNGRANTED_RATE", 1)
+    rationed.channel.send(Prepare("7", QUEUED, spec, (first.peer,), from_vault=False))
+    assert ((await rationed.reaches(Phase.ENDED)).ending.outcome.cause, from_vault) == (Cause.BAD_COPY, [])
 
 
 async def test_only_the_index_of_the_inputs_is_fetched_to_tell_what_has_changed(tmp_path):

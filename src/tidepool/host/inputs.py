@@ -11,6 +11,7 @@ from pathlib import Path
 import aiohttp
 from aiohttp import web
 
+from tidepool.checkpoint.errors import NoCopy
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.files.blobs import MAX_BLOB_BYTES, BlobFolder
 from tidepool.files.bundle import Entry, read_index
@@ -18,11 +19,12 @@ from tidepool.files.unpack import unpack
 from tidepool.host.output import insist
 from tidepool.host.runtime.bubblewrap import give_to_jobs
 from tidepool.host.tasks import Spawn, in_thread
+from tidepool.host.throttle import Throttle
 from tidepool.host.vault import VaultClient
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import Peer
 from tidepool.model.formats import Format
-from tidepool.model.host_messages import Prepare, ShareInputs
+from tidepool.model.host_messages import UNGRANTED_RATE, Prepare, ShareInputs
 from tidepool.model.ids import Digest, HostName
 from tidepool.model.spec import Bundle
 from tidepool.net.http import require_member
@@ -47,7 +49,15 @@ class _Cached:
 
 
 class Inputs:
-    def __init__(self, folder: Path, http: aiohttp.ClientSession, vault: VaultClient, spawn: Spawn) -> None:
+    def __init__(
+        self,
+        folder: Path,
+        http: aiohttp.ClientSession,
+        vault: VaultClient,
+        spawn: Spawn,
+        throttle: Throttle | None = None,
+    ) -> None:
+        self._throttle = throttle or Throttle()
         self._folders = (folder / str(number) for number in count())  # never one that is being deleted
         self._http = http
         self._vault = vault
@@ -115,7 +125,9 @@ class Inputs:
                 async with asyncio.timeout(PERMISSION_WAIT_SECONDS):
                     while peer.name not in cached.guests:
                         await self._permitted.wait()
-                return web.Response(body=await in_thread(cached.blobs.get, request.query.get("blob", "")))
+                blob = await in_thread(cached.blobs.get, request.query.get("blob", ""))
+                await self._throttle.up.admit(len(blob))
+                return web.Response(body=blob)
         raise web.HTTPNotFound(text="This host shares no such blob with you.")
 
     @asynccontextmanager
@@ -138,9 +150,12 @@ class Inputs:
         async def from_nearby(digest: Digest) -> bytes | None:
             for peer in peers.copy():
                 if blob := await self._fetch(peer, bundle, digest):
+                    await self._throttle.down.admit(len(blob))
                     return blob
                 with suppress(ValueError):
                     peers.remove(peer)
+            if not (order.from_vault or only_index or bundle.size < UNGRANTED_RATE):
+                raise NoCopy("neither this host nor the one named has the job's inputs any more")
             return None
 
         async with cached.filling:

@@ -14,10 +14,12 @@ from aiohttp import web
 
 from tidepool.checkpoint import transfer
 from tidepool.checkpoint.errors import TransferError
+from tidepool.checkpoint.exchange import Bounds
 from tidepool.host.core.events import TransferEnded
 from tidepool.host.pipe import STALL_SECONDS, Pacer, Socket, open_pipe
 from tidepool.host.shelf import HostShelf
 from tidepool.host.tasks import Spawn, Tell
+from tidepool.host.throttle import Throttle
 from tidepool.model.fleet import Peer
 from tidepool.model.formats import Format
 from tidepool.model.host_messages import Transfer, TransferFault
@@ -40,6 +42,7 @@ class _Session:
     pacer: Pacer
     caller: asyncio.Future[Socket] = field(default_factory=asyncio.Future)
     task: asyncio.Task[None] = field(init=False)
+    needs: int = 0  # once it has outgrown its order
 
     @property
     def peer(self) -> Peer:
@@ -52,7 +55,15 @@ class _Session:
 
 
 class HostPeers:
-    def __init__(self, http: aiohttp.ClientSession, shelf: HostShelf, spawn: Spawn, tell: Tell) -> None:
+    def __init__(
+        self,
+        http: aiohttp.ClientSession,
+        shelf: HostShelf,
+        spawn: Spawn,
+        tell: Tell,
+        throttle: Throttle | None = None,
+    ) -> None:
+        self._throttle = throttle
         self._http = http
         self._shelf = shelf
         self._spawn = spawn
@@ -99,7 +110,10 @@ class HostPeers:
         await self._shelf.open_for(order.job)
         used_before = store.used(order.job)
         try:
-            async with self._connect(session) as socket, open_pipe(socket, session.pacer) as pipe:
+            async with (
+                self._connect(session) as socket,
+                open_pipe(socket, session.pacer, self._throttle) as pipe,
+            ):
                 # The core hears before the socket is closed, which may take a while.
                 self._end(session, await self._move(session, pipe), used_before)
         except (OSError, aiohttp.ClientError) as error:
@@ -110,14 +124,20 @@ class HostPeers:
             self._end(session, TransferFault.BROKEN if refused else TransferFault.UNREACHABLE, used_before)
 
     async def _move(self, session: _Session, pipe: transfer.Pipe) -> TransferFault | None:
-        order = session.order
-        move = transfer.send if session.sending else transfer.receive
+        order, store = session.order, self._shelf.store
+        bounds = Bounds(order.size, order.limit) if order.limit else transfer.UNBOUNDED
         try:
             with self._shelf.noticing_damage(order.job):
-                await move(self._shelf.store, order.job, order.checkpoint, pipe)
+                if session.sending:
+                    await transfer.send(store, order.job, order.checkpoint, pipe)
+                else:
+                    await transfer.receive(store, order.job, order.checkpoint, pipe, bounds)
         except (TransferError, OSError) as error:
             log.info("Job %s: the transfer with %s failed: %s", order.job, session.peer.name, error)
-            return error.fault if isinstance(error, TransferError) else TransferFault.BROKEN
+            if not isinstance(error, TransferError):
+                return TransferFault.BROKEN
+            session.needs = error.needs
+            return error.fault
         except asyncio.CancelledError:
             self._end(session, TransferFault.BROKEN, 0)  # the copy may have arrived just in time
             raise
@@ -132,7 +152,7 @@ class HostPeers:
             copy = self._shelf.describe(order.job, order.checkpoint, used_before)
             self._tell(TransferEnded(order.job, order.id, None, copy))
         elif current:
-            self._tell(TransferEnded(order.job, order.id, fault))
+            self._tell(TransferEnded(order.job, order.id, fault, needs=session.needs))
 
     @asynccontextmanager
     async def _connect(self, session: _Session) -> AsyncIterator[Socket]:

@@ -9,6 +9,8 @@ from typing import TypeAlias
 import aiohttp
 from aiohttp import web
 
+from tidepool.host.throttle import Throttle
+
 STALL_SECONDS = 10.0
 _KEEP_ALIVE_SECONDS = STALL_SECONDS / 4  # a peer that is syncing a large copy has nothing else to say
 _QUEUED_MESSAGES = 4
@@ -37,7 +39,8 @@ class Pacer:
 
 
 class SocketPipe:
-    def __init__(self, socket: Socket, pacer: Pacer) -> None:
+    def __init__(self, socket: Socket, pacer: Pacer, throttle: Throttle) -> None:
+        self._throttle = throttle
         self._socket = socket
         self._pacer = pacer
         self._arrived: asyncio.Queue[bytes | None] = asyncio.Queue()
@@ -73,6 +76,7 @@ class SocketPipe:
 
     async def _write(self, message: bytes) -> bool:
         await self._pacer.admit(len(message))
+        await self._throttle.up.admit(len(message))
         try:
             await self._socket.send_bytes(message)
         except (OSError, aiohttp.ClientError):
@@ -87,6 +91,7 @@ class SocketPipe:
                 if frame.type is aiohttp.WSMsgType.BINARY:
                     await self._space.acquire()
                     self._arrived.put_nowait(frame.data)
+                    await self._throttle.down.admit(len(frame.data))
                 elif frame.type is not aiohttp.WSMsgType.TEXT:
                     break
         self._arrived.put_nowait(None)
@@ -99,8 +104,10 @@ class SocketPipe:
 
 
 @asynccontextmanager
-async def open_pipe(socket: Socket, pacer: Pacer) -> AsyncIterator[SocketPipe]:
-    pipe = SocketPipe(socket, pacer)
+async def open_pipe(
+    socket: Socket, pacer: Pacer, throttle: Throttle | None = None
+) -> AsyncIterator[SocketPipe]:
+    pipe = SocketPipe(socket, pacer, throttle or Throttle())
     try:
         yield pipe
     finally:

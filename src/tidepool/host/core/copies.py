@@ -4,8 +4,8 @@ A copy is dropped only once a record has outlived it (rule 5). The newest such c
 while the saved checkpoint is missing here, and its space counts as free.
 """
 
+from dataclasses import dataclass
 from math import inf
-from typing import NamedTuple
 
 from tidepool.host.core.effects import CancelTransfer, DropCopy, Effect, VerifyCopy
 from tidepool.host.core.events import Copy
@@ -14,7 +14,8 @@ from tidepool.model.ids import HostName, JobId
 from tidepool.model.job import FINAL_STATES, Checkpoint, JobRecord
 
 
-class DiskUse(NamedTuple):
+@dataclass(slots=True)
+class DiskUse:
     kept: int = 0
     evictable: int = 0
     arriving: int = 0  # set aside for copies on their way

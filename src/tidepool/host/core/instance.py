@@ -100,6 +100,7 @@ class Instance:
             self.proposal,
             ending,
             self.trouble,
+            can_draft=True,
         )
 
     def learn(self, record: JobRecord) -> None:
@@ -107,7 +108,7 @@ class Instance:
             if placement and placement.ticket == self.ticket:
                 self.epoch = placement.epoch
                 self.is_runner = placement is record.runner
-        if self.proposal and self.proposal.checkpoint == record.checkpoint:
+        if self.proposal and self.proposal.checkpoint in (record.checkpoint, record.draft):
             self._saved_end = self.proposal.end
             self.proposal = None
 
