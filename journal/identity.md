@@ -22,8 +22,8 @@ certificate, and so a second kind of TLS context. The token carries the certific
 long, which matters little to something that is pasted. One token serves a whole lab, and fixes the lab.
 
 The node writes its key before it asks, and the ledger binds the name to that key. So a join whose answer was lost can
-be repeated, and a second machine cannot take the name. Certificates never expire, since expiry would hand safety to the
-clocks and add a renewal that can fail. The price is that revocation is by name, and a revoked name is spent.
+be repeated, and a second machine cannot take the name. Certificates at first never expired, since expiry would hand safety to the
+clocks and add a renewal that can fail; [looking-after.md](looking-after.md) says how they now do. The price is that revocation is by name, and a revoked name is spent.
 
 ## Wrong guesses
 - *Any broker that a node knew at its join will lead it to the rest.* Only the leader told. The first test that stopped a
