@@ -1,4 +1,5 @@
 import asyncio
+import ctypes
 import os
 import signal
 import subprocess
@@ -127,7 +128,10 @@ async def test_a_traced_job_gets_its_own_signals_and_its_checkpoint_signal_and_c
     source = (
         "import os, signal, threading, time, tidepool.guest as g\n"
         "signal.signal(signal.SIGTERM, lambda *_: (os.write(1, b't'), g.safe_point()))\n"
+        # `kill` handles its own signal before it returns only if no other thread may take it.
+        "signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGTERM})\n"
         "threading.Thread(target=lambda: [time.sleep(0.001) for _ in iter(int, 1)], daemon=True).start()\n"
+        "signal.pthread_sigmask(signal.SIG_UNBLOCK, {signal.SIGTERM})\n"
         "while 'TracerPid:\\t0' in open('/proc/self/status').read(): time.sleep(0.01)\n"
         "for _ in range(20): os.kill(os.getpid(), signal.SIGTERM)\n"
         "while True: time.sleep(0.01)"
@@ -159,6 +163,45 @@ async def test_a_handler_is_traced_in_a_program_that_a_second_thread_executed(st
     await until(lambda: is_traced(processes(job)[1]))
     os.kill(processes(job)[1], signal.SIGTERM)
     assert (await job.finish()).cause is Cause.KILLED
+
+
+TAKERS = {
+    "sigwait": "sigwait({15})",
+    "a thread in sigwait": "t = threading.Thread(target=sigwait, args=[{15}]); t.start(); t.join()",
+    "polling": "while not sigtimedwait({15}, 0): time.sleep(0.01)",
+    "sigpending": "while not sigpending(): time.sleep(0.01)",
+    "signalfd": "os.read(ctypes.CDLL(None).signalfd(-1, (1 << 14).to_bytes(128, 'little'), 0), 128)",
+    "a thread's handler": "got = []; signal(15, lambda *_: got.append(1))\n"
+    "listen = lambda: [pthread_sigmask(SIG_UNBLOCK, {15}), time.sleep(99)]\n"
+    "threading.Thread(target=listen, daemon=True).start()\n"
+    "while not got: time.sleep(0.01)",
+}
+
+
+def all_threads_are_traced(pid):
+    return all(status["TracerPid"] != "0" for status in process_tree.thread_statuses(pid))
+
+
+@pytest.mark.parametrize("taker", TAKERS)
+async def test_a_strangers_sigterm_is_seen_however_it_is_taken_and_the_agents_is_passed_on(start, taker):
+    opening = "import ctypes, os, threading, time\nfrom signal import *\npthread_sigmask(SIG_BLOCK, {15})\n"
+    command = python(f"{opening}os.write(3, b'x'); os.read(3, 1)\n{TAKERS[taker]}")
+
+    async def end_by(send):
+        job = await start(command)
+        await job.reach_safe_point()
+        await job.sandbox.resume()
+        main = processes(job)[1]
+        await until(lambda: all_threads_are_traced(main))
+        await asyncio.to_thread(process_tree.stop_tree, main)  # by when the tracer has taken hold
+        send(main)
+        process_tree.continue_tree(main)
+        return await job.finish()
+
+    strangers, agents = await asyncio.gather(
+        end_by(lambda pid: os.kill(pid, 15)), end_by(lambda pid: ctypes.CDLL(None).sigqueue(pid, 15, None))
+    )
+    assert (strangers, agents) == (Outcome(Cause.KILLED, 143, "killed by SIGTERM"), SUCCESS)
 
 
 async def test_a_broken_sandbox_is_the_hosts_fault(start, monkeypatch):

@@ -44,16 +44,22 @@ def host_status(directory: Path) -> None:
 @_directory
 @click.option("--yes", is_flag=True, help="Do not ask first.")
 def host_leave(directory: Path, yes: bool) -> None:
-    """Delete the host's folder, with its keys and copies. Stop its agent first."""
+    """Delete the host's folder, with its keys and copies, and its service. Stop any other agent first."""
     from tidepool.host.leaving import leave
+    from tidepool.node import service
 
     folder = Folder.load(directory, Role.HOST)
     if not yes:
         click.confirm(
             f"Delete host {folder.name}, with the checkpoints that it keeps for others?", abort=True
         )
+    had_service = service.remove_service(Role.HOST, folder.path)
     with writing_in(directory):
         left = leave(folder)
+    if had_service:
+        click.echo(
+            f"Unless another node runs here, finish with: userdel {service.USER}; rmdir {service.HOME}"
+        )
     for path in left:
         click.echo(printable(f"Kept {path}, which the agent did not make."))
     click.echo(f"Left. An administrator can strike it off with: tidepool revoke {folder.name}")

@@ -64,8 +64,8 @@ class Agent:
         self._group = group
         throttle = Throttle(core.offer.network_rate)
         vault = VaultClient(http, self.link.brokers, throttle=throttle)
-        self._inputs = Inputs(work / "inputs", http, vault, self.spawn)
-        self._peers = HostPeers(http, self.shelf, self.spawn, self.tell)
+        self._inputs = Inputs(work / "inputs", http, vault, self.spawn, throttle)
+        self._peers = HostPeers(http, self.shelf, self.spawn, self.tell, throttle)
         self._services = Services(work, runtime, self.shelf, self._inputs, vault, self.spawn, self.tell)
         self._workers: dict[Ticket, Worker] = {}
         self._tasks: set[asyncio.Task[None]] = set()
@@ -81,9 +81,9 @@ class Agent:
     def has_jobs(self) -> bool:
         return self._core.instances > 0
 
-    def status(self, written: int) -> Status:
-        core = self._core
-        return Status(core.reason, core.instances, self.shelf.store.used(), self.link.is_connected, written)
+    def status(self, written: int, in_cgroups: bool) -> Status:
+        core, used = self._core, self.shelf.store.used()
+        return Status(core.reason, core.instances, used, self.link.is_connected, written, in_cgroups)
 
     def routes(self) -> list[web.RouteDef]:
         return [web.get(COPY_PATH, self._peers.answer), web.get(INPUTS_PATH, self._inputs.answer)]

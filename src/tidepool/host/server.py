@@ -22,6 +22,7 @@ from tidepool.host.agent import Agent
 from tidepool.host.core import HostCore, events
 from tidepool.host.lending import Lender
 from tidepool.host.memory import Memory
+from tidepool.host.runtime import cgroups
 from tidepool.host.runtime.choice import Runtimes
 from tidepool.host.runtime.interface import Runtime
 from tidepool.host.senses import Senses
@@ -42,6 +43,8 @@ THREADS = 64  # made only when needed; so many that a paused job does not queue 
 async def run(folder: Folder) -> None:
     """Lends the host until it is cancelled."""
     footprint.use_one_heap()
+    in_cgroups = cgroups.claim()
+    log.info("Jobs' limits are %s", "kept by cgroups" if in_cgroups else "sampled")
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(THREADS))
     offer, work, runtime = folder.host.offer, folder.data / "work", Runtimes(folder.host.vms)
     memory = Memory(folder.data / "known.json")
@@ -68,11 +71,11 @@ async def run(folder: Folder) -> None:
 
 
 async def _serve(folder: Folder, tls: NodeTls, agent: Agent, meter: WriteMeter) -> None:
-    lender = Lender(folder.host, agent.tell)
+    lender, in_cgroups = Lender(folder.host, agent.tell), cgroups.claimed() is not None
 
     def answer_owner(allowed: bool) -> None:
         lender.allow(allowed)
-        agent.spawn(in_thread(status.answer, folder.path, agent.status(meter.last_day)))
+        agent.spawn(in_thread(status.answer, folder.path, agent.status(meter.last_day, in_cgroups)))
 
     app = web.Application()
     app.add_routes(agent.routes())

@@ -22,6 +22,7 @@ class Status(msgspec.Struct, frozen=True):
     copy_bytes: int
     in_touch: bool
     written: int = 0  # in the last day
+    in_cgroups: bool = False  # the kernel keeps its jobs' limits
 
 
 def answer(directory: Path, status: Status) -> None:

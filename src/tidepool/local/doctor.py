@@ -15,7 +15,9 @@ from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 
 from tidepool.broker.replication.process import NEEDS_ETCD, has_etcd
+from tidepool.host import status
 from tidepool.host.memory import Known, Memory
+from tidepool.host.runtime import cgroups
 from tidepool.host.runtime.folders import walk
 from tidepool.host.runtime.process import ProcessRuntime
 from tidepool.model.errors import TidepoolError
@@ -45,6 +47,7 @@ class Finding(NamedTuple):
 
 async def examine_machine() -> AsyncIterator[Finding]:
     yield await _sandbox(Path(tempfile.gettempdir()))
+    yield _job_limits(None)
     yield _etcd(needed=False)
     yield _disk(Path.cwd())
 
@@ -53,6 +56,7 @@ async def examine_node(folder: Folder) -> AsyncIterator[Finding]:
     role = folder.identity.role
     if role is Role.HOST:
         yield await _sandbox(folder.path)
+        yield _job_limits(folder.path)
     yield _disk(
         folder.data if folder.data.exists() else folder.path, folder.host.disk if role is Role.HOST else 0
     )
@@ -90,6 +94,25 @@ async def _sandbox(folder: Path) -> Finding:
     return Finding("Sandbox", True, "A trial job ran.")
 
 
+def _job_limits(node: Path | None) -> Finding:
+    """Only a running agent knows whether it was given a cgroup."""
+    try:
+        agent = node and status.ask(node)
+    except (OSError, TidepoolError) as error:
+        return Finding("Job limits", False, f"Cannot ask the agent: {error}")
+    if agent and agent.in_cgroups:
+        return Finding("Job limits", True, "Kept by cgroups: memory, processes and cores.")
+    sampled = "memory is sampled, and cores are not limited"
+    if not cgroups.has_controllers(cgroups.ROOT):
+        return Finding("Job limits", True, f"This machine lacks cgroup v2's controllers, so {sampled}.")
+    if agent:
+        fix = "Run it as its systemd service, or with Delegate=yes."
+        return Finding("Job limits", True, f"No cgroup is delegated to the agent, so {sampled}. {fix}")
+    return Finding(
+        "Job limits", True, f"Kept by cgroups if the agent runs as its service. If not, {sampled}."
+    )
+
+
 def _etcd(needed: bool) -> Finding:
     try:
         said = (
@@ -113,7 +136,7 @@ def _disk(path: Path, lent: int = 0) -> Finding:
     said = f"{format_size(free)} is free in {path}"
     if free < LEAST_FREE_BYTES:
         return Finding("Disk", False, f"Only {said}. Free some, or use a larger disk.")
-    if lent > free and lent > free + sum(status.st_blocks * 512 for _, status in walk(path)):
+    if lent > free and lent > free + sum(entry.st_blocks * 512 for _, entry in walk(path)):
         return Finding("Disk", False, f"{said}, but it lends {format_size(lent)}. Lower `disk` in node.toml.")
     return Finding("Disk", True, f"{said}.")
 

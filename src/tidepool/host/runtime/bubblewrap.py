@@ -25,6 +25,8 @@ _ETC = {
     "group": "job:x:1000:\n",
     "hosts": "127.0.0.1 localhost tidepool\n::1 localhost\n",
 }
+# `Run` leaves the terminal before bubblewrap starts. `--new-session` would start a second session, whose
+# share of the CPU the agent has not lowered.
 _ISOLATION = (
     *("--unshare-all", "--unshare-user", "--disable-userns", "--cap-drop", "ALL"),
     *("--uid", "1000", "--gid", "1000", "--hostname", "tidepool", "--die-with-parent", "--as-pid-1"),

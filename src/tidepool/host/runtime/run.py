@@ -11,6 +11,7 @@ from pathlib import Path
 
 from tidepool import process_tree
 from tidepool.host.runtime import bubblewrap
+from tidepool.host.runtime.cgroups import JobCgroup
 from tidepool.host.runtime.interface import Launch
 from tidepool.model.job import Cause, Outcome
 
@@ -22,9 +23,10 @@ _libc = ctypes.CDLL(None)
 
 
 class Run:
-    def __init__(self, bwrap: str, launch: Launch, descriptors: list[int]) -> None:
+    def __init__(self, bwrap: str, launch: Launch, descriptors: list[int], cgroup: JobCgroup | None) -> None:
         self.init: int | None = None  # the pid of the sandbox's process 1, while it lives
         self._launch = launch
+        self._cgroup = cgroup
         self._init_handle: int | None = None
         self._killed = False
         self._blocked_looks = 0
@@ -47,7 +49,8 @@ class Run:
         report = ""
         try:
             with suppress(TimeoutError, ConnectionError):
-                if await asyncio.wait_for(self._next_report(), START_SECONDS) == "ready" and self._release():
+                is_ready = await asyncio.wait_for(self._next_report(), START_SECONDS) == "ready"
+                if is_ready and await self._release():
                     report = await self._next_report()
             if not report:  # bubblewrap is failing, and its own exit status will say how
                 with suppress(TimeoutError):
@@ -95,11 +98,13 @@ class Run:
         packet = await asyncio.get_running_loop().sock_recv(self._reports, 1024)
         return packet.decode(errors="replace")
 
-    def _release(self) -> bool:
+    async def _release(self) -> bool:
         """Takes hold of the waiting init, so that a kill can never reach a reused pid, and lets it go on."""
         with suppress(IndexError, ProcessLookupError):
             init = process_tree.children(self._process.pid)[0]
             self.init, self._init_handle = init, os.pidfd_open(init)
+            if self._cgroup and not self._killed:
+                await asyncio.to_thread(self._cgroup.take, init)
             if not self._killed:
                 self._reports.send(b"g")
                 return True

@@ -7,7 +7,7 @@ from contextlib import suppress
 
 from tidepool import process_tree
 from tidepool.checkpoint.tree import remove_tree
-from tidepool.host.runtime import bubblewrap, usage
+from tidepool.host.runtime import bubblewrap, cgroups, usage
 from tidepool.host.runtime.channels import Channels
 from tidepool.host.runtime.interface import Launch, OutputPositions, SafePoint
 from tidepool.host.runtime.run import Run
@@ -34,6 +34,7 @@ class ProcessSandbox:
         self._stillness: process_tree.Stillness | None = None
         self._verdict: Outcome | None = None  # why we ended it, which outranks how it died
         self._host_memory = usage.HostMemoryWatch()
+        self._cgroup: cgroups.JobCgroup | None = None
         self._next_disk_check = 0.0
         self._signalling = asyncio.Lock()  # which stops the job too, and then continues it
         self._news = asyncio.Event()
@@ -96,7 +97,18 @@ class ProcessSandbox:
     async def kill(self) -> None:
         self._end(Outcome(Cause.LOST, detail="stopped by the host"))
         await asyncio.shield(self._life)
-        await asyncio.to_thread(remove_tree, self._launch.scratch)
+        await asyncio.to_thread(self._clear_away)
+
+    def _set_up(self) -> None:
+        bubblewrap.prepare(self._launch)
+        if jobs := cgroups.claimed():
+            self._cgroup = cgroups.JobCgroup(jobs, self._launch.limits)
+            self._cgroup.make()
+
+    def _clear_away(self) -> None:
+        if self._cgroup:
+            self._cgroup.remove()
+        remove_tree(self._launch.scratch)
 
     def _init(self) -> int | None:
         return self._run.init if self._run and not self._verdict else None
@@ -114,7 +126,7 @@ class ProcessSandbox:
 
     async def _live(self) -> Outcome:
         try:
-            await asyncio.to_thread(bubblewrap.prepare, self._launch)
+            await asyncio.to_thread(self._set_up)
             while not self._verdict:
                 outcome = await self._run_once()
                 if self._verdict:
@@ -140,7 +152,7 @@ class ProcessSandbox:
         try:
             self._signalled = False
             self._show_due()
-            self._run = Run(self._bwrap, self._launch, channels.job_ends)
+            self._run = Run(self._bwrap, self._launch, channels.job_ends, self._cgroup)
             outcome = await self._watch(self._run)
         finally:
             self._run = self._channels = None
@@ -169,7 +181,7 @@ class ProcessSandbox:
             usage.check_memory(pids, self._launch.limits.memory)
             or self._check_disk(pids)
             or usage.check_host_disk(self._launch.directory)
-            or self._host_memory.check(pids)
+            or (self._cgroup.check() if self._cgroup else self._host_memory.check(pids))
         )
 
     def _check_disk(self, pids: list[int]) -> Outcome | None:

@@ -17,6 +17,11 @@ from tidepool.model.limits import MAX_FILES
 HOST_RESERVE_BYTES = 16 << 20  # with less free than this, a job's writes may have failed
 MIB = 1 << 20
 
+_AS_READER_OF_ALL = (
+    *("--unshare-user", "--uid", "0", "--cap-add", "CAP_DAC_READ_SEARCH"),
+    *("--new-session", "--die-with-parent", "--ro-bind", "/", "/"),
+)
+
 Entry = tuple[int, int]  # an inode and its 512-byte blocks
 
 
@@ -99,6 +104,6 @@ def _list_locked(bwrap: str, roots: list[Path]) -> list[Entry]:
     """Lists folders that are too deep for a path, or that the job made unreadable to an ordinary user."""
     command = ["/usr/bin/find", *(str(root.absolute()) for root in roots), "-printf", r"%i %b\n"]
     if os.geteuid() != 0:  # in a user namespace, a user may read all of their own files
-        command = [bwrap, "--uid", "0", "--cap-add", "CAP_DAC_READ_SEARCH", "--ro-bind", "/", "/", *command]
+        command = [bwrap, *_AS_READER_OF_ALL, *command]
     listing = subprocess.run(command, capture_output=True, check=False).stdout
     return [(int(inode), int(blocks)) for inode, blocks in map(bytes.split, listing.splitlines())]
