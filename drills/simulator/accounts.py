@@ -2,7 +2,9 @@
 
 from dataclasses import dataclass, field
 from enum import StrEnum
+from math import inf
 
+from drills.eligibility import Life, eligible_times
 from drills.trace import Batch, Task
 
 
@@ -55,6 +57,7 @@ class Accounts:
         self.restores: list[Restore] = []
         self.exposures: list[tuple[str, float, float]] = []  # cause, when, seconds until two labs again
         self.hours: list[Hour] = []
+        self.lent: list[tuple[float, int]] = []  # the slots from each time on
         self.saves = 0
         self.kept_in_window = 0.0  # job seconds, up to the end of submissions
         self.lent_in_window = 0.0  # slot seconds, likewise
@@ -67,3 +70,14 @@ class Accounts:
 
     def lose(self, part: Part, seconds: float, now: float) -> None:
         self.hour(now).lost[part] += seconds
+
+    def find_eligible_times(self) -> None:
+        lives = [
+            Life(job.submitted_at, _or_never(job.started_at), _or_never(job.finished_at)) for job in self.jobs
+        ]
+        for job, at in zip(self.jobs, eligible_times(lives, self.lent), strict=True):
+            job.eligible_at = at if at < inf else None
+
+
+def _or_never(time: float | None) -> float:
+    return inf if time is None else time

@@ -1,5 +1,6 @@
 """Turns a simulation's accounts into the figures that are reported, whichever policy it ran."""
 
+from collections import Counter
 from collections.abc import Callable, Iterable
 from math import ceil
 from operator import mul
@@ -43,6 +44,7 @@ def play(
             accounts.kept_in_window = sum(account.kept for account in accounts.jobs)
             accounts.lent_in_window = sum(sum(hour.lent.values()) for hour in accounts.hours)
         each_hour(now)
+    accounts.find_eligible_times()
     return figures(accounts, wires, scenario, now, drain)
 
 
@@ -133,7 +135,10 @@ def restores_after(accounts: Accounts, cause: str) -> dict[str, float | None]:
     }
     if cause not in EVERYDAY_CAUSES:
         exposures = [seconds for why, _, seconds in accounts.exposures if why == cause]
-        found["outages"] = len({restore.outage_at for restore in restores})
+        jobs_hit = Counter(restore.outage_at for restore in restores).values()
+        found["outages"] = len(jobs_hit)
+        found["jobs_hit_least"], found["jobs_hit_p50"] = min(jobs_hit), percentile(jobs_hit, 50)
+        found["outages_that_hit_100_jobs"] = sum(jobs >= 100 for jobs in jobs_hit)
         found["two_labs_seconds_p95"] = percentile(exposures, 95)
         found["two_labs_seconds_max"] = percentile(exposures, 100)
     return found

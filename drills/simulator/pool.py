@@ -1,16 +1,15 @@
 """Runs a scenario on the product's cores. Heartbeats are not sent: silence is noticed when it would be."""
 
 from collections import Counter
-from math import inf
 from random import Random
 from typing import cast
 
-from drills.eligibility import Life, eligible_times
 from drills.scenario import Action, Group, Scenario
 from drills.simulator.accounts import Account, Accounts
 from drills.simulator.clock import Clock
 from drills.simulator.costs import Costs
 from drills.simulator.desktop import Carriage, Desktop
+from drills.simulator.lending import Lending
 from drills.simulator.observer import Observer
 from drills.simulator.runs import Run
 from drills.simulator.servers import Servers
@@ -63,10 +62,7 @@ class Pool:
             if node.lab
         }
         self._turns = dict.fromkeys(self.desktops, 0)  # voids what was planned for a host that has changed
-        self._absent: set[str] = set()  # by the trace, whatever the controllers believe
-        self._slots = {c.name: sum(lab.hosts * lab.slots for lab in c.labs) for c in scenario.campuses}
-        self._lent = [(0.0, sum(self._slots.values()))]
-        self._lent_until = 0.0  # as far as it is booked
+        self._lending = Lending(scenario, self.accounts)
         self._observer = Observer(self.accounts, self.desktops, self.runs)
         self._servers = Servers(scenario, tuning, seed, self.clock, self._deliver, self._committed)
         self._servers.settle()
@@ -90,13 +86,7 @@ class Pool:
     def run(self, until: float) -> None:
         self.clock.run(until, self._servers.settle)
         self._observer.book_running(until)
-        self._book_lent()
-        jobs = self.accounts.jobs
-        lives = [
-            Life(job.submitted_at, _or_never(job.started_at), _or_never(job.finished_at)) for job in jobs
-        ]
-        for job, at in zip(jobs, eligible_times(lives, self._lent), strict=True):
-            job.eligible_at = at if at < inf else None
+        self._lending.book(until)
 
     def hear(self, desktop: Desktop, report: Holding | Vitals | TransferFailed) -> None:
         self._servers.campuses[desktop.campus].host_said(self._host(desktop), report, self.clock.now)
@@ -136,7 +126,7 @@ class Pool:
         hour = self.accounts.hour(self.clock.now)
         hour.job_seconds += len(self._observer.records) * SAMPLE_SECONDS
         busy = Counter(self._observer.running_on())
-        for name in self._slots:
+        for name in self._servers.campuses:
             hour.busy[name] = hour.busy.get(name, 0.0) + busy[name] * SAMPLE_SECONDS
         self.clock.after(SAMPLE_SECONDS, self._sample)
 
@@ -163,7 +153,7 @@ class Pool:
             desktop, actions = self.desktops[name], self._outages.actions(name)
             was_connected, was_busy = desktop.connected, desktop.core is not None and desktop.core.is_busy
             runs = list(desktop.runs.values())
-            self._count_lent(desktop, absent=bool(actions))
+            self._lending.note(name, self.clock.now, absent=bool(actions))
             if actions - {Action.PAUSE}:
                 desktop.power_off(outage.cause)
                 if Action.WIPE in actions:
@@ -180,19 +170,6 @@ class Pool:
                 self._connect(desktop)
             if was_connected and not desktop.connected:
                 self._lose_touch(desktop, runs, was_busy, reset=bool(actions & {Action.KILL, Action.WIPE}))
-
-    def _count_lent(self, desktop: Desktop, *, absent: bool) -> None:
-        if absent != (desktop.name in self._absent):
-            self._book_lent()
-            self._absent ^= {desktop.name}
-            self._slots[desktop.campus] += -desktop.offer.slots if absent else desktop.offer.slots
-            self._lent.append((self.clock.now, sum(self._slots.values())))
-
-    def _book_lent(self) -> None:
-        hour, seconds = self.accounts.hour(self._lent_until), self.clock.now - self._lent_until
-        for name, slots in self._slots.items():
-            hour.lent[name] = hour.lent.get(name, 0.0) + slots * seconds
-        self._lent_until = self.clock.now
 
     def _lose_touch(self, desktop: Desktop, runs: list[Run], was_busy: bool, *, reset: bool) -> None:
         beat = BUSY_BEAT_SECONDS if was_busy else IDLE_BEAT_SECONDS
@@ -227,7 +204,3 @@ class Pool:
 def _offer(lab: LabEntry) -> Offer:
     total = Resources(lab.memory or lab.slots * 2 * GIB, lab.disk or 50 * GIB, lab.cores or lab.slots)
     return Offer(lab.slots, total, "x86_64", lab.labels)
-
-
-def _or_never(time: float | None) -> float:
-    return inf if time is None else time

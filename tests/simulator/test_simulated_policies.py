@@ -22,7 +22,8 @@ from tidepool.policy.tuning import Tuning
 TINY_FILE = Path(__file__).with_name("tiny.toml")
 TINY = read_scenario(TINY_FILE)
 CALM = replace(TINY, churn=Churn(), faults=())
-POLICIES = ["tidepool", *PLANS]
+TUNED = [policy for policy in PLANS if not policy.endswith("_untuned")]
+POLICIES = ["tidepool", *TUNED]
 every_policy = pytest.mark.parametrize("policy", POLICIES)
 
 
@@ -73,10 +74,16 @@ def test_every_policy_is_given_the_same_jobs():
     assert len(first_tasks) == 1
 
 
-@pytest.mark.parametrize("policy", [policy for policy in PLANS if policy != "restart"])
+@pytest.mark.parametrize("policy", [policy for policy in TUNED if policy != "restart"])
 def test_a_baseline_that_asks_too_much_fills_a_link_and_no_more(policy):
     _, figures = simulate(policy, replace(TINY, duration=600.0), interval=1.0, queue_seconds=1e9)
     assert 0.95 < max(figures["worst_link_use"].values()) <= 1 + 1e-9
+
+
+@pytest.mark.parametrize("policy", ["classic_untuned", "campus_untuned"])
+def test_an_untuned_baseline_saves_every_15_minutes(policy):
+    accounts, _ = simulate(policy, CALM)
+    assert 0.7 < accounts.saves * 900 / sum(job.kept for job in accounts.jobs) < 1.5
 
 
 def test_saving_loses_less_than_restarting():

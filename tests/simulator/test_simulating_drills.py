@@ -6,6 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from drills.scenario import Action, Churn, Fault, Load, read_scenario
+from drills.simulator.baselines.plans import PLANS
+from drills.simulator.baselines.pool import BaselinePool
 from drills.simulator.costs import Costs
 from drills.simulator.figures import play
 from drills.simulator.pool import Pool
@@ -16,8 +18,11 @@ SLOTS = sum(lab.hosts * lab.slots for lab in CALM.labs)
 FULL = replace(CALM, duration=100.0, load=Load(backlog=20))
 
 
-def simulate(scenario, drain=True):
-    pool = Pool(scenario, 1, Tuning(), Costs())
+with_a_baseline_too = pytest.mark.parametrize("plan", [None, PLANS["server"]], ids=["tidepool", "server"])
+
+
+def simulate(scenario, drain=True, plan=None):
+    pool = BaselinePool(scenario, 1, plan, Costs()) if plan else Pool(scenario, 1, Tuning(), Costs())
     return pool.accounts, play(pool, scenario, drain=drain, each_hour=lambda now: None)
 
 
@@ -27,8 +32,17 @@ def test_a_fault_finds_a_jobs_runner():
     assert [(restore.cause, restore.outage_at) for restore in accounts.restores] == [("runner", 600.0)]
 
 
-def test_what_is_left_of_a_backlog_is_withdrawn():
-    _, figures = simulate(FULL)
+@with_a_baseline_too
+def test_a_job_is_eligible_from_when_a_slot_is_free_for_it(plan):
+    accounts, _ = simulate(replace(FULL, duration=3000.0), plan=plan)
+    ends = {0.0} | {job.finished_at for job in accounts.jobs}
+    assert len(accounts.jobs) > SLOTS
+    assert all(job.eligible_at in ends or job.eligible_at == job.started_at for job in accounts.jobs)
+
+
+@with_a_baseline_too
+def test_what_is_left_of_a_backlog_is_withdrawn(plan):
+    _, figures = simulate(FULL, plan=plan)
     assert (figures["jobs"], figures["unfinished"]) == (SLOTS, 0)
 
 
@@ -36,9 +50,10 @@ def test_goodput_does_not_depend_on_the_drain():
     assert simulate(FULL)[1]["goodput_percent"] == simulate(FULL, drain=False)[1]["goodput_percent"]
 
 
-def test_a_host_under_any_fault_is_not_lent():
+@with_a_baseline_too
+def test_a_host_under_any_fault_is_not_lent(plan):
     pause = Fault(10.0, Action.PAUSE, "hosts", 7.0)
-    accounts, _ = simulate(replace(FULL, faults=(pause,)))
+    accounts, _ = simulate(replace(FULL, faults=(pause,)), plan=plan)
     assert accounts.lent_in_window == pytest.approx(SLOTS * 93.0)
 
 

@@ -26,8 +26,15 @@ class Plan(Struct, frozen=True, forbid_unknown_fields=True):
     step: Positive = 5.0  # seconds for which the links' shares are worked out at a time
 
 
+def _untuned(keeper: Literal["any peers", "campus peers"]) -> Plan:
+    """All memory every 15 minutes to two random peers, with no limit on saves and no patience."""
+    return Plan(keeper, "memory", interval=900, queue_seconds=1e9, placement="random", patience=0)
+
+
 PLANS = {
     "restart": Plan("nobody"),
+    "classic_untuned": _untuned("any peers"),
+    "campus_untuned": _untuned("campus peers"),
     "classic": Plan("any peers", "memory", interval=900, queue_seconds=600),
     "campus": Plan("campus peers", "memory", fill=1.0, queue_seconds=35, headroom=0.3, roommate=True),
     "server": Plan("server", fill=1.4),

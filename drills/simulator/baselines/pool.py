@@ -12,6 +12,7 @@ from drills.simulator.baselines.plans import Plan
 from drills.simulator.baselines.scheduler import Job, Scheduler
 from drills.simulator.clock import Clock
 from drills.simulator.costs import Costs
+from drills.simulator.lending import Lending
 from drills.simulator.wires import Wires
 from drills.trace import Arrivals, Outage, Outages, outages, timeline
 from tidepool.model.errors import Code, TidepoolError
@@ -37,6 +38,7 @@ class BaselinePool:
         self._outages = Outages()
         self._scheduler = self.scheduler_class(scenario, plan, costs, self._clock, self.wires, self._chance)
         self.accounts = self._scheduler.accounts
+        self._lending = Lending(scenario, self.accounts)
         self._hosts = self._scheduler.placement.hosts
         self._powered_off: set[Host] = set()
         self._plan_at = 0.0
@@ -47,6 +49,8 @@ class BaselinePool:
                 raise TidepoolError(Code.INVALID, f"Only hosts fail in a simulation, and not {outage.cause}.")
             self._clock.at(at, self._begin if begins else self._end, outage)
         self._clock.at(0.0, self._submit)
+        if scenario.load.backlog:
+            self._clock.at(scenario.duration, self._scheduler.withdraw_queue)
 
     @property
     def unfinished(self) -> int:
@@ -56,6 +60,7 @@ class BaselinePool:
         while (start := self._clock.now) < until:
             self._step(start, min(start + self._plan.step, until))
         self._scheduler.book(until)
+        self._lending.book(until)
         self._scheduler.network.write_meters()
 
     def _step(self, start: float, end: float) -> None:
@@ -83,7 +88,6 @@ class BaselinePool:
         hour = self.accounts.hour(now)
         hour.job_seconds += (self.unfinished - len(self._scheduler.queue)) * seconds
         for name, campus in self._scheduler.placement.campuses.items():
-            hour.lent[name] = hour.lent.get(name, 0.0) + campus.lent * seconds
             hour.busy[name] = hour.busy.get(name, 0.0) + (campus.lent - campus.free) * seconds
 
     def _submit(self) -> None:
@@ -105,6 +109,7 @@ class BaselinePool:
     def _apply(self, outage: Outage) -> None:
         for name in outage.nodes:
             host, actions = self._hosts[name], self._outages.actions(name)
+            self._lending.note(name, self._clock.now, absent=bool(actions))
             if actions - {Action.PAUSE}:
                 self._powered_off.add(host)
                 self._stop(host, outage.cause, reset=bool(actions & {Action.KILL, Action.WIPE}))

@@ -61,6 +61,11 @@ class Scheduler:
         self.queue.append(Job(account, sqrt(size)))
         self._stirred = True
 
+    def withdraw_queue(self) -> None:
+        withdrawn = {job.account for job in self.queue}
+        self.accounts.jobs = [account for account in self.accounts.jobs if account not in withdrawn]
+        self.queue.clear()
+
     def switch(self, host: Host, *, on: bool) -> None:
         self.placement.switch(host, on=on)
         self.network.switch(host.name, on=on)
@@ -117,7 +122,7 @@ class Scheduler:
         self._homeless = [job for job in self._homeless if not (self._has_room() and self._restore(job))]
         while self.queue and self._has_room():
             job = self.queue.popleft()
-            job.account.eligible_at = job.since = self._clock.now
+            job.since = self._clock.now
             self._start_afresh(job)
         for job in list(self._short_of_keepers):
             self._find_keepers(job)
@@ -226,6 +231,8 @@ class Scheduler:
     def _started(self, job: Job, turn: int, at: float) -> None:
         if turn != job.turn:
             return
+        if job.account.started_at is None:
+            job.account.started_at = at
         if job.setback:
             job.setback.down_seconds = at - job.setback.outage_at
             self.accounts.restores.append(job.setback)

@@ -1,0 +1,30 @@
+"""The slots that owners lend, by the trace and whatever any scheduler believes."""
+
+from drills.scenario import Scenario
+from drills.simulator.accounts import Accounts
+
+
+class Lending:
+    def __init__(self, scenario: Scenario, accounts: Accounts) -> None:
+        self._accounts = accounts
+        slots = {lab.name: lab.slots for lab in scenario.labs}
+        self._hosts = {node.name: (node.campus, slots[node.lab]) for node in scenario.nodes() if node.lab}
+        self._slots = {c.name: sum(lab.hosts * lab.slots for lab in c.labs) for c in scenario.campuses}
+        self._absent: set[str] = set()
+        self._booked_until = 0.0
+        accounts.lent.append((0.0, sum(self._slots.values())))
+
+    def note(self, host: str, now: float, *, absent: bool) -> None:
+        if absent != (host in self._absent):
+            self.book(now)
+            self._absent ^= {host}
+            campus, slots = self._hosts[host]
+            self._slots[campus] += -slots if absent else slots
+            self._accounts.lent.append((now, sum(self._slots.values())))
+
+    def book(self, now: float) -> None:
+        """Call at the end of each hour."""
+        hour, seconds = self._accounts.hour(self._booked_until), now - self._booked_until
+        for name, slots in self._slots.items():
+            hour.lent[name] = hour.lent.get(name, 0.0) + slots * seconds
+        self._booked_until = now
