@@ -25,6 +25,10 @@ LOCK_WHAT_IS_TOUCHED = 7  # MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT
 FORMAT = ("-q", "-m0", "-Jsize=16", "-O^resize_inode,sparse_super2", "-Elazy_itable_init,lazy_journal_init")
 
 
+class LostOutput(Exception):
+    pass
+
+
 def run(*command: str) -> None:
     subprocess.run(command, check=True, env={"PATH": "/usr/sbin:/usr/bin"})
 
@@ -103,7 +107,7 @@ def is_starved() -> bool:
     return available is not None and int(available[1]) < STARVED_KIB
 
 
-def run_job(order: "dict[str, Any]", stdout: int, stderr: int) -> "list[object]":
+def run_job(order: "dict[str, Any]", stdout: int, stderr: int, carriers: "set[int]") -> "list[object]":
     """How it ended, as a kind and its particulars."""
     try:
         job = subprocess.Popen(
@@ -120,18 +124,20 @@ def run_job(order: "dict[str, Any]", stdout: int, stderr: int) -> "list[object]"
         )
     except OSError as error:
         return ["cannot_start", f"cannot run {order['command'][0]!r}: {error.strerror}"]
-    code = wait_for(job.pid)
+    code = wait_for(job.pid, carriers)
     subprocess.run(["/bin/sh", "-c", "kill -KILL -1 2>/dev/null"], user=JOB_USER, check=False)
     return ["out_of_memory"] if code is None or ran_out_of_memory() else ["exited", code]
 
 
-def wait_for(job: int) -> "int | None":
+def wait_for(job: int, carriers: "set[int]") -> "int | None":
     """Also collects orphans. None as soon as memory has run out."""
     starved_looks = 0
     while starved_looks < STARVED_LOOKS and not ran_out_of_memory():
         pid, status = os.waitpid(-1, os.WNOHANG)
         if pid == job:
             return os.waitstatus_to_exitcode(status)
+        if pid in carriers and not ran_out_of_memory():
+            raise LostOutput  # the job would wait for ever once its pipe was full
         if pid == 0:
             starved_looks = starved_looks + 1 if is_starved() else 0
             time.sleep(LOOK_SECONDS)
@@ -148,12 +154,12 @@ def live(status: int) -> "list[object]":
     ctypes.CDLL(None).mlockall(LOCK_WHAT_IS_TOUCHED)  # so that we can still act when memory runs out
     (stdout, first), (stderr, second) = carry("stdout"), carry("stderr")
     report(status, ["started"])
-    while (ending := run_job(order, stdout, stderr)) == ["exited", RESTART_CODE]:
+    while (ending := run_job(order, stdout, stderr, {first.pid, second.pid})) == ["exited", RESTART_CODE]:
         pass
     for pipe, carrier in ((stdout, first), (stderr, second)):
         os.close(pipe)
-        if carrier.wait():
-            raise RuntimeError("some of the job's output was lost")
+        if carrier.wait() and ending != ["out_of_memory"]:
+            raise LostOutput
     return ending
 
 
@@ -171,7 +177,11 @@ def main() -> None:
         mount_disk()
         ending: list[object] = ["exited", 0]
     else:
-        ending = live(status)
+        try:
+            ending = live(status)
+        except LostOutput:
+            report(status, ["lost_output"])
+            raise  # the kernel panics, which ends QEMU
     pack_results()
     report(status, ending)
     threading.Event().wait()  # the host ends the guest

@@ -95,22 +95,37 @@ class Qemu:
         raise ConnectionError("QEMU has gone")
 
     def save_devices(self) -> None:
-        self._migrate("migrate", "wb")
+        with self._migration("migrate") as stream, open("devices", "wb") as file:
+            while state := stream.recv(READ_BYTES):
+                file.write(state)
+        self._await_migration()
 
     def load_devices(self) -> None:
-        self._migrate("migrate-incoming", "rb")
+        with self._migration("migrate-incoming") as stream, open("devices", "rb") as file:
+            stream.sendfile(file)
+        self._await_migration()
+
+    def require(self, expected: str) -> None:
+        """After an error of KVM or of the host's disk, QEMU only stops the guest, and lives on."""
+        if (state := self.ask("query-status")["status"]) not in (expected, "shutdown"):
+            raise Failure(f"QEMU has stopped the guest ({state}). {last_words(LOG).strip()[:200]}".strip())
 
     def end(self) -> None:
         self.process.kill()
         self.process.wait()
 
-    def _migrate(self, command: str, mode: str) -> None:
-        with open("devices", mode) as file:
-            self.ask("getfd", (file.fileno(),), fdname="devices")
+    def _migration(self, command: str) -> socket.socket:
+        """`fd:` is deprecated for a file from QEMU 9.1, and `file:` needs 8.2. A socket suits them all."""
+        ours, theirs = socket.socketpair()
+        with theirs:
+            self.ask("getfd", (theirs.fileno(),), fdname="devices")
         self.ask(command, uri="fd:devices")
+        return ours
+
+    def _await_migration(self) -> None:
         while (progress := self.ask("query-migrate")).get("status") != "completed":
             if progress.get("status") in ("failed", "cancelled"):
-                raise Failure(f"{command}: {progress.get('error-desc', 'failed')}")
+                raise Failure(f"migration: {progress.get('error-desc', 'failed')}")
             time.sleep(0.001)
         while self.ask("query-status")["status"] in ("finish-migrate", "inmigrate"):
             time.sleep(0.001)
@@ -174,6 +189,8 @@ def why_qemu_ended(code: int, resuming: bool) -> Ending:
     if code > 0:
         complaint = f"QEMU failed: {last_words(LOG).strip()[-300:]}"
         return ("host_fault", None, complaint) if resuming else ("cannot_start", 127, complaint)
+    if '["lost_output"]' in last_words(Path("status")):
+        return "host_fault", None, "the process that carries the guest's output died"
     if panic := re.search(r"Kernel panic - not syncing: (.*)", last_words(Path("console"))):
         return "exited", 134, f"the guest panicked: {panic[1].strip()[:200]}"
     return "killed", 137, "the guest was switched off"
@@ -193,6 +210,7 @@ def check_disk(limit: int) -> "Ending | None":
 def offer_safe_point(qemu: Qemu, streams: "list[Stream]") -> None:
     began = time.monotonic()
     qemu.ask("stop")
+    qemu.require("paused")
     qemu.save_devices()
     for stream in streams:
         stream.pass_on()
@@ -213,6 +231,7 @@ def watch(qemu: Qemu, streams: "list[Stream]", disk_limit: int) -> "Ending | Non
             qemu.end()
             take_results()
             return ending
+        qemu.require("running")
         if ending := check_disk(disk_limit):
             return ending
         if time.monotonic() >= rested_at and guest.due():

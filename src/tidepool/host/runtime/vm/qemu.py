@@ -13,6 +13,7 @@ from tidepool.model.flavours import Flavour
 
 PROGRAM = "qemu-system-x86_64"
 OLDEST_VERSION = (7, 2)
+TRIAL_SECONDS = 60
 KVM_DEVICE = Path("/dev/kvm")
 EMULATED_CPU = "Nehalem"  # the oldest that today's binary packages for Python accept
 # With AVX2, and one for each maker, because a running guest cannot move between them.
@@ -23,8 +24,13 @@ _KERNEL_OPTIONS = (
     "no_timer_check nosoftlockup "  # a paused or starved guest must not take its clock for broken
     "transparent_hugepage=madvise sysctl.vm.compaction_proactiveness=0"  # pages that move would be sent again
 )
+_DRIVE_OPTIONS = (
+    "format=raw,if=virtio,discard=unmap,file.locking=off,"
+    "cache=unsafe,"  # nothing is synced: only a checkpoint has to outlive the host
+    "werror=stop,rerror=stop"  # by default the guest would be shown the host's faults, and fail of them
+)
 _BARE = (
-    *("-nodefaults", "-no-user-config", "-nic", "none", "-display", "none", "-no-reboot", "-S"),
+    *("-nodefaults", "-no-user-config", "-nic", "none", "-display", "none", "-no-reboot"),
     *("-sandbox", "on,obsolete=deny,elevateprivileges=deny,spawn=deny,resourcecontrol=deny"),
 )
 
@@ -49,11 +55,18 @@ def kvm_cpu() -> str | None:
 
 
 def bare_command(flavour: Flavour) -> list[str]:
-    """A stopped machine with no devices. With `enforce`, it fails unless the host has all of that CPU."""
+    """A machine with no devices. With `enforce`, it fails unless the host has all of that CPU."""
     accelerator, cpu = (
         ("kvm", f"{flavour.cpu},enforce") if flavour.uses_kvm else ("tcg,tb-size=64", flavour.cpu)
     )
     return [PROGRAM, "-machine", flavour.machine, "-accel", accelerator, "-cpu", cpu, *_BARE]
+
+
+def trial_command(flavour: Flavour) -> tuple[str, ...]:
+    """Succeeds only if a guest really runs: its firmware must get as far as saying that it has no disk."""
+    script = f'timeout -s KILL {TRIAL_SECONDS} "$@" | grep -a "No bootable device"'
+    firmware = ("-boot", "reboot-timeout=0", "-debugcon", "stdio", "-global", "isa-debugcon.iobase=0x402")
+    return ("sh", "-c", script, "sh", *bare_command(flavour), *firmware)
 
 
 def command(flavour: Flavour, memory_mib: int, cores: int, salvage: bool) -> list[str]:
@@ -62,6 +75,7 @@ def command(flavour: Flavour, memory_mib: int, cores: int, salvage: bool) -> lis
     drives = (f"{image}/{ROOT},readonly=on", "disk", "orders,readonly=on", "parcel")
     arguments = [
         *bare_command(flavour),
+        "-S",
         *("-smp", str(cores), "-m", f"{memory_mib}M", "-machine", "memory-backend=memory"),
         *("-object", f"memory-backend-file,id=memory,size={memory_mib}M,mem-path=memory,share=on"),
         *("-kernel", f"{image}/{KERNEL}", "-initrd", f"{image}/{INITRD}"),
@@ -70,11 +84,8 @@ def command(flavour: Flavour, memory_mib: int, cores: int, salvage: bool) -> lis
         *("-device", "virtio-serial-pci", "-device", "virtio-rng-pci"),
         *("-device", "virtio-balloon-pci,free-page-reporting=on"),  # freed memory becomes holes
     ]
-    for drive in drives:  # nothing is synced: only a checkpoint has to outlive the host
-        arguments += [
-            "-drive",
-            f"file={drive},format=raw,if=virtio,cache=unsafe,discard=unmap,file.locking=off",
-        ]
+    for drive in drives:
+        arguments += ["-drive", f"file={drive},{_DRIVE_OPTIONS}"]
     for port, path in (("stdout", "/tmp/stdout"), ("stderr", "/tmp/stderr"), ("status", "status")):
         arguments += ["-chardev", f"file,id={port},path={path},append=on"]
         arguments += ["-device", f"virtserialport,chardev={port},name={port}"]

@@ -47,12 +47,11 @@ class VmRuntime:
         if machine is None:
             return ()
         emulated = Flavour(machine, "tcg", qemu.EMULATED_CPU)
-        if self._kvm and (cpu := qemu.kvm_cpu()):
+        if self._kvm and qemu.KVM_DEVICE.exists() and (cpu := qemu.kvm_cpu()):
             accelerated = Flavour(machine, "kvm", cpu)
             if await self._starts(accelerated, folder):
                 return accelerated, emulated
-        if self._kvm:
-            log.warning("Virtual machines are only emulated here. KVM needs AVX2, and access to /dev/kvm.")
+            log.warning("KVM failed a trial, so guests are emulated. It needs AVX2, and access to /dev/kvm.")
         return (emulated,)
 
     async def probe(self, folder: Path) -> None:
@@ -86,18 +85,18 @@ class VmRuntime:
     async def _salvage(self, launch: Launch) -> None:
         nowhere = launch.scratch.with_name("salvage-output")
         sandbox = await self._start(dataclasses.replace(launch, stdout=nowhere, stderr=nowhere), salvage=True)
+        patience = SALVAGE_SECONDS + launch.limits.disk / SALVAGE_BYTES_A_SECOND
         try:
-            with suppress(TimeoutError):
-                async with asyncio.timeout(SALVAGE_SECONDS + launch.limits.disk / SALVAGE_BYTES_A_SECOND):
-                    outcome = await sandbox.next_event()
-                if outcome != Outcome(Cause.EXITED, 0):
-                    log.warning("Job %s: its files could not be read from its disk: %s", launch.job, outcome)
+            outcome = await asyncio.wait_for(sandbox.next_event(), patience)
+            if outcome != Outcome(Cause.EXITED, 0):
+                log.warning("Job %s: its files could not be read from its disk: %s", launch.job, outcome)
+        except TimeoutError:
+            log.warning("Job %s: its files were not read from its disk in %.0f s", launch.job, patience)
         finally:
             await sandbox.kill()
 
     async def _starts(self, flavour: Flavour, folder: Path) -> bool:
-        script = 'echo quit | "$@" -monitor stdio'
-        spec = JobSpec(("sh", "-c", script, "sh", *qemu.bare_command(flavour)))
+        spec = JobSpec(qemu.trial_command(flavour))
         return await self._processes.try_job(spec, folder, _devices(flavour)) == Outcome(Cause.EXITED, 0)
 
 
