@@ -111,6 +111,11 @@ class History(Struct, frozen=True):
     instances: tuple[InstanceView, ...]  # oldest first
 
 
+class HistoryPage(Struct, frozen=True):
+    histories: tuple[History, ...]
+    next: JobId | None = None
+
+
 class HostPage(Struct, frozen=True):
     hosts: tuple[HostInfo, ...]
     next: HostName | None = None

@@ -6,12 +6,14 @@ import re
 from collections import Counter
 from collections.abc import Callable, Mapping
 from functools import partial
+from typing import TypeVar
 
 from msgspec.structs import replace
 
 from tidepool.broker.core.accounts import Accounts
 from tidepool.broker.core.directory import CampusHosts, Demand, Directory
 from tidepool.broker.core.dispatch import Dispatcher, Intake
+from tidepool.broker.core.family import Family
 from tidepool.broker.core.history import Histories
 from tidepool.broker.core.jobs import Jobs
 from tidepool.broker.core.members import Members
@@ -33,10 +35,21 @@ from tidepool.model.ids import (
     submission_of,
     task_of,
 )
-from tidepool.model.job import JobState
+from tidepool.model.job import JobRecord, JobState
 from tidepool.model.spec import JobSpec
-from tidepool.model.views import CampusView, History, HostPage, JobPage, JobView, PoolView, UserView
+from tidepool.model.views import (
+    CampusView,
+    History,
+    HistoryPage,
+    HostPage,
+    JobPage,
+    JobView,
+    PoolView,
+    UserView,
+)
 from tidepool.policy.fair_share import FairQueue
+
+T = TypeVar("T")
 
 MAX_EXAMINED_PER_PAGE = 20_000
 
@@ -97,7 +110,7 @@ class Reports:
 
         if state and not self._jobs.portfolios[user].counts[state]:
             return JobPage(())
-        return _page(range(end - 1, -1, -1), limit, view, lambda position: str(numbers[position]))
+        return JobPage(*_page(range(end - 1, -1, -1), limit, view, lambda position: str(numbers[position])))
 
     def tasks(
         self,
@@ -109,20 +122,41 @@ class Reports:
         limit: int = 100,
     ) -> JobPage:
         """An array's jobs in order, or just the job if it is not an array."""
+        return JobPage(*self._page_of_tasks(user, array, state, after, limit, self._viewer().job))
+
+    def histories(
+        self, user: UserName, array: JobId, *, state: JobState | None, after: JobId | None, limit: int
+    ) -> HistoryPage:
+        """As `tasks`, for those that have started."""
+
+        def history(family: Family, record: JobRecord) -> History | None:
+            instances = tuple(self._histories.of(record.id))
+            return History(record.id, family.submission.at, instances) if instances else None
+
+        return HistoryPage(*self._page_of_tasks(user, array, state, after, limit, history))
+
+    def _page_of_tasks(
+        self,
+        user: UserName,
+        array: JobId,
+        state: JobState | None,
+        after: JobId | None,
+        limit: int,
+        show: Callable[[Family, JobRecord], T | None],
+    ) -> tuple[tuple[T, ...], JobId | None]:
         _check_page(after, limit)
         family, only = self._jobs.owned(user, array)
-        viewer = self._viewer()
         tasks = [task_of(only.id)] if only else family.tasks
         start = 0 if after is None else bisect.bisect_right(tasks, task_of(after))
 
-        def view(position: int) -> JobView | None:
+        def view(position: int) -> T | None:
             if state and family.state_of(tasks[position]) is not state:
                 return None
             record = self._jobs.record(family, tasks[position])
-            return viewer.job(family, record) if record else None
+            return show(family, record) if record else None
 
         if state and state not in family.counts:
-            return JobPage(())
+            return (), None
         return _page(range(start, len(tasks)), limit, view, lambda position: family.job_id(tasks[position]))
 
     def hosts(
@@ -212,15 +246,16 @@ def _check_page(after: JobId | None, limit: int) -> None:
 
 
 def _page(
-    positions: range, limit: int, view: Callable[[int], JobView | None], name: Callable[[int], JobId]
-) -> JobPage:
-    views: list[JobView] = []
+    positions: range, limit: int, view: Callable[[int], T | None], name: Callable[[int], JobId]
+) -> tuple[tuple[T, ...], JobId | None]:
+    """What was found, and where the next page starts."""
+    views: list[T] = []
     for examined, position in enumerate(positions, start=1):
         if found := view(position):
             views.append(found)
         if (len(views) == limit or examined == MAX_EXAMINED_PER_PAGE) and examined < len(positions):
-            return JobPage(tuple(views), name(position))
-    return JobPage(tuple(views))
+            return tuple(views), name(position)
+    return tuple(views), None
 
 
 def _nonzero(counts: Mapping[JobState, int]) -> dict[JobState, int]:
