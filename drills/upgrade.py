@@ -21,13 +21,13 @@ from pathlib import Path
 from typing import Any
 
 from drills.real.answers import WrongAnswer, check_standard
-from drills.real.researcher import _submit_arguments
+from drills.real.researcher import submit_arguments
 from drills.scenario import MB, JobClass
 from drills.trace import Batch, Task
 from tidepool.local import processes
 from tidepool.local.processes import Process
 from tidepool.node.folder import Folder
-from tidepool.node.renewal import expiry_of
+from tidepool.node.renewal import LAST_RETRY_SECONDS, expiry_of
 
 LONG_JOBS = 5
 STREAMS_OF_SHORT_JOBS = 2
@@ -83,6 +83,10 @@ class Drill:
                 self.new("backup", "take", self._nodes("broker")[0]["dir"], self._folder / "backup")
                 for step in (self._upgrade_servers, self._upgrade_hosts)[:: -1 if hosts_first else 1]:
                     step(hosts_first)
+            except BaseException:
+                for job in jobs:  # or their followers would keep the drill waiting
+                    self.old("cancel", job)
+                raise
             finally:
                 self._upgraded.set()
             for each in work:
@@ -92,7 +96,7 @@ class Drill:
     def _upgrade_servers(self, _: bool) -> None:
         epochs = {job: view["epoch"] for job, view in self._long.items()}
         for node in sorted(self._nodes("broker"), key=lambda node: node["leader"]) + self._nodes("site"):
-            self.new("brokers", "--timeout", PATIENCE_SECONDS)
+            self.new("brokers", "--timeout", "5m")
             self._restart([node])
         if interrupted := [job for job, view in self._long.items() if view["epoch"] != epochs[job]]:
             raise WrongAnswer(f"upgrading the servers interrupted {interrupted}")
@@ -103,7 +107,7 @@ class Drill:
         for number, lab in enumerate(sorted({host["lab"] for host in hosts})):
             drains = not servers_are_old and number % 2 == 0
             if drains:
-                self.new("drain", lab, "--timeout", 60)
+                self.new("drain", lab, "--timeout", "1m")
             self._restart([host for host in hosts if host["lab"] == lab])
             if drains:
                 self.new("undrain", lab)
@@ -149,7 +153,7 @@ class Drill:
     def _submit(self, key: str, length: float) -> str:
         batch = Batch("admin", KIND, (Task(length, 8 * MB),))
         with tempfile.TemporaryDirectory() as scratch:
-            return self.old("submit", *_submit_arguments(key, batch, Path(scratch))).strip()
+            return self.old("submit", *submit_arguments(key, batch, Path(scratch))).strip()
 
     def _see_through(self, job: str, length: float) -> None:
         """Checks the output as it was followed, and that the new client reads the same."""
@@ -167,12 +171,15 @@ class Drill:
     def _check_the_end(self, long_jobs: list[str]) -> None:
         if self.new.json("pool")["jobs"] != {"succeeded": len(self._right)}:
             raise WrongAnswer("the pool has other jobs than those that were submitted")
+        deadline = time.monotonic() + LAST_RETRY_SECONDS  # a host may have asked while the brokers were old
         for node in self._nodes("broker", "site", "host"):
             folder = Folder.load(Path(node["dir"]))
             if node["state"] != "running" or "Traceback" in (folder.path / "node.log").read_text():
                 raise WrongAnswer(f"{folder.name} has stopped, or logged a fault")
-            if expiry_of(folder.credentials.certificate.read_text()) is None:
-                raise WrongAnswer(f"{folder.name} has not renewed its certificate")
+            while expiry_of(folder.credentials.certificate.read_text()) is None:
+                if time.monotonic() > deadline:
+                    raise WrongAnswer(f"{folder.name} has not renewed its certificate")
+                time.sleep(1)
         self.new("backup", "verify", self._folder / "backup")
         restores = sum(len(self.new.json("history", job)["instances"]) - 1 for job in long_jobs)
         print(

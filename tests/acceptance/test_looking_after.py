@@ -1,12 +1,15 @@
 """The tasks of docs/administering.md, on a pool that is running jobs."""
 
 import json
+import re
 import shutil
 import time
 from datetime import timedelta
 
+from msgspec.structs import replace
+
 from tidepool.node.authority import public_key_of
-from tidepool.node.create import certify
+from tidepool.node.create import certify, write_settings
 from tidepool.node.folder import Folder
 from tidepool.node.renewal import expiry_of
 
@@ -38,6 +41,21 @@ def test_a_pool_that_was_off_past_expiry_renews_itself_but_not_a_revoked_host(up
     assert all(is_renewed(world, name) for name in kept)
     world.until(lambda: "it was revoked" in world.log(revoked))
     assert not is_renewed(world, revoked)
+
+
+def test_hosts_and_their_controller_may_change_their_addresses(up):
+    world = up()
+    moved = [node.name for node in world.pool.nodes if node.role != "broker"]
+    job = world.record()
+    world.saved(job)
+    world.pool.kill(*moved)
+    for number, name in enumerate(moved, 200):
+        settings = Folder.load(world.node(name)).settings
+        listen = re.sub(r"\d+:", f"{number}:", settings.listen)
+        write_settings(world.node(name), replace(settings, listen=listen))
+    world.pool.launch(world.pool.select(moved))
+    world.next_save(job)
+    world.finish(job)
 
 
 def test_a_drained_lab_empties_and_its_time_is_reported(up):

@@ -4,12 +4,18 @@ import json
 import subprocess
 import sys
 import time
+from contextlib import closing
 
 import pytest
 
-from tidepool.client import Client
+from tidepool.client import Client, ClientConfig
+from tidepool.client.transport import Transport
 from tidepool.local.plan import new_plan, regular_fleet
+from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import HostState
+from tidepool.node.authority import new_key, public_key_of
+from tidepool.node.create import certify
+from tidepool.node.folder import Folder
 
 FLEET = """
 [[campus]]
@@ -122,6 +128,38 @@ def test_a_refused_join_says_why_and_leaves_nothing(deployment, tmp_path):
     assert "token is for a host" in refusal("broker", "b2", token)
     deployment.command("revoke", "--token", token)
     assert "token" in refusal("host", "desk2", token)
+
+
+def test_only_a_members_own_certificate_is_renewed(deployment, tidepool, tmp_path):
+    deployment.join("host", "desk1", deployment.token("host", "--lab", "library"))
+    tidepool(
+        "init", tmp_path / "other", "--listen", deployment.address(), "--campus", "north", "--name", "b1"
+    )
+    desk, broker = Folder.load(tmp_path / "desk1"), Folder.load(tmp_path / "broker")
+    refused = [
+        "not a certificate",
+        (tmp_path / "other/credentials/node.pem").read_text(),
+        desk.credentials.authority.read_text(),
+        certify(broker.pool_keys(), desk.identity, public_key_of(new_key()), None),
+    ]
+    with closing(Transport(ClientConfig.load(deployment.admin))) as transport:
+
+        def renew(certificate):
+            return transport.request("POST", "/v1/renew", json.dumps({"certificate": certificate}).encode())
+
+        assert (
+            "CERTIFICATE" in json.loads(renew(desk.credentials.certificate.read_text()).body)["certificate"]
+        )
+        for certificate in refused:
+            with pytest.raises(TidepoolError) as caught:
+                renew(certificate)
+            assert caught.value.code is Code.FORBIDDEN
+
+
+def test_a_service_in_another_folder_is_refused_before_anything_is_made(tidepool, tmp_path):
+    command = ("init", tmp_path / "broker", "--listen", "127.0.0.1:7700", "--campus", "north", "--service")
+    assert "/var/lib/tidepool/broker" in tidepool(*command, check=False).stderr
+    assert not (tmp_path / "broker").exists()
 
 
 def test_revoking_shuts_out_a_host_and_a_user(deployment, tidepool, tmp_path):

@@ -70,6 +70,11 @@ def test_a_user_sees_only_their_jobs_for_as_long_as_their_token_lasts():
         expect(page.get_by_text("3 others")).to_be_visible()
         expect(page.get_by_text("galaxy merger")).to_have_count(0)
 
+        page.get_by_role("link", name="Usage").click()
+        expect(page.get_by_role("row", name=re.compile("^ada north "))).to_be_visible()
+        expect(page.get_by_role("row", name=re.compile("^north-arts north "))).to_be_visible()
+        expect(page.get_by_text("bob")).to_have_count(0)
+
         page.get_by_role("link", name="Jobs").click()
         expect(page.get_by_role("row", name=re.compile(f"^{job} "))).to_contain_text(MARKUP)
         page.get_by_role("link", name="1", exact=True).click()

@@ -70,9 +70,9 @@ const labTile = (lab, use, { drained }) =>
   html(
     "a",
     { class: "lab", href: address(`labs/${lab.name}`) },
-    html("span", "name", lab.name, drained.includes(lab.name) && [" ", badge("drained", "warn")]),
+    html("span", "name", lab.name),
     hostGrid(lab.hosts),
-    html("span", "load", linkLoad("link", use)),
+    html("span", "load", drained.includes(lab.name) ? badge("drained", "warn") : linkLoad("link", use)),
   );
 
 function linkLoad(label, use) {
