@@ -131,14 +131,24 @@ class Bench:
         require(self._jobs_with("start", began) == hit, "only the silent hosts' jobs started again")
 
     def month(self) -> None:
-        """As many jobs finish as would in a month, if each ran for 16 hours."""
+        """As many jobs finish as would in a month, if each ran for 16 hours. The rush itself takes memory."""
         count, leader = self.running * 30 * 24 // 16, pid_of(self.pool, leader_of(self.pool))
-        began, before = time.monotonic(), resident_mib(leader)
-        arrays = [self.admin.submit(JobSpec(BRIEF, array=count // 10)) for _ in range(10)]
-        for array in arrays:
-            require(self.admin.wait(array).counts == {JobState.SUCCEEDED: count // 10}, f"{array} succeeded")
-        rate, growth = count / (time.monotonic() - began), resident_mib(leader) - before
-        show(f"{count:,} jobs finished", f"{rate:,.0f}/s, and the leader grew by {growth:.0f} MiB")
+        servers = {"leader": leader, "controller": pid_of(self.pool, self.pool.with_role(Role.SITE)[0])}
+        servers.update(zip(["etcd"], process_tree.children(leader), strict=False))
+        for half in ("first", "second"):
+            before = {name: resident_mib(pid, "RssAnon") for name, pid in servers.items()}
+            seconds, _ = timed(lambda: self._finish(count // 20))
+            grown = (
+                f"{name} {resident_mib(pid, 'RssAnon') - before[name]:+.0f}" for name, pid in servers.items()
+            )
+            show(
+                f"A month's {half} {count // 2:,} jobs",
+                f"{count / 2 / seconds:,.0f}/s; MiB: {', '.join(grown)}",
+            )
+
+    def _finish(self, size: int) -> None:
+        for array in [self.admin.submit(JobSpec(BRIEF, array=size)) for _ in range(10)]:
+            require(self.admin.wait(array).counts == {JobState.SUCCEEDED: size}, f"{array} succeeded")
 
     def calls(self) -> None:
         time_calls(self.pool, self.crowd.size)
