@@ -10,17 +10,20 @@ import click
 import msgspec
 
 from drills.scenario import read_scenario
+from drills.simulator.accounts import HOUR
 from drills.simulator.baselines.plans import PLANS, Plan
 from drills.simulator.baselines.pool import BaselinePool
 from drills.simulator.costs import Costs
-from drills.simulator.figures import HOUR, Simulation, play
+from drills.simulator.figures import play
 from drills.simulator.pool import Pool
+from drills.simulator.slices import play_in_slices
 from tidepool.config.fleet_file import read_fleet
 from tidepool.model.errors import TidepoolError
 from tidepool.model.units import parse_duration
 from tidepool.policy.tuning import Tuning
 
 FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
+GC_THRESHOLD = 1_000_000  # a run makes almost no cycles, and each collection walks the whole pool
 Settings = TypeVar("Settings", Tuning, Plan, Costs)
 
 
@@ -32,6 +35,7 @@ Settings = TypeVar("Settings", Tuning, Plan, Costs)
 @click.option("--running", type=int, help="How many jobs to keep in the pool.")
 @click.option("--duration", help="Of submissions and faults, such as 1d.")
 @click.option("--drain/--no-drain", default=True, help="Whether to go on until the jobs have finished.")
+@click.option("--slices", type=click.IntRange(1), default=1, help="To run side by side, with no drain.")
 @click.option("--tune", multiple=True, metavar="KEY=VALUE", help="Change one of the policy's figures.")
 @click.option("--cost", multiple=True, metavar="KEY=VALUE", help="Change how long a desktop takes.")
 @click.option("--out", type=click.Path(path_type=Path), help="Write every figure there, hour by hour too.")
@@ -43,11 +47,14 @@ def main(
     running: int | None,
     duration: str | None,
     drain: bool,
+    slices: int,
     tune: tuple[str, ...],
     cost: tuple[str, ...],
     out: Path | None,
 ) -> None:
     """Simulate a scenario with Tidepool's own cores, or under a baseline, and print its figures."""
+    if slices > 1 and policy in PLANS:
+        raise click.UsageError("A baseline's week takes minutes, and is not cut. Leave out --slices.")
     replace = msgspec.structs.replace
     try:
         scenario = read_scenario(scenario_file)
@@ -57,20 +64,25 @@ def main(
             scenario = replace(scenario, load=replace(scenario.load, running=running, backlog=None))
         if duration:
             scenario = replace(scenario, duration=parse_duration(duration))
-        pool: Simulation = (
-            BaselinePool(scenario, seed, _with(PLANS[policy], tune), _with(Costs(), cost))
-            if policy in PLANS
-            else Pool(scenario, seed, _with(Tuning(), tune), _with(Costs(), cost))
-        )
+        costs = _with(Costs(), cost)
+        if policy in PLANS:
+            baseline = BaselinePool(scenario, seed, _with(PLANS[policy], tune), costs)
+            found = play(baseline, scenario, drain=drain, each_hour=_show_hour)
+        elif slices > 1:
+            found = play_in_slices(scenario, seed, _with(Tuning(), tune), costs, slices, _show_hour)
+        else:
+            pool = Pool(scenario, seed, _with(Tuning(), tune), costs)
+            found = play(pool, scenario, drain=drain, each_hour=_show_hour)
     except (TidepoolError, msgspec.ValidationError, tomllib.TOMLDecodeError) as error:
         raise click.ClickException(str(error)) from None
-    gc.freeze()
-    gc.set_threshold(200_000)
-    found = play(pool, scenario, drain=drain, each_hour=lambda now: click.echo(f"{now / HOUR:g} h", err=True))
     if out:
         out.write_text(json.dumps(found))
     del found["hours"]
     click.echo(json.dumps(_rounded(found), indent=1))
+
+
+def _show_hour(now: float) -> None:
+    click.echo(f"{now / HOUR:g} h", err=True)
 
 
 def _with(base: Settings, changes: tuple[str, ...]) -> Settings:
@@ -84,4 +96,5 @@ def _rounded(value: Any) -> Any:
 
 
 if __name__ == "__main__":
+    gc.set_threshold(GC_THRESHOLD)
     main()

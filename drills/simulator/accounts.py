@@ -2,10 +2,12 @@
 
 from dataclasses import dataclass, field
 from enum import StrEnum
-from math import inf
+from math import ceil, inf
 
 from drills.eligibility import Life, eligible_times
 from drills.trace import Batch, Task
+
+HOUR = 3600.0
 
 
 class Part(StrEnum):
@@ -30,7 +32,14 @@ class Account:
     saving_seconds: float = 0.0  # from each safe point to its commit
     eligible_at: float | None = None
     finished_at: float | None = None
+    seen_until: float = 0.0  # its end, or that of the books
     kept: float = 0.0  # seconds of work; brought up to date when a run stops or is cut short
+    kept_earlier: float = 0.0  # before the books were opened
+    is_whole: bool = True  # False if it was eligible before that
+
+    @property
+    def kept_in_books(self) -> float:
+        return self.kept - self.kept_earlier
 
 
 @dataclass(slots=True)
@@ -48,7 +57,10 @@ class Hour:
     job_seconds: float = 0.0
     busy: dict[str, float] = field(default_factory=dict)  # by campus, in slot seconds
     lent: dict[str, float] = field(default_factory=dict)
-    link_use: dict[str, float] = field(default_factory=dict)  # mean, over the budget
+    lab_use: list[float] = field(default_factory=list)  # each link's mean, over its budget
+    uplink_use: list[float] = field(default_factory=list)
+    uplink_bytes: float = 0.0
+    worst_use: dict[str, float] = field(default_factory=dict)  # in any ten seconds, of labs and of uplinks
 
 
 class Accounts:
@@ -59,11 +71,13 @@ class Accounts:
         self.hours: list[Hour] = []
         self.lent: list[tuple[float, int]] = []  # the slots from each time on
         self.saves = 0
+        self.opened_at = 0.0
+        self.now = 0.0
         self.kept_in_window = 0.0  # job seconds, up to the end of submissions
         self.lent_in_window = 0.0  # slot seconds, likewise
 
     def hour(self, now: float) -> Hour:
-        index = int(now // 3600)
+        index = int(now // HOUR)
         while len(self.hours) <= index:
             self.hours.append(Hour())
         return self.hours[index]
@@ -71,12 +85,48 @@ class Accounts:
     def lose(self, part: Part, seconds: float, now: float) -> None:
         self.hour(now).lost[part] += seconds
 
-    def find_eligible_times(self) -> None:
+    def open_at(self, now: float) -> None:
+        """Count nothing that has happened so far."""
+        self.opened_at, self.saves = now, 0
+        self.restores.clear()
+        self.exposures.clear()
+        for job in self.jobs:
+            job.kept_earlier, job.saves, job.saving_seconds = job.kept, 0, 0.0
+
+    def close_window(self) -> None:
+        """Call when submissions end."""
+        self.kept_in_window = sum(job.kept_in_books for job in self.jobs)
+        self.lent_in_window = sum(sum(hour.lent.values()) for hour in self._own_hours())
+
+    def close(self) -> None:
+        """Find when each job was eligible, and leave out what came before the books were opened."""
         lives = [
             Life(job.submitted_at, _or_never(job.started_at), _or_never(job.finished_at)) for job in self.jobs
         ]
         for job, at in zip(self.jobs, eligible_times(lives, self.lent), strict=True):
-            job.eligible_at = at if at < inf else None
+            job.eligible_at = max(at, self.opened_at) if at < self.now else None
+            job.is_whole = at >= self.opened_at
+            job.seen_until = min(_or_never(job.finished_at), self.now)
+        self.jobs = [job for job in self.jobs if job.seen_until > self.opened_at]
+        self.hours = self._own_hours()
+
+    @staticmethod
+    def joined(parts: list["Accounts"]) -> "Accounts":
+        """Closed books of consecutive spans, as one. A job has an account in each span that it ran in."""
+        whole = Accounts()
+        for part in parts:
+            whole.jobs += part.jobs
+            whole.restores += part.restores
+            whole.exposures += part.exposures
+            whole.hours += part.hours
+            whole.saves += part.saves
+            whole.kept_in_window += part.kept_in_window
+            whole.lent_in_window += part.lent_in_window
+            whole.now = part.now
+        return whole
+
+    def _own_hours(self) -> list[Hour]:
+        return self.hours[int(self.opened_at // HOUR) : ceil(self.now / HOUR)]
 
 
 def _or_never(time: float | None) -> float:

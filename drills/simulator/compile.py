@@ -16,7 +16,8 @@ HOT = (
     *(f"tidepool/broker/core/{name}.py" for name in ("changes", "jobs", "outbox", "sites")),
     "drills/simulator/*.py",
 )
-LEFT_OUT = {"__init__", "__main__", "compile", "controller", "known_brokers", "picture", "server"}
+COLD = {"__init__", "__main__", "compile", "controller", "known_brokers", "picture", "server", "slices"}
+PICKLED = {"accounts"}
 
 
 @click.command()
@@ -43,7 +44,7 @@ def main(folder: Path) -> None:
 
 def _can_compile(path: Path) -> bool:
     """mypyc cannot compile a class of msgspec's."""
-    return path.stem not in LEFT_OUT and "(Struct" not in path.read_text()
+    return path.stem not in COLD | PICKLED and "(Struct" not in path.read_text()
 
 
 if __name__ == "__main__":

@@ -13,13 +13,15 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     pause_per_gb_changed: float = 0.025
     first_pause_per_gb: float = 1.7  # a capture with no base
     seal_floor: float = 0.1  # hashing, encoding, a sync and the output's upload
-    seal_per_gb_of_state: float = 0.75
-    seal_per_gb_changed: float = 11.5  # to encode a delta of scattered, incompressible pages
+    seal_per_gb_of_state: float = 0.35
+    seal_per_gb_changed: float = 1.0  # to encode a delta of scattered, incompressible pages
     transfer_floor: float = 0.03  # a handshake, and the receiver's sync
-    verify_per_gb_of_state: float = 0.4
+    verify_per_gb_of_state: float = 0.02
+    write_behind_bytes: int = 32 << 20  # that a receiver may have yet to write when the last frame comes
     start_floor: float = 0.08
-    start_from_standby: float = 0.13
-    standby_floor: float = 0.05
+    start_from_standby: float = 0.10
+    standby_per_gb_of_state: float = 0.3
+    standby_per_gb_changed: float = 1.5
     agent_start: float = 1.0
 
     def pause(self, state: float, changed: float) -> float:
@@ -35,11 +37,16 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
         work = (self.seal_per_gb_of_state * state + self.seal_per_gb_changed * encoded) / GB
         return self.seal_floor + max(work, changed / disk_rate)
 
-    def verify(self, state: float) -> float:
-        return self.transfer_floor + self.verify_per_gb_of_state * state / GB
+    def verify(self, state: float, sent: float, disk_rate: float) -> float:
+        unwritten = min(sent, self.write_behind_bytes)
+        return self.transfer_floor + self.verify_per_gb_of_state * state / GB + unwritten / disk_rate
 
     def restore(self, state: float, disk_rate: float) -> float:
         return self.start_floor + state / disk_rate
 
-    def update_standby(self, changed: float, disk_rate: float) -> float:
-        return self.standby_floor + 2 * changed / disk_rate  # read and written
+    def build_standby(self, state: float, disk_rate: float) -> float:
+        return 2 * state / disk_rate  # read and written
+
+    def update_standby(self, state: float, changed: float, disk_rate: float) -> float:
+        work = (self.standby_per_gb_of_state * state + self.standby_per_gb_changed * changed) / GB
+        return max(work, changed / disk_rate) if changed else 0.0

@@ -212,11 +212,13 @@ class Desktop:
     def _update_standby(self, job: str, work: float) -> float:
         """Returns how soon it will hold that much work, after any update that is under way."""
         around, now, account = self._around, self._clock.now, self._around.accounts_by_job[job]
-        size, ready_at = float(account.task.state), now
+        costs, state = around.costs, account.task.state
         if job in self._standbys:
             held, ready_at = self._standbys[job]
-            size = account.batch.delta(abs(work - held))
-        ready_at = max(ready_at, now) + around.costs.update_standby(size, around.disk_rate)
+            changed = account.batch.delta(abs(work - held))
+            ready_at = max(ready_at, now) + costs.update_standby(state, changed, around.disk_rate)
+        else:
+            ready_at = now + costs.build_standby(state, around.disk_rate)
         self._standbys[job] = (work, ready_at)
         return ready_at - now
 
@@ -313,7 +315,8 @@ class Desktop:
         gaps = [abs(work - float(base.root)) for base in target.disk.get(order.job, ())]
         size = int(account.batch.delta(min(gaps))) if gaps else account.task.state
         copy = events.Copy(order.checkpoint, account.task.state, size)
-        wires, delay = around.wires.between(order.source.name, target.name), around.costs.verify(copy.size)
+        wires = around.wires.between(order.source.name, target.name)
+        delay = around.costs.verify(copy.size, size, around.disk_rate)
         carriage.began_at = self._clock.now
         carriage.stream = Stream(
             self._clock, wires, size, lambda: target._later(delay, _land, carriage, copy)

@@ -7,10 +7,9 @@ from operator import mul
 from typing import Any, Protocol
 
 from drills.scenario import Scenario
-from drills.simulator.accounts import Account, Accounts, Part
+from drills.simulator.accounts import HOUR, Account, Accounts, Part
 from drills.simulator.wires import Wires
 
-HOUR = 3600.0
 LENGTH_CLASSES = ((0, 4), (4, 12), (12, 1000))  # in hours
 EVERYDAY_CAUSES = ("churn", "pause", "class-change", "move")
 
@@ -30,43 +29,43 @@ def play(
     simulation: Simulation, scenario: Scenario, *, drain: bool, each_hour: Callable[[float], object]
 ) -> dict[str, Any]:
     """Without `drain` the run stops with the submissions, and an unfinished job counts as far as it got."""
-    accounts, wires = simulation.accounts, simulation.wires
-    end = scenario.duration + (scenario.drain if drain else 0.0)
-    now, carried = 0.0, dict.fromkeys([*wires.labs, *wires.uplinks], 0.0)
-    while now < end and (now < scenario.duration or simulation.unfinished):
-        began, now = now, min((now // HOUR + 1) * HOUR, scenario.duration if now < scenario.duration else end)
+    accounts, end = simulation.accounts, scenario.duration + scenario.drain
+    advance(simulation, scenario.duration, each_hour)
+    accounts.close_window()
+    while drain and simulation.unfinished and accounts.now < end:
+        advance(simulation, min(_next_hour(accounts.now), end), each_hour)
+    accounts.close()
+    return figures(accounts, scenario, drained=drain)
+
+
+def advance(simulation: Simulation, until: float, each_hour: Callable[[float], object]) -> None:
+    accounts = simulation.accounts
+    while (began := accounts.now) < until:
+        accounts.now = now = min(_next_hour(began), until)
         simulation.run(now)
-        wires.read_meters(now)
-        for wire, before in carried.items():
-            accounts.hour(began).link_use[wire.name] = (wire.carried - before) / (now - began) / wire.budget
-            carried[wire] = wire.carried
-        if now == scenario.duration:
-            accounts.kept_in_window = sum(account.kept for account in accounts.jobs)
-            accounts.lent_in_window = sum(sum(hour.lent.values()) for hour in accounts.hours)
+        simulation.wires.read_meters(accounts.hour(began), began, now)
         each_hour(now)
-    accounts.find_eligible_times()
-    return figures(accounts, wires, scenario, now, drain)
 
 
-def figures(
-    accounts: Accounts, wires: Wires, scenario: Scenario, now: float, drained: bool
-) -> dict[str, Any]:
-    jobs = [
-        job for job in accounts.jobs if drained or (job.eligible_at is not None and job.eligible_at < now)
-    ]
-    weights = [job.task.length if drained else end_of(job, now) - (job.eligible_at or 0.0) for job in jobs]
-    shares = [lost_share(job, now, drained) for job in jobs]
+def _next_hour(now: float) -> float:
+    return (now // HOUR + 1) * HOUR
+
+
+def figures(accounts: Accounts, scenario: Scenario, *, drained: bool) -> dict[str, Any]:
+    jobs = [job for job in accounts.jobs if drained or job.eligible_at is not None]
+    weights = [job.task.length if drained else job.seen_until - (job.eligible_at or 0.0) for job in jobs]
+    shares = [lost_share(job, drained) for job in jobs]
     finished = [
         (job.task.length / HOUR, share)
         for job, share in zip(jobs, shares, strict=True)
-        if drained or job.finished_at
+        if drained or (job.finished_at and job.is_whole)
     ]
     job_seconds = sum(hour.job_seconds for hour in accounts.hours)
     window = accounts.hours[: ceil(scenario.duration / HOUR)]
-    kept_hours = sum(job.kept for job in accounts.jobs) / HOUR
+    kept_hours = sum(job.kept_in_books for job in accounts.jobs) / HOUR
     return {
-        "jobs": len(jobs),
-        "unfinished": sum(job.finished_at is None for job in jobs),
+        "jobs": sum(job.is_whole for job in jobs),
+        "unfinished": sum(job.finished_at is None and job.seen_until == accounts.now for job in jobs),
         "lost_percent": 100 * sum(map(mul, weights, shares)) / sum(weights),
         "lost_percent_p99_by_hours": {
             f"{low}-{high}": percentile((100 * share for hours, share in finished if low <= hours < high), 99)
@@ -76,7 +75,7 @@ def figures(
             part.value: 100 * sum(hour.lost[part] for hour in accounts.hours) / job_seconds for part in Part
         },
         "goodput_percent": 100 * accounts.kept_in_window / accounts.lent_in_window,
-        "uplink_mb_per_kept_hour": sum(wire.carried for wire in wires.uplinks[::2])
+        "uplink_mb_per_kept_hour": sum(hour.uplink_bytes for hour in accounts.hours)
         / 1e6
         / max(kept_hours, 1e-9),
         "saves": accounts.saves,
@@ -86,16 +85,16 @@ def figures(
         },
         "balance": balance(accounts, scenario),
         "worst_link_use": {
-            "labs": max(wire.worst for wire in wires.labs),
-            "uplinks": max(wire.worst for wire in wires.uplinks),
+            kind: max(hour.worst_use[kind] for hour in accounts.hours) for kind in ("labs", "uplinks")
         },
         "hours": [
             {
                 "lost_percent": {
                     part.value: 100 * lost / hour.job_seconds for part, lost in hour.lost.items()
                 },
-                "lab_use": [hour.link_use.get(wire.name, 0.0) for wire in wires.labs],
-                "uplink_use": [hour.link_use.get(wire.name, 0.0) for wire in wires.uplinks],
+                "lab_use": hour.lab_use,
+                "uplink_use": hour.uplink_use,
+                "worst_link_use": hour.worst_use,
             }
             for hour in window
             if hour.job_seconds
@@ -103,14 +102,10 @@ def figures(
     }
 
 
-def end_of(job: Account, now: float) -> float:
-    return now if job.finished_at is None else job.finished_at
-
-
-def lost_share(job: Account, now: float, drained: bool) -> float:
+def lost_share(job: Account, drained: bool) -> float:
     if job.eligible_at is None or (drained and job.finished_at is None):
         return 1.0
-    return 1 - job.kept / (end_of(job, now) - job.eligible_at)
+    return 1 - job.kept_in_books / (job.seen_until - job.eligible_at)
 
 
 def saves_of(jobs: list[Account], kind: str) -> dict[str, float]:
@@ -118,7 +113,7 @@ def saves_of(jobs: list[Account], kind: str) -> dict[str, float]:
     if not (saves := sum(job.saves for job in jobs)):
         return {}
     return {
-        "interval_seconds": sum(job.kept for job in jobs) / saves,
+        "interval_seconds": sum(job.kept_in_books for job in jobs) / saves,
         "seconds_to_commit": sum(job.saving_seconds for job in jobs) / saves,
     }
 

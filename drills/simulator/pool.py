@@ -88,6 +88,10 @@ class Pool:
         self._observer.book_running(until)
         self._lending.book(until)
 
+    def retune(self, tuning: Tuning) -> None:
+        for campus in self._servers.campuses.values():
+            campus.desk.tuning = tuning
+
     def hear(self, desktop: Desktop, report: Holding | Vitals | TransferFailed) -> None:
         self._servers.campuses[desktop.campus].host_said(self._host(desktop), report, self.clock.now)
 

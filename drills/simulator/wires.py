@@ -3,6 +3,7 @@
 from collections import deque
 
 from drills.scenario import Scenario
+from drills.simulator.accounts import Hour
 
 WINDOW_SECONDS = 10.0
 
@@ -47,6 +48,7 @@ class Wires:
     def __init__(self, scenario: Scenario) -> None:
         self.labs: list[Wire] = []
         self.uplinks: list[Wire] = []
+        self._read: dict[Wire, float] = {}
         self._ways: dict[str, list[tuple[Wire, Wire]]] = {}
         by_lab: dict[str | None, tuple[int, tuple[Wire, Wire], tuple[Wire, Wire]]] = {}
         for campus in scenario.campuses:
@@ -72,9 +74,20 @@ class Wires:
             crossed += (leaving[0], entering[1])
         return crossed
 
-    def read_meters(self, now: float) -> None:
+    def read_meters(self, hour: Hour, began: float, now: float) -> None:
+        """Enter in that hour what has been carried since the last reading."""
+        carried = {}
         for wire in (*self.labs, *self.uplinks):
             wire.change(0, now)
+            carried[wire] = wire.carried - self._read.get(wire, 0.0)
+            self._read[wire] = wire.carried
+        hour.lab_use = [carried[wire] / (now - began) / wire.budget for wire in self.labs]
+        hour.uplink_use = [carried[wire] / (now - began) / wire.budget for wire in self.uplinks]
+        hour.uplink_bytes += sum(carried[wire] for wire in self.uplinks[::2])
+        for kind, wires in (("labs", self.labs), ("uplinks", self.uplinks)):
+            hour.worst_use[kind] = max(hour.worst_use.get(kind, 0.0), *(wire.worst for wire in wires))
+            for wire in wires:
+                wire.worst = 0.0
 
 
 def _both_ways(name: str, capacity: float, share: float, *, metered: bool = True) -> tuple[Wire, Wire]:

@@ -17,6 +17,7 @@ from drills.simulator.baselines.pool import BaselinePool
 from drills.simulator.costs import Costs
 from drills.simulator.figures import play
 from drills.simulator.pool import Pool
+from drills.simulator.slices import play_in_slices
 from tidepool.policy.tuning import Tuning
 
 TINY_FILE = Path(__file__).with_name("tiny.toml")
@@ -65,8 +66,19 @@ def test_without_faults_only_pauses_starts_and_ends_are_lost(policy):
 
 @every_policy
 def test_a_seed_replays_and_another_differs(policy):
-    assert simulate.__wrapped__(policy, TINY, 1)[1] == simulate(policy, TINY, 1)[1]
-    assert simulate(policy, TINY, 2)[1] != simulate(policy, TINY, 1)[1]
+    short = replace(TINY, duration=300.0, drain=300.0)
+    assert simulate.__wrapped__(policy, short, 1)[1] == simulate(policy, short, 1)[1]
+    assert simulate(policy, short, 2)[1] != simulate(policy, short, 1)[1]
+
+
+def test_slices_count_each_hour_once_and_agree_with_a_whole_run():
+    long_jobs = replace(TINY.jobs[0], length=(7200.0, 14400.0))
+    scenario = replace(CALM, duration=10 * 3600.0, load=replace(TINY.load, running=2), jobs=(long_jobs,))
+    whole = play(Pool(scenario, 1, Tuning(), Costs()), scenario, drain=False, each_hour=int)
+    sliced = play_in_slices(scenario, 1, Tuning(), Costs(), 2, int)
+    assert (sliced["slices"], len(sliced["hours"])) == (2, 10)
+    for figure in ("jobs", "unfinished", "goodput_percent", "saves", "lost_percent"):
+        assert sliced[figure] == pytest.approx(whole[figure], rel=0.1)
 
 
 def test_every_policy_is_given_the_same_jobs():

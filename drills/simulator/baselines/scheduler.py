@@ -130,7 +130,8 @@ class Scheduler:
     def fetched(self, job: Job, at: float) -> None:
         if job.doing is Part.FETCHING:
             self._end_fetch(job)
-            self._prepare(job, at + self._costs.verify(job.account.task.state), at)
+            state = job.account.task.state
+            self._prepare(job, at + self._costs.verify(state, state, self._scenario.disk_rate), at)
 
     def finish(self, job: Job, turn: int) -> None:
         """Results cross the links at the full budget, as inputs do: neither waits for a save."""
