@@ -116,8 +116,17 @@ class Agent:
                 self.disk.written.pop((effect.job, effect.checkpoint), None)
             case effects.VerifyCopy():
                 self.process.after(0.1, self.read, (effect.job, effect.checkpoint))
+            case effects.KeepStandby():
+                self.process.after(self.world.random.choice((0.01, 0.5, 5.0)), self._keep_standby, effect)
+            case effects.DropStandby():
+                pass  # a standby is never what a candidate depends on
             case _:
                 assert_never(effect)
+
+    def _keep_standby(self, effect: effects.KeepStandby) -> None:
+        kept = self.read((effect.job, effect.checkpoint)) and not self.disk.is_full
+        self.world.note("a standby was kept" if kept else "a standby failed", self.machine.node, effect.job)
+        self.tell(events.StandbyKept(effect.job, effect.checkpoint if kept else None))
 
     def _wake(self, moment: float) -> None:
         if moment == self._alarm_at:

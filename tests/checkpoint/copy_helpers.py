@@ -93,13 +93,14 @@ def pipe(**faults):
     return End(one, other, **faults), End(other, one)
 
 
-def attempt(source, target, checkpoint, **faults):
+def attempt(source, target, checkpoint, bounds=transfer.UNBOUNDED, **faults):
     """Returns the sender's end of the pipe, and the fault at each end or None."""
 
-    async def run(role, store, end):
+    async def run(role, store, end, *more):
         try:
-            await role(store, JOB, checkpoint, end)
+            await role(store, JOB, checkpoint, end, *more)
         except transfer.TransferError as error:
+            end.needs = error.needs
             return error.fault
         finally:
             end.close()
@@ -107,7 +108,7 @@ def attempt(source, target, checkpoint, **faults):
     async def both():
         near, far = pipe(**faults)
         return near, *await asyncio.gather(
-            run(transfer.send, source, near), run(transfer.receive, target, far)
+            run(transfer.send, source, near), run(transfer.receive, target, far, bounds)
         )
 
     return asyncio.run(both())

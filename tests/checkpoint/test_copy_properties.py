@@ -1,4 +1,4 @@
-"""Arbitrary changes to a directory, through capture, codec, transfer, relay, drops and restarts."""
+"""Arbitrary changes to a directory, through capture, codec, transfer, relay, standbys, drops and restarts."""
 
 import os
 import random
@@ -14,12 +14,19 @@ from tests.checkpoint.copy_helpers import (
     new_store,
     push,
     restored,
-    save,
     write_at,
 )
+from tidepool.checkpoint import codec, shelf, spill, standby
 from tidepool.checkpoint.heap import punch_hole
 
 SEEDS = int(os.environ.get("TIDEPOOL_TEST_SEEDS", 25))
+AS_IF_LARGE = [
+    (spill, "LARGE_BYTES", 512),
+    (spill, "SPAN_BYTES", 1000),
+    (spill, "SPAN_ROWS", 23),
+    (shelf, "_FOLD_ROWS", 3),
+    (codec, "_MAX_DICTIONARY_BYTES", 1500),
+]
 
 
 def some_size(rng):
@@ -90,8 +97,12 @@ def change(rng, top):
 
 
 @pytest.mark.parametrize("seed", range(SEEDS))
-def test_every_listed_version_restores_exactly(work, tmp_path, seed):
+def test_every_listed_version_restores_exactly(work, tmp_path, seed, monkeypatch):
     rng = random.Random(seed)
+    monkeypatch.setattr(standby, "LARGE_FILE_BYTES", 2 * PAGE)
+    if seed % 2:  # as for a very large state
+        for module, name, value in AS_IF_LARGE:
+            monkeypatch.setattr(module, name, value)
     stores = [new_store(tmp_path / name) for name in "012"]
     expected, base = {}, None
     for number in range(1, 11):
@@ -99,7 +110,10 @@ def test_every_listed_version_restores_exactly(work, tmp_path, seed):
             change(rng, work)
         if rng.random() < 0.5:
             stores[0].warm(JOB, base)
-        checkpoint = save(stores[0], work, number, base)
+        capture = stores[0].capture(JOB, work, base)
+        if base and rng.random() < 0.1:  # a later checkpoint was saved meanwhile
+            stores[0].drop(JOB, base)
+        checkpoint = stores[0].seal(capture, 1, number).checkpoint
         expected[checkpoint] = describe(work)
         for target in (1, 2):
             if rng.random() < 0.3:
@@ -117,14 +131,17 @@ def test_every_listed_version_restores_exactly(work, tmp_path, seed):
                     tuple(version for version in store.unverified(JOB) if store.verify(JOB, version)) == kept
                 )
                 stores[index] = store
-            for version in store.versions(JOB):
+            for version in rng.sample(store.versions(JOB), len(store.versions(JOB))):
                 out = restored(store, version, tmp_path)
                 assert describe(out) == expected[version]
                 shutil.rmtree(out)
+            for version in store.versions(JOB)[-2:]:
+                store.keep_standby(JOB, version)
         base = rng.choice([checkpoint] * 4 + [*stores[0].versions(JOB)])
 
     for store in stores:
         store.arrivals.discard_all()
+        store.standbys.drop(JOB)
         for version in store.versions(JOB):
             store.drop(JOB, version)
         assert store.used() <= PAGE  # no claim has leaked

@@ -22,6 +22,7 @@ from tests.checkpoint.copy_helpers import (
     write_at,
 )
 from tidepool.checkpoint import codec, shifts, transfer
+from tidepool.checkpoint.exchange import Bounds
 from tidepool.model.host_messages import TransferFault
 from tidepool.model.job import Checkpoint
 
@@ -180,6 +181,43 @@ def test_a_full_holder_refuses_before_the_bytes_and_takes_them_once_there_is_roo
     assert (holder.used(), holder.verify(JOB, first)) == (used, True)
     holder.set_limit(used + SIZE + 20 * PAGE)
     push(runner, holder, second)
+
+
+def test_a_push_that_outgrows_its_order_is_broken_off_and_says_what_the_rest_needs(runner, holder, first):
+    end, *faults = attempt(runner, holder, first, Bounds(wire_bytes=1000))
+    assert (faults, holder.versions(JOB)) == ([TransferFault.BROKEN] * 2, ())
+    assert holder.used() < 2.1 * MIB
+    again, *faults = attempt(runner, holder, first, Bounds(wire_bytes=end.needs))
+    assert (faults, holder.versions(JOB)) == ([None, None], (first,))
+    assert again.bytes_sent == pytest.approx(end.needs, rel=0.01)
+
+
+def test_a_checkpoint_larger_than_its_job_may_be_is_refused_before_the_bytes(runner, holder, first):
+    end, *faults = attempt(runner, holder, first, Bounds(state_bytes=SIZE - 1))
+    assert (faults, holder.used()) == ([TransferFault.FULL] * 2, 0)
+    assert end.bytes_sent < 4000
+    assert attempt(runner, holder, first, Bounds(SIZE, SIZE))[1:] == (None, None)
+
+
+def test_pages_that_will_not_compress_are_not_stored_twice(runner, holder, work, tmp_path, first):
+    push(runner, holder, first)
+    for page in range(0, SIZE // PAGE, 3):
+        write_at(work / "state", page * PAGE, noise(PAGE, page + 1))
+    sealed = runner.seal(runner.capture(JOB, work, first), 1, 2)
+    assert push(runner, holder, sealed.checkpoint) == pytest.approx(sealed.delta_size, abs=100)
+    assert [delta.stat().st_size < 2 * PAGE for delta in tmp_path.glob("*/jobs/*/*.delta")] == [True, True]
+    assert describe(restored(holder, sealed.checkpoint, tmp_path)) == describe(work)
+
+
+def test_a_changed_page_that_rots_on_the_source_is_refused_and_then_found(
+    runner, holder, work, tmp_path, first
+):
+    push(runner, holder, first)
+    write_at(work / "state", 0, fresh := noise(PAGE, 9))
+    second, pages = save(runner, work, 2, first), tmp_path / "runner/jobs" / JOB / "pages"
+    flip(pages, pages.read_bytes().index(fresh))
+    assert attempt(runner, holder, second)[1:] == (TransferFault.BAD_SOURCE,) * 2
+    assert (holder.versions(JOB), runner.verify(JOB, second)) == ((first,), False)
 
 
 def test_a_disk_that_fills_up_midway_is_reported_as_full(runner, holder, first, monkeypatch):

@@ -72,7 +72,8 @@ def _seal(shelf: JobShelf, scan: Scan, epoch: int, number: int, extra: bytes) ->
                 # The capture compared content, so the new version is exact even though its base is not.
                 shelf.set_aside(base.manifest.checkpoint, error)
                 new.verify()
-    shelf.commit(draft, manifest, blocks.table)
+        # Closing the reader measures the shelf, which would count the draft's pages twice.
+        shelf.commit(draft, manifest, blocks.table)
     return Sealed(manifest.checkpoint, size, delta_size)
 
 
