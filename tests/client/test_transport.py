@@ -2,6 +2,7 @@
 
 import json
 import socket
+import ssl
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -158,6 +159,16 @@ def test_following_never_splices_output_across_a_restored_ledger(broker, client_
     assert next(output) == b"ab"
     with pytest.raises(TidepoolError, match="earlier state"):
         next(output)
+
+
+def test_a_large_body_is_written_in_pieces_that_each_have_the_deadline(broker, client_of, monkeypatch):
+    writes, write = [], ssl.SSLSocket.sendall
+    monkeypatch.setattr(
+        ssl.SSLSocket, "sendall", lambda to, data: writes.append(len(data)) or write(to, data)
+    )
+    server, body = broker((200, {})), bytes(range(256)) * 4001
+    client_of(server)._transport.request("POST", "/", body)
+    assert (server.seen[0][2], max(writes)) == (body, transport.PIECE_BYTES)
 
 
 def test_waiting_through_an_outage_ends_at_its_timeout(broker, client_of):

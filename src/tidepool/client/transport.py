@@ -14,7 +14,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable, Mapping
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -36,7 +36,7 @@ LONGEST_PAUSE_SECONDS = 0.5
 QUIET_SECONDS = 3.0  # how long an outage lasts before it is worth a word
 MAX_ANSWER_BYTES = 256 << 20
 MAX_IDLE_CONNECTIONS = 32
-MAX_UNSENT_BYTES = 32 << 10
+PIECE_BYTES = 32 << 10
 
 
 class Response(NamedTuple):
@@ -56,8 +56,13 @@ class _Connection(http.client.HTTPConnection):
         plain = socket.create_connection((self.host, self.port), timeout)
         plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         # Or a write on a slow link would wait for megabytes to drain, and pass for silence.
-        plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES)
+        plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, PIECE_BYTES)
         self.sock = context.wrap_socket(plain, server_hostname=tls_name(Role.BROKER))
+
+    def send(self, data: Any) -> None:
+        """In pieces, because TLS gives a whole write one deadline, however steadily it moves."""
+        for start in range(0, len(data), PIECE_BYTES):
+            super().send(data[start : start + PIECE_BYTES])
 
 
 class Transport:

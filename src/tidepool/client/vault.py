@@ -2,6 +2,8 @@
 
 import os
 import shutil
+import time
+from collections import deque
 from collections.abc import Callable, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -17,7 +19,8 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Digest, JobId
 from tidepool.model.spec import Bundle
 
-WAIT_SECONDS = 8.0  # a broker may have to sync or get a blob, and a slow link may starve one part for a while
+WAIT_SECONDS = 3.0  # a broker may have to sync a blob, or get it from another
+QUICK_BYTES_A_SECOND = 2 << 20
 
 Progress: TypeAlias = Callable[[int, int], None]  # bytes done, and bytes in all
 
@@ -95,13 +98,20 @@ def fetch_results(
 def _move(
     move: Callable[[Digest], None], sizes: Mapping[Digest, int], total: int, progress: Progress
 ) -> None:
-    """`total` includes what an earlier attempt moved."""
-    done = total - sum(sizes.values())
+    """`total` includes what an earlier attempt moved.
+
+    Parts go singly until one shows the link to be quick, since on a slow one they would starve each other.
+    """
+    done, left, is_quick = total - sum(sizes.values()), deque(sizes), False
     progress(done, total)
+    while left and not is_quick:
+        part, began = left.popleft(), time.monotonic()
+        move(part)
+        is_quick = sizes[part] > QUICK_BYTES_A_SECOND * (time.monotonic() - began)
+        progress(done := done + sizes[part], total)
     pool = ThreadPoolExecutor(wire.PARTS_IN_FLIGHT)
     try:
-        for size, _ in zip(sizes.values(), pool.map(move, sizes), strict=True):
-            done += size
-            progress(done, total)
+        for part, _ in zip(left, pool.map(move, left), strict=True):
+            progress(done := done + sizes[part], total)
     finally:
         pool.shutdown(cancel_futures=True)
