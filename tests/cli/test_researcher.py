@@ -6,8 +6,17 @@ from functools import partial
 import pytest
 
 from tidepool.client import Client
+from tidepool.local.bring_up import bring_up
+from tidepool.local.plan import new_plan, regular_fleet
 
 SAFE_POINT = "printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD"
+
+
+@pytest.fixture(scope="module")
+def pool(tmp_path_factory):
+    pool = bring_up(tmp_path_factory.mktemp("pool"), new_plan(regular_fleet(1, 3, 1)))
+    yield pool
+    pool.kill(*(node.name for node in pool.nodes))
 
 
 @pytest.fixture
@@ -80,3 +89,9 @@ def test_live_output_is_marked_and_kept_apart_from_what_is_committed(run, pool):
     assert "1/1" in run("hosts").stdout
     run("cancel", job)
     assert run("logs", job, "-f", "--live").stdout == "saved\n"
+
+
+def test_watching_shows_each_state_and_ends_with_the_job(run):
+    shown = run("status", run("submit", "--", "sleep", "1.5").stdout.strip(), "--watch").stdout
+    states = [line.split()[1] for line in shown.splitlines() if line.startswith("State")]
+    assert states[-1] == "succeeded" and "succeeded" not in states[:-1]
