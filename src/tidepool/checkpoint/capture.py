@@ -23,6 +23,7 @@ from tidepool.checkpoint.errors import NoRoom, TooLarge
 from tidepool.checkpoint.head_start import HeadStart
 from tidepool.checkpoint.manifest import MAX_BLOCKS, MAX_ENTRIES, MAX_FILE_BYTES, MODE_BITS, Entry, Kind
 from tidepool.checkpoint.sweeper import TAG_BYTES, Listed
+from tidepool.files.cursor import open_file
 
 log = logging.getLogger(__name__)
 
@@ -123,7 +124,7 @@ class Scan:
         return entry, former
 
     def _read_file(self, parent: int, index: int, former: int, status: os.stat_result) -> None:
-        descriptor = tree.open_file(parent, self.entries[index].name)
+        descriptor = open_file(parent, self.entries[index].name, force=True)
         try:
             if status.st_size <= BLOCK:
                 self._gather_small_file(descriptor, index, former, status.st_size)

@@ -1,4 +1,4 @@
-"""Reaching into a directory tree that may be hostile, one name at a time and never through a link."""
+"""Lists a directory tree that may be hostile, and reads its files, for packing."""
 
 import errno
 import os
@@ -6,112 +6,25 @@ import stat
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import NamedTuple, Self
+from typing import NamedTuple
 
 from blake3 import blake3
 
 from tidepool.files.bundle import MAX_ENTRIES, MAX_PATH_BYTES, Entry, Extent, shown
+from tidepool.files.cursor import Cursor as Cursor
+from tidepool.files.cursor import Place as Place
 from tidepool.model.errors import Code, TidepoolError
 
 PAGE_BYTES = 4096
 READ_BYTES = 1 << 20
 
 _ZERO_PAGE = bytes(PAGE_BYTES)
-_DIRECTORY = os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW
-_FILE = os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK  # opening a FIFO must not wait for a writer
-_LISTABLE = stat.S_IRUSR | stat.S_IXUSR
 _PACKED_TYPES = (stat.S_IFREG, stat.S_IFDIR, stat.S_IFLNK)
-
-
-class Place(NamedTuple):
-    """A path below a root. The root is trusted, and nothing below it is."""
-
-    root: Path
-    path: bytes
 
 
 class Found(NamedTuple):
     place: Place
     status: os.stat_result
-
-
-class Cursor:
-    """Holds one directory open at a time, so depth costs no descriptors.
-
-    With `force`, what the job made unreadable to its own user is opened up while it is read, and then put
-    back. That is only for a tree in which nothing runs any more.
-    """
-
-    def __init__(self, *, force: bool = False) -> None:
-        self._force = force and os.geteuid() != 0
-        self._at: Place | None = None
-        self._descriptor = -1
-        self._mode_to_restore: int | None = None
-
-    def __enter__(self) -> Self:
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        self._leave()
-
-    def directory(self, place: Place) -> int:
-        """A descriptor that lasts until the cursor next moves."""
-        if place == self._at:
-            return self._descriptor
-        at = self._at
-        if at and at.root == place.root and place.path.startswith(at.path + b"/"):
-            rest = place.path[len(at.path) + 1 :]
-        else:
-            self._leave()
-            self._enter(os.fsencode(os.path.realpath(place.root)), None)
-            rest = place.path
-        for name in filter(None, rest.split(b"/")):
-            self._enter(name, self._descriptor)
-        self._at = place
-        return self._descriptor
-
-    def beside(self, place: Place) -> tuple[int, bytes]:
-        """The directory that holds a place, and its name there."""
-        parent, _, name = place.path.rpartition(b"/")
-        return self.directory(Place(place.root, parent)), name
-
-    @contextmanager
-    def file(self, place: Place) -> Iterator[int]:
-        directory, name = self.beside(place)
-        descriptor, mode = self._open(name, directory, _FILE, stat.S_IRUSR)
-        try:
-            if mode is not None:
-                os.fchmod(descriptor, mode)
-            if not stat.S_ISREG(os.fstat(descriptor).st_mode):
-                raise OSError(errno.EINVAL, "It is no longer a regular file")
-            yield descriptor
-        finally:
-            os.close(descriptor)
-
-    def link_target(self, place: Place) -> bytes:
-        directory, name = self.beside(place)
-        return os.readlink(name, dir_fd=directory)
-
-    def _enter(self, name: bytes, parent: int | None) -> None:
-        descriptor, mode = self._open(name, parent, _DIRECTORY, _LISTABLE)
-        self._leave()
-        self._descriptor, self._mode_to_restore = descriptor, mode
-
-    def _open(self, name: bytes, parent: int | None, flags: int, needs: int) -> tuple[int, int | None]:
-        original = None
-        if self._force:
-            mode = os.stat(name, dir_fd=parent, follow_symlinks=False).st_mode
-            if mode & needs != needs and not stat.S_ISLNK(mode):
-                original = stat.S_IMODE(mode)
-                os.chmod(name, original | needs, dir_fd=parent)
-        return os.open(name, flags, dir_fd=parent), original
-
-    def _leave(self) -> None:
-        if self._descriptor >= 0:
-            if self._mode_to_restore is not None:
-                os.fchmod(self._descriptor, self._mode_to_restore)
-            os.close(self._descriptor)
-        self._at, self._descriptor = None, -1
 
 
 def walk(cursor: Cursor, root: Path) -> Iterator[Found]:
