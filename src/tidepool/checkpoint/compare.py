@@ -15,6 +15,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from functools import reduce
 
+from tidepool.checkpoint import spill
 from tidepool.checkpoint.arrays import (
     BLOCK,
     BLOCK_PAGES,
@@ -97,9 +98,9 @@ class Blocks:
     def join(cls, parts: list[Blocks]) -> Blocks:
         none = np.zeros(0, np.int64)
         parts = [*parts, cls(none, np.zeros(0, "<u4"), none, Table.blank(0))]
-        columns = [(p.owners, p.positions, p.sources, p.table.slots, p.table.homes) for p in parts]
-        owners, positions, sources, slots, homes = map(np.concatenate, zip(*columns, strict=True))
-        return cls(owners, positions, sources, Table(slots, homes))
+        columns = zip(*((part.owners, part.positions, part.sources) for part in parts), strict=True)
+        owners, positions, sources = (spill.joined(list(column)) for column in columns)
+        return cls(owners, positions, sources, Table.join([part.table for part in parts]))
 
     def take(self, rows: Array) -> Blocks:
         return Blocks(self.owners[rows], self.positions[rows], self.sources[rows], self.table.take(rows))
@@ -132,6 +133,12 @@ class Comparer:
 
     def update_from_file(self, blocks: Blocks, descriptor: int, size: int, places: Array) -> None:
         """Makes inherited blocks describe those at `places` in a file."""
+        for span in spill.spans(len(places)):
+            table = Table(blocks.table.slots[span], blocks.table.homes[span])
+            part = Blocks(blocks.owners[span], blocks.positions[span], blocks.sources[span], table)
+            self._update_part(part, descriptor, size, places[span])
+
+    def _update_part(self, blocks: Blocks, descriptor: int, size: int, places: Array) -> None:
         differs = np.ones((len(places), BLOCK_PAGES), bool)
 
         def compare_chunk(start: int) -> None:

@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from tidepool.checkpoint import survey, sweeper
+from tidepool.checkpoint import spill, survey, sweeper
 from tidepool.checkpoint.arrays import BLOCK, Array, np
 from tidepool.checkpoint.compare import data_positions
 from tidepool.checkpoint.manifest import MAX_BLOCKS, MAX_FILE_BYTES
@@ -108,7 +108,7 @@ class Crew:
     def brief(self, key: bytes, known_tags: Array) -> None:
         """Comes first. A block with one of those tags is never staged."""
         for member in self._members:
-            member.send(self._top, member.staging, key, known_tags.tobytes())
+            member.send(self._top, member.staging, key, known_tags.view(np.uint8).data)
 
     def sweep(self, still: bool) -> Sweep:
         """The result holds only if the job is `still`. Otherwise this maps its files and stages changes."""
@@ -140,7 +140,7 @@ class Crew:
                 status, positions = _blocks_of(self._top, path, max(MAX_BLOCKS + 1 - blocks, 1))
                 blocks += len(positions)
                 files[status.st_dev, status.st_ino] = LargeFile(
-                    path, positions, np.zeros(len(positions), TAG_TYPE)
+                    path, positions, spill.zeros(len(positions), TAG_TYPE)
                 )
         if blocks > MAX_BLOCKS:
             raise OSError("The directory holds too much")

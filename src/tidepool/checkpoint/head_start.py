@@ -12,7 +12,7 @@ import os
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
-from tidepool.checkpoint import survey
+from tidepool.checkpoint import spill, survey
 from tidepool.checkpoint.arrays import BLOCK, BLOCK_PAGES, PAGE, Array, batches, find, in_parallel, np
 from tidepool.checkpoint.compare import CHUNK_PAGES, Blocks, Comparer, are_zeros, data_positions
 from tidepool.checkpoint.crew import TAG_TYPE, Crew
@@ -45,7 +45,7 @@ class HeadStart:
         self.copied: dict[Identity, int] = {}  # each file's number
         self._comparer = comparer
         early = self._copy(directory, to_copy)
-        self._early_places = place_keys(early.owners, early.positions)
+        self._early_places = spill.kept(place_keys(early.owners, early.positions))
         self._known, self._lengths = self._with_rest_of_base(early)
         key = os.urandom(16)
         self._tag = tagger(key)
@@ -60,10 +60,10 @@ class HeadStart:
         rows[by_source] = find(known.sources, blocks.sources[by_source], np.argsort(known.sources))
         same = rows >= 0
         same[same] = self._tags[rows[same]] == tags[same]
-        blocks.table.put(same, known.table.take(rows[same]))
+        blocks.table.put(np.flatnonzero(same), known.table.take(rows[same]))
         blocks.sources[same] = known.sources[rows[same]]
         self._compare(blocks, np.flatnonzero(~same), tags[~same])
-        self._discard(np.setdiff1d(np.arange(len(self._early_places)), rows[same]))
+        self._discard(_all_but(len(self._early_places), rows[same]))
 
     def _copy(self, directory: Path, paths: list[Names]) -> Blocks:
         parts, room, base = [], MAX_BLOCKS, self._comparer.base
@@ -91,20 +91,21 @@ class HeadStart:
         if not self._comparer.base:
             return early, lengths
         manifest, table = self._comparer.base.reader.manifest, self._comparer.base.reader.table
-        rows = np.setdiff1d(np.arange(len(manifest)), early.sources)
+        rows = _all_but(len(manifest), early.sources)
         rest = Blocks(np.full(len(rows), -1), manifest.positions[rows], rows, table.take(rows))
         sizes = np.array([entry.size for entry in manifest.entries])[manifest.places[rows] >> 32]
         rest_lengths = np.minimum(sizes - rest.positions.astype(np.int64) * BLOCK, BLOCK)
-        return Blocks.join([early, rest]), np.concatenate([lengths, rest_lengths])
+        return Blocks.join([early, rest]), spill.joined([lengths, rest_lengths])
 
     def _tag_known(self) -> Array:
-        tags = np.zeros(len(self._lengths), TAG_TYPE)
+        tags = spill.zeros(len(self._lengths), TAG_TYPE)
         buffer = np.empty((_TAGGED_PAGES + BLOCK_PAGES, PAGE), np.uint8)
         page_counts = -(-self._lengths // PAGE)
         for rows in batches(np.arange(len(tags)), page_counts, _TAGGED_PAGES, _TAGGED_PAGES):
             slots = self._known.table.slots[rows][np.arange(BLOCK_PAGES) < page_counts[rows, None]]
             pages = self._comparer.draft.file.read(slots, buffer)
             tags[rows] = self._tags_of(pages, self._lengths[rows])
+            spill.shed_now_and_then()
             lost = are_zeros(pages, among=slots != 0)
             tags[np.repeat(rows, page_counts[rows])[lost]] = b""  # so that they count as changed
         return tags
@@ -117,7 +118,7 @@ class HeadStart:
     def _compare(self, blocks: Blocks, changed: Array, tags: Array) -> None:
         """Each tag is that of a staged block, or of a known one that has moved."""
         staged_tags, descriptors, offsets, staged_lengths = self.crew.dismiss()
-        every_tag = np.concatenate([staged_tags, self._tags])
+        every_tag = spill.joined([staged_tags, self._tags])
         homes = find(every_tag, tags, np.argsort(every_tag))
         lengths = np.concatenate([staged_lengths, self._lengths])[homes]
         page_counts = -(-lengths // PAGE)
@@ -138,6 +139,7 @@ class HeadStart:
             chunk = blocks.take(changed[rows])
             self._comparer.update_from_pages(chunk, pages, page_counts[rows])
             blocks.table.put(changed[rows], chunk.table)
+            spill.shed_now_and_then()
 
         chunks = batches(np.arange(len(changed)), page_counts, CHUNK_PAGES - BLOCK_PAGES, CHUNK_PAGES)
         in_parallel(compare_chunk, list(chunks), _THREADS)
@@ -147,6 +149,10 @@ class HeadStart:
         homes, base = self._known.table.homes[unused], self._comparer.base
         inherited = base.reader.table.take(self._known.sources[unused]).homes if base else 0
         self._comparer.draft.file.discard(homes[homes != inherited])
+
+
+def _all_but(count: int, rows: Array) -> Array:
+    return np.flatnonzero(~np.isin(np.arange(count), rows, kind="table"))
 
 
 def _spans(lengths: Array) -> list[tuple[int, int]]:
