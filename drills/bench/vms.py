@@ -22,6 +22,7 @@ from datetime import datetime
 from itertools import pairwise
 from math import exp
 from pathlib import Path
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -45,6 +46,12 @@ REFERENCE_CLASSES = ((150, 600), (600, 300), (2000, 30))  # the reference pool's
 _CAPTURED = (
     r"(\S+ \S+) INFO \S+ Job {}: captured checkpoint \d+ in a pause of [\d.]+ s: (\d+) bytes, delta (\d+)"
 )
+
+
+class Pause(NamedTuple):
+    seconds: float
+    bytes_in_use: int
+    is_first: bool  # of its instance
 
 
 class Trial:
@@ -108,7 +115,7 @@ class Trial:
         )
 
 
-def read_pauses(pool: LocalPool, found: defaultdict[JobId, set[tuple[float, int]]]) -> None:
+def read_pauses(pool: LocalPool, found: defaultdict[JobId, set[Pause]]) -> None:
     """The monitors time them whole: the agent sees only its own part."""
     for scratch in pool.path.glob("nodes/*/data/work/*/scratch"):
         with suppress(OSError, TypeError):
@@ -116,13 +123,15 @@ def read_pauses(pool: LocalPool, found: defaultdict[JobId, set[tuple[float, int]
                 rb'"TIDEPOOL_JOB":"(\d+)"', (scratch / "control/orders/tidepool/order").read_bytes()
             )
             assert job is not None
-            for seconds, used in re.findall(r"(\S+) (\d+)\n", (scratch / "tmp/pauses").read_text()):
-                found[job[1].decode()].add((float(seconds), int(used)))
+            lines = re.findall(r"(\S+) (\d+)\n", (scratch / "tmp/pauses").read_text())
+            for number, (seconds, used) in enumerate(lines):
+                found[job[1].decode()].add(Pause(float(seconds), int(used), number == 0))
 
 
-def show_pauses(name: str, pauses: set[tuple[float, int]]) -> None:
-    seconds, used = zip(*pauses, strict=True)
+def show_pauses(name: str, pauses: set[Pause]) -> None:
+    seconds, used, _ = zip(*pauses, strict=True)
     show(f"{name}, pause", f"{spread(seconds)}; {sum(each <= 0.4 for each in seconds)} of them 0.4 s or less")
+    show(f"{name}, an instance's first pause", spread([each.seconds for each in pauses if each.is_first]))
     show(f"{name}, in use", megabytes(used))
 
 
@@ -167,7 +176,7 @@ def run(options: argparse.Namespace, scratch: Path) -> None:
             for name, (command, given) in programs.items()
             if name in (options.programs or programs)
         ]
-        pauses: defaultdict[JobId, set[tuple[float, int]]] = defaultdict(set)
+        pauses: defaultdict[JobId, set[Pause]] = defaultdict(set)
         disturbing = [threads.submit(trial.disturb) for trial in trials]
         while not all(each.done() for each in disturbing):
             read_pauses(pool, pauses)
