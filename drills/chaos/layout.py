@@ -3,6 +3,8 @@
 from dataclasses import dataclass, field
 from random import Random
 
+from msgspec.structs import replace
+
 from tidepool.broker.core import Settings
 from tidepool.model.fleet import CampusPlan, LabPlan, Offer
 from tidepool.model.spec import Resources
@@ -23,11 +25,14 @@ class Desktop:
     labels: tuple[str, ...] = ()
     architecture: str = "x86_64"
     dialable: bool = True
+    network_rate: int | None = None
+    daily_writes: int | None = None
 
     @property
     def offer(self) -> Offer:
         total = Resources(self.slots * SLOT.memory, self.slots * SLOT.disk + self.spare_disk, self.slots)
-        return Offer(self.slots, total, self.architecture, self.labels)
+        offer = Offer(self.slots, total, self.architecture, self.labels)
+        return replace(offer, network_rate=self.network_rate, daily_writes=self.daily_writes)
 
 
 @dataclass(frozen=True)
@@ -69,6 +74,8 @@ def random_layout(random: Random, *, may_move_jobs: bool) -> Layout:
         cut_off_seconds=random.choice((20.0, 60.0, 300.0)),
         evacuate_seconds=random.choice((20.0, 60.0)),
         thin_interval_seconds=random.choice((8.0, 600.0)) if may_move_jobs else 1e9,
+        # Links that seem far fuller than they are bring drafts about.
+        link_fill=Random(repr(desktops)).choice((0.7, 0.7, 0.02)),
     )
     settings = Settings(max_queued=random.choice((3, 1000, 1000)), volume_jobs=random.choice((2, 1000)))
     return Layout(tuple(desktops), tuple(plans), random.choice((1, 3)), tuning, settings)

@@ -128,8 +128,7 @@ class Oracle:
 
     def capturing(self, run: Run, epoch: int, number: int) -> None:
         self.uploading(run, epoch)
-        saved = self.records[run.job].checkpoint
-        in_turn = number <= (saved.number if saved else 0) + 1
+        in_turn = number <= _last_answered(self.records[run.job]) + 1
         self._require(in_turn, "rule 10", f"{run.job} has two saves in flight")
 
     def captured(self, run: Run, checkpoint: Checkpoint, state: State) -> None:
@@ -139,8 +138,10 @@ class Oracle:
         self._world.log(machine.node, "deletes", key)
         self._dropped.add(key)
         record = self.records[key[0]]
-        needed = record.checkpoint == key[1] and record.state not in FINAL_STATES
-        self._require(not needed, "rule 5", f"{machine.node} deleted the saved checkpoint of {record.id}")
+        needed = key[1] in (record.checkpoint, record.draft) and record.state not in FINAL_STATES
+        self._require(
+            not needed, "rule 5", f"{machine.node} deleted the saved checkpoint or the draft of {record.id}"
+        )
 
     def removing(self, run: Run) -> None:
         runner = self.records[run.job].runner
@@ -214,9 +215,12 @@ class Oracle:
         key = (job, checkpoint)
         run, state = self._captures[key]
         require(old.runner and old.runner.ticket == run.ticket, "P3", f"a stale instance of {job} saved")
-        require(
-            checkpoint.number == (old.checkpoint.number if old.checkpoint else 0) + 1, "P2", f"{job} skipped"
-        )
+        in_turn = checkpoint == old.draft or checkpoint.number == _last_answered(old) + 1
+        require(in_turn, "P2", f"{job} skipped")
+        later = checkpoint.number > (old.checkpoint.number if old.checkpoint else 0)
+        require(later, "P2", f"{job} went back to an older checkpoint")
+        if old.draft:
+            self._world.note("a draft was saved" if checkpoint == old.draft else "a save followed drafts")
         require(self.output(new) == state.lines, "rule 2", f"the output of {job} is not its checkpoint's")
         require(key not in self._dropped, "rule 5", f"{job} saved a checkpoint that a host has deleted")
         keepers = {machine.desktop.name for machine in self.keepers(key)}
@@ -290,3 +294,10 @@ class Oracle:
                 name in self._named[key] and not machine.is_revoked and (name, key) not in self._damaged
             )
             require(not overlooked, "rule 8", f"{record.id} was given up, but {name} has its checkpoint")
+
+
+def _last_answered(record: JobRecord) -> int:
+    """The number of the latest checkpoint that the ledger has saved, or has set aside as a draft."""
+    return max(
+        (checkpoint.number for checkpoint in (record.checkpoint, record.draft) if checkpoint), default=0
+    )

@@ -1,5 +1,6 @@
 """A job as the ledger records it, and the facts that change it."""
 
+from collections.abc import Iterable
 from enum import StrEnum
 
 from msgspec import Struct
@@ -52,6 +53,11 @@ class SegmentReceipt(Struct, frozen=True):
     seal: str
 
 
+def beyond(committed: Output, receipts: Iterable[SegmentReceipt]) -> tuple[SegmentReceipt, ...]:
+    """Without those that have been committed since they were made."""
+    return tuple(each for each in receipts if each.after.length > committed.head(each.stream).length)
+
+
 class ResultsReceipt(Struct, frozen=True):
     """The vault's word that it durably has every part of the bundle."""
 
@@ -60,7 +66,7 @@ class ResultsReceipt(Struct, frozen=True):
 
 
 class Checkpoint(Struct, frozen=True, array_like=True):
-    """A checkpoint's name within its job. `number` is one more than that of the checkpoint before it."""
+    """A checkpoint's name within its job. `number` is one more than that of the last save or draft."""
 
     epoch: int
     number: int

@@ -12,7 +12,7 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     first_save_seconds: float = 20.0
     longest_interval_seconds: float = 1800.0  # unless the links demand more
     save_before_rushes: bool = True
-    spare_before_rushes: bool = False
+    draft_ratio: float = 2.5  # a job gets drafts once its links make its interval this much too long
     standby_free_share: float = 0.2  # of a campus's slots; with fewer free, a busy holder is not replaced
     holder_patience_seconds: float = 45.0  # the longest wait for a silent holder before it is replaced
 

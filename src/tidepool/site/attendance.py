@@ -1,5 +1,7 @@
 """Follows hosts as they come, report and go, and stirs the jobs that this bears on."""
 
+from math import inf
+
 from tidepool.model.fleet import HostInfo, HostState
 from tidepool.model.host_messages import Hello, Holding, Vitals
 from tidepool.model.ids import Address, JobId
@@ -12,8 +14,6 @@ CANNOT_BE_DIALLED = (
     "Peers cannot dial it, so it runs jobs but holds no copies. Open its port in the firewall."
 )
 CUT_OFF_SHARE = 0.1  # of a campus's hosts: with no more than this in touch, the fault may lie on our side
-CUT_OFF_WINDOW_SECONDS = 15.0
-LONGEST_SETTLING = 20  # times the usual
 
 
 class Attendance:
@@ -22,24 +22,18 @@ class Attendance:
         self._bench = bench
         self._vitals: dict[Host, Vitals] = {}
         self._undialable: set[Host] = set()
-        self._silences: list[float] = []
-        self._doubted_at = desk.now
 
     def doubt(self) -> None:
-        """This controller has just started, lagged or reconnected, so hosts need time to find it."""
         desk = self._desk
-        self._doubted_at = desk.now
-        desk.settled_at = desk.now + desk.tuning.settle_seconds
-        desk.stragglers_until = desk.now + desk.tuning.straggler_seconds
-        if not any(lab.in_touch for lab in desk.fleet.home_labs):
-            desk.cut_off_until = desk.now + desk.tuning.cut_off_seconds
+        desk.doubts.begin(desk.now, has_hosts=any(lab.in_touch for lab in desk.fleet.home_labs))
 
     def read_directory(self, info: HostInfo) -> None:
         desk = self._desk
         is_new = info.name not in desk.fleet.hosts
         host = desk.fleet.enrol(info)
         if is_new:
-            host.since, host.offer = desk.now, info.offer
+            host.since = desk.now
+            desk.fleet.take_offer(host, info.offer)
         if host.local:
             if info.state is HostState.REVOKED:
                 self._set_state(host, info.state, info.reason)
@@ -49,32 +43,25 @@ class Attendance:
             return
         if info.run != host.run or (info.state.in_touch and not host.in_touch):
             self.forget_holdings(host)
-        host.run, host.address, host.offer, host.room = (
-            info.run,
-            info.address,
-            info.offer,
-            info.room or NO_ROOM,
-        )
+        host.run, host.address, host.room = info.run, info.address, info.room or NO_ROOM
+        desk.fleet.take_offer(host, info.offer)
         host.dead = info.state is HostState.AWAY
         self._set_state(host, info.state, info.reason)
 
     def joined(self, host: Host, hello: Hello, address: Address) -> None:
         desk = self._desk
-        if desk.unsettled and host.state is not HostState.READY:
-            limit = self._doubted_at + LONGEST_SETTLING * desk.tuning.settle_seconds
-            desk.settled_at = min(max(desk.settled_at, desk.now + desk.tuning.settle_seconds / 2), limit)
+        if host.state is not HostState.READY:
+            desk.doubts.host_arrived(desk.now)
         self.forget_holdings(host)
-        host.run, host.offer, host.dead = hello.run, hello.offer, False
+        host.run, host.dead = hello.run, False
+        desk.fleet.take_offer(host, hello.offer)
         host.address = None if host in self._undialable else address
         self._vitals[host] = hello.vitals
         self.heard_again(host)
 
     def heard_again(self, host: Host) -> None:
         desk = self._desk
-        if desk.now < desk.cut_off_until:  # the campus is back, and the rest of it will follow
-            desk.cut_off_until = desk.back_at = desk.now
-            self._doubted_at = desk.now
-            desk.settled_at = max(desk.settled_at, desk.now + desk.tuning.settle_seconds)
+        if desk.doubts.host_spoke(desk.now):
             desk.stirred.update(dict.fromkeys(desk.jobs.values()))
         self._review(host)
 
@@ -101,11 +88,8 @@ class Attendance:
             return
         self._set_state(host, HostState.SILENT, "")
         host.since = last_heard
-        if not any(lab.in_touch > CUT_OFF_SHARE * len(lab.hosts) for lab in desk.fleet.home_labs):
-            recent = [at for at in self._silences if at > desk.now - CUT_OFF_WINDOW_SECONDS]
-            if len(recent) >= 3:
-                desk.cut_off_until = desk.now + desk.tuning.cut_off_seconds
-        self._silences = [*self._silences[-8:], desk.now]
+        some_remain = any(lab.in_touch > CUT_OFF_SHARE * len(lab.hosts) for lab in desk.fleet.home_labs)
+        desk.doubts.host_fell_silent(desk.now, with_nearly_all=not some_remain)
 
     def died(self, host: Host) -> None:
         host.dead = True
@@ -146,6 +130,7 @@ class Attendance:
     def _review(self, host: Host) -> None:
         vitals = self._vitals[host]
         host.room = vitals.room
+        host.writes_left = inf if vitals.writes_left is None else vitals.writes_left
         if not vitals.fit:
             self._set_state(host, HostState.BENCHED, vitals.reason)
         elif not vitals.lending:

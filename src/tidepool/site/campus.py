@@ -240,7 +240,9 @@ class CampusCore:
         desk.order(host, order)
 
     def _replan(self, plans: tuple[CampusPlan, ...]) -> None:
-        self.desk.fleet.replan(links.Plans(plans))
+        for host in self.desk.fleet.replan(links.Plans(plans)):
+            self.desk.host_changed(host)
+            self.desk.stir_watchers(host)
         self.desk.timetable.plans = self.desk.fleet.plans
         self._chores_at = -inf
 
@@ -248,6 +250,7 @@ class CampusCore:
         """Whatever was on its way over the last connection may be lost, so start from what is said now."""
         desk = self.desk
         self._replan(assign.plans)
+        desk.broker_takes_drafts = assign.takes_drafts
         desk.to_broker = [item for item in desk.to_broker if isinstance(item, Witness)]
         for info in assign.hosts:
             self._attendance.read_directory(info)

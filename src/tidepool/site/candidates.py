@@ -1,5 +1,7 @@
 """Makes a candidate for a job: a host with a slot and a verified directory. Every start takes this path."""
 
+from collections.abc import Callable
+
 from tidepool.model.host_messages import Discard, InstanceReport, Phase
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.site_messages import Hold
@@ -25,14 +27,18 @@ class Candidates:
         self._bench = bench
         self._inputs = Inputs(desk, transfers)
 
-    def begin(self, job: Job, sources: list[Host], patience: float) -> Attempt | None:
+    def begin(
+        self, job: Job, sources: list[Host], patience: float, no_better: Callable[[Host], bool] | None = None
+    ) -> Attempt | None:
         """Pick a host and book its slot. On another campus, the copy must get there within `patience`."""
         desk, record = self._desk, job.record
         running = desk.named([record.runner.host]) if record.runner else []
         barred = [host for host in running if job.instance_on(host)]
         if record.faults and self.has_untried_host(job):
             barred += desk.named(record.faults)
-        host = self._chooser.runner(job, sources, patience, barred)
+        host = self._chooser.runner(
+            job, sources, patience, lambda host: host in barred or (no_better is not None and no_better(host))
+        )
         if host is None:
             return None
         job.attempt = attempt = Attempt(host, record.checkpoint)

@@ -8,7 +8,6 @@ from collections.abc import Callable, Iterator, Sequence
 from itertools import chain, islice
 from math import inf
 
-from tidepool.model.fleet import HostState
 from tidepool.policy.cadence import affordable_interval, weight_of
 from tidepool.site.desk import Desk
 from tidepool.site.fleet import Host, Lab
@@ -18,6 +17,8 @@ AT_HOME, ABROAD, CLOSING, OWN_LAB = range(4)  # places for a copy, from the best
 UPLINK_PATIENCE_SECONDS = 10.0
 DRAWS = 12
 NOISE = 0.15
+LIMITED_HOST = 8  # the cost of a host whose owner's limits would slow the job, in other jobs' copies
+BEARABLE_SAVE_SECONDS = 60.0
 CLOSING_MARGIN = 1.5  # times the evacuation: nothing new goes to a lab that closes sooner
 
 
@@ -29,22 +30,26 @@ class Chooser:
         return lab.closes - self._desk.now < self._desk.tuning.evacuate_seconds * CLOSING_MARGIN
 
     def runner(
-        self, job: Job, sources: Sequence[Host], patience: float, barred: Sequence[Host]
+        self, job: Job, sources: Sequence[Host], patience: float, barred: Callable[[Host], bool]
     ) -> Host | None:
         """A host with a slot for the job, as near to a copy as can be."""
         desk, needs = self._desk, job.record.needs
 
         def will_do(host: Host) -> bool:
-            if host in barred or job.shuns(host, desk.now) or not host.has_slot_for(job.spec, needs):
+            if job.shuns(host, desk.now) or not host.has_slot_for(job.spec, needs) or barred(host):
                 return False
             if not sources or host in sources:
                 return True
             in_reach = host.address is not None or any(source.address for source in sources)
             return in_reach and (host.has_base(job.id) or host.unbooked.free.disk >= needs.disk + job.size)
 
-        def cost(host: Host) -> tuple[bool, bool, float]:
+        def cost(host: Host) -> tuple[bool, bool, bool, float]:
+            holding = host.holdings.get(job.id)
+            is_cold = holding is None or holding.ready is None
             crowding = len(host.standby_for) - (job.id in host.standby_for)
-            return self.closing(host.lab), not host.local, crowding + desk.reliability.riskiness(host.name)
+            crowding += LIMITED_HOST * _would_slow(job, host)
+            risk = desk.reliability.riskiness(host.name)
+            return self.closing(host.lab), not host.local, is_cold, crowding + risk
 
         if standbys := [host for host in sources if will_do(host)]:
             return min(standbys, key=cost)
@@ -96,25 +101,15 @@ class Chooser:
         kin = [host.lab for host in (*beside, *([runner] if runner else []))]
 
         def will_do(host: Host) -> bool:
-            return (
-                host.state is HostState.READY
-                and host.address is not None
-                and host is not runner
-                and (not standby or host.has_slot_for(job.spec, job.record.needs))
-                and not job.shuns(host, desk.now)
-                and (host.has_base(job.id) or host.unbooked.free.disk >= job.size)
-            )
+            has_slot = not standby or host.has_slot_for(job.spec, job.record.needs)
+            return has_slot and self.takes_copy(job, host, runner)
 
         def can_resume(host: Host) -> bool:
             """Whole labs may lack a VM's flavour. They get its copies only if no lab as near has it."""
             return will_do(host) and host.could_run(job.spec, job.record.needs)
 
         def cost(host: Host) -> float:
-            # Jobs that fail together need different standbys, or their restores queue for one slot.
-            rivals = sum(runner is not None and lab == runner.lab.name for lab in host.standby_for.values())
-            could_take_over = host.has_slot_for(job.spec, job.record.needs)
-            crowding = 3 * rivals + len(host.standby_for) + 2 * desk.reliability.riskiness(host.name)
-            return crowding + (0 if could_take_over else 4)
+            return self._holder_cost(job, host, runner)
 
         def lab_cost(lab: Lab) -> tuple[int, bool, bool, float]:
             link, uplink = lab.link.inward, lab.uplink.inward
@@ -137,6 +132,30 @@ class Chooser:
                     if drawn := self._draw(lab.hosts, test):
                         return min(drawn, key=cost)
         return None
+
+    def neighbour(self, job: Job, runner: Host) -> Host | None:
+        """A host in the runner's lab, for drafts."""
+        drawn = self._draw(runner.lab.hosts, lambda host: self.takes_drafts(job, host, runner))
+        return min(drawn, key=lambda host: len(host.standby_for) - host.has_base(job.id), default=None)
+
+    def takes_copy(self, job: Job, host: Host, runner: Host | None) -> bool:
+        return (
+            host.takes_more
+            and host.address is not None
+            and host is not runner
+            and not job.shuns(host, self._desk.now)
+            and (host.has_base(job.id) or min(host.unbooked.free.disk, host.writes_left) >= job.size)
+        )
+
+    def takes_drafts(self, job: Job, host: Host, runner: Host) -> bool:
+        return not host.is_limited and self.takes_copy(job, host, runner)
+
+    def _holder_cost(self, job: Job, host: Host, runner: Host | None) -> float:
+        # Jobs that fail together need different standbys, or their restores queue for one slot.
+        rivals = sum(runner is not None and lab == runner.lab.name for lab in host.standby_for.values())
+        could_take_over = host.has_slot_for(job.spec, job.record.needs)
+        crowding = 3 * rivals + len(host.standby_for) + 2 * self._desk.reliability.riskiness(host.name)
+        return crowding + (0 if could_take_over else 4) + LIMITED_HOST * _would_slow(job, host)
 
     def _tiers(self, job: Job, runner: Host | None, taken: set[Lab], nearer_than: int) -> Iterator[list[Lab]]:
         fleet = self._desk.fleet
@@ -164,3 +183,10 @@ class Chooser:
 
     def _noisy(self, value: float) -> float:
         return value * (1 + NOISE * self._desk.random.random())
+
+
+def _would_slow(job: Job, host: Host) -> bool:
+    if not host.is_limited:
+        return False
+    rate = min(host.links[0].inward.budget, host.wear.budget if host.wear else inf)
+    return (job.delta_size or job.size) / rate > BEARABLE_SAVE_SECONDS

@@ -1,17 +1,18 @@
 """Keeps a job's checkpoints on hosts in different labs: spreads new ones, commits them and repairs losses."""
 
-from zlib import crc32
+from msgspec.structs import replace
 
 from tidepool.model.fleet import HostState
-from tidepool.model.job import Checkpoint, Proposal
+from tidepool.model.job import Checkpoint, Proposal, beyond
 from tidepool.model.site_messages import Save, SetHolders
 from tidepool.policy.cadence import use_of_allowance, weight_of
-from tidepool.policy.links import Link, path
+from tidepool.policy.links import path
 from tidepool.policy.rationing import Worth
-from tidepool.site.choosing import ABROAD, CLOSING, Chooser
+from tidepool.site.choosing import ABROAD, CLOSING, OWN_LAB, Chooser
 from tidepool.site.desk import RETRY_SECONDS, Desk
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
+from tidepool.site.moves import leave_at
 from tidepool.site.transfers import Transfers
 
 MOST_HOLDERS = 6  # keeps a job's record small
@@ -21,10 +22,9 @@ def spans_two_labs(hosts: list[Host]) -> bool:
     return any(host.lab is not hosts[0].lab for host in hosts)
 
 
-def leave_at(job: Job, host: Host, desk: Desk) -> float:
-    """When the job should quit the host's lab. Each job has its own time, so that the link keeps up."""
-    turn = crc32(job.id.encode()) / 2**32
-    return host.lab.closes - desk.tuning.evacuate_seconds * (0.3 + 0.7 * turn)
+def _counted(job: Job, sources: list[Host], runner: Host | None) -> list[Host]:
+    """Neither the runner's copy nor its neighbour's is one of the two (rule 3)."""
+    return [h for h in sources if h is not runner and (h is not job.neighbour or h in job.targets)]
 
 
 class Copies:
@@ -33,18 +33,20 @@ class Copies:
         self._chooser = chooser
         self._transfers = transfers
 
-    def save(self, job: Job, proposal: Proposal, runner: Host) -> bool:
+    def save(self, job: Job, proposal: Proposal, runner: Host, worth: Worth = Worth.SAVE) -> bool:
         """Bring the proposal nearer to being saved. False if that cannot be done now."""
         desk = self._desk
         sources = desk.sources(job, proposal.checkpoint)
-        vouched = [host for host in sources if host is not runner]
+        vouched = _counted(job, sources, runner)
         if spans_two_labs(vouched) and (len(job.targets) < 3 or self._best_have_it(job, vouched)):
+            if proposal.receipts:  # a draft may have been saved since it was captured
+                proposal = replace(proposal, receipts=beyond(job.record.output, proposal.receipts))
             desk.change(job, Save(proposal, tuple(host.name for host in vouched[:MOST_HOLDERS])))
             return True
         if not sources:
             return False
         self._choose_targets(job, runner)
-        self._spread(job, proposal.checkpoint, sources, runner, Worth.SAVE)
+        self._spread(job, proposal.checkpoint, sources, runner, worth)
         return len(job.targets) >= 2
 
     def repair(self, job: Job, checkpoint: Checkpoint, runner: Host | None) -> None:
@@ -54,10 +56,10 @@ class Copies:
         if not sources:
             return
         if desk.unsettled:
-            desk.wake(job, desk.settled_at)
+            desk.wake(job, desk.doubts.settled_at)
             return
         self._choose_targets(job, runner)
-        enough = spans_two_labs([host for host in sources if host is not runner])
+        enough = spans_two_labs(_counted(job, sources, runner))
         self._spread(job, checkpoint, sources, runner, Worth.SPARE if enough else Worth.REPAIR)
         if not job.changing:
             self._record_holders(job, checkpoint, sources, runner)
@@ -72,7 +74,7 @@ class Copies:
         """Enter the job's saves on the links that they will cross."""
         for link in job.route:
             link.weight = max(0.0, link.weight - job.weight)
-        route: list[Link] = []
+        route = [host.wear for host in (runner, *job.targets) if host and host.wear]
         sender = runner
         for target in job.targets:
             target.standby_for[job.id] = runner.lab.name if runner else None
@@ -100,7 +102,7 @@ class Copies:
         for host in job.targets or desk.named(job.record.holders):
             if host is not runner and self._will_stay(job, host) and all(host.lab is not k.lab for k in kept):
                 kept.append(host)
-        wanted = self._holders_wanted(job)
+        wanted = desk.tuning.holders
         del kept[wanted:]
         while len(kept) < wanted and (chosen := chooser.holder(job, runner, kept)):
             kept.append(chosen)
@@ -113,17 +115,11 @@ class Copies:
                 job, sorted(kept, key=lambda host: (not host.local, host.lab.link.outward.pressure)), runner
             )
 
-    def _holders_wanted(self, job: Job) -> int:
-        """One more is added ahead of a rush, for a job whose links can bear it."""
-        desk = self._desk
-        rush_is_near = desk.rushes.next_after(desk.now) < desk.now + 2 * job.interval
-        return desk.tuning.holders + (desk.tuning.spare_before_rushes and rush_is_near and not job.slowed_by)
-
     def _improve(self, job: Job, runner: Host | None, kept: list[Host]) -> None:
         """Swap one holder for a better. It keeps the saved copy meanwhile, so this is done between saves."""
         desk, chooser = self._desk, self._chooser
         for index, host in enumerate(kept):
-            distance = chooser.distance(host.lab, runner)
+            distance = OWN_LAB + 1 if host.drained else chooser.distance(host.lab, runner)
             if distance and (distance != CLOSING or desk.now >= leave_at(job, host, desk)):
                 others = kept[:index] + kept[index + 1 :]
                 if better := chooser.holder(job, runner, others, nearer_than=distance):
@@ -158,7 +154,7 @@ class Copies:
         # Waiting for a silent holder is worth about what a first copy to another would cost.
         patience = min(2 * job.size / host.links[0].inward.budget, desk.tuning.holder_patience_seconds)
         # After a whole campus restarts, hosts come back as they finish checking their copies.
-        until = max(host.since + patience, desk.back_at + 2 * patience, desk.settled_at)
+        until = max(host.since + patience, desk.doubts.back_at + 2 * patience, desk.doubts.settled_at)
         if desk.now >= until:
             return False
         desk.wake(job, until)
@@ -188,7 +184,7 @@ class Copies:
                 continue
             if not self._transfers.ship(job, checkpoint, sources, target, worth):
                 desk.wake(job, desk.now + RETRY_SECONDS)
-            elif desk.tuning.relay and sources == [runner]:
+            elif desk.tuning.relay and all(host is runner or host is job.neighbour for host in sources):
                 return
 
     def _record_holders(
@@ -197,6 +193,9 @@ class Copies:
         desk, record = self._desk, job.record
         running = record.runner.host if record.runner else None
         holders = [host for host in sources if host.name != running]
+        staying = [host for host in _counted(job, holders, runner) if not host.drained]
+        if spans_two_labs(staying):
+            holders = [host for host in holders if host in staying or host is runner]
         if not spans_two_labs([host for host in holders if host is not runner]):
             listed = desk.named(record.holders)
             holders += [h for h in listed if h not in holders and not self.is_gone(job, h, checkpoint)]

@@ -11,6 +11,7 @@ from tidepool.model.ids import CampusName, HostName, JobId
 from tidepool.model.job import Checkpoint, JobState
 from tidepool.model.site_messages import Action, Book, CampusRequest, Change, Heard, Invite, Note, Tell
 from tidepool.model.spec import Resources
+from tidepool.policy.doubts import Doubts
 from tidepool.policy.links import Plans
 from tidepool.policy.reliability import Reliability
 from tidepool.policy.rushes import Rushes
@@ -36,12 +37,8 @@ class Desk:
         self.jobs: dict[JobId, Job] = {}
         self.present: dict[JobId, dict[Host, None]] = {}  # the hosts that have a holding of each job
         self.watchers: dict[Host, dict[Job, None]] = {}
-        self.settled_at = now  # until then, a host's silence proves nothing
-        self.stragglers_until = (
-            -inf
-        )  # until then, a runner that was silent while it settled may be on its way
-        self.back_at = -inf  # when the campus last came back from being wholly out of touch
-        self.cut_off_until = -inf  # until then, no silent runner is replaced for good
+        self.doubts = Doubts(tuning, now)
+        self.broker_takes_drafts = False
 
         self.to_hosts: list[tuple[HostName, JobOrder]] = []
         self.to_broker: list[CampusRequest] = []
@@ -53,7 +50,7 @@ class Desk:
 
     @property
     def unsettled(self) -> bool:
-        return self.now < self.settled_at
+        return self.now < self.doubts.settled_at
 
     def order(self, host: Host, order: JobOrder) -> None:
         if not host.in_touch:

@@ -7,9 +7,11 @@ from tidepool.model.host_messages import Holding
 from tidepool.model.ids import Address, CampusName, HostName, JobId, LabName
 from tidepool.model.job import Checkpoint
 from tidepool.model.spec import JobSpec, Resources
-from tidepool.policy.links import Duplex, Plans
+from tidepool.policy.links import Duplex, Link, Plans
+from tidepool.policy.timetable import DAY
 
 NO_ROOM = Room(0, Resources(0, 0, 0))
+SAVES_SHARE_OF_WRITES = 0.5  # of what an owner allows; the rest is for the jobs' own
 
 
 class Lab:
@@ -36,10 +38,13 @@ class Host:
         self.in_touch = False
         self.since = 0.0  # when it last came into touch or went out of it
         self.dead = False  # its agent is known to have ended, and its instances with it
+        self.drained = False
         self.reason = ""
         self.run = ""
         self.address: Address | None = None
         self.offer: Offer | None = None
+        self.wear: Link | None = None  # its owner's limit on writes, which stretches intervals as a link does
+        self.writes_left = inf
         self.room = NO_ROOM  # as it reported it, without the bookings
         self.bookings: dict[JobId, Resources] = {}  # slots promised that its reports do not show yet
         self.holdings: dict[JobId, Holding] = {}
@@ -49,6 +54,15 @@ class Host:
     @property
     def peer(self) -> Peer:
         return Peer(self.name, self.address)
+
+    @property
+    def takes_more(self) -> bool:
+        return self.state is HostState.READY and not self.drained
+
+    @property
+    def is_limited(self) -> bool:
+        """By its owner, in what it may send or write."""
+        return self.offer is not None and bool(self.offer.network_rate or self.offer.daily_writes)
 
     @property
     def unbooked(self) -> Room:
@@ -76,7 +90,7 @@ class Host:
         return self.offer is not None and self.offer.suits(spec) and needs.within(self.offer.total)
 
     def has_slot_for(self, spec: JobSpec, needs: Resources) -> bool:
-        return self.state is HostState.READY and self.unbooked.fits(needs) and self.could_run(spec, needs)
+        return self.takes_more and self.unbooked.fits(needs) and self.could_run(spec, needs)
 
     def has_copy(self, job: JobId, checkpoint: Checkpoint | None) -> bool:
         holding = self.holdings.get(job)
@@ -109,20 +123,31 @@ class Fleet:
             link = Duplex(info.name, self.plans.campus(info.campus).host_link)
             host = self.hosts[info.name] = Host(info.name, lab, link, info.campus == self.campus)
             lab.hosts.append(host)
+            host.drained = self._is_drained(host)
         return host
 
-    def replan(self, plans: Plans) -> None:
+    def take_offer(self, host: Host, offer: Offer | None) -> None:
+        if offer != host.offer:
+            host.offer = offer
+            self._set_budgets(host)
+
+    def replan(self, plans: Plans) -> list[Host]:
+        """Returns the hosts that have been drained, or no longer are."""
         self.plans = plans
         for campus, uplink in self._uplinks.items():
             uplink.set_budget(plans.uplink_budget(campus))
         for lab in self.labs.values():
             lab.link.set_budget(plans.lab_budget(lab.campus, lab.name))
             for host in lab.hosts:
-                host.links[0].set_budget(plans.campus(lab.campus).host_link)
+                self._set_budgets(host)
+        changed = [host for host in self.hosts.values() if host.drained != self._is_drained(host)]
+        for host in changed:
+            host.drained = not host.drained
+        return changed
 
     def recount(self, host: Host) -> bool:
         """Bring the lab's totals up to date with the host, and say whether it has a slot free."""
-        lab, ready = host.lab, host.state is HostState.READY
+        lab, ready = host.lab, host.takes_more
         slots = host.offer.slots if ready and host.offer else 0
         free = host.unbooked.slots if ready else 0
         lab.slots += slots - host.counted[0]
@@ -133,6 +158,18 @@ class Fleet:
         else:
             lab.free.pop(host, None)
         return free > 0
+
+    def _is_drained(self, host: Host) -> bool:
+        return self.plans.campus(host.lab.campus).drains(host.info)
+
+    def _set_budgets(self, host: Host) -> None:
+        offer, link = host.offer, self.plans.campus(host.lab.campus).host_link
+        host.links[0].set_budget(min(link, (offer and offer.network_rate) or link))
+        if offer and offer.daily_writes:
+            host.wear = host.wear or Link(host.name, 0.0)
+            host.wear.budget = offer.daily_writes / DAY * SAVES_SHARE_OF_WRITES
+        else:
+            host.wear = None
 
     def _uplink(self, campus: CampusName) -> Duplex:
         if campus not in self._uplinks:

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 from math import inf
+from zlib import crc32
 
 from tidepool.model.host_messages import InstanceReport
 from tidepool.model.ids import HostName, Ticket
@@ -26,6 +27,7 @@ class Job:
         self.id = record.id
         self.record = record
         self.spec = spec
+        self.turn = crc32(record.id.encode()) / 2**32  # its place, where all jobs must not act at once
         self.changing = False  # a change to this version of the record is in flight
         self.rest_until = 0.0  # after a refusal
         self.wake_at = inf
@@ -43,6 +45,7 @@ class Job:
         self.proposal: Proposal | None = None
         self.captured_at = now
         self.pause_seconds: float | None = None
+        self.commit_seconds = 0.0  # from capture to commit, at its last save
         self.delta_size = 0
         self.interval = 0.0
         self.affordable = 0.0  # the shortest interval that its links allow
@@ -50,6 +53,14 @@ class Job:
         self.due: tuple[int, int, bool] | None = None  # the epoch, number and urgency last ordered
         self.route: list[Link] = []
         self.weight = 0.0
+        self.spare: Host | None = None  # a third holder, for rushes
+
+        # Drafting
+        self.draft_interval = 0.0  # 0 unless its saves are rare enough for drafts to pay
+        self.neighbour: Host | None = None
+        self.is_drafting = False  # `proposal` is to be a draft
+        self.draft: Proposal | None = None  # the one that the record names, if this controller made it so
+        self.drafted_at = -inf  # when that was captured
 
         # Starting and restoring
         self.attempt: Attempt | None = None
@@ -71,6 +82,9 @@ class Job:
         if self.proposal:
             return self.proposal.size
         return self.record.saved.size if self.record.saved else 0
+
+    def propose_draft(self) -> None:
+        self.proposal, self.captured_at, self.is_drafting = self.draft, self.drafted_at, False
 
     def instance_on(self, host: Host) -> InstanceReport | None:
         holding = host.holdings.get(self.id)

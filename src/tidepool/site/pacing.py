@@ -10,11 +10,12 @@ from tidepool.site.fleet import Host
 from tidepool.site.job import Job
 
 RUSH_SPREAD = (0.1, 0.4)  # of the interval that a job's links could afford
+DRAFT_LINK_SHARE = 0.25  # of the runner's own link
 
 
 def set_interval(job: Job, runner: Host, desk: Desk) -> None:
     tuning, asked = desk.tuning, job.spec.checkpoint_every
-    job.slowed_by, job.affordable = None, 0.0
+    job.slowed_by, job.affordable, job.draft_interval = None, 0.0, 0.0
     if job.pause_seconds is None:
         job.interval = min(asked or tuning.first_save_seconds, tuning.first_save_seconds)
         return
@@ -24,17 +25,28 @@ def set_interval(job: Job, runner: Host, desk: Desk) -> None:
         tightest = max(job.route, key=lambda link: link.pressure)
         job.affordable = affordable = affordable_interval(weight_of(job.delta_size), tightest, tuning)
         if affordable > job.interval:
+            job.draft_interval = _draft_interval(job, runner, desk)
             job.interval, job.slowed_by = affordable, tightest
+
+
+def _draft_interval(job: Job, runner: Host, desk: Desk) -> float:
+    instance = job.instance_on(runner)
+    if not (desk.broker_takes_drafts and instance and instance.can_draft) or runner.is_limited:
+        return 0.0
+    interval = max(job.interval, job.delta_size / (DRAFT_LINK_SHARE * runner.links[0].outward.budget))
+    return interval if job.affordable > desk.tuning.draft_ratio * interval else 0.0
 
 
 def _due_at(job: Job, desk: Desk) -> float:
     """The saves before a rush are shifted, so that the last of them is committed just ahead of it."""
+    if job.draft_interval:
+        return job.captured_at + job.draft_interval
     usual = job.safe_at + job.interval
     rush = desk.rushes.next_after(desk.now)
     if not desk.tuning.save_before_rushes or rush > usual + 2 * job.interval or job.slowed_by:
         return usual
     # Jobs that weigh more on their links go earlier, and the small deltas fit in last.
-    lead = 1.2 * (job.saved_at - job.safe_at) + job.affordable * desk.random.uniform(*RUSH_SPREAD)
+    lead = 1.2 * job.commit_seconds + job.affordable * desk.random.uniform(*RUSH_SPREAD)
     span = rush - lead - job.safe_at
     if span < job.interval / 4 or job.saved_at < job.safe_at:
         return usual
@@ -46,11 +58,10 @@ def _nearest(saves: float) -> int:
 
 
 def order_next_save(job: Job, placement: Placement, runner: Host, desk: Desk, *, at_once: bool) -> None:
-    saved = job.record.saved
-    number = saved.checkpoint.number + 1 if saved else 1
+    number = job.record.next_number
     if job.due == (placement.epoch, number, at_once):
         return
     job.due = (placement.epoch, number, at_once)
     set_interval(job, runner, desk)
     after = 0.0 if at_once else max(0.0, _due_at(job, desk) - desk.now)
-    desk.order(runner, Due(job.id, placement.epoch, number, after, job.interval))
+    desk.order(runner, Due(job.id, placement.epoch, number, after, job.draft_interval or job.interval))

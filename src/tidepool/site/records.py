@@ -1,6 +1,7 @@
 """Takes in the ledger's word on jobs, and passes it to the hosts that it concerns."""
 
 import logging
+from operator import attrgetter
 
 from tidepool.model.host_messages import Holding, News, Phase
 from tidepool.model.job import FINAL_STATES, JobRecord, Stamp
@@ -14,6 +15,7 @@ from tidepool.site.tending import Tending
 REST_SECONDS = 1.0  # after a refusal that the record does not explain
 
 log = logging.getLogger(__name__)
+_for_hosts = attrgetter("saved", "runner", "trial", "campus")
 
 
 class Records:
@@ -91,37 +93,27 @@ class Records:
         job.record, job.changing = record, False
         if record.checkpoint != old.checkpoint:
             job.safe_at, job.saved_at = job.captured_at if job.proposal else desk.now, desk.now
+            job.commit_seconds = job.saved_at - job.safe_at
             job.proposal, job.trial_failed = None, False
+        if record.draft != old.draft:
+            is_ours = job.proposal is not None and job.proposal.checkpoint == record.draft
+            job.draft, job.drafted_at = job.proposal if is_ours else None, job.captured_at
+            job.proposal = None
         if record.runner != old.runner:
             promoted = old.trial is not None and old.trial == record.runner
             job.safe_at = (promoted and job.trial_started_at) or desk.now
             job.started_at = job.safe_at if record.runner else None
             job.proposal = job.moving_since = None
-            job.trial_failed = False
+            job.trial_failed, job.draft_interval = False, 0.0
         if record.trial != old.trial:
             job.trial_started_at = desk.now if record.trial else None
         attempt = job.attempt
         if attempt and any(p and p.ticket == attempt.ticket for p in (record.runner, record.trial)):
             job.attempt = None
         self._watch_named(job)
-        if self._concerns_hosts(old, record):
-            for host in desk.present.get(job.id, ()):
-                if self._concerned(host.holdings[job.id], old, record):
-                    self.tell(job, host)
-
-    def _concerns_hosts(self, old: JobRecord, new: JobRecord) -> bool:
-        unchanged = (old.saved, old.runner, old.trial, old.campus) == (
-            new.saved,
-            new.runner,
-            new.trial,
-            new.campus,
-        )
-        return not unchanged or new.state in FINAL_STATES
-
-    def _concerned(self, holding: Holding, old: JobRecord, new: JobRecord) -> bool:
-        if holding.instance or new.state in FINAL_STATES:
-            return True
-        return any(not old.has_outlived(checkpoint) for checkpoint in holding.copies)
+        for host in desk.present.get(job.id, ()):
+            if _concerns(host.holdings[job.id], old, record):
+                self.tell(job, host)
 
     def _watch_named(self, job: Job) -> None:
         desk, record = self._desk, job.record
@@ -142,3 +134,11 @@ class Records:
                 self._attendance.forget_holding(host, job.id)
             elif job.record.campus != desk.fleet.campus and host.in_touch:
                 desk.report_abroad(host, holding)
+
+
+def _concerns(holding: Holding, old: JobRecord, new: JobRecord) -> bool:
+    if new.state in FINAL_STATES:
+        return True
+    if _for_hosts(old) != _for_hosts(new):
+        return holding.instance is not None or not all(map(old.has_outlived, holding.copies))
+    return old.draft != new.draft and (holding.instance is not None or new.draft in holding.copies)

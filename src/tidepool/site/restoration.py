@@ -15,6 +15,7 @@ from tidepool.site.copies import Copies
 from tidepool.site.desk import RETRY_SECONDS, Desk
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
+from tidepool.site.moves import Move
 
 HAND_BACK_SECONDS = 1.0
 QUICK_MOVE_SECONDS = 5.0
@@ -56,19 +57,14 @@ class Restoration:
             origin = f"checkpoint {record.saved.checkpoint.number}" if record.saved else "its inputs"
             desk.note(job, self._restoring(job), f"Being restored on {host.name} from {origin}.")
 
-    def move(self, job: Job, checkpoint: Checkpoint, runner: Host, why: str) -> bool:
+    def move(self, job: Job, checkpoint: Checkpoint, runner: Host, move: Move) -> bool:
         """Take the job from a healthy runner that has just saved it. False if there is no better place."""
         sources = self._desk.sources(job, checkpoint)
-        attempt = job.attempt or self._candidates.begin(job, sources, 0.0)
+        attempt = job.attempt or self._candidates.begin(job, sources, move.patience, move.no_better)
         if attempt is None:
             return False
-        host = attempt.host
-        if host.lab is runner.lab or host.lab.closes <= runner.lab.closes < inf:
-            job.attempt = None
-            self._desk.unbook(host, job.id)
-            return False
         if candidate := self._candidates.advance(job, attempt, sources):
-            self._claim(job, host, candidate, runner, on_trial=False, why=why)
+            self._claim(job, attempt.host, candidate, runner, on_trial=False, why=move.why)
         return True
 
     def stand_down(self, job: Job) -> None:
@@ -112,7 +108,7 @@ class Restoration:
     def _strand(self, job: Job, checkpoint: Checkpoint, lost: Host | None) -> None:
         desk = self._desk
         if desk.unsettled:
-            desk.wake(job, desk.settled_at)
+            desk.wake(job, desk.doubts.settled_at)
             return
         remembered = [host for host in desk.present.get(job.id, ()) if host.has_copy(job.id, checkpoint)]
         possible = dict.fromkeys(
@@ -165,27 +161,18 @@ class Restoration:
         trial = min(
             unsaved, max(desk.tuning.usual_trial_seconds, unsaved / 10), desk.tuning.longest_trial_seconds
         )
-        at = max(counted_from + trial, desk.settled_at)
+        at = max(counted_from + trial, desk.doubts.settled_at)
         if desk.now < at:
             desk.wake(job, at)
         return desk.now >= at and not self._is_excused(job, lost)
 
     def _is_excused(self, job: Job, lost: Host) -> bool:
         """Whether the silence is likely to be ours, with the runner still at work behind it."""
-        if self._desk.now < self._desk.cut_off_until:
-            self._desk.wake(job, self._desk.cut_off_until)
-            return True
-        return self._may_be_straggling(job, lost)
-
-    def _may_be_straggling(self, job: Job, lost: Host) -> bool:
-        """After a long outage of the servers hosts try only now and then, so some come back late."""
         desk = self._desk
-        doubted_at = desk.stragglers_until - desk.tuning.straggler_seconds
-        has_found_us = job.started_at is not None and job.started_at > doubted_at
-        straggling = not has_found_us and lost.since <= desk.settled_at and desk.now < desk.stragglers_until
-        if straggling:
-            desk.wake(job, desk.stragglers_until)
-        return straggling
+        until = desk.doubts.excused_until(lost.since, job.started_at)
+        if desk.now < until:
+            desk.wake(job, until)
+        return desk.now < until
 
     def _claim(
         self,

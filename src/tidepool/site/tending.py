@@ -4,16 +4,21 @@ from tidepool.model.fleet import HostState
 from tidepool.model.host_messages import Ask, InstanceReport, Phase
 from tidepool.model.job import Cause, Ending, JobState, Placement
 from tidepool.model.site_messages import End, Note
+from tidepool.policy.links import Link
+from tidepool.policy.rationing import Worth
 from tidepool.site.bench import Bench
 from tidepool.site.candidates import Candidates
 from tidepool.site.choosing import Chooser
-from tidepool.site.copies import Copies, leave_at
+from tidepool.site.copies import Copies
 from tidepool.site.desk import RETRY_SECONDS, Desk
+from tidepool.site.drafts import Drafts
 from tidepool.site.draining import Draining
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
+from tidepool.site.moves import leave_at, wanted_move
 from tidepool.site.pacing import order_next_save
 from tidepool.site.restoration import Restoration
+from tidepool.site.spares import Spares
 from tidepool.site.transfers import Transfers
 
 NO_SECOND_LAB = (
@@ -30,6 +35,8 @@ class Tending:
         chooser = Chooser(desk)
         self.copies = Copies(desk, chooser, transfers)
         self._candidates = Candidates(desk, chooser, transfers, bench)
+        self._drafts = Drafts(desk, chooser, transfers)
+        self._spares = Spares(desk, chooser, transfers)
         self._draining = Draining(desk, transfers)
         self.restoration = Restoration(desk, self._candidates, self.copies)
 
@@ -61,6 +68,7 @@ class Tending:
         self.restoration.stand_down(job)
         self._draining.stop(job)
         self.copies.forget(job)
+        self._drafts.forget(job)
         self._transfers.forget(job)
 
     def _is_draining(self, job: Job, runner: Host | None) -> bool:
@@ -86,9 +94,9 @@ class Tending:
         if instance and ending:
             self._end(job, placement, host, instance, ending)
         elif not certain and desk.unsettled:
-            desk.wake(job, desk.settled_at)
-        elif not certain and desk.now < desk.cut_off_until and not self._has_copy_in_reach(job):
-            desk.wake(job, desk.cut_off_until)
+            desk.wake(job, desk.doubts.settled_at)
+        elif not certain and desk.now < desk.doubts.cut_off_until and not self._has_copy_in_reach(job):
+            desk.wake(job, desk.doubts.cut_off_until)
             desk.note(job, job.record.state, "Its whole campus is out of touch, and keeps its jobs for now.")
         else:
             self.restoration.restore(job, host, certain=certain)
@@ -98,12 +106,14 @@ class Tending:
 
     def _finish_save(self, job: Job, runner: Host) -> bool:
         """A checkpoint that got out before its runner went is saved, if that is quicker than the work."""
+        begun = job.attempt is not None or job.record.trial is not None
+        if not begun:
+            self._drafts.rescue(job)
         if job.proposal is None:
             return False
         give_up_at = runner.since + (job.captured_at - job.safe_at)
-        begun = job.attempt is not None or job.record.trial is not None
         in_time = runner.in_touch or self._desk.now < give_up_at
-        if not begun and in_time and self.copies.save(job, job.proposal, runner):
+        if not begun and in_time and self.copies.save(job, job.proposal, runner, Worth.RESTORE):
             self._desk.wake(job, self._desk.now + RETRY_SECONDS)
             return True
         job.proposal = None  # a runner that returns lists it again
@@ -142,17 +152,21 @@ class Tending:
             desk.change(job, Note(state, "", void_trial=True))
             return
         self._take_proposal(job, placement, host, instance)
+        self._drafts.save_if_overdue(job)
         reason = ""
         if job.proposal:
-            if not self.copies.save(job, job.proposal, host):
+            self._drafts.keep(job, job.proposal, host)
+            if not (job.is_drafting or self.copies.save(job, job.proposal, host)):
                 reason = NO_SECOND_LAB
         elif not ended and instance.epoch:
             self._pace(job, placement, host)
+        if latest := job.proposal.checkpoint if job.proposal else record.checkpoint:
+            self._spares.tend(job, latest, host)
         if not reason and instance.trouble and not ended:
             reason = f"Its latest work is at risk, as {host.name} cannot save it. {instance.trouble[:200]}"
         asked = job.spec.checkpoint_every
         if not reason and job.slowed_by and asked and job.interval > 1.2 * asked:
-            reason = f"Saves are later than asked, because the link of {job.slowed_by.name} is at its budget."
+            reason = f"Saves are later than asked, because {_limit_of(job.slowed_by, desk)}."
         desk.note(job, state, reason)
 
     def _take_proposal(self, job: Job, placement: Placement, host: Host, instance: InstanceReport) -> None:
@@ -160,17 +174,15 @@ class Tending:
         if proposal is None or job.proposal is not None:
             return
         checkpoint, record = proposal.checkpoint, job.record
-        if (
-            checkpoint == record.checkpoint
-            or checkpoint.epoch != placement.epoch
-            or record.has_outlived(checkpoint)
-        ):
+        if checkpoint.epoch != placement.epoch or checkpoint.number != record.next_number:
             return
         job.proposal = proposal
         job.captured_at = (job.started_at or 0.0) + proposal.ran_seconds
+        job.is_drafting = self._drafts.will_do(job, proposal, host)
         if record.saved:  # a first capture copies everything, and says nothing of those to come
             known = proposal.pause_seconds if job.pause_seconds is None else job.pause_seconds
             job.pause_seconds = (known + proposal.pause_seconds) / 2
+        if record.saved and not job.is_drafting:
             job.delta_size = proposal.delta_size
             self.copies.weigh(job, host)
         self._proved_good(job, host)
@@ -178,32 +190,16 @@ class Tending:
     def _pace(self, job: Job, placement: Placement, host: Host) -> None:
         """Order the next save. A move is a save at once, and then a restore from it."""
         desk, saved = self._desk, job.record.saved
-        why = self._why_move(job, host) if saved else ""
-        if not why:
-            job.moving_since = None
-        elif job.moving_since is None:
-            job.moving_since = desk.now
-        if saved and job.moving_since is not None and job.safe_at >= job.moving_since:
-            if self.restoration.move(job, saved.checkpoint, host, why):
+        move = wanted_move(job, host, desk) if saved else None
+        job.moving_since = move.saved_after if move else None
+        if move and saved and job.safe_at >= move.saved_after:
+            if self.restoration.move(job, saved.checkpoint, host, move):
                 return
             job.moving_since = None
             job.stay_until = desk.now + max(job.interval, 60.0)
+        if (at := leave_at(job, host, desk)) > desk.now:
+            desk.wake(job, at)
         order_next_save(job, placement, host, desk, at_once=job.moving_since is not None)
-
-    def _why_move(self, job: Job, host: Host) -> str:
-        desk = self._desk
-        if desk.now < job.stay_until:
-            return ""
-        if desk.now >= (at := leave_at(job, host, desk)):
-            return f"moved before {host.lab.name} closed"
-        desk.wake(job, at)
-        too_thin = (
-            job.slowed_by is desk.fleet.uplink.outward and job.interval > desk.tuning.thin_interval_seconds
-        )
-        if too_thin and any(t.has_slot_for(job.spec, job.record.needs) for t in job.targets if not t.local):
-            job.moving_since = min(job.safe_at, desk.now) if desk.now - job.saved_at < 1 else job.moving_since
-            return "moved to a campus that can save it more often" if job.moving_since is not None else ""
-        return ""
 
     def _ask_abroad(self, job: Job) -> None:
         """Repeat what may have been lost on its way to or from another campus."""
@@ -227,3 +223,10 @@ class Tending:
             or (job.attempt is not None and job.attempt.host is host)
             or (job.record.trial is not None and job.record.trial.host == host.name)
         )
+
+
+def _limit_of(link: Link, desk: Desk) -> str:
+    host = desk.fleet.hosts.get(link.name)
+    if host and link is host.wear:
+        return f"the owner of {link.name} limits what is written to it"
+    return f"the link of {link.name} is at its budget"

@@ -28,6 +28,7 @@ from tidepool.model.job import (
     Saved,
     SegmentReceipt,
     Stream,
+    beyond,
 )
 from tidepool.model.site_messages import (
     Action,
@@ -197,7 +198,7 @@ class Changes:
     def _with_end(self, record: JobRecord, end: End) -> JobRecord:
         ending = end.ending
         if ending.output:
-            self._check_chain(record, ending.receipts, ending.output)
+            self._check_chain(record, beyond(record.output, ending.receipts), ending.output)
         if ending.results and not self._notary.made_results(record.id, ending.results):
             raise RefusedError("the vault has not vouched for the results")
         return replace(
@@ -208,11 +209,9 @@ class Changes:
         )
 
     def _check_chain(self, record: JobRecord, receipts: tuple[SegmentReceipt, ...], goal: Output) -> int:
-        """Returns the bytes that it adds. It may begin with segments that were committed meanwhile."""
+        """Returns the bytes that it adds."""
         heads = {Stream.STDOUT: record.output.stdout, Stream.STDERR: record.output.stderr}
         for receipt in receipts:
-            if receipt.after.length <= record.output.head(receipt.stream).length:
-                continue
             if receipt.before != heads[receipt.stream]:
                 raise RefusedError("the output does not extend what is committed")
             if not self._notary.made_segment(record.id, receipt):

@@ -20,6 +20,7 @@ MAX_DISPATCHES_PER_ROUND = 1_000  # keeps the event loop moving; the next drain 
 SIBLINGS_PULL = 0.04  # of a campus's slots: an array's inputs then cross fewer uplinks
 LAST_RESORT_SHARE = 0.9  # a campus that cannot save its jobs well waits until the others are this busy
 EASY_LINK_USE = 0.7  # of a budget. Use beyond it counts against a campus as its busy slots do.
+MOST_LAB_STRAIN = 0.04  # saves fill lab links by design, so more would only unbalance the campuses
 
 
 @dataclass
@@ -181,6 +182,9 @@ class _Places:
 
 def _link_strain(campus: CampusName, load: Load) -> float:
     labs = [use for link, use in load.link_use.items() if link != campus]
-    use = max(load.link_use.get(campus, 0.0), sum(labs) / len(labs) if labs else 0.0)
-    # Cubed, because links that are merely well used would otherwise fill campuses with small labs first.
+    in_labs = min(MOST_LAB_STRAIN, _strain(sum(labs) / len(labs))) if labs else 0.0
+    return max(_strain(load.link_use.get(campus, 0.0)), in_labs)
+
+
+def _strain(use: float) -> float:
     return (max(0.0, use - EASY_LINK_USE) / (1 - EASY_LINK_USE)) ** 3

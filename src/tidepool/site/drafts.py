@@ -1,0 +1,83 @@
+"""Between saves that a thin link keeps far apart, keeps a job's work on a neighbour in its runner's lab.
+
+A draft is not saved, and no job resumes from one. If the runner is lost, the draft is first saved like any
+other checkpoint. Each capture becomes a save instead of a draft once one is due and its links have room, so
+saves do not grow old in a queue.
+"""
+
+from tidepool.model.fleet import HostState
+from tidepool.model.job import Proposal
+from tidepool.model.site_messages import Draft
+from tidepool.policy.rationing import Worth
+from tidepool.site.choosing import Chooser
+from tidepool.site.desk import RETRY_SECONDS, Desk
+from tidepool.site.fleet import Host
+from tidepool.site.job import Job
+from tidepool.site.transfers import Transfers
+
+EARLIEST_SAVE = 0.7  # of the job's interval, when its links are idle
+BACKLOG_WEIGHT = 0.1  # of the interval more, for each of its deltas that a link owes to others
+LATEST_SAVE = 1.5
+HOPS = 2
+
+
+class Drafts:
+    def __init__(self, desk: Desk, chooser: Chooser, transfers: Transfers) -> None:
+        self._desk = desk
+        self._chooser = chooser
+        self._transfers = transfers
+
+    def will_do(self, job: Job, proposal: Proposal, runner: Host) -> bool:
+        """Whether that capture need not be saved."""
+        staying = runner.state is HostState.READY and job.moving_since is None and proposal.end is None
+        if not (job.draft_interval and staying and job.route):
+            return False
+        owed = max(link.owed_bytes for link in job.route) / max(1, proposal.delta_size)
+        due = min(EARLIEST_SAVE + BACKLOG_WEIGHT * owed, LATEST_SAVE)
+        return job.captured_at - job.safe_at < due * job.interval
+
+    def keep(self, job: Job, proposal: Proposal, runner: Host) -> None:
+        """Get the proposal to the neighbour, which serves it if the runner is lost before it is saved."""
+        desk, checkpoint = self._desk, proposal.checkpoint
+        neighbour = self._neighbour(job, runner) if job.draft_interval else None
+        if neighbour is None:
+            job.is_drafting = False
+        elif not neighbour.has_copy(job.id, checkpoint):
+            if not self._transfers.ship(job, checkpoint, [runner], neighbour, Worth.SAVE):
+                desk.wake(job, desk.now + RETRY_SECONDS)
+        elif job.is_drafting:
+            desk.change(job, Draft(checkpoint))
+
+    def save_if_overdue(self, job: Job) -> None:
+        """The next safe point, which would have been saved in its place, may be hours away."""
+        if job.draft and job.proposal is None:
+            at = job.safe_at + LATEST_SAVE * job.interval + 2 * job.draft_interval
+            if self._desk.now >= at:
+                job.propose_draft()
+            else:
+                self._desk.wake(job, at)
+
+    def rescue(self, job: Job) -> None:
+        """The runner is gone. Its draft is to be saved, if that is quicker than doing the work again."""
+        desk = self._desk
+        if job.draft is None or (job.proposal and desk.sources(job, job.proposal.checkpoint)):
+            return
+        thinnest = min((link.budget for link in job.route), default=0)
+        if HOPS * job.draft.delta_size < thinnest * (job.drafted_at - job.safe_at):
+            job.propose_draft()
+
+    def forget(self, job: Job) -> None:
+        if job.neighbour and job.neighbour not in job.targets:
+            job.neighbour.standby_for.pop(job.id, None)
+        job.neighbour = None
+
+    def _neighbour(self, job: Job, runner: Host) -> Host | None:
+        known = job.neighbour
+        if known and known.lab is runner.lab and self._chooser.takes_drafts(job, known, runner):
+            return known
+        self.forget(job)
+        job.neighbour = chosen = self._chooser.neighbour(job, runner)
+        if chosen:
+            chosen.standby_for[job.id] = runner.lab.name
+            self._desk.watch(job, chosen)
+        return chosen

@@ -1,0 +1,93 @@
+"""On thin lab links, a job's latest work is kept in its own lab between saves."""
+
+import pytest
+from msgspec.structs import force_setattr, replace
+
+from drills.chaos.layout import MIB, grid
+from tests.chaos.scripted import LONG, Pool
+from tidepool.model.fleet import CampusPlan, LabPlan
+
+HEAVY = replace(LONG, size=16 * MIB, delta_size=8 * MIB)
+THIN = (CampusPlan("north", labs=tuple(LabPlan(f"north-{lab}", 8 * MIB) for lab in "abc")),)
+
+
+def record(pool, job):
+    return pool.oracle.records[job]
+
+
+def drafts_ahead(pool, job):
+    now = record(pool, job)
+    return now.draft.number - now.checkpoint.number if now.draft else 0
+
+
+@pytest.fixture
+def pool():
+    return Pool(grid("north", 3, 2), THIN, link_fill=0.02)
+
+
+@pytest.fixture
+def job(pool):
+    job = pool.saved_job(HEAVY)
+    pool.until(lambda: drafts_ahead(pool, job) == 6, 600)
+    return job
+
+
+def neighbour(pool, job):
+    runner = pool.runner(job)
+    return next(m for m in pool.machines.values() if m.desktop.lab == runner.desktop.lab and m is not runner)
+
+
+def test_a_draft_is_not_shown_as_saved_and_only_the_latest_is_kept(pool, job):
+    saved, draft, output = (
+        record(pool, job).checkpoint,
+        record(pool, job).draft,
+        pool.status(job).output_bytes,
+    )
+    pool.until(lambda: drafts_ahead(pool, job) == 7)
+    pool.run(1)
+    assert (pool.status(job).saved_checkpoint, pool.status(job).output_bytes) == (saved.number, output)
+    assert neighbour(pool, job) in pool.oracle.keepers((job, record(pool, job).draft))
+    assert not pool.oracle.keepers((job, draft))
+    pool.until_saved(job, 600)
+    assert neighbour(pool, job) not in pool.holders(job)
+    pool.finish(job)
+    pool.until_clean()
+
+
+def test_a_lost_runners_draft_is_saved_in_two_other_labs_and_resumed_from(pool, job):
+    draft, lost = record(pool, job).draft, pool.runner(job)
+    lost.kill()
+    pool.until_saved(job)
+    assert len({holder.desktop.lab for holder in pool.holders(job)} - {lost.desktop.lab}) == 2
+    pool.until(lambda: len(pool.starts(job)) == 2)
+    assert pool.starts(job)[1].origin == draft
+    pool.finish(job)
+
+
+def test_a_job_that_loses_its_whole_lab_resumes_from_its_last_save(pool, job):
+    saved = record(pool, job).checkpoint
+    for machine in (neighbour(pool, job), pool.runner(job)):
+        machine.kill()
+    pool.until(lambda: len(pool.starts(job)) == 2, 10)
+    assert pool.starts(job)[1].origin == saved
+    pool.finish(job)
+
+
+def test_a_runner_that_was_only_cut_off_keeps_its_job_though_its_draft_was_saved(pool, job):
+    runner, draft = pool.runner(job), record(pool, job).draft
+    pool.cut([runner.node])
+    pool.until(lambda: record(pool, job).checkpoint == draft)
+    pool.heal()
+    pool.until_saved(job, 600)
+    assert record(pool, job).checkpoint.epoch == draft.epoch
+    pool.finish(job)
+
+
+def test_a_draft_is_saved_in_the_end_if_no_safe_point_follows():
+    pool = Pool(grid("north", 3, 2), THIN, link_fill=0.02)
+    job = pool.saved_job(HEAVY)
+    pool.until(lambda: drafts_ahead(pool, job) == 2, 600)
+    run, draft = pool.starts(job)[0], record(pool, job).draft
+    force_setattr(run.program, "safe_every", 0)
+    pool.until_saved(job, 1000)
+    assert record(pool, job).checkpoint == draft
