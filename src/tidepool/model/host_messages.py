@@ -242,5 +242,5 @@ class Tail(Message, frozen=True):
 
 JobReport: TypeAlias = Holding | TransferFailed | Tail
 JobOrder: TypeAlias = News | Prepare | ShareInputs | Drain | Discard | Due | Transfer | Abort | Ask | AskTail
-FromHost: TypeAlias = Hello | Beat | Vitals | JobReport
+FromHost: TypeAlias = Hello | Beat | Vitals | Stocked | JobReport
 ToHost: TypeAlias = Welcome | Summons | TurnAway | Beat | JobOrder

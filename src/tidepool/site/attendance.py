@@ -56,6 +56,7 @@ class Attendance:
         host.run, host.dead = hello.run, False
         desk.fleet.take_offer(host, hello.offer)
         host.address = None if host in self._undialable else address
+        host.can_stock = hello.can_stock
         self._vitals[host] = hello.vitals
         self.heard_again(host)
 

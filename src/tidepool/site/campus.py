@@ -16,6 +16,7 @@ from tidepool.model.host_messages import (
     JobReport,
     News,
     Prepare,
+    Stocked,
     Tail,
     Transfer,
     TransferFailed,
@@ -101,10 +102,12 @@ class CampusCore:
         for holding in hello.holdings:
             self._report(host, holding, greeting=True)
 
-    def host_said(self, host: Host, message: Vitals | JobReport, now: float) -> None:
+    def host_said(self, host: Host, message: Vitals | Stocked | JobReport, now: float) -> None:
         self.desk.now = now
         if isinstance(message, Vitals):
             self._attendance.vitals(host, message)
+        elif isinstance(message, Stocked):
+            self._tending.stocking.heard(host, message)
         else:
             self._report(host, message)
 

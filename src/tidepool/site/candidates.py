@@ -25,7 +25,7 @@ class Candidates:
         self._chooser = chooser
         self._transfers = transfers
         self._bench = bench
-        self._inputs = Inputs(desk, transfers)
+        self.inputs = Inputs(desk, transfers)
 
     def begin(
         self, job: Job, sources: list[Host], patience: float, no_better: Callable[[Host], bool] | None = None
@@ -61,7 +61,7 @@ class Candidates:
                 self.failed(job, host, instance.ending.outcome)
                 self.abandon(job)
             elif instance.phase is Phase.READY:
-                self._inputs.done(job, host)
+                self.inputs.done(job, host)
                 return instance
         elif attempt.ticket or desk.now >= attempt.asked_at + ANSWER_SECONDS:
             job.shunned[host] = desk.now + RETRY_SECONDS
@@ -74,7 +74,7 @@ class Candidates:
         """Give up the attempt. Whatever the host has made of it is then discarded as a stray."""
         if attempt := job.attempt:
             job.attempt = None
-            self._inputs.done(job, None)
+            self.inputs.done(job, None)
             self._desk.unbook(attempt.host, job.id)
             self._desk.stirred[job] = None
             shipment = self._transfers.of(job).get(attempt.host)
@@ -124,7 +124,7 @@ class Candidates:
         if job.shuns(host, desk.now):
             self.abandon(job)
         elif attempt.origin is None or host in sources:
-            order = self._inputs.prepare(job, host)
+            order = self.inputs.prepare(job, host)
         elif not self._transfers.ship(job, attempt.origin, sources, host, Worth.RESTORE):
             job.shunned[host] = desk.now + RETRY_SECONDS
             self.abandon(job)

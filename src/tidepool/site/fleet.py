@@ -43,6 +43,7 @@ class Host:
         self.run = ""
         self.address: Address | None = None
         self.offer: Offer | None = None
+        self.can_stock = False  # only this campus's own hosts say so
         self.wear: Link | None = None  # its owner's limit on writes, which stretches intervals as a link does
         self.writes_left = inf
         self.room = NO_ROOM  # as it reported it, without the bookings

@@ -52,7 +52,7 @@ class Inputs:
             self._followers.get(bundle.digest, {}).pop(job, None)
             self._sharers[job] = sharer
             links = path(sharer, host) if sharer else []
-            if sharer and all(self._has(sharer, each.digest) for each in lacking):
+            if sharer and all(self.has(sharer, each.digest) for each in lacking):
                 self._relied_on[job] = [host, sharer]
             else:
                 links += [duplex.inward for duplex in host.links if duplex.inward not in links]
@@ -82,18 +82,18 @@ class Inputs:
         self._wake_followers(job, digest)
         if arrived_on and arrived_on.local:
             for bundle in lacking:
-                self._remember(bundle.digest, arrived_on)
+                self.remember(bundle.digest, arrived_on)
 
     def _lacked_by(self, host: Host, job: Job) -> list[Bundle]:
         """Those that are large enough to ration."""
         large = (each for each in job.spec.bundles(job.record.saved is not None) if each.size >= LEAST_RATE)
-        lacking = (each for each in large if not self._has(host, each.digest))
+        lacking = (each for each in large if not self.has(host, each.digest))
         return sorted(lacking, key=lambda bundle: -bundle.size)
 
-    def _has(self, host: Host, digest: Digest) -> bool:
+    def has(self, host: Host, digest: Digest) -> bool:
         return self._cached_on.get(digest, {}).get(host) == host.run
 
-    def _remember(self, digest: Digest, host: Host) -> None:
+    def remember(self, digest: Digest, host: Host) -> None:
         hosts = self._cached_on.setdefault(digest, {})
         hosts[host] = host.run
         if len(hosts) > HOSTS_REMEMBERED:

@@ -19,6 +19,7 @@ from tidepool.site.moves import leave_at, wanted_move
 from tidepool.site.pacing import order_next_save
 from tidepool.site.restoration import Restoration
 from tidepool.site.spares import Spares
+from tidepool.site.stocking import Stocking
 from tidepool.site.transfers import Transfers
 
 NO_SECOND_LAB = (
@@ -37,6 +38,7 @@ class Tending:
         self._candidates = Candidates(desk, chooser, transfers, bench)
         self._drafts = Drafts(desk, chooser, transfers)
         self._spares = Spares(desk, chooser, transfers)
+        self.stocking = Stocking(desk, transfers, self._candidates.inputs)
         self._draining = Draining(desk, transfers)
         self.restoration = Restoration(desk, self._candidates, self.copies)
 
@@ -62,6 +64,7 @@ class Tending:
             self.restoration.restore(job, None, certain=True)
         if record.saved and not job.proposal:
             self.copies.repair(job, record.saved.checkpoint, self._next_runner(job, runner))
+        self.stocking.tend(job, runner)
         self._ask_abroad(job)
 
     def forget(self, job: Job) -> None:
@@ -69,6 +72,7 @@ class Tending:
         self._draining.stop(job)
         self.copies.forget(job)
         self._drafts.forget(job)
+        self.stocking.forget(job)
         self._transfers.forget(job)
 
     def _is_draining(self, job: Job, runner: Host | None) -> bool:

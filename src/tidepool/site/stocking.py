@@ -1,0 +1,94 @@
+"""Has a job's holders fetch its software or image from its runner, so that no restore waits for that."""
+
+from dataclasses import dataclass
+
+from tidepool.model.host_messages import Prepare, ShareInputs, Stocked
+from tidepool.model.spec import Bundle
+from tidepool.policy.links import path
+from tidepool.policy.rationing import LEAST_RATE, Flow, Worth
+from tidepool.site.desk import LEASE_SECONDS, Desk
+from tidepool.site.fleet import Host
+from tidepool.site.inputs import Inputs
+from tidepool.site.job import Job
+from tidepool.site.transfers import Cargo, Transfers
+
+REST_SECONDS = 300.0  # after a failure
+
+
+@dataclass
+class _Delivery:
+    runner: Host
+    holder: Host
+    software: Bundle
+    flow: Flow[Cargo]
+    give_up_at: float | None = None  # once it has been ordered
+
+
+class Stocking:
+    """A job has one delivery at a time, which waits behind every checkpoint for its turn on the links."""
+
+    def __init__(self, desk: Desk, transfers: Transfers, inputs: Inputs) -> None:
+        self._desk = desk
+        self._rationing = transfers.rationing
+        self._inputs = inputs
+        self._deliveries: dict[Job, _Delivery] = {}
+        self._rest_until: dict[Job, float] = {}
+
+    def tend(self, job: Job, runner: Host | None) -> None:
+        delivery = self._deliveries.get(job)
+        if delivery is None:
+            if runner and job.spec.software and self._desk.now >= self._rest_until.get(job, self._desk.now):
+                self._begin(job, runner, job.spec.software)
+        elif not (delivery.runner.in_touch and delivery.holder.in_touch):
+            self.forget(job)
+        elif delivery.give_up_at is None:
+            self._order_if_granted(job, delivery)
+        elif self._desk.now < delivery.give_up_at:
+            self._desk.wake(job, delivery.give_up_at)
+        else:
+            self._end(job, delivery, arrived=False)
+
+    def heard(self, host: Host, answer: Stocked) -> None:
+        job = self._desk.jobs.get(answer.job)
+        if job and (delivery := self._deliveries.get(job)) and delivery.holder is host:
+            self._end(job, delivery, answer.arrived)
+
+    def forget(self, job: Job) -> None:
+        self._rest_until.pop(job, None)
+        if delivery := self._deliveries.pop(job, None):
+            self._rationing.close(delivery.flow)
+
+    def _begin(self, job: Job, runner: Host, software: Bundle) -> None:
+        saved = job.record.saved
+        if not (
+            saved and software.size >= LEAST_RATE and runner.local and runner.in_touch and runner.address
+        ):
+            return
+        for holder in self._desk.sources(job, saved.checkpoint):
+            could_resume = holder is not runner and holder.could_run(job.spec, job.record.needs)
+            if holder.can_stock and could_resume and not self._inputs.has(holder, software.digest):
+                flow = Flow[Cargo](job, path(runner, holder), software.size, Worth.SPARE, self._desk.now)
+                flow.fixed = True
+                self._rationing.request(flow)  # the grant stirs the job
+                self._deliveries[job] = _Delivery(runner, holder, software, flow)
+                return
+
+    def _order_if_granted(self, job: Job, delivery: _Delivery) -> None:
+        desk, runner, rate = self._desk, delivery.runner, delivery.flow.rate
+        if rate:
+            seconds = 2 * delivery.software.size / rate + LEASE_SECONDS
+            order = Prepare(
+                job.id, job.record, job.spec, (runner.peer,), rate, from_vault=False, stock_seconds=seconds
+            )
+            desk.order(runner, ShareInputs(job.id, delivery.software.digest, delivery.holder.name))
+            desk.order(delivery.holder, order)
+            delivery.give_up_at = desk.now + seconds
+            desk.wake(job, delivery.give_up_at)
+
+    def _end(self, job: Job, delivery: _Delivery, arrived: bool) -> None:
+        self.forget(job)
+        if arrived:
+            self._inputs.remember(delivery.software.digest, delivery.holder)
+            self._desk.stirred[job] = None
+        else:
+            self._rest_until[job] = self._desk.now + REST_SECONDS
