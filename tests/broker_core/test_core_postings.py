@@ -1,0 +1,67 @@
+"""Standbys, and campuses that stay where they are."""
+
+import pytest
+
+from tests.broker_core.harness import Pool
+from tidepool.model import site_messages as site
+from tidepool.model.views import Member, Role
+
+SITES = ("north", "south", "west")
+
+
+def connect(pool, *campuses, can_stand_by=True):
+    for campus in campuses:
+        hello = site.SiteHello(f"{campus}:1", None, can_stand_by)
+        pool.links[campus] = pool.core.sites.connect(f"{campus}-site", hello)
+        pool.flush()
+
+
+def postings(pool):
+    return {each.campus: (each.address, each.standby) for each in pool.roster.postings}
+
+
+@pytest.fixture
+def pool():
+    """West has a controller and no hosts."""
+    pool = Pool(standby_from_hosts=4)
+    pool.core.members.add(Member("west-site", Role.SITE, "west"))
+    connect(pool, *SITES)
+    return pool
+
+
+def test_a_campus_goes_to_its_standby_and_then_its_own_controller_stands_by(pool):
+    assert postings(pool)["north"] == ("north:1", "west:1")
+    pool.disconnect("north")
+    connect(pool, "north")
+    assert postings(pool)["north"] == ("west:1", "north:1")
+
+
+def test_a_controller_of_an_older_version_is_no_standby(pool):
+    connect(pool, "south", "west", can_stand_by=False)
+    assert postings(pool) == {"north": ("north:1", None), "south": ("south:1", "north:1")}
+
+
+def test_a_new_leader_moves_no_standby_while_the_controllers_return(pool):
+    before = postings(pool)
+    pool.restart()
+    for campus in ("south", "west", "north"):
+        connect(pool, campus)
+        assert postings(pool) == before
+
+
+def test_controllers_that_left_while_the_broker_was_paused_keep_their_campuses(pool):
+    before = pool.roster.postings
+    pool.now += 40
+    pool.core.set_time(pool.now, pool.now)
+    for campus in SITES:
+        pool.disconnect(campus)
+    connect(pool, *SITES)
+    assert pool.roster.postings == before
+
+
+def test_a_finished_job_leaves_no_invitation(pool):
+    job = pool.running()
+    pool.say("north", site.Invite("north-b1", job))
+    assert pool.core._jobs.invited
+    pool.end(job)
+    assert not pool.core._jobs.invited

@@ -1,0 +1,135 @@
+"""A host's link over real sockets, with the test in the controllers' place."""
+
+import asyncio
+from contextlib import AsyncExitStack
+
+import pytest
+from aiohttp import web
+
+from tests.host.test_host_agent import Pool
+from tidepool.broker.tasks import until
+from tidepool.host import line, pulse
+from tidepool.host.link import Link
+from tidepool.host.memory import Memory
+from tidepool.model.fleet import Offer, Room
+from tidepool.model.host_messages import Ask, Beat, FromHost, Hello, Summons, TurnAway, Vitals, Welcome
+from tidepool.model.spec import Resources
+from tidepool.net.channel import SMALL_FRAME_BYTES, accept
+from tidepool.net.http import client_session, serve
+from tidepool.net.identity import Role
+from tidepool.net.tls import client_context, server_context
+
+pytestmark = pytest.mark.timeout(60)
+
+VITALS = Vitals(1, Room(1, Resources()))
+
+
+class Site:
+    """Hands the test each connection, and answers nothing by itself."""
+
+    def __init__(self):
+        self.address, self.calls, self.idle_calls = "", asyncio.Queue(), asyncio.Queue()
+
+    async def serve(self, request):
+        async with accept(request, FromHost, SMALL_FRAME_BYTES) as channel:
+            channel.heard = asyncio.Queue()
+            (self.calls if request.path == "/host" else self.idle_calls).put_nowait(channel)
+            async for message in channel:
+                channel.heard.put_nowait(message)
+        return channel.response
+
+
+class Host:
+    is_busy = True
+
+    def __init__(self):
+        self.orders = asyncio.Queue()
+        self.obey = self.orders.put_nowait
+
+    def hello(self):
+        return Hello("run", 1, Offer(1, Resources(), "x86_64"), VITALS, (), 0, None)
+
+
+async def hears(channel, kind):
+    async with asyncio.timeout(30):
+        while not isinstance(await channel.heard.get(), kind):
+            pass
+
+
+@pytest.fixture
+async def served(tmp_path, monkeypatch):
+    """A link that `home` has welcomed, its host, that connection, and the two controllers."""
+    monkeypatch.setattr(line, "STANDBY_SPREAD_SECONDS", 0.01)
+    async with AsyncExitStack() as stack:
+        pool, sites = Pool(tmp_path, stack), (Site(), Site())
+        for number, site in enumerate(sites):
+            app = web.Application()
+            app.router.add_get("/{path}", site.serve)
+            tls = server_context(pool.enrol(Role.SITE, f"site{number}").credentials)
+            site.address = f"127.0.0.1:{await stack.enter_async_context(serve(app, '127.0.0.1:0', tls))}"
+        memory, host = Memory(tmp_path / "known.json"), Host()
+        memory.accept(Welcome(1, (sites[0].address,), ()))
+        tls = client_context(pool.enrol(Role.HOST, "a").credentials)
+        link = Link(await stack.enter_async_context(client_session(tls)), memory, (), host)
+        running = asyncio.create_task(link.keep_connected())
+        channel = await sites[0].calls.get()
+        yield link, host, channel, *sites
+        await link.close()
+        await running
+
+
+async def test_a_silent_controller_that_speaks_again_keeps_its_connection(served, monkeypatch):
+    link, host, channel, _, other = served
+    monkeypatch.setattr(pulse, "SILENCE_SECONDS", 0.1)
+    channel.send(Welcome(1, (other.address,), ()))
+    tried = await other.calls.get()
+    await hears(tried, Hello)
+    assert not link.is_connected
+    link.send(VITALS)
+    for each in (channel, tried):
+        await hears(each, Vitals)
+    monkeypatch.undo()
+    tried.send(TurnAway("It is not mine."))
+    channel.send(Ask("7"))
+    assert await host.orders.get() == Ask("7")
+    assert link.is_connected
+    await hears(channel, Beat)
+
+
+async def test_a_summons_moves_the_host_on_the_idle_connection_and_ends_the_old_one(served):
+    _, host, channel, home, standby = served
+    channel.send(Welcome(1, (home.address, standby.address), (), standby=standby.address))
+    idle = await standby.idle_calls.get()
+    idle.send(Ask("unwelcomed"))
+    idle = await standby.idle_calls.get()
+    idle.send(Summons())
+    await hears(idle, Hello)
+    idle.send(Welcome(2, (standby.address,), ()))
+    await until(lambda: channel.closed)
+    idle.send(Ask("7"))
+    assert await host.orders.get() == Ask("7")
+    assert standby.calls.empty()
+
+
+async def test_a_standby_with_an_older_generation_is_not_obeyed(served):
+    link, host, channel, home, standby = served
+    channel.send(Welcome(3, (home.address,), (), standby=standby.address))
+    idle = await standby.idle_calls.get()
+    idle.send(Summons())
+    await hears(idle, Hello)
+    for message in (Welcome(2, (), ()), Ask("stale")):
+        idle.send(message)
+    await until(lambda: idle.closed)
+    channel.send(Ask("7"))
+    assert await host.orders.get() == Ask("7")
+    assert link.is_connected
+
+
+async def test_an_absent_host_keeps_neither_connection(served):
+    link, _, channel, home, standby = served
+    channel.send(Welcome(1, (home.address,), (), standby=standby.address))
+    idle = await standby.idle_calls.get()
+    link.set_present(False)
+    await until(lambda: channel.closed and idle.closed)
+    link.set_present(True)
+    await hears(await home.calls.get(), Hello)
