@@ -14,12 +14,13 @@ from pathlib import Path
 import click
 
 from tidepool.client import Client, JobState, JobView
-from tidepool.client.job_file import read_job_file
+from tidepool.client.job_file import JobFile, read_job_file
 from tidepool.local.bring_up import bring_up
 from tidepool.local.plan import new_plan, regular_fleet
 from tidepool.local.pool import LocalPool
 
 PATIENCE_SECONDS = 600.0
+SAVE_SECONDS = 2.0  # so that the losses fit into the run on a quick machine too
 UNSAVED_SECONDS = 1.0  # of work after a save, for each loss to throw away
 
 
@@ -44,7 +45,7 @@ def main(examples: tuple[Path, ...], losses: int) -> None:
 
 def drill(pool: LocalPool, client: Client, example: Path, losses: int) -> list[str]:
     """Prints what it measured, and returns what was wrong."""
-    job = read_job_file(example / "job.toml")
+    job = read_job_file(example / "job.toml").overridden_by(JobFile(checkpoint_every=SAVE_SECONDS))
     calm, troubled = (
         client.submit(job.spec(), inputs=job.inputs, software=job.software_folder()) for _ in range(2)
     )
