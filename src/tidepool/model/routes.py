@@ -19,6 +19,7 @@ from tidepool.model.upkeep import MONTH_PATTERN, Drains, DrainView, Usage
 from tidepool.model.views import (
     Affected,
     History,
+    HistoryPage,
     HostPage,
     JobPage,
     JobView,
@@ -174,6 +175,7 @@ STATUS = Route("GET", _JOB, StatusQuery, JobView, "Show a job, or sum up an arra
 SPEC = Route("GET", f"{_JOB}/spec", Nothing, JobSpec, "Show what was submitted")
 TASKS = Route("GET", f"{_JOB}/tasks", JobsQuery, JobPage, "List an array's jobs")
 HISTORY = Route("GET", f"{_JOB}/history", Nothing, History, "List a job's instances")
+HISTORIES = Route("GET", f"{_JOB}/histories", JobsQuery, HistoryPage, "List an array's jobs' instances")
 OUTPUT = Route("GET", f"{_JOB}/output", OutputQuery, OutputPart, "Read committed output")
 TAIL = Route("GET", f"{_JOB}/tail", TailQuery, LiveTail, "Read the running instance's latest output")
 CANCEL = Route("POST", f"{_JOB}/cancel", Nothing, Affected, "End a job or an array")

@@ -140,6 +140,10 @@ _step(routes.REMOVE, lambda core, user, job, _: core.control.remove(user, job))
 _step(routes.SPEC, lambda core, user, job, _: core.reports.spec(user, job))
 _step(routes.HISTORY, lambda core, user, job, _: core.reports.history(user, job))
 _step(
+    routes.HISTORIES,
+    lambda core, user, job, q: core.reports.histories(user, job, state=q.state, after=q.after, limit=q.limit),
+)
+_step(
     routes.JOBS, lambda core, user, _, q: core.reports.jobs(user, state=q.state, after=q.after, limit=q.limit)
 )
 _step(

@@ -47,6 +47,7 @@ def routes(vault: Vault) -> list[web.RouteDef]:
         web.get("/vault/ping", _ping),
         web.put(f"/vault/inputs/{_BUNDLE}", public.offer_inputs),
         web.put(f"/vault/inputs/{_BUNDLE}/{_DIGEST}", public.put_inputs_part),
+        web.get(f"{job}/results", public.get_small_results, allow_head=False),
         web.get(f"{job}/results/{_DIGEST}", public.get_results, allow_head=False),
         web.get(f"{job}/inputs/{_DIGEST}", public.get_inputs, allow_head=False),
         web.put(f"{job}/output/{{stream:stdout|stderr}}/{_DIGEST}", public.put_segment),
@@ -89,6 +90,11 @@ class _Public:
 
     async def get_results(self, request: web.Request) -> web.StreamResponse:
         return await self._download(request, ReadResults(bearer_token(request), _job(request)))
+
+    async def get_small_results(self, request: web.Request) -> web.Response:
+        grant, _ = await self._vault.authority.grant(ReadResults(bearer_token(request), _job(request)))
+        async with self._downloads:
+            return json_response(await self._vault.read_small_bundle(grant))
 
     async def get_inputs(self, request: web.Request) -> web.StreamResponse:
         host, bundle = require_member(request, Role.HOST).name, request.query.get("bundle", "")

@@ -27,6 +27,7 @@ from tidepool.model.ids import Address, Digest, JobId, UserName
 from tidepool.model.job import Head, SegmentReceipt, Stream
 from tidepool.model.spec import Bundle
 
+SMALL_BUNDLE_BYTES = 256 << 10  # results up to this size travel in one answer
 CATCH_UP_SECONDS = 1.0
 COLLECT_SECONDS = 15.0
 COLLECT_REST_FACTOR = 20
@@ -78,11 +79,23 @@ class Vault:
 
     async def read_bundle_blob(self, grant: Grant, digest: Digest) -> bytes:
         """Only the granted bundle is served, and never what a stale instance left on the same shelf."""
-        if grant.bundle is None:
-            raise TidepoolError(Code.NOT_FOUND, "The job has no results. `tidepool status` says why.")
-        if digest != grant.bundle.digest:
-            await self._size_of_part(grant.shelf, grant.bundle.digest, digest)
+        if digest != (bundle := _bundle_of(grant)).digest:
+            await self._size_of_part(grant.shelf, bundle.digest, digest)
         return await self.replicas.read(grant.shelf, digest)
+
+    async def read_small_bundle(self, grant: Grant) -> dict[Digest, bytes]:
+        """The granted bundle's blobs, if it is small and all here. Otherwise none."""
+        bundle, folder = _bundle_of(grant), self.replicas.disk.folder(grant.shelf)
+
+        def read() -> dict[Digest, bytes]:
+            manifest = folder.get(bundle.digest)
+            parts = parse_manifest(bundle.digest, manifest).parts
+            return {bundle.digest: manifest} | {digest: folder.get(digest) for digest in parts}
+
+        try:
+            return await self.replicas.off_loop(read) if bundle.size <= SMALL_BUNDLE_BYTES else {}
+        except TidepoolError:
+            return {}  # asking for each blob brings it from another broker
 
     async def put_segment(
         self, grant: Grant, brokers: Brokers, stream: Stream, digest: Digest, blob: bytes, other_length: int
@@ -141,6 +154,12 @@ class Vault:
         if digest not in parts:
             raise TidepoolError(Code.NOT_FOUND, "The bundle has no such part.")
         return parts[digest]
+
+
+def _bundle_of(grant: Grant) -> Bundle:
+    if grant.bundle is None:
+        raise TidepoolError(Code.NOT_FOUND, "The job has no results. `tidepool status` says why.")
+    return grant.bundle
 
 
 def _require_room_for_results(grant: Grant, size: int, output_length: int) -> None:
