@@ -174,8 +174,10 @@ class Drill:
         deadline = time.monotonic() + LAST_RETRY_SECONDS  # a host may have asked while the brokers were old
         for node in self._nodes("broker", "site", "host"):
             folder = Folder.load(Path(node["dir"]))
-            if node["state"] != "running" or "Traceback" in (folder.path / "node.log").read_text():
-                raise WrongAnswer(f"{folder.name} has stopped, or logged a fault")
+            if node["state"] != "running":
+                raise WrongAnswer(f"{folder.name} has stopped")
+            if "Traceback" in (folder.path / "node.log").read_text():
+                raise WrongAnswer(f"every answer was right, but {folder.name} logged a traceback")
             while expiry_of(folder.credentials.certificate.read_text()) is None:
                 if time.monotonic() > deadline:
                     raise WrongAnswer(f"{folder.name} has not renewed its certificate")

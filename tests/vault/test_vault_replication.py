@@ -10,6 +10,7 @@ from tidepool.broker.vault.replicas import Replicas
 from tidepool.broker.vault.shelf import VaultShelf
 from tidepool.broker.vault.upkeep import scrub
 from tidepool.client.vault import fetch_results, upload_inputs
+from tidepool.files import blobs
 from tidepool.files.results import pack_results
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job import Head
@@ -222,3 +223,10 @@ async def test_a_wiped_broker_is_counted_only_for_what_it_has_synced_since(three
     with pytest.raises(TidepoolError) as caught:
         await three.read("b2", job, receipt.after)
     assert caught.value.code is Code.UNAVAILABLE  # though a majority lacks it
+
+
+async def test_a_write_that_reaches_a_stopping_broker_is_refused_plainly(three):
+    [peer] = three.running["b1"].peers.among({"b2": three.members["b2"]})
+    await three.running["b2"].replicas.close()
+    with pytest.raises(TidepoolError, match="stopping"):
+        await peer.put(VaultShelf.of_job("ada", "1"), *blobs.encode(b"late"))

@@ -51,13 +51,17 @@ class Replicas:
         self._backlog: Counter[str] = Counter()
         self._lanes: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(SENDS_PER_PEER))
         self._last_source = ""
+        self._closed = False
 
     async def close(self) -> None:
         """Once this returns, nothing writes to the disk."""
+        self._closed = True
         await cancel_all(self._writes)
         await asyncio.to_thread(self._threads.shutdown, cancel_futures=True)
 
     async def off_loop(self, work: Callable[P, T], *args: P.args, **kwargs: P.kwargs) -> T:
+        if self._closed:  # the port closes later
+            raise TidepoolError(Code.UNAVAILABLE, "This broker is stopping.")
         try:
             return await asyncio.get_running_loop().run_in_executor(
                 self._threads, partial(work, *args, **kwargs)
