@@ -63,7 +63,7 @@ def no_healthy_job_is_interrupted(run: Evidence) -> Iterator[str]:
     for job, instances in run.instances.items():
         for instance in instances[:-1]:
             life = instance["started_at"] - _AFTERMATH_SECONDS, instance["ended_at"]
-            if not run.has_fault(instance["host"], *life):
+            if not any(each.overlaps(*life) for each in run.outages_of(instance["host"])):
                 yield (
                     f"job {job} lost epoch {instance['epoch']} at {run.when(instance['ended_at'])} "
                     f"({instance['ended']}), with no fault on {instance['host']}"

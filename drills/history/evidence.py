@@ -77,10 +77,10 @@ class Evidence:
         return [entry for entry in self.entries if isinstance(entry, kind)]
 
     def wipes_of(self, host: str) -> list[Outage]:
-        return [each for each in self._outages_by_node.get(host, ()) if each.action is Action.WIPE]
+        return [each for each in self.outages_of(host) if each.action is Action.WIPE]
 
-    def has_fault(self, node: str, since: float, until: float) -> bool:
-        return any(each.overlaps(since, until) for each in self._outages_by_node.get(node, ()))
+    def outages_of(self, node: str) -> list[Outage]:
+        return self._outages_by_node.get(node, [])
 
     @cached_property
     def naming(self) -> dict[str, dict[str, list[Status]]]:

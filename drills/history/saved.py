@@ -76,19 +76,25 @@ def claims(run: Evidence) -> Iterator[tuple[Survey, str, Status, Status]]:
         for job in [survey.job] if survey.job else naming:
             named = [each for each in naming.get(job, ()) if each.at < survey.sent]
             after = next((each for each in run.statuses.get(job, ()) if each.sent > survey.at), None)
-            if named and after and _has_a_save(after) and _was_still_named(survey, run.statuses[job]):
+            if named and after and _has_a_save(after):
                 before = max(named, key=lambda status: status.view["saved_checkpoint"])
-                if not _wiped_since_saved(run, survey.host, before, survey.at):
+                excused = _may_have_been_let_off(run, survey, before)
+                if not excused and not _wiped_since_saved(run, survey.host, before, survey.at):
                     yield survey, job, before, after
 
 
-def _was_still_named(survey: Survey, statuses: list[Status]) -> bool:
-    """On both sides of the disk's last change. Otherwise the host may have been told to drop its copy."""
+def _may_have_been_let_off(run: Evidence, survey: Survey, claim: Status) -> bool:
+    """A host may drop its copy once the job has been saved without it, but not while it is down."""
+    statuses = run.statuses[claim.job]
+    if survey.job:  # made the moment that a status named it
+        return False
     if (moment := survey.unchanged_since) is None:
-        return True
+        cuts = (each.begins for each in run.outages_of(survey.host) if each.begins < survey.sent)
+        cut, number = max(cuts, default=survey.sent), claim.view["saved_checkpoint"]
+        return any(each.at < cut and each.view["saved_checkpoint"] > number for each in statuses)
     last = next((each for each in reversed(statuses) if each.at < min(moment, survey.sent)), None)
     first = next((each for each in statuses if each.sent > moment), None)
-    return all(each and survey.host in _holders(each) for each in (last, first))
+    return not all(each and survey.host in _holders(each) for each in (last, first))
 
 
 def _has_a_save(status: Status) -> bool:

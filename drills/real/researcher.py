@@ -90,7 +90,7 @@ class Researchers:
 
     async def _submit(self, key: str, batch: Batch, api: Api) -> tuple[str, list[str]]:
         with tempfile.TemporaryDirectory() as scratch:
-            arguments = await asyncio.to_thread(_submit_arguments, key, batch, Path(scratch))
+            arguments = await asyncio.to_thread(submit_arguments, key, batch, Path(scratch))
             while True:
                 sent = time.time()
                 code, printed, error = await self._tidepool(api, "submit", *arguments)
@@ -195,7 +195,7 @@ async def _whole_output(job: Job, stream: str) -> bytes:
             return output
 
 
-def _submit_arguments(key: str, batch: Batch, scratch: Path) -> list[str]:
+def submit_arguments(key: str, batch: Batch, scratch: Path) -> list[str]:
     kind = batch.kind
     flags = [f"--key={key}", f"--name={kind.name}", f"--memory={kind.memory}B", f"--disk={kind.disk}B"]
     flags += [f"--label={label}" for label in kind.labels]

@@ -1,5 +1,6 @@
 """One machine's nodes. They are forked from one parent, and outlive the command that starts them."""
 
+import os
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -44,6 +45,7 @@ class Share(LocalPool):
             for broker in (node for node in self.kit.nodes() if node.role is Role.BROKER):
                 if broker in self.nodes and broker.name == FOUNDER:
                     shutil.copytree(self.client_file.with_name(FOUNDER), self.folder(broker))
+                    os.sync()
                     self.start(FOUNDER)
                     admin.admin.apply_fleet(map(_closing_from_now, self.plan.fleet.plans))
                 elif broker in self.nodes:

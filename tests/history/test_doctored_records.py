@@ -141,6 +141,19 @@ def admin_has(*jobs):
     return {"admin's jobs": Listing("admin", list(jobs), at=34)}
 
 
+def empty_after_a_cut(at):
+    return {"cut": fault(at, Action.POWER_OFF, "c1"), "survey": Survey(10, "c1", None, [], at=11)}
+
+
+def churn(at, host):
+    return {"churn": Fault(True, Action.PAUSE, "churn", (host,), at=at)}
+
+
+def with_sentinels(kind):
+    return {"begin": structs.replace(sound_run()["begin"], sentinels=kind)}
+
+
+LATE_SAVE = {"second save": status(9, 2)}
 DAMAGED = Copy("1", 1, "block 0 fails its hash")
 HELD = {"answer": None, "end": status(30, 3, epoch=2, state="held", reason="Every copy is gone.")}
 FORGERIES = {
@@ -155,6 +168,9 @@ FORGERIES = {
         on_disk(copy(1), at=10),
         on_disk(structs.replace(copy(1), heads=heads(2))),
         {"survey": Survey(10, "c1", None, [], at=11)},
+        {"survey": Survey(10, "c1", None, [], unchanged_since=11, at=11)},
+        held_by("b1", "d1") | {"survey": Survey(10, "c1", None, [], unchanged_since=2.3, at=11)},
+        held_by("b1", "d1") | empty_after_a_cut(at=3),
     ],
     resume.instances_resume_from_the_latest_save: [
         second_instance(2, "d1", 1, 3),
@@ -206,7 +222,9 @@ FORGERIES = {
     admission.no_node_ends_by_itself: [{"crash": Crash("b2", 1, at=9)}],
     disruption.service_returns_in_time: [
         {"repeat": Attempt(4, "w1", "2", at=8.5)},
-        {"second save": status(9, 2)},
+        LATE_SAVE,
+        LATE_SAVE | churn(2, "b2"),
+        LATE_SAVE | with_sentinels("standard"),
     ],
     disruption.no_healthy_job_is_interrupted: [{"runner dies": None}],
 }
@@ -214,6 +232,11 @@ INNOCENT = {
     "as it is": {},
     "a slow answer that was true when asked": {"slow": structs.replace(status(8, 1, saved_at=1.5), sent=2)},
     "a copy replaced by a newer one": on_disk(copy(2), at=4),
+    "a holder that was replaced before its disk was read": held_by("b1", "d1")
+    | {"survey": Survey(10, "c1", None, [], unchanged_since=11, at=11)},
+    "a holder that was replaced before its power was cut": held_by("b1", "d1") | empty_after_a_cut(at=9.5),
+    "a late save whose holder was paused by churn": LATE_SAVE | churn(2, "b1"),
+    "a late save of a job that is no sentinel": LATE_SAVE | with_sentinels("another"),
     "a wiped holder": on_disk() | {"wipe": fault(2.1, Action.WIPE, "b1")},
     "a holder that becomes the runner": {
         "restored": status(22, 2, epoch=2, saved_at=5.5, holders=[{"host": "d1"}, {"host": "c1"}])
