@@ -1,8 +1,10 @@
-"""The owner's limits on bytes written and on the network."""
+"""The owner's limits on bytes written and on the network, and what the agent gives back."""
 
 import asyncio
 import os
 import subprocess
+import sys
+import textwrap
 
 import pytest
 
@@ -116,3 +118,29 @@ def test_a_limit_that_could_lend_nothing_is_refused(text):
     good = NodeFile("0.0.0.0:1", host=HostSettings(1, 1, GIB, GIB)).as_toml()
     with pytest.raises(TidepoolError, match=rf"line \d+: `{text.split()[0]}`"):
         parse_toml(good + text, NodeFile, "node.toml")
+
+
+def test_libraries_that_were_paged_out_take_less_memory_and_still_work():
+    script = """
+        from tidepool import process_tree
+        from tidepool.host import footprint
+        def resident():
+            return int(process_tree.read_fields("/proc/self/status")["RssFile"].split()[0])
+        needed = footprint.library_mappings()
+        import numpy
+        before = resident()
+        footprint.page_out(footprint.library_mappings() - needed)
+        print(before - resident() > 2000, numpy.arange(5).sum())
+    """
+    assert subprocess.check_output([sys.executable, "-c", textwrap.dedent(script)]) == b"True 10\n"
+
+
+def test_the_command_rings_for_a_reclaim_before_it_loads_any_library(tmp_path):
+    (tmp_path / "click.py").write_text("raise SystemExit(9)")
+    os.mkfifo(tmp_path / "doorbell")
+    with open(tmp_path / "doorbell", "r+b", buffering=0) as doorbell:
+        for folder in (tmp_path.parent, tmp_path):
+            command = [sys.executable, "-m", "tidepool", "host", "reclaim", folder]
+            assert subprocess.run(command, cwd=tmp_path, check=False).returncode == 9
+        assert [(path / "reclaimed").exists() for path in (tmp_path.parent, tmp_path)] == [False, True]
+        assert doorbell.read(9) == b"!"

@@ -1,7 +1,6 @@
 """A node's node.toml: what its administrator may change. Who the node is comes from its credentials."""
 
 import platform
-from decimal import Decimal
 from typing import Annotated
 
 from msgspec import Meta, Struct, field, json, structs
@@ -85,5 +84,5 @@ def _line(key: str, value: object) -> str:
     """TOML spells text, numbers and lists as JSON does."""
     shown = exact_size(value) if key in _SIZES and isinstance(value, int) else value
     if key == "network_rate" and isinstance(value, int):
-        shown = f"{Decimal(value * 8) / 1_000_000:f}Mbit"
+        shown = f"{value * 8 / 1e6:.6f}".rstrip("0").rstrip(".") + "Mbit"
     return f"{key} = {json.format(json.encode(shown), indent=0).decode()}"

@@ -1,11 +1,29 @@
-"""Gives the owner back the memory that captures and transfers have freed, which glibc would keep."""
+"""Gives the owner back the memory that captures and transfers no longer need."""
 
 import asyncio
 import ctypes
+import gc
+import mmap
+import os
+import re
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
 
 TRIM_EVERY_SECONDS = 10.0
 _M_ARENA_MAX = -8
+# In /proc/self/smaps: a read-only part of a library, none of whose pages the loader has changed.
+_UNCHANGED = re.compile(
+    r"^(\w+)-(\w+) r-[x-]p \S+ \S+ \S+ +(/.*\.so[.\d]*)\n(?:[A-Z].*\n)*?Anonymous: +0 kB", re.MULTILINE
+)
 _libc = ctypes.CDLL(None)
+
+
+class Mapping(NamedTuple):
+    start: int
+    end: int
+    library: str
 
 
 def use_one_heap() -> None:
@@ -13,7 +31,30 @@ def use_one_heap() -> None:
     _libc.mallopt(_M_ARENA_MAX, 1)
 
 
-async def keep_trimmed() -> None:
+async def keep_trimmed(is_busy: Callable[[], bool]) -> None:
+    gc.freeze()  # so that a collection need not visit all that was imported
+    always_used = await asyncio.to_thread(library_mappings)
+    unused, idle_turns = set[Mapping](), 0
     while True:
         await asyncio.sleep(TRIM_EVERY_SECONDS)
+        gc.collect()  # closed connections' buffers are in cycles, which an idle agent would never collect
         await asyncio.to_thread(_libc.malloc_trim, 0)
+        idle_turns = 0 if is_busy() else idle_turns + 1
+        if idle_turns == 1:
+            unused = await asyncio.to_thread(library_mappings) - always_used
+        elif idle_turns == 2:  # only what is listed twice, as a library that is being loaded still moves
+            await asyncio.to_thread(page_out, unused & await asyncio.to_thread(library_mappings))
+
+
+def library_mappings() -> set[Mapping]:
+    found = _UNCHANGED.findall(os.fsdecode(Path("/proc/self/smaps").read_bytes()))
+    return {Mapping(int(start, 16), int(end, 16), library) for start, end, library in found}
+
+
+def page_out(mappings: set[Mapping]) -> None:
+    """A library cannot be unloaded, but its code can leave memory until it is next run."""
+    for start, end, _ in mappings:
+        _libc.madvise(ctypes.c_void_p(start), ctypes.c_size_t(end - start), mmap.MADV_DONTNEED)
+    for library in {mapping.library for mapping in mappings}:
+        with suppress(OSError), open(library, "rb") as file:  # an upgrade may have removed it
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)  # which spares what others map

@@ -4,7 +4,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from tidepool.checkpoint.tree import remove_tree
-from tidepool.host import owner
+from tidepool.host import wish
 from tidepool.host.status import STATUS_FILE
 from tidepool.node.folder import Folder, Layout
 from tidepool.node.running import locked
@@ -18,7 +18,8 @@ def leave(folder: Folder) -> list[Path]:
         for tree in (layout.data, layout.keys):  # the large one first, so that a broken leave can be repeated
             if not tree.is_symlink():
                 remove_tree(tree)
-        for file in (*(path / name for name in (*owner.FILES, STATUS_FILE)), layout.settings, layout.lock):
+        own_files = (path / name for name in (wish.RECLAIMED, wish.DOORBELL, STATUS_FILE))
+        for file in (*own_files, layout.settings, layout.lock):
             file.unlink(missing_ok=True)
     left = sorted(path.iterdir())
     with suppress(OSError):  # it is not empty, is a mount point, or is in a folder that only root may change

@@ -64,7 +64,7 @@ async def run(folder: Folder) -> None:
         agent.tell(events.Written(meter.last_day))
         agent.spawn(meter.keep_counting(agent.tell))
         agent.spawn(_keep_probing(agent, runtime, work, problem))
-        agent.spawn(footprint.keep_trimmed())
+        agent.spawn(footprint.keep_trimmed(lambda: agent.is_busy))
         agent.spawn(memory.keep_written())
         agent.spawn(tls.keep_renewed(lambda: memory.known.brokers))
         await _serve(folder, tls, agent, meter)

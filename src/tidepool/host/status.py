@@ -7,7 +7,7 @@ from pathlib import Path
 
 import msgspec
 
-from tidepool.host import owner
+from tidepool.host import wish
 from tidepool.model.errors import Code, TidepoolError
 
 log = logging.getLogger(__name__)
@@ -37,7 +37,7 @@ def ask(directory: Path) -> Status | None:
     file = directory / STATUS_FILE
     file.unlink(missing_ok=True)
     deadline = time.monotonic() + ANSWER_SECONDS
-    while owner.ring(directory):
+    while wish.ring(directory):
         time.sleep(0.05)
         with suppress(FileNotFoundError, msgspec.DecodeError):
             return msgspec.json.decode(file.read_bytes(), type=Status)
