@@ -16,7 +16,7 @@ from tidepool.broker.core.storage import Storage
 from tidepool.model import limits
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.flavours import Flavour, choose_flavour
-from tidepool.model.fleet import Offer
+from tidepool.model.fleet import HostState, Offer
 from tidepool.model.ids import JobId, UserName, task_of
 from tidepool.model.job import JobState
 from tidepool.model.spec import VM, JobSpec
@@ -171,7 +171,17 @@ class Admission:
                 hosts.update(dict.fromkeys(offer.flavours, count))
         if not hosts:
             raise TidepoolError(Code.INVALID, "No host has offered virtual machines yet. Hosts need QEMU.")
-        return choose_flavour(hosts)
+        return choose_flavour(hosts, lambda flavour: self._spans_labs(demand, flavour))
+
+    def _spans_labs(self, demand: Demand, flavour: Flavour) -> bool:
+        labs = (
+            (line.campus, line.lab)
+            for line in self._directory.lines.values()
+            if line.offer and flavour in line.offer.flavours and demand.met_by(line.offer)
+            if line.state is not HostState.REVOKED
+        )
+        first = next(labs, None)
+        return any(lab != first for lab in labs)
 
     def _require_queue_room(self, user: UserName, demand: Demand, count: int) -> None:
         for whose, counts, limit in (
