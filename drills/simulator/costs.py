@@ -23,6 +23,9 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     standby_per_gb_of_state: float = 0.3
     standby_per_gb_changed: float = 1.5
     agent_start: float = 1.0
+    # These depend on the program. One that looks at TIDEPOOL_DUE offers no safe point in vain.
+    program_start: float = 0.0
+    unwanted_safe_point: float = 0.0
 
     def pause(self, state: float, changed: float) -> float:
         return (

@@ -52,6 +52,8 @@ class Surroundings(Protocol):
     runs: dict[str, Run]  # by ticket
     carriages: dict[str, Carriage]
 
+    def saved(self, job: str) -> Checkpoint | None: ...
+
     def hear(self, desktop: "Desktop", report: Holding | Vitals | TransferFailed) -> None: ...
 
 
@@ -247,7 +249,8 @@ class Desktop:
 
     def _start(self, effect: effects.Start) -> None:
         run = self.runs[effect.ticket]
-        run.started_at = run.since = self._clock.now
+        run.started_at, run.since = self._clock.now, self._clock.now + self._around.costs.program_start
+        run.paused_seconds += self._around.costs.program_start
         self._offer_safe_point(effect)
         self._watch_for_end(run)
 
@@ -271,8 +274,10 @@ class Desktop:
         pause = around.costs.pause(state, changed) if effect.base else around.costs.first_pause(state)
         run.captured_at = now
         if effect.end is None:
-            run.work, run.since = work, now + pause
-            run.paused_seconds += pause
+            offers = (work - run.work) / run.account.batch.kind.step
+            held_up = pause + offers * around.costs.unwanted_safe_point
+            run.work, run.since = work, max(now, run.since) + held_up
+            run.paused_seconds += held_up
         checkpoint = Checkpoint(effect.epoch, effect.number, repr(work))
         proposal = Proposal(checkpoint, NO_OUTPUT, (), state, changed, pause, effect.ran_seconds, effect.end)
         captured = events.Captured(run.job, run.ticket, proposal, events.Copy(checkpoint, state, changed))
@@ -312,7 +317,8 @@ class Desktop:
             return
         target = around.desktops[order.target.name]
         account, work = around.accounts_by_job[order.job], float(order.checkpoint.root)
-        gaps = [abs(work - float(base.root)) for base in target.disk.get(order.job, ())]
+        held, saved = target.disk.get(order.job, {}), around.saved(order.job)
+        gaps = [abs(work - float(base.root)) for base in ([saved] if saved and saved in held else list(held))]
         size = int(account.batch.delta(min(gaps))) if gaps else account.task.state
         copy = events.Copy(order.checkpoint, account.task.state, size)
         wires = around.wires.between(order.source.name, target.name)

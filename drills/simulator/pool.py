@@ -30,7 +30,7 @@ from tidepool.model.host_messages import (
     TransferFailed,
     Vitals,
 )
-from tidepool.model.job import JobRecord, JobState
+from tidepool.model.job import Checkpoint, JobRecord, JobState
 from tidepool.model.spec import GIB, Resources
 from tidepool.policy.liveness import CHECK_SECONDS
 from tidepool.policy.tuning import Tuning
@@ -68,11 +68,13 @@ class Pool:
         self._servers.settle()
         for desktop in self.desktops.values():
             self._boot(desktop, 0)
-        for at, begins, outage in timeline(outages(scenario, seed)):
+        faults = outages(scenario, seed)
+        for outage in faults:
             is_on_hosts = outage.nodes and all(node in self.desktops for node in outage.nodes)
             if not is_on_hosts and outage.cause not in (Group.RUNNER, Group.HOLDERS):
                 raise TidepoolError(Code.INVALID, f"Only hosts fail in a simulation, and not {outage.cause}.")
-            self.clock.at(at, self._begin if begins else self._end, outage)
+        self._timeline = timeline(faults)[::-1]  # kept off the clock's agenda, which stays small
+        self._plan_next_fault()
         for at in sorted({0.0, *(kind.at for kind in scenario.jobs)}):
             self.clock.at(at, self._submit)
         if scenario.load.backlog:
@@ -88,9 +90,12 @@ class Pool:
         self._observer.book_running(until)
         self._lending.book(until)
 
-    def retune(self, tuning: Tuning) -> None:
-        for campus in self._servers.campuses.values():
-            campus.desk.tuning = tuning
+    def hurry(self, *, on: bool) -> None:
+        self._servers.hurry(on=on)
+
+    def saved(self, job: str) -> Checkpoint | None:
+        record = self._observer.records.get(job)
+        return record.checkpoint if record else None
 
     def hear(self, desktop: Desktop, report: Holding | Vitals | TransferFailed) -> None:
         self._servers.campuses[desktop.campus].host_said(self._host(desktop), report, self.clock.now)
@@ -133,6 +138,12 @@ class Pool:
         for name in self._servers.campuses:
             hour.busy[name] = hour.busy.get(name, 0.0) + busy[name] * SAMPLE_SECONDS
         self.clock.after(SAMPLE_SECONDS, self._sample)
+
+    def _plan_next_fault(self) -> None:
+        if self._timeline:
+            at, begins, outage = self._timeline.pop()
+            self.clock.at(at, self._begin if begins else self._end, outage)
+            self.clock.at(at, self._plan_next_fault)
 
     def _begin(self, outage: Outage) -> None:
         nodes = outage.nodes or self._victims(outage)

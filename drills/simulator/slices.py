@@ -11,8 +11,6 @@ from functools import partial
 from itertools import pairwise
 from typing import Any
 
-from msgspec.structs import replace
-
 from drills.scenario import Scenario
 from drills.simulator.accounts import HOUR, Accounts
 from drills.simulator.costs import Costs
@@ -21,7 +19,6 @@ from drills.simulator.pool import Pool
 from tidepool.policy.tuning import Tuning
 
 WARM_UP_SECONDS = 3 * HOUR
-HURRIED_INTERVAL_SECONDS = HOUR
 
 
 def play_in_slices(
@@ -50,9 +47,9 @@ def _play(
 ) -> Accounts:
     begin, end = span
     pool = Pool(scenario, seed, tuning, costs)
-    pool.retune(replace(tuning, save_cost_seconds=HOUR, longest_interval_seconds=HURRIED_INTERVAL_SECONDS))
+    pool.hurry(on=True)
     advance(pool, begin - WARM_UP_SECONDS, lambda now: None)
-    pool.retune(tuning)
+    pool.hurry(on=False)
     advance(pool, begin, lambda now: None)
     pool.accounts.open_at(begin)
     advance(pool, end, each_hour)
