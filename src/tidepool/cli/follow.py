@@ -99,8 +99,7 @@ def fetch(job: str, directory: Path, overwrite: bool) -> None:
         else:
             tasks = list(client.tasks(job))
             unfinished = sum(not task.is_over for task in tasks)
-            sizes = {task.id: task.results.size for task in tasks if task.is_over and task.results}
-            paths = _fetch_each(client, sizes, directory, overwrite, progress)
+            paths = _fetch_each(client, tasks, directory, overwrite, progress)
     note(f"Fetched {counted(paths, 'result')} into {directory}." if paths else f"{job} has no results.")
     if unfinished:
         raise TidepoolError(
@@ -111,14 +110,18 @@ def fetch(job: str, directory: Path, overwrite: bool) -> None:
 
 
 def _fetch_each(
-    client: Client, sizes: dict[str, int], directory: Path, overwrite: bool, progress: Progress
+    client: Client, tasks: list[JobView], directory: Path, overwrite: bool, progress: Progress
 ) -> int:
+    def fetch_one(task: JobView) -> list[str]:
+        return client.fetch(task, directory / task.id, overwrite=overwrite)
+
+    sizes = {task.id: task.results.size for task in tasks if task.is_over and task.results}
     for job in sizes:
         if (directory / job).is_symlink():  # an earlier job's result, perhaps
             raise TidepoolError(Code.CONFLICT, f"Remove the link {directory / job}, which is in the way.")
     paths, done, total = 0, 0, sum(sizes.values())
-    for job, fetched in ahead(lambda job: client.fetch(job, directory / job, overwrite=overwrite), sizes):
-        paths, done = paths + len(fetched), done + sizes[job]
+    for task, fetched in ahead(fetch_one, (task for task in tasks if task.id in sizes)):
+        paths, done = paths + len(fetched), done + sizes[task.id]
         progress(done, total)
     return paths
 

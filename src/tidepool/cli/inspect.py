@@ -6,12 +6,12 @@ from itertools import islice
 
 import click
 
-from tidepool.cli.ahead import ahead
 from tidepool.cli.describe import details, history_table, job_table
 from tidepool.cli.options import complete_job, connect, json_option, user_option
 from tidepool.cli.text import note, print_json
-from tidepool.client import Client, JobState, JobView
+from tidepool.client import Client, Code, JobState, JobView, TidepoolError
 from tidepool.model.limits import MAX_PAGE
+from tidepool.model.views import History
 
 ROWS = 50
 ROWS_UNDER_AN_ARRAY = 10
@@ -64,14 +64,22 @@ def history(job: str, as_json: bool, user: str | None) -> None:
     """Show each instance of a job, or of an array's jobs, and how it ended."""
     client = connect(user)
     is_array = client.status(job).counts is not None
-    jobs = [task.id for task in client.tasks(job) if task.epoch] if is_array else [job]
-    histories = [found for _, found in ahead(client.history, jobs)]
+    histories = _histories(client, job) if is_array else [client.history(job)]
     if as_json:
         print_json(histories if is_array else histories[0])
     elif any(each.instances for each in histories):
         click.echo(history_table(histories))
     else:
         click.echo(f"{job} has never started.")
+
+
+def _histories(client: Client, array: str) -> list[History]:
+    try:
+        return list(client.histories(array))
+    except TidepoolError as error:
+        if error.code is not Code.NOT_FOUND:  # which a broker that has yet to be upgraded says
+            raise
+    return [client.history(task.id) for task in client.tasks(array) if task.epoch]
 
 
 def _summary(client: Client, view: JobView) -> str:

@@ -144,6 +144,16 @@ class Client:
     def history(self, job: JobId) -> History:
         return self._call(routes.HISTORY, Nothing(), job)
 
+    def histories(self, array: JobId) -> Iterator[History]:
+        """Of those of an array's jobs that have started, in order."""
+        query = JobsQuery(limit=MAX_PAGE)
+        while True:
+            page = self._call(routes.HISTORIES, query, array)
+            yield from page.histories
+            if page.next is None:
+                return
+            query = structs.replace(query, after=page.next)
+
     def jobs(self, *, state: JobState | None = None, page: int = MAX_PAGE) -> Iterator[JobView]:
         """Your jobs and arrays, newest first, fetched `page` at a time."""
         return self._pages(routes.JOBS, "", JobsQuery(state, limit=page))
@@ -220,12 +230,21 @@ class Client:
         return self._call(routes.TAIL, TailQuery(stream, offset), job)
 
     def fetch(
-        self, job: JobId, directory: Path | str, *, overwrite: bool = False, progress: Progress = _ignore
+        self,
+        job: JobId | JobView,
+        directory: Path | str,
+        *,
+        overwrite: bool = False,
+        progress: Progress = _ignore,
     ) -> list[str]:
-        """Download the results of one job that is over, and return their paths within `directory`."""
+        """Download the results of one job that is over, and return their paths within `directory`.
+
+        Giving its status, as `tasks` yields it, saves a request.
+        """
         from tidepool.client.vault import fetch_results
 
-        view = self.status(job)
+        view = job if isinstance(job, JobView) else self.status(job)
+        job = view.id
         if view.counts is not None:
             raise TidepoolError(Code.INVALID, f"{job} is an array. Fetch each of its jobs, such as {job}.0.")
         if not view.is_over:

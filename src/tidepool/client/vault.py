@@ -70,29 +70,44 @@ def fetch_results(
     def keep(digest: Digest) -> None:
         spool.put(digest, download(digest))
 
-    described: dict[Digest, bytes] = {}
+    described = _small_results(transport, job)
 
     def source(digest: Digest) -> bytes:
         return described.get(digest) or spool.get(digest)
 
-    described[bundle.digest] = download(bundle.digest)
+    def describe(digest: Digest) -> None:
+        described[digest] = described.get(digest) or download(digest)
+
+    describe(bundle.digest)
     manifest = read_manifest(bundle, source)
-    described.update((part.digest, download(part.digest)) for part in manifest.index)
+    for part in manifest.index:
+        describe(part.digest)
     try:
         directory.mkdir(parents=True, exist_ok=True)
         survey(read_index(bundle, source), directory, overwrite=overwrite)
         if spool.path.is_symlink():
             raise TidepoolError(Code.CONFLICT, f"Remove the link {spool.path}, which is in the way.")
-        sizes = {part.digest: part.size for part in manifest.data}
+        sizes = {part.digest: part.size for part in manifest.data if part.digest not in described}
         lacking = {digest: size for digest, size in sizes.items() if not spool.holds_intact(digest)}
         _move(keep, lacking, sum(sizes.values()), progress)
         entries = unpack(bundle, source, directory, overwrite=overwrite)
-        if manifest.data:
+        if spool.path.exists():
             shutil.rmtree(spool.path)
     except OSError as error:
         message = f"Cannot write the results in {directory}: {error.strerror}. Fix that and fetch again."
         raise TidepoolError(Code.INVALID, message) from error
     return [os.fsdecode(entry.path) for entry in entries]
+
+
+def _small_results(transport: Transport, job: JobId) -> dict[Digest, bytes]:
+    """Every blob in one answer, or none. They are verified as they are used."""
+    try:
+        answer = transport.request("GET", f"/vault/jobs/{job}/results", wait=WAIT_SECONDS)
+    except TidepoolError as error:
+        if error.code is Code.NOT_FOUND:  # as an older broker says too
+            return {}
+        raise
+    return wire.parse(answer.body, dict[Digest, bytes])
 
 
 def _move(

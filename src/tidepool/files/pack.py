@@ -32,7 +32,8 @@ from tidepool.files.bundle import (
     parent_of,
     shown,
 )
-from tidepool.files.tree import Cursor, Found, Place, reading, too_large
+from tidepool.files.cursor import Cursor, Place
+from tidepool.files.tree import Found, reading, too_large
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
 from tidepool.model.ids import Digest

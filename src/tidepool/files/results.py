@@ -9,8 +9,9 @@ from typing import NamedTuple
 
 from tidepool.files import tree
 from tidepool.files.bundle import PERMISSIONS, Entry, Kind, parent_of
+from tidepool.files.cursor import Cursor
 from tidepool.files.pack import Packed, pack
-from tidepool.files.tree import Cursor, Found
+from tidepool.files.tree import Found
 
 _ANY_DEPTH = b"**"
 

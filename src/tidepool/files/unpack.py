@@ -11,7 +11,7 @@ from pathlib import Path
 from tidepool.files import tree
 from tidepool.files.blobs import BlobSource
 from tidepool.files.bundle import Entry, Kind, Part, parent_of, read_index, read_manifest, read_part, shown
-from tidepool.files.tree import Cursor, Place
+from tidepool.files.cursor import Cursor, Place
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.spec import Bundle
 
