@@ -40,6 +40,19 @@ which also means that no markup in a job's name can be obeyed. Skipping the coll
 An array's `status` once took 0.64 s. It asked for ten running jobs when there were four, and so searched all million.
 It now asks for no more than the counts say there are.
 
+## Slow links
+On loopback capped at 2 Mbit/s with `tc`, 17 MB of inputs could not be submitted at all: every write "timed out".
+
+| Change, each added to those above | Upload | Download |
+|---|---|---|
+| A small unsent buffer (`TCP_NOTSENT_LOWAT`), and a longer deadline | Gave up after 67 s | |
+| Writes of 32 KB, with the old deadline | 73 s | 98 s, with parts cut and sent again |
+| The same without the small buffer | Gave up | |
+| Parts go singly until one shows the link to be quick | 73 s | 73 s |
+
+The wrong guess was that the socket's timeout measures silence. Python's TLS gives a whole write one deadline, however
+steadily it moves. The small buffer is needed too, or the wait for the answer begins with megabytes still unsent.
+
 ## Tokens are made by the caller
 If the broker made the secret, a lost answer would leave a token that nobody has, and the ledger would need the secret
 itself to answer a repeat. The administrator's client makes it up, and the broker keeps only its hash.

@@ -100,7 +100,11 @@ def fetch(job: str, directory: Path, overwrite: bool) -> None:
             tasks = list(client.tasks(job))
             unfinished = sum(not task.is_over for task in tasks)
             paths = _fetch_each(client, tasks, directory, overwrite, progress)
-    note(f"Fetched {counted(paths, 'result')} into {directory}." if paths else f"{job} has no results.")
+    note(
+        f"Fetched {counted(paths, 'result')} into {directory.absolute()}."
+        if paths
+        else f"{job} has no results."
+    )
     if unfinished:
         raise TidepoolError(
             Code.CONFLICT, f"{counted(unfinished, 'job')} of {job} had not ended. Fetch again."
