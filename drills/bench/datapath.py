@@ -1,9 +1,9 @@
-"""Measures the checkpoint data path on several patterns of change, beside rsync and zstd.
+"""Measures the checkpoint data path on several patterns of change, or rsync and zstd on the same ones.
 
-    python -m drills.bench.datapath [--mib 64] [--no-tools] [--scratch DIR] [PATTERN...]
+    python -m drills.bench.datapath [--mib 64] [--tools] [--scratch DIR] [PATTERN...]
 
-A runner and a holder share one process and one disk, with a pipe in memory between them. Every restore
-is compared with the working directory. It needs rsync, zstd, tar and diff.
+A runner and a holder share one process and one disk, with a pipe in memory between them. Both restores are
+checked against the working directory. It needs disk for five times the state, and rsync, zstd and tar.
 """
 
 import argparse
@@ -11,131 +11,30 @@ import asyncio
 import os
 import re
 import shutil
-import sqlite3
 import statistics
 import subprocess
 import tempfile
 import time
-from collections.abc import Callable, Iterator
-from contextlib import closing
+from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
+from blake3 import blake3
 
+from drills.bench.patterns import MIB, PATTERNS
+from tidepool import process_tree
 from tidepool.checkpoint import transfer
 from tidepool.checkpoint.store import CopyStore
+from tidepool.host import footprint
 from tidepool.model.job import Checkpoint
 
+__all__ = ["JOB", "MIB", "push"]
+
 JOB = "1"
-PAGE = 4096
-MIB = 2**20
-REPEATS = 7  # of the pause, whose median is shown; the other steps run once
-SMALL_FILES = 50_000
-
-# A pattern writes the first version, yields, and then changes it into the second.
-Pattern = Callable[[Path, int, np.random.Generator], Iterator[None]]
-
-
-def _fill(path: Path, size: int, rng: np.random.Generator) -> None:
-    with path.open("wb") as file:
-        for _ in range(size // MIB):
-            file.write(rng.bytes(MIB))
-
-
-def _rewrite_pages(path: Path, size: int, rng: np.random.Generator) -> None:
-    pages = size // PAGE
-    weights = 1 / np.arange(1, pages + 1)
-    with path.open("r+b", buffering=0) as file:
-        for page in rng.choice(pages, pages * 3 // 100, replace=False, p=weights / weights.sum()).tolist():
-            os.pwrite(file.fileno(), rng.bytes(PAGE), page * PAGE)
-
-
-def hot_pages(work: Path, size: int, rng: np.random.Generator) -> Iterator[None]:
-    """3% of pages rewritten, Zipf-placed"""
-    _fill(work / "state", size, rng)
-    yield
-    _rewrite_pages(work / "state", size, rng)
-
-
-def counters(work: Path, size: int, rng: np.random.Generator) -> Iterator[None]:
-    """4 counters bumped in 20% of pages"""
-    _fill(work / "state", size, rng)
-    yield
-    words = np.memmap(work / "state", np.uint64).reshape(-1, PAGE // 8)
-    pages = rng.choice(len(words), len(words) // 5, replace=False)
-    words[pages[:, None], rng.integers(PAGE // 8, size=(len(pages), 4))] += np.uint64(1)
-
-
-def stencil(work: Path, size: int, rng: np.random.Generator) -> Iterator[None]:
-    """float64 stencil, 5 steps"""
-    grid = rng.random((size // 8 // 2048, 2048))
-    for steps in (50, 5):
-        for _ in range(steps):
-            grid[1:-1, 1:-1] = (grid[:-2, 1:-1] + grid[2:, 1:-1] + grid[1:-1, :-2] + grid[1:-1, 2:]) / 4
-        grid.tofile(work / "state")
-        yield
-
-
-def database(work: Path, size: int, rng: np.random.Generator) -> Iterator[None]:
-    """SQLite, 1% of rows updated"""
-    count = size // 100
-    with closing(sqlite3.connect(work / "state")) as connection:
-        connection.execute("create table t (id integer primary key, score real, note text)")
-        rows = ((row, rng.random(), f"sample {row:012} of the run " * 3) for row in range(count))
-        connection.executemany("insert into t values (?, ?, ?)", rows)
-        connection.commit()
-        yield
-        updates = ((rng.random(), row) for row in rng.choice(count, count // 100, replace=False).tolist())
-        connection.executemany("update t set score = ? where id = ?", updates)
-        connection.commit()
-
-
-def insertion(work: Path, size: int, rng: np.random.Generator) -> Iterator[None]:
-    """100 bytes inserted"""
-    _fill(work / "state", size, rng)
-    yield
-    with (work / "state").open("rb") as old, (work / "new").open("wb") as new:
-        new.write(old.read(10_000) + rng.bytes(100))
-        shutil.copyfileobj(old, new)
-    (work / "new").rename(work / "state")
-
-
-def rewritten(work: Path, size: int, rng: np.random.Generator) -> Iterator[None]:
-    """all rewritten"""
-    _fill(work / "state", size, rng)
-    yield
-    _fill(work / "state", size, rng)
-
-
-def new_name(work: Path, size: int, rng: np.random.Generator) -> Iterator[None]:
-    """as a, under a new name"""
-    _fill(work / "state.1", size, rng)
-    yield
-    _rewrite_pages((work / "state.1").rename(work / "state.2"), size, rng)
-
-
-def small_files(work: Path, size: int, rng: np.random.Generator) -> Iterator[None]:
-    """50,000 files of 1 KiB, 1% rewritten"""
-    paths = [work / f"{index // 500}/{index}" for index in range(SMALL_FILES)]
-    for path in paths:
-        path.parent.mkdir(exist_ok=True)
-        path.write_bytes(rng.bytes(1024))
-    yield
-    for index in rng.choice(SMALL_FILES, SMALL_FILES // 100, replace=False).tolist():
-        paths[index].write_bytes(rng.bytes(1024))
-
-
-PATTERNS: dict[str, Pattern] = {
-    "a": hot_pages,
-    "b": counters,
-    "c": stencil,
-    "d": database,
-    "e": insertion,
-    "f": rewritten,
-    "g": new_name,
-    "small": small_files,
-}
+REPEATED_UP_TO_BYTES = 64 * MIB  # where a pause is the median of five; every other step runs once
 
 
 @dataclass
@@ -162,79 +61,122 @@ async def push(source: CopyStore, target: CopyStore, checkpoint: Checkpoint) -> 
     return near.bytes_sent + far.bytes_sent
 
 
-class _Stopwatch:
+@dataclass
+class _Cost:
+    seconds: float
+    cpu_seconds: float
+    written_bytes: int
+
+
+class _Meter:
     def __init__(self) -> None:
-        self.seconds: dict[str, list[float]] = {}
-        self._started = 0.0
+        self._laps: defaultdict[str, list[_Cost]] = defaultdict(list)
 
-    def start(self) -> None:
-        self._started = time.perf_counter()
+    @contextmanager
+    def __call__(self, step: str) -> Iterator[None]:
+        before = self._now()
+        yield
+        after = self._now()
+        self._laps[step].append(
+            _Cost(
+                after.seconds - before.seconds,
+                after.cpu_seconds - before.cpu_seconds,
+                after.written_bytes - before.written_bytes,
+            )
+        )
 
-    def lap(self, step: str) -> None:
-        self.seconds.setdefault(step, []).append(time.perf_counter() - self._started)
-        self.start()
+    def milliseconds(self, step: str) -> str:
+        laps = self._laps[step]
+        return f"{statistics.median(lap.seconds for lap in laps) * 1000:,.0f}" if laps else "-"
+
+    def cpu_seconds(self, *steps: str) -> str:
+        return f"{sum(self._laps[step][-1].cpu_seconds for step in steps):.2f}"
+
+    def written(self, *steps: str) -> str:
+        return _megabytes(sum(self._laps[step][-1].written_bytes for step in steps))
+
+    def _now(self) -> _Cost:
+        """Processes that have ended count too."""
+        times = os.times()
+        cpu = time.process_time() + times.children_user + times.children_system
+        return _Cost(time.perf_counter(), cpu, int(process_tree.read_fields("/proc/self/io")["wchar"]))
 
 
-def _measure_store(top: Path, runner: CopyStore, holder: CopyStore, base: Checkpoint) -> dict[str, str]:
-    watch, work = _Stopwatch(), top / "work"
-    Path("/proc/self/clear_refs").write_text("5")  # resets the peak of resident memory
-    for repeat in range(REPEATS):
+def _save(meter: _Meter, runner: CopyStore, work: Path, base: Checkpoint, repeats: int) -> Checkpoint:
+    for _ in range(repeats):
         runner.warm(JOB, base)
-        watch.start()
-        capture = runner.capture(JOB, work, base)
-        watch.lap("Pause")
-        if repeat < REPEATS - 1:
+        with meter("Bare pause"):
+            capture = runner.begin_capture(JOB, work, base)
+        capture.close()
+    for repeat in range(1, repeats + 1):
+        with meter("Head start"):
+            runner.warm(JOB, base, work)
+        with meter("Pause"):
+            capture = runner.begin_capture(JOB, work, base)
+        if repeat < repeats:
             capture.close()
-    checkpoint = runner.seal(capture, 1, 2).checkpoint
-    watch.lap("Seal")
-    wire_bytes = asyncio.run(push(runner, holder, checkpoint))
-    watch.lap("Push")
-    holder.drop(JOB, base)
-    watch.lap("Fold")
-    holder.materialise(JOB, checkpoint, top / "restored")
-    watch.lap("Restore")
-    _run("diff", "-r", work, top / "restored")
-    peak_kib = int(re.findall(r"VmHWM:\s*(\d+)", Path("/proc/self/status").read_text())[0])
-    times = {f"{step} ms": f"{statistics.median(laps) * 1000:,.0f}" for step, laps in watch.seconds.items()}
-    return {**times, "Peak MiB": str(peak_kib // 1024), "Wire MB": _megabytes(wire_bytes)}
+    with meter("Seal"):
+        return runner.seal(capture, 1, 2).checkpoint
 
 
-def _measure_tools(top: Path) -> dict[str, str]:
-    started = time.perf_counter()
-    _run("cp", "-a", top / "work", top / "copied")
-    copy_seconds = time.perf_counter() - started
-    for version in ("old", "work"):
-        _run("tar", "--sort=name", "-C", top / version, "-cf", top / f"{version}.tar", ".")
-    _run("zstd", "-1", "--patch-from", top / "old.tar", top / "work.tar", "-o", top / "patch")
-    options = (
-        "-az",
-        "--checksum",
-        "--no-whole-file",
-        "--fuzzy",
-        "--delete-after",
-        "--stats",
-        "--no-human-readable",
-    )
-    report = _run("rsync", *options, f"{top}/work/", top / "old")
-    rsync_bytes = sum(map(int, re.findall(r"Total bytes (?:sent|received): (\d+)", report)))
+def measure_store(steps: Iterator[None], size: int, top: Path) -> dict[str, str]:
+    meter, work = _Meter(), top / "work"
+    runner, holder = CopyStore(top / "runner", 2**50), CopyStore(top / "holder", 2**50)
+    base = runner.seal(runner.capture(JOB, work, None), 1, 1).checkpoint
+    asyncio.run(push(runner, holder, base))
+    list(steps)
+    os.sync()
+    checkpoint = _save(meter, runner, work, base, 5 if size <= REPEATED_UP_TO_BYTES else 1)
+    expected = _digest_and_remove(work)
+    with meter("Push"):
+        wire_bytes = asyncio.run(push(runner, holder, checkpoint))
+    runner.drop_job(JOB)
+    has_standby = holder.keep_standby(JOB, base)
+    with meter("Fold"):
+        holder.drop(JOB, base)
+    if has_standby:
+        with meter("Standby"):
+            holder.keep_standby(JOB, checkpoint)
+    for step in ("From standby", "Restore") if has_standby else ("Restore",):
+        with meter(step):
+            holder.materialise(JOB, checkpoint, top / "restored")
+        if _digest_and_remove(top / "restored") != expected:
+            raise SystemExit("A restore is not the working directory.")
+    saving = ("Head start", "Pause", "Seal")
     return {
-        "cp ms": f"{copy_seconds * 1000:,.0f}",
-        "rsync MB": _megabytes(rsync_bytes),
-        "zstd MB": _megabytes((top / "patch").stat().st_size),
+        **{f"{step} ms": meter.milliseconds(step) for step in ("Pause", "Bare pause", "Seal", "Push")},
+        "Save CPU s": meter.cpu_seconds(*saving),
+        "Push CPU s": meter.cpu_seconds("Push", "Fold"),
+        "Wire MB": _megabytes(wire_bytes),
+        "Runner MB": meter.written(*saving),
+        "Holder MB": meter.written("Push", "Fold"),
+        **{f"{step} ms": meter.milliseconds(step) for step in ("Restore", "Standby", "From standby")},
     }
 
 
-def measure(pattern: Pattern, size: int, top: Path, with_tools: bool) -> dict[str, str]:
-    (top / "work").mkdir()
-    runner, holder = CopyStore(top / "runner", 2**50), CopyStore(top / "holder", 2**50)
-    steps = pattern(top / "work", size, np.random.default_rng(0))
-    next(steps)
-    if with_tools:
-        shutil.copytree(top / "work", top / "old")
-    base = runner.seal(runner.capture(JOB, top / "work", None), 1, 1).checkpoint
-    asyncio.run(push(runner, holder, base))
+def measure_tools(steps: Iterator[None], size: int, top: Path) -> dict[str, str]:
+    meter, old, work = _Meter(), top / "old", top / "work"
+    shutil.copytree(work, old)
     list(steps)
-    return _measure_store(top, runner, holder, base) | (_measure_tools(top) if with_tools else {})
+    row = {"zstd MB": "-", "zstd CPU s": "-"}
+    if size < 2**31:  # it takes no larger reference
+        for version in (old, work):
+            _run("tar", "--sort=name", "-C", version, "-cf", version.with_suffix(".tar"), ".")
+        with meter("zstd"):
+            _run("zstd", "-1", "--patch-from", top / "old.tar", top / "work.tar", "-o", top / "patch")
+        row = {"zstd MB": _megabytes((top / "patch").stat().st_size), "zstd CPU s": meter.cpu_seconds("zstd")}
+    options = "-az --checksum --no-whole-file --fuzzy --delete-after --stats --no-human-readable"
+    with meter("rsync"):
+        report = _run("rsync", *options.split(), f"{work}/", old)
+    size = sum(map(int, re.findall(r"Total bytes (?:sent|received): (\d+)", report)))
+    return {"rsync MB": _megabytes(size), "rsync CPU s": meter.cpu_seconds("rsync"), **row}
+
+
+def _digest_and_remove(directory: Path) -> list[tuple[Path, str]]:
+    files = sorted(path for path in directory.rglob("*") if path.is_file())
+    digests = [(path.relative_to(directory), blake3().update_mmap(path).hexdigest()) for path in files]
+    shutil.rmtree(directory)
+    return digests
 
 
 def _run(*command: str | Path) -> str:
@@ -242,7 +184,7 @@ def _run(*command: str | Path) -> str:
 
 
 def _megabytes(size: int) -> str:
-    return f"{size / 1e6:.2f}"
+    return f"{size / 1e6:,.{3 if size < 1e6 else 1 if size < 1e8 else 0}f}"
 
 
 def main() -> None:
@@ -251,17 +193,22 @@ def main() -> None:
         "patterns", nargs="*", metavar="PATTERN", help=f"of {', '.join(PATTERNS)}; default all"
     )
     parser.add_argument("--mib", type=int, default=64, help="the size of the state")
-    parser.add_argument("--no-tools", action="store_true", help="leave out rsync and zstd")
+    parser.add_argument("--tools", action="store_true", help="measure rsync and zstd instead")
     parser.add_argument("--scratch", help="a directory on the disk to be measured")
     options = parser.parse_args()
     if options.mib < 1 or not set(options.patterns) <= set(PATTERNS):
         parser.error(f"--mib must be at least 1, and the patterns are {', '.join(PATTERNS)}")
+    footprint.use_one_heap()  # as the agent does
+    measure, size = measure_tools if options.tools else measure_store, options.mib * MIB
     for index, name in enumerate(options.patterns or PATTERNS):
         with tempfile.TemporaryDirectory(dir=options.scratch) as top:
-            row = measure(PATTERNS[name], options.mib * MIB, Path(top), not options.no_tools)
+            (work := Path(top, "work")).mkdir()
+            steps = PATTERNS[name](work, size, np.random.default_rng(0))
+            next(steps)
+            row = measure(steps, size, Path(top))
         if index == 0:
             print(f"| Pattern | {' | '.join(row)} |\n|---|{'--:|' * len(row)}")
-        print(f"| **{name}** {PATTERNS[name].__doc__} | {' | '.join(row.values())} |", flush=True)
+        print(f"| {name} | {' | '.join(row.values())} |", flush=True)
 
 
 if __name__ == "__main__":

@@ -47,6 +47,13 @@ def write_all(descriptor: int, content: memoryview, offset: int) -> None:
         content, offset = content[written:], offset + written
 
 
+def write_pages(descriptor: int, size: int, places: Array, pages: Array) -> None:
+    """Into a job's file of that size, at those page numbers."""
+    for start, stop in consecutive_runs(places):
+        offset = int(places[start]) * PAGE
+        write_all(descriptor, pages[start:stop].reshape(-1).data[: size - offset], offset)
+
+
 def start_writing(descriptor: int) -> None:
     """Has the disk begin on what a sync will wait for. It is only a hint."""
     _libc.sync_file_range(descriptor, ctypes.c_int64(0), ctypes.c_int64(0), _START_WRITING)

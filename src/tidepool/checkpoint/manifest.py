@@ -17,7 +17,7 @@ from blake3 import blake3
 from msgspec import Meta, Struct
 
 from tidepool.checkpoint import spill
-from tidepool.checkpoint.arrays import BLOCK, BLOCK_PAGES, PAGE, Array, find, np, to_flags
+from tidepool.checkpoint.arrays import BLOCK, BLOCK_PAGES, PAGE, Array, block_pages, find, np, to_flags
 from tidepool.checkpoint.errors import BadCopy
 from tidepool.model.formats import Format
 from tidepool.model.ids import JobId
@@ -111,6 +111,11 @@ class Manifest:
     def present(self, rows: Array) -> Array:
         """For each row, which of its pages are not zeros."""
         return to_flags(self._masks[rows])
+
+    def page_places(self, rows: Array) -> Array:
+        """For each non-zero page of those rows, its number within its file."""
+        places: Array = block_pages(self.positions[rows].astype(np.int64))[self.present(rows)]
+        return places
 
     def rows_named(self, names: Array) -> Array:
         """For each name, a row with that content, or -1."""

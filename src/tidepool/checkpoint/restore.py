@@ -6,15 +6,16 @@ import os
 import secrets
 import stat
 from collections.abc import Mapping
-from contextlib import ExitStack, closing
+from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 
-from tidepool.checkpoint.arrays import PAGE, Array, block_pages, consecutive_runs, in_parallel, np
-from tidepool.checkpoint.heap import write_all
+from tidepool.checkpoint.arrays import PAGE, Array, in_parallel, np
+from tidepool.checkpoint.heap import write_all, write_pages
 from tidepool.checkpoint.manifest import Entry, Kind
-from tidepool.checkpoint.tree import Cursor, remove_tree
+from tidepool.checkpoint.tree import remove_tree
 from tidepool.checkpoint.version import READ_PAGES, Reader
+from tidepool.files.cursor import Cursor
 from tidepool.model.errors import Code, TidepoolError
 
 _THREADS = 2  # one hashes while the other writes; the kernel lets only one write to a file at a time
@@ -26,7 +27,7 @@ def restore(reader: Reader, directory: Path, ready: Mapping[int, Path] | None = 
     directory.mkdir(0o700, parents=True, exist_ok=True)
     if any(directory.iterdir()):
         raise TidepoolError(Code.CONFLICT, f"{directory} is not empty. Restore into a new directory.")
-    with closing(Cursor(directory, stat.S_IRWXU)) as cursor:
+    with Cursor(directory, stat.S_IRWXU) as cursor:
         _Builder(reader, cursor, ready or {}).build(directory)
 
 
@@ -110,11 +111,7 @@ class _Builder:
             os.close(descriptor)
 
     def _write_rows(self, descriptor: int, size: int, rows: Array) -> None:
-        pages = self._reader.read(rows)
-        places = block_pages(self._manifest.positions[rows].astype(np.int64))[self._manifest.present(rows)]
-        for start, stop in consecutive_runs(places):
-            offset = int(places[start]) * PAGE
-            write_all(descriptor, pages[start:stop].reshape(-1).data[: size - offset], offset)
+        write_pages(descriptor, size, self._manifest.page_places(rows), self._reader.read(rows))
 
     def _small_content(self, row: int) -> memoryview:
         if row not in self._ahead:

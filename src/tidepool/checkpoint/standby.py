@@ -28,7 +28,7 @@ from tidepool.checkpoint.arrays import (
     np,
 )
 from tidepool.checkpoint.errors import BadCopy, NoRoom
-from tidepool.checkpoint.heap import WriteBehind, punch_hole, write_all
+from tidepool.checkpoint.heap import WriteBehind, punch_hole, write_pages
 from tidepool.checkpoint.manifest import Kind, Manifest
 from tidepool.checkpoint.room import Reservation, Room
 from tidepool.checkpoint.spill import pieces, shed_now_and_then, spans
@@ -160,8 +160,16 @@ class Standby:
             _write_blocks(descriptor, file.size, emptied[step], nothing, np.zeros((0, PAGE), np.uint8))
         for step in self._steps(len(changed)):
             rows = changed[step]
-            positions, present = manifest.positions[rows], manifest.present(rows)
-            behind.wrote(_write_blocks(descriptor, file.size, positions, present, reader.read(rows)))
+            pages = reader.read(rows)
+            if former:
+                behind.wrote(
+                    _write_blocks(
+                        descriptor, file.size, manifest.positions[rows], manifest.present(rows), pages
+                    )
+                )
+            else:
+                write_pages(descriptor, file.size, manifest.page_places(rows), pages)
+                behind.wrote(pages.nbytes)
 
     def _steps(self, blocks: int) -> Iterator[slice]:
         for start in range(0, blocks, _STEP_BLOCKS):
@@ -302,9 +310,7 @@ def _write_blocks(descriptor: int, size: int, positions: Array, present: Array, 
     places = block_pages(positions.astype(np.int64)).reshape(-1)
     differs = (wanted.view(np.uint64) != found.view(np.uint64)).any(axis=1) & (places * PAGE < size)
     places, wanted, zeros = places[differs], wanted[differs], ~present.reshape(-1)[differs]
-    for start, stop in consecutive_runs(places):
-        offset = int(places[start]) * PAGE
-        write_all(descriptor, wanted[start:stop].reshape(-1).data[: size - offset], offset)
+    write_pages(descriptor, size, places, wanted)
     for start, stop in consecutive_runs(holes := places[zeros]):  # zeros were written, as punching may fail
         punch_hole(descriptor, int(holes[start]) * PAGE, (stop - start) * PAGE)
     return len(places) * PAGE

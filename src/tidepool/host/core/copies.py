@@ -61,7 +61,9 @@ class Copies:
             if record.has_outlived(order.checkpoint):
                 self.cancel(order.id)
         outlived = [checkpoint for checkpoint in self.kept if record.has_outlived(checkpoint)]
-        wants_base = record.state not in FINAL_STATES and record.checkpoint not in self.kept
+        wants_base = record.state not in FINAL_STATES and self.kept.keys().isdisjoint(
+            (record.checkpoint, record.draft)
+        )
         self.base = max(outlived, key=_age, default=None) if wants_base else None
         for checkpoint in outlived:
             if checkpoint != self.base:
