@@ -86,7 +86,7 @@ class CampusHosts:
             self.misfits.add(demand)
 
     def count(self, line: HostInfo, change: int, is_drained: bool) -> None:
-        _tally(self.census, (line.offer, line.state), change)
+        tally(self.census, (line.offer, line.state), change)
         offer, room = line.offer, line.room
         if line.state is not HostState.READY or offer is None or room is None:
             return
@@ -94,8 +94,8 @@ class CampusHosts:
         self.free_slots += change * max(0, room.slots)
         if is_drained:
             return
-        _tally(self.lent_hosts, line.lab, change)
-        _tally(self.lent_slots, line.lab, change * offer.slots)
+        tally(self.lent_hosts, line.lab, change)
+        tally(self.lent_slots, line.lab, change * offer.slots)
         if room.slots <= 0:
             return
         if change > 0:
@@ -171,10 +171,10 @@ class Directory:
             line, change, line.name in self._drained or line.lab in self._drained
         )
         if line.offer and line.state is not HostState.REVOKED:
-            _tally(self.offers, line.offer, change)
+            tally(self.offers, line.offer, change)
 
 
-def _tally(counter: Counter[Counted], key: Counted, change: int) -> None:
+def tally(counter: Counter[Counted], key: Counted, change: int) -> None:
     counter[key] += change
     if not counter[key]:
         del counter[key]

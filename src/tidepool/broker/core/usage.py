@@ -7,9 +7,10 @@ number of labs and users, not of hosts or jobs. A leader that dies loses the min
 from collections import Counter
 from collections.abc import Iterable
 from datetime import UTC, datetime
+from operator import add
 from typing import NamedTuple, TypeAlias
 
-from tidepool.broker.core.directory import Directory
+from tidepool.broker.core.directory import Directory, tally
 from tidepool.broker.core.jobs import Jobs
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.placed import placed_jobs
@@ -48,7 +49,9 @@ class Meter:
         self._unstored: Totals = {}
         self._charged_at = self._stored_at = clock.now
         self._running: dict[JobId, _Load] = {}
-        self._loads: Counter[_Load] = Counter()
+        self._user_jobs: Counter[tuple[UserName, CampusName]] = Counter()
+        self._user_cores: Counter[tuple[UserName, CampusName]] = Counter()
+        self._lab_jobs: Counter[LabName] = Counter()
         for _, record in placed_jobs(jobs):
             self._follow(record.id, record)
 
@@ -82,28 +85,32 @@ class Meter:
 
     def _follow(self, job: JobId, record: JobRecord | None) -> None:
         if old := self._running.pop(job, None):
-            self._loads[old] -= 1
+            self._count(old, -1)
         if record and record.runner and record.state in (JobState.RUNNING, JobState.FINISHING):
             host = self._directory.lines[record.runner.host]
-            load = self._running[job] = _Load(record.user, host.campus, host.lab, record.needs.cores)
-            self._loads[load] += 1
+            self._running[job] = _Load(record.user, host.campus, host.lab, record.needs.cores)
+            self._count(self._running[job], +1)
+
+    def _count(self, load: _Load, change: int) -> None:
+        tally(self._user_jobs, (load.user, load.campus), change)
+        tally(self._user_cores, (load.user, load.campus), change * load.cores)
+        tally(self._lab_jobs, load.lab, change)
 
     def _charge(self) -> None:
         """Nothing is known of a campus that no controller serves, so nothing is charged for it."""
         seconds = min(self._clock.now - self._charged_at, LONGEST_CHARGE_SECONDS)
         self._charged_at = self._clock.now
         month = f"{datetime.fromtimestamp(self._clock.wall, UTC):%Y-%m}"
-        self._loads = +self._loads
-        for (user, campus, lab, cores), count in self._loads.items():
+        for (user, campus), jobs in self._user_jobs.items():
             if campus in self._outbox.routes:
-                ran = count * seconds
-                _add(self._unstored, (month, USER, user, campus), [ran, ran * cores])
-                _add(self._unstored, (month, LAB, lab, campus), [0.0, 0.0, ran])
+                cores = self._user_cores[user, campus]
+                _add(self._unstored, (month, USER, user, campus), [jobs * seconds, cores * seconds])
         for campus in self._outbox.routes:
             hosts = self._directory.campuses[campus]
-            for lab, count in hosts.lent_hosts.items():
-                lent = [count * seconds, hosts.lent_slots[lab] * seconds, 0.0]
-                _add(self._unstored, (month, LAB, lab, campus), lent)
+            for lab in sorted(hosts.labs):
+                counts = hosts.lent_hosts[lab], hosts.lent_slots[lab], self._lab_jobs[lab]
+                if any(counts):
+                    _add(self._unstored, (month, LAB, lab, campus), [count * seconds for count in counts])
 
     def _store(self) -> None:
         for key, seconds in self._unstored.items():
@@ -115,7 +122,7 @@ class Meter:
 
 def _add(totals: Totals, key: tuple[str, ...], seconds: list[float]) -> None:
     before = totals.get(key)
-    totals[key] = [sum(pair) for pair in zip(before, seconds, strict=True)] if before else seconds
+    totals[key] = list(map(add, before, seconds)) if before else seconds
 
 
 def _by_campus(labs: Iterable[LabUsage]) -> tuple[CampusUsage, ...]:
