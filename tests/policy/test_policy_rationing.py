@@ -49,7 +49,7 @@ def test_overdue_saves_start_beside_their_equals_but_none_is_left_to_crawl():
     first, *late = (started(rationing, link, 1000 * MB, Worth.SAVE) for _ in range(60))
     for flow in late:
         rationing.hasten(flow)
-    assert [round(flow.rate / MB) for flow in (first, *late) if flow.rate] == [50, 25, 25]
+    assert [round(flow.rate / MB) for flow in (first, *late) if flow.rate] == [60, 20, 20]
 
 
 @pytest.mark.parametrize("seed", range(20))

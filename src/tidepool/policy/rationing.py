@@ -13,14 +13,15 @@ from typing import Generic, TypeVar
 from tidepool.policy.links import Link
 
 # Shares of the rate that a transfer could use
-LEAST_SHARE = 0.25  # to start with, and the most that it takes by force unless it is a restore
-KEPT_SHARE = 0.4  # when it makes way; with less, crawling transfers pile up until they fill the link
+LEAST_SHARE = 0.2  # to start with, and the most that it takes by force unless it is a restore
+KEPT_SHARE = 0.4  # when it makes way for an overdue one; with less, crawlers pile up until they fill the link
+OVERTAKEN_SHARE = 0.2  # when it makes way for a small one, which is soon done
 TRICKLE_SHARE = 0.02  # when it makes way for a restore, so that neither end thinks it stalled
 
 LEAST_GAIN = 0.5  # of its rate, for a transfer to be sped up
 BRIEF_SECONDS = 0.1  # a small transfer takes about this long at any rate, so it is granted no more
 PROMPT_SECONDS = 2.0  # one that can be done in this long starts at once, and is not sped up
-OVERTAKING_RATIO = 20  # a transfer makes way for one that is this much smaller
+OVERTAKING_RATIO = 10  # a transfer makes way for one that is this much smaller
 OVERDUE_FACTOR = 5  # times as long as it would take alone; then others make way for it, so none starves
 OVERDUE_FLOOR_SECONDS = 10.0
 LEAST_RATE = 1 << 20
@@ -71,7 +72,9 @@ class Flow(Generic[Cargo]):
             return 0
         if other.rank[0] is Worth.RESTORE:
             kept = TRICKLE_SHARE
-        elif (other.overdue and not self.overdue) or other.size * OVERTAKING_RATIO < self.size:
+        elif other.size * OVERTAKING_RATIO < self.size:
+            kept = OVERTAKEN_SHARE
+        elif other.overdue and not self.overdue:
             kept = KEPT_SHARE
         else:
             return 0
