@@ -44,7 +44,7 @@ POWER_OFF_HOSTS = 20  # an outage of this many at once is followed up by itself
 class Pool:
     def __init__(self, scenario: Scenario, seed: int, tuning: Tuning, costs: Costs) -> None:
         self.clock = Clock()
-        self.wires = Wires(scenario)
+        self.wires = Wires(scenario, brokers_apart=costs.brokers_apart)
         self.costs = costs
         self.disk_rate = float(scenario.disk_rate)
         self.accounts = Accounts()
@@ -113,6 +113,8 @@ class Pool:
             desktop.handle(cast(events.Order, order))
 
     def _committed(self, record: JobRecord) -> None:
+        if record.campus != self._scenario.campuses[0].name and record.checkpoint != self.saved(record.id):
+            self.accounts.hour(self.clock.now).uplink_bytes += self.costs.talk_a_save
         self._observer.take(record, self.accounts_by_job[record.id], self.clock.now)
         if record.state is JobState.SUCCEEDED:
             self.clock.after(RESUBMIT_SECONDS, self._submit)

@@ -1,6 +1,8 @@
 """The pool's links, metered apart from the product's own accounts of them."""
 
 from collections import deque
+from itertools import cycle
+from math import inf
 
 from drills.scenario import Scenario
 from drills.simulator.accounts import Hour
@@ -45,28 +47,36 @@ class Wire:
 
 
 class Wires:
-    def __init__(self, scenario: Scenario) -> None:
+    def __init__(self, scenario: Scenario, *, brokers_apart: bool = False) -> None:
         self.labs: list[Wire] = []
         self.uplinks: list[Wire] = []
         self._read: dict[Wire, float] = {}
         self._ways: dict[str, list[tuple[Wire, Wire]]] = {}
+        self._vaults: dict[str, tuple[Wire, Wire]] = {}  # by host, the uplink of the broker that it uses
+        by_campus: dict[str, tuple[Wire, Wire]] = {}
         by_lab: dict[str | None, tuple[int, tuple[Wire, Wire], tuple[Wire, Wire]]] = {}
         for campus in scenario.campuses:
-            uplink = _both_ways(campus.name, campus.uplink, campus.share)
+            uplink = by_campus[campus.name] = _both_ways(campus.name, campus.uplink, campus.share)
             self.uplinks += uplink
             for lab in campus.labs:
                 link = _both_ways(lab.name, lab.link, campus.share)
                 self.labs += link
                 by_lab[lab.name] = (campus.host_link, link, uplink)
-        for node in scenario.nodes():
+        nodes = scenario.nodes()
+        near_brokers = [by_campus[node.campus] for node in nodes if node.role == "broker"]
+        brokers = cycle([_both_ways("brokers", inf, 1.0, metered=False)] if brokers_apart else near_brokers)
+        for node in nodes:
             if node.lab:
                 host_link, link, uplink = by_lab[node.lab]
+                self._vaults[node.name] = next(brokers)  # hosts spread themselves over the brokers
                 self._ways[node.name] = [_both_ways(node.name, host_link, 1.0, metered=False), link, uplink]
 
     def between(self, source: str | None, target: str | None) -> list[Wire]:
-        """None stands for the vault, which is taken to be on another campus."""
+        """None stands for the vault."""
         if source is None or target is None:
-            return [way[source is None] for way in self._ways[source or target or ""]]
+            host, inward = source or target or "", source is None
+            (own, lab, uplink), far = self._ways[host], self._vaults[host]
+            return [own[inward], lab[inward], *(() if far is uplink else (uplink[inward], far[not inward]))]
         crossed: list[Wire] = []
         for leaving, entering in zip(self._ways[source], self._ways[target], strict=True):
             if leaving == entering:

@@ -10,7 +10,7 @@ from drills.scenario import read_scenario
 from drills.simulator.costs import Costs
 from drills.simulator.figures import play
 from drills.simulator.pool import Pool
-from drills.simulator.wires import Wire
+from drills.simulator.wires import Wire, Wires
 from tidepool.policy.tuning import Tuning
 
 TINY = read_scenario(Path(__file__).with_name("tiny.toml"))
@@ -47,3 +47,15 @@ def test_the_meter_finds_the_fullest_ten_seconds(seed):
     assert wire.worst == pytest.approx(
         max(sum(each_second[at : at + 10]) for at in range(len(each_second))) / 1000
     )
+
+
+@pytest.mark.parametrize(
+    ("host", "apart", "uplinks"),
+    [
+        ("north-1-host1", False, []),
+        ("south-1-host1", False, ["south in", "north out"]),
+        ("north-1-host1", True, ["north in", "brokers out"]),
+    ],
+)
+def test_inputs_cross_the_uplinks_between_a_host_and_its_broker(host, apart, uplinks):
+    assert [wire.name for wire in Wires(TINY, brokers_apart=apart).between(None, host)[2:]] == uplinks
