@@ -38,6 +38,7 @@ from drills.bench.gauges import (
 )
 from drills.bench.imitation import BRIEF, WAITING, Sighting
 from tidepool import process_tree
+from tidepool.broker.leadership import TRIM_SECONDS
 from tidepool.local.pool import LocalPool
 from tidepool.model.host_messages import STANDBY_SPREAD_SECONDS
 from tidepool.model.ids import JobId
@@ -138,6 +139,7 @@ class Bench:
         for half in ("first", "second"):
             before = {name: resident_mib(pid, "RssAnon") for name, pid in servers.items()}
             seconds, _ = timed(lambda: self._finish(count // 20))
+            time.sleep(TRIM_SECONDS)
             grown = (
                 f"{name} {resident_mib(pid, 'RssAnon') - before[name]:+.0f}" for name, pid in servers.items()
             )

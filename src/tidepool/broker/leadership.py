@@ -1,6 +1,7 @@
 """Takes the term whenever it is vacant, and is the one way from a request handler to the core."""
 
 import asyncio
+import ctypes
 import logging
 import secrets
 import time
@@ -23,6 +24,7 @@ T = TypeVar("T")
 RETAKE_SECONDS = 0.2
 CHECK_SECONDS = 0.25
 TAIL_SECONDS = 1.5
+TRIM_SECONDS = 5.0
 
 log = logging.getLogger(__name__)
 
@@ -101,7 +103,11 @@ class Leadership:
         self._reign = reign
         try:
             await first_of(
-                reign.run(), reign.keep_time(), _report_halt(reign), until(self._notes.wants_recovery)
+                reign.run(),
+                reign.keep_time(),
+                _report_halt(reign),
+                _trim_heap(),
+                until(self._notes.wants_recovery),
             )
         finally:
             self._reign = None
@@ -116,6 +122,13 @@ async def _recover(term: Term) -> None:
     for writes in batches:
         await term.write(writes)
     log.warning("Recovered: the ledger is accepted as it stands")
+
+
+async def _trim_heap() -> NoReturn:
+    """Volumes stay between the large buffers that made them, and so pin many times their size."""
+    while True:
+        await asyncio.sleep(TRIM_SECONDS)
+        await asyncio.to_thread(ctypes.CDLL(None).malloc_trim, 0)
 
 
 async def _report_halt(reign: Reign) -> NoReturn:
