@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from contextlib import closing
 
 import msgspec
+from msgspec.structs import replace
 
 from tidepool.client.calls import Caller
 from tidepool.client.config import ClientConfig
@@ -99,11 +100,13 @@ class Admin:
         except TidepoolError as error:
             if error.code is not Code.UNAVAILABLE:
                 raise
-            brokers = self._config.brokers
+            # The file may not name them all, so a leader that appears meanwhile must not make all seem well.
+            found = {address: self._health_of(address) for address in self._config.brokers}
+            return {address: each and replace(each, ready=False) for address, each in found.items()}
         return {address: self._health_of(address) for address in brokers}
 
     def _health_of(self, broker: Address) -> BrokerHealth | None:
-        config = msgspec.structs.replace(self._config, brokers=(broker,))
+        config = replace(self._config, brokers=(broker,))
         try:
             with closing(Transport(config, patience=0)) as transport:
                 return msgspec.json.decode(transport.request("GET", HEALTH_PATH).body, type=BrokerHealth)
