@@ -150,3 +150,9 @@ def test_a_slip_that_would_show_only_on_a_host_is_pointed_out(read, tmp_path, in
         (tmp_path / f"{name}.sh").chmod(0o644 if name == "plain" else 0o755)
     slips = list(slips_in(read(f"inputs = {inputs}\n{text}")))
     assert [warning in slip for slip in slips] == ([True] if warning else [])
+
+
+@pytest.mark.parametrize(("written", "advice"), [("*.dat", "no wildcards"), ("data\\a.dat", "with /")])
+def test_an_input_in_another_systems_spelling_gets_the_cause(tmp_path, written, advice):
+    with pytest.raises(TidepoolError, match=advice):
+        input_sources([tmp_path / written])

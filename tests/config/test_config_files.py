@@ -49,6 +49,7 @@ def test_a_fleet_file_reads_the_same_from_any_system(tmp_path, encoding, newline
         ("uplink", "up-link", 4, "Did you mean `uplink`?"),
         ('link = "1Gbit"', "link = 1000", 20, '"1000Mbit"'),
         ('name = "physics"', 'name = "north"', 19, "used twice"),
+        ('name = "physics"', 'name = "physics"\nvms = "KVM"', 20, "one of off, emulated, kvm"),
         ('name = "physics"', "hosts = 3", 18, "`name` is missing"),
         ('name = "south"', "name = south", 15, 'name = "south"'),
         ('name = "south"', "name = \u201csouth\u201d", 15, "straight quotes"),
