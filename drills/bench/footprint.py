@@ -3,8 +3,9 @@
     python -m drills.bench.footprint [--gib 16] [--files 0] [--scratch DIR]
 
 Tables grow with the number of 64 KiB blocks, so the state is a sparse file with one page in each: it has
-the tables of that many GiB, and needs disk for a third of them. A process with an agent's modules plays
-runner and holder at once, so its push has the memory of both ends.
+the tables of that many GiB, and needs disk for a third of them. Its holes fill the page cache, so do not
+put it on tmpfs. A process with an agent's modules plays runner and holder at once, so its push has
+the memory of both ends.
 """
 
 import argparse
@@ -65,6 +66,7 @@ async def measure(top: Path, blocks: int, files: int) -> None:
     base: Checkpoint | None = None
     for number, share in enumerate((1.0, CHANGED_SHARE), 1):
         await asyncio.to_thread(_write, work, blocks, files, share)
+        runner.set_limit(2**50 if base else blocks * BLOCK // 2 + 2**30)  # or it would stage the holes too
         with _showing(f"Capture {number}", lags):
             await asyncio.to_thread(runner.warm, JOB, base, work)
             capture = await asyncio.to_thread(runner.capture, JOB, work, base)
