@@ -3,9 +3,9 @@
 import sys
 
 from drills.simulator.__main__ import main
-from experiments.policies import abroad, clear_links
+from experiments.policies import abroad, clear_links, third_lab
 
-DESIGNS = {"abroad": abroad.install, "clear-links": clear_links.install}
+DESIGNS = {"abroad": abroad.install, "clear-links": clear_links.install, "third-lab": third_lab.install}
 
 if __name__ == "__main__":
     if len(sys.argv) < 2 or sys.argv[1] not in DESIGNS:

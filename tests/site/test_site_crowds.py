@@ -17,5 +17,5 @@ def test_silence_counts_for_nothing_while_a_crowd_connects(callers, is_restored)
     for machine in crowd:
         machine.start()
     pool.run(5)
-    assert (len(pool.starts(job)) == 2) is is_restored
+    assert (pool.status(job).state == "restoring") is is_restored
     pool.until(lambda: len(pool.starts(job)) == 2)

@@ -102,7 +102,7 @@ class Chooser:
 
         def will_do(host: Host) -> bool:
             has_slot = not standby or host.has_slot_for(job.spec, job.record.needs)
-            return has_slot and self.takes_copy(job, host, runner)
+            return has_slot and self._takes_copy(job, host, runner)
 
         def can_resume(host: Host) -> bool:
             """Whole labs may lack a VM's flavour. They get its copies only if no lab as near has it."""
@@ -133,12 +133,20 @@ class Chooser:
                         return min(drawn, key=cost)
         return None
 
-    def neighbour(self, job: Job, runner: Host) -> Host | None:
-        """A host in the runner's lab, for drafts."""
-        drawn = self._draw(runner.lab.hosts, lambda host: self.takes_drafts(job, host, runner))
-        return min(drawn, key=lambda host: len(host.standby_for) - host.has_base(job.id), default=None)
+    def neighbour(self, job: Job, of: Host) -> Host | None:
+        """Another host in that one's lab, for an extra copy."""
+        returned = (host for host in self._desk.present.get(job.id, ()) if host.has_base(job.id))
+        if known := next(
+            (h for h in returned if h.lab is of.lab and self.is_fit_neighbour(job, h, of)), None
+        ):
+            return known
+        drawn = self._draw(of.lab.hosts, lambda host: self.is_fit_neighbour(job, host, of))
+        return min(drawn, key=lambda host: len(host.holdings), default=None)
 
-    def takes_copy(self, job: Job, host: Host, runner: Host | None) -> bool:
+    def is_fit_neighbour(self, job: Job, host: Host, of: Host) -> bool:
+        return not host.is_limited and self._takes_copy(job, host, of)
+
+    def _takes_copy(self, job: Job, host: Host, runner: Host | None) -> bool:
         return (
             host.takes_more
             and host.address is not None
@@ -146,9 +154,6 @@ class Chooser:
             and not job.shuns(host, self._desk.now)
             and (host.has_base(job.id) or min(host.unbooked.free.disk, host.writes_left) >= job.size)
         )
-
-    def takes_drafts(self, job: Job, host: Host, runner: Host) -> bool:
-        return not host.is_limited and self.takes_copy(job, host, runner)
 
     def _holder_cost(self, job: Job, host: Host, runner: Host | None) -> float:
         # Jobs that fail together need different standbys, or their restores queue for one slot.

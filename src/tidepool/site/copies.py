@@ -24,7 +24,10 @@ def spans_two_labs(hosts: list[Host]) -> bool:
 
 def _counted(job: Job, sources: list[Host], runner: Host | None) -> list[Host]:
     """Neither the runner's copy nor its neighbour's is one of the two (rule 3)."""
-    return [h for h in sources if h is not runner and (h is not job.neighbour or h in job.targets)]
+    own_lab = runner.lab if runner else None
+    return [
+        host for host in sources if host.lab is not own_lab or (host in job.targets and host is not runner)
+    ]
 
 
 class Copies:
@@ -184,7 +187,7 @@ class Copies:
                 continue
             if not self._transfers.ship(job, checkpoint, sources, target, worth):
                 desk.wake(job, desk.now + RETRY_SECONDS)
-            elif desk.tuning.relay and all(host is runner or host is job.neighbour for host in sources):
+            elif desk.tuning.relay and runner and all(host.lab is runner.lab for host in sources):
                 return
 
     def _record_holders(

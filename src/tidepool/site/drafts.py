@@ -9,11 +9,10 @@ from tidepool.model.fleet import HostState
 from tidepool.model.job import Proposal
 from tidepool.model.site_messages import Draft
 from tidepool.policy.rationing import Worth
-from tidepool.site.choosing import Chooser
-from tidepool.site.desk import RETRY_SECONDS, Desk
+from tidepool.site.desk import Desk
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
-from tidepool.site.transfers import Transfers
+from tidepool.site.neighbours import Neighbours
 
 EARLIEST_SAVE = 0.7  # of the job's interval, when its links are idle
 BACKLOG_WEIGHT = 0.1  # of the interval more, for each of its deltas that a link owes to others
@@ -22,10 +21,9 @@ HOPS = 2
 
 
 class Drafts:
-    def __init__(self, desk: Desk, chooser: Chooser, transfers: Transfers) -> None:
+    def __init__(self, desk: Desk, neighbours: Neighbours) -> None:
         self._desk = desk
-        self._chooser = chooser
-        self._transfers = transfers
+        self._neighbours = neighbours
 
     def will_do(self, job: Job, proposal: Proposal, runner: Host) -> bool:
         """Whether that capture need not be saved."""
@@ -38,15 +36,13 @@ class Drafts:
 
     def keep(self, job: Job, proposal: Proposal, runner: Host) -> None:
         """Get the proposal to the neighbour, which serves it if the runner is lost before it is saved."""
-        desk, checkpoint = self._desk, proposal.checkpoint
-        neighbour = self._neighbour(job, runner) if job.draft_interval else None
+        if not job.draft_interval:
+            return
+        neighbour = self._neighbours.pass_on(job, proposal.checkpoint, runner, Worth.SAVE)
         if neighbour is None:
             job.is_drafting = False
-        elif not neighbour.has_copy(job.id, checkpoint):
-            if not self._transfers.ship(job, checkpoint, [runner], neighbour, Worth.SAVE):
-                desk.wake(job, desk.now + RETRY_SECONDS)
-        elif job.is_drafting:
-            desk.change(job, Draft(checkpoint))
+        elif job.is_drafting and neighbour.has_copy(job.id, proposal.checkpoint):
+            self._desk.change(job, Draft(proposal.checkpoint))
 
     def save_if_overdue(self, job: Job) -> None:
         """The next safe point, which would have been saved in its place, may be hours away."""
@@ -65,19 +61,3 @@ class Drafts:
         thinnest = min((link.budget for link in job.route), default=0)
         if HOPS * job.draft.delta_size < thinnest * (job.drafted_at - job.safe_at):
             job.propose_draft()
-
-    def forget(self, job: Job) -> None:
-        if job.neighbour and job.neighbour not in job.targets:
-            job.neighbour.standby_for.pop(job.id, None)
-        job.neighbour = None
-
-    def _neighbour(self, job: Job, runner: Host) -> Host | None:
-        known = job.neighbour
-        if known and known.lab is runner.lab and self._chooser.takes_drafts(job, known, runner):
-            return known
-        self.forget(job)
-        job.neighbour = chosen = self._chooser.neighbour(job, runner)
-        if chosen:
-            chosen.standby_for[job.id] = runner.lab.name
-            self._desk.watch(job, chosen)
-        return chosen

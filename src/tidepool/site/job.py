@@ -9,7 +9,7 @@ from tidepool.model.ids import HostName, Ticket
 from tidepool.model.job import Checkpoint, JobRecord, Placement, Proposal
 from tidepool.model.spec import JobSpec
 from tidepool.policy.links import Link
-from tidepool.site.fleet import Host
+from tidepool.site.fleet import Host, Lab
 
 
 @dataclass(slots=True)
@@ -53,11 +53,10 @@ class Job:
         self.due: tuple[int, int, bool] | None = None  # the epoch, number and urgency last ordered
         self.route: list[Link] = []
         self.weight = 0.0
-        self.spare: Host | None = None  # a third holder, for rushes
+        self.neighbours: dict[Lab, Host] = {}  # for extra copies
 
         # Drafting
         self.draft_interval = 0.0  # 0 unless its saves are rare enough for drafts to pay
-        self.neighbour: Host | None = None
         self.is_drafting = False  # `proposal` is to be a draft
         self.draft: Proposal | None = None  # the one that the record names, if this controller made it so
         self.drafted_at = -inf  # when that was captured

@@ -10,6 +10,7 @@ from tidepool.site.fleet import Host
 from tidepool.site.job import Job
 
 RUSH_SPREAD = (0.1, 0.4)  # of the interval that a job's links could afford
+RUSH_LEAD_SECONDS = 4.0  # for neighbours to get their copies
 DRAFT_LINK_SHARE = 0.25  # of the runner's own link
 
 
@@ -46,7 +47,8 @@ def _due_at(job: Job, desk: Desk) -> float:
     if not desk.tuning.save_before_rushes or rush > usual + 2 * job.interval or job.slowed_by:
         return usual
     # Jobs that weigh more on their links go earlier, and the small deltas fit in last.
-    lead = 1.2 * job.commit_seconds + job.affordable * desk.random.uniform(*RUSH_SPREAD)
+    lead = RUSH_LEAD_SECONDS + 1.2 * job.commit_seconds
+    lead += job.affordable * desk.random.uniform(*RUSH_SPREAD)
     span = rush - lead - job.safe_at
     if span < job.interval / 4 or job.saved_at < job.safe_at:
         return usual

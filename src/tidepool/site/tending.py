@@ -16,9 +16,9 @@ from tidepool.site.draining import Draining
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
 from tidepool.site.moves import leave_at, wanted_move
+from tidepool.site.neighbours import Neighbours
 from tidepool.site.pacing import order_next_save
 from tidepool.site.restoration import Restoration
-from tidepool.site.spares import Spares
 from tidepool.site.stocking import Stocking
 from tidepool.site.transfers import Transfers
 
@@ -36,8 +36,8 @@ class Tending:
         chooser = Chooser(desk)
         self.copies = Copies(desk, chooser, transfers)
         self._candidates = Candidates(desk, chooser, transfers, bench)
-        self._drafts = Drafts(desk, chooser, transfers)
-        self._spares = Spares(desk, chooser, transfers)
+        self._neighbours = Neighbours(desk, chooser, transfers)
+        self._drafts = Drafts(desk, self._neighbours)
         self.stocking = Stocking(desk, transfers, self._candidates.inputs)
         self._draining = Draining(desk, transfers)
         self.restoration = Restoration(desk, self._candidates, self.copies)
@@ -71,7 +71,6 @@ class Tending:
         self.restoration.stand_down(job)
         self._draining.stop(job)
         self.copies.forget(job)
-        self._drafts.forget(job)
         self.stocking.forget(job)
         self._transfers.forget(job)
 
@@ -164,8 +163,8 @@ class Tending:
                 reason = NO_SECOND_LAB
         elif not ended and instance.epoch:
             self._pace(job, placement, host)
-        if latest := job.proposal.checkpoint if job.proposal else record.checkpoint:
-            self._spares.tend(job, latest, host)
+            if record.saved:
+                self._neighbours.prepare_for_rush(job, record.saved.checkpoint, host)
         if not reason and instance.trouble and not ended:
             reason = f"Its latest work is at risk, as {host.name} cannot save it. {instance.trouble[:200]}"
         asked = job.spec.checkpoint_every
