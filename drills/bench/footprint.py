@@ -66,7 +66,7 @@ async def measure(top: Path, blocks: int, files: int) -> None:
     base: Checkpoint | None = None
     for number, share in enumerate((1.0, CHANGED_SHARE), 1):
         await asyncio.to_thread(_write, work, blocks, files, share)
-        runner.set_limit(2**50 if base else blocks * BLOCK // 2 + 2**30)  # or it would stage the holes too
+        runner.set_limit(2**50 if base or files else blocks * BLOCK // 2)  # or it would stage the holes too
         with _showing(f"Capture {number}", lags):
             await asyncio.to_thread(runner.warm, JOB, base, work)
             capture = await asyncio.to_thread(runner.capture, JOB, work, base)
