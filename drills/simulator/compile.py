@@ -16,7 +16,7 @@ HOT = (
     *(f"tidepool/broker/core/{name}.py" for name in ("changes", "jobs", "outbox", "sites")),
     "drills/simulator/*.py",
 )
-COLD = {"__init__", "__main__", "compile", "controller", "known_brokers", "picture", "server", "slices"}
+COLD = {"__init__", "__main__", "calibrate", "compile", "controller", "picture", "server", "slices"}
 PICKLED = {"accounts"}
 
 
@@ -37,9 +37,9 @@ def main(folder: Path) -> None:
         stderr=subprocess.STDOUT,
         text=True,
     )
+    shutil.rmtree(folder if built.returncode else folder / "build")
     if built.returncode:
         raise click.ClickException(f"mypyc failed. It needs gcc and Python's headers.\n{built.stdout}")
-    shutil.rmtree(folder / "build")
 
 
 def _can_compile(path: Path) -> bool:
