@@ -7,8 +7,7 @@ from itertools import islice
 from pathlib import Path
 
 from tidepool.checkpoint.errors import TooLarge
-from tidepool.files.cursor import READ_AND_SEARCH
-from tidepool.files.cursor import Cursor as Cursor
+from tidepool.files.cursor import READ_AND_SEARCH, Cursor
 
 
 def walk(top: Path, max_entries: int) -> Generator[tuple[int, int, bytes, os.stat_result], None, None]:

@@ -11,8 +11,7 @@ from typing import NamedTuple
 from blake3 import blake3
 
 from tidepool.files.bundle import MAX_ENTRIES, MAX_PATH_BYTES, Entry, Extent, shown
-from tidepool.files.cursor import Cursor as Cursor
-from tidepool.files.cursor import Place as Place
+from tidepool.files.cursor import Cursor, Place
 from tidepool.model.errors import Code, TidepoolError
 
 PAGE_BYTES = 4096
