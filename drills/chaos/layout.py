@@ -66,16 +66,14 @@ def random_layout(random: Random, *, may_move_jobs: bool) -> Layout:
             desktops += [_desktop(random, campus, lab, n + 1) for n in range(random.choice((1, 1, 2, 2, 3)))]
         plans.append(_plan(random, campus, labs, may_move_jobs))
     tuning = Tuning(
-        holders=random.choice((2, 2, 3)),
-        relay=random.random() < 0.6,
-        trials=random.random() < 0.7,
         first_save_seconds=random.choice((2.0, 20.0)),
         longest_interval_seconds=random.choice((4.0, 12.0, 1800.0)),
         cut_off_seconds=random.choice((20.0, 60.0, 300.0)),
         evacuate_seconds=random.choice((20.0, 60.0)),
         thin_interval_seconds=random.choice((8.0, 600.0)) if may_move_jobs else 1e9,
-        # Links that seem far fuller than they are bring drafts about.
-        link_fill=Random(repr(desktops)).choice((0.7, 0.7, 0.02)),
+        # These small pools would otherwise seldom make drafts.
+        draft_ratio=random.choice((0.0, 2.0)),
+        earliest_save=3.0,
     )
     settings = Settings(max_queued=random.choice((3, 1000, 1000)), volume_jobs=random.choice((2, 1000)))
     return Layout(tuple(desktops), tuple(plans), random.choice((1, 3)), tuning, settings)

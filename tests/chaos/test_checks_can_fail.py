@@ -9,7 +9,7 @@ from tests.chaos.scripted import Pool
 
 
 def a_stale_runner_wakes_and_then_every_copy_rots():
-    pool = Pool(grid("north", 3, 3), trials=False)
+    pool = Pool(grid("north", 3, 3))
     job = pool.saved_job(checkpoint_every=10.0)
     pool.run(3)
     stale = pool.runner(job)

@@ -5,22 +5,18 @@ from msgspec import Struct
 
 class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     # Saving
-    holders: int = 2
-    relay: bool = True  # the bytes leave the runner once, and holders pass them on
     link_fill: float = 0.7  # of a link's budget that saves are planned to use; the rest is for repair
     save_cost_seconds: float = 0.02  # what a save is taken to cost beyond its pause
     first_save_seconds: float = 20.0
     longest_interval_seconds: float = 1800.0  # unless the links demand more
-    save_before_rushes: bool = True
-    draft_ratio: float = 2.5  # a job gets drafts once its links make its interval this much too long
+    draft_ratio: float = 2.0  # a job gets drafts once its links make its interval this much too long
+    earliest_save: float = 0.7  # of such a job's interval; sooner than that, every capture is a draft
     standby_free_share: float = 0.2  # of a campus's slots; with fewer free, a busy holder is not replaced
     holder_patience_seconds: float = 45.0  # the longest wait for a silent holder before it is replaced
 
     # Restoring
-    trials: bool = True
     usual_trial_seconds: float = 45.0
     longest_trial_seconds: float = 600.0
-    spare_slot_share: float = 0.02  # kept free for restores, of a campus's slots beyond the first hundred
     move_backlog_seconds: float = 10.0  # no restore joins a longer queue for an uplink
 
     # Doubting oneself

@@ -15,6 +15,7 @@ from tidepool.site.job import Job
 from tidepool.site.moves import leave_at
 from tidepool.site.transfers import Transfers
 
+HOLDERS = 2
 MOST_HOLDERS = 6  # keeps a job's record small
 
 
@@ -30,6 +31,11 @@ def _counted(job: Job, sources: list[Host], runner: Host | None) -> list[Host]:
     ]
 
 
+def _is_first_hop(sources: list[Host], runner: Host | None) -> bool:
+    """The bytes leave the runner's lab once, and the first holder passes them on."""
+    return runner is not None and all(host.lab is runner.lab for host in sources)
+
+
 class Copies:
     def __init__(self, desk: Desk, chooser: Chooser, transfers: Transfers) -> None:
         self._desk = desk
@@ -41,7 +47,7 @@ class Copies:
         desk = self._desk
         sources = desk.sources(job, proposal.checkpoint)
         vouched = _counted(job, sources, runner)
-        if spans_two_labs(vouched) and (len(job.targets) < 3 or self._best_have_it(job, vouched)):
+        if spans_two_labs(vouched):
             if proposal.receipts:  # a draft may have been saved since it was captured
                 proposal = replace(proposal, receipts=beyond(job.record.output, proposal.receipts))
             desk.change(job, Save(proposal, tuple(host.name for host in vouched[:MOST_HOLDERS])))
@@ -83,7 +89,7 @@ class Copies:
             target.standby_for[job.id] = runner.lab.name if runner else None
             if sender:
                 route += path(sender, target)
-                sender = target if self._desk.tuning.relay else runner
+                sender = target
         job.route = route
         job.weight = weight_of(job.delta_size) * use_of_allowance(job.affordable, job.interval)
         for link in route:
@@ -92,22 +98,14 @@ class Copies:
     def forget(self, job: Job) -> None:
         self._set_targets(job, [], None)
 
-    def _best_have_it(self, job: Job, vouched: list[Host]) -> bool:
-        """A third holder is of use only if current, so a save waits for one that needs just the delta."""
-        return all(
-            target in vouched or not (target.in_touch and target.has_copy(job.id, job.record.checkpoint))
-            for target in job.targets
-        )
-
     def _choose_targets(self, job: Job, runner: Host | None) -> None:
         desk, chooser = self._desk, self._chooser
         kept: list[Host] = []
         for host in job.targets or desk.named(job.record.holders):
             if host is not runner and self._will_stay(job, host) and all(host.lab is not k.lab for k in kept):
                 kept.append(host)
-        wanted = desk.tuning.holders
-        del kept[wanted:]
-        while len(kept) < wanted and (chosen := chooser.holder(job, runner, kept)):
+        del kept[HOLDERS:]
+        while len(kept) < HOLDERS and (chosen := chooser.holder(job, runner, kept)):
             kept.append(chosen)
         if len(kept) < 2:
             desk.wake(job, desk.now + RETRY_SECONDS)
@@ -187,7 +185,7 @@ class Copies:
                 continue
             if not self._transfers.ship(job, checkpoint, sources, target, worth):
                 desk.wake(job, desk.now + RETRY_SECONDS)
-            elif desk.tuning.relay and runner and all(host.lab is runner.lab for host in sources):
+            elif _is_first_hop(sources, runner):
                 return
 
     def _record_holders(

@@ -14,9 +14,8 @@ from tidepool.site.fleet import Host
 from tidepool.site.job import Job
 from tidepool.site.neighbours import Neighbours
 
-EARLIEST_SAVE = 0.7  # of the job's interval, when its links are idle
 BACKLOG_WEIGHT = 0.1  # of the interval more, for each of its deltas that a link owes to others
-LATEST_SAVE = 1.5
+LONGEST_DELAY = 0.8  # of the interval
 HOPS = 2
 
 
@@ -31,7 +30,7 @@ class Drafts:
         if not (job.draft_interval and staying and job.route):
             return False
         owed = max(link.owed_bytes for link in job.route) / max(1, proposal.delta_size)
-        due = min(EARLIEST_SAVE + BACKLOG_WEIGHT * owed, LATEST_SAVE)
+        due = self._desk.tuning.earliest_save + min(BACKLOG_WEIGHT * owed, LONGEST_DELAY)
         return job.captured_at - job.safe_at < due * job.interval
 
     def keep(self, job: Job, proposal: Proposal, runner: Host) -> None:
@@ -47,7 +46,8 @@ class Drafts:
     def save_if_overdue(self, job: Job) -> None:
         """The next safe point, which would have been saved in its place, may be hours away."""
         if job.draft and job.proposal is None:
-            at = job.safe_at + LATEST_SAVE * job.interval + 2 * job.draft_interval
+            latest = self._desk.tuning.earliest_save + LONGEST_DELAY
+            at = job.safe_at + latest * job.interval + 2 * job.draft_interval
             if self._desk.now >= at:
                 job.propose_draft()
             else:

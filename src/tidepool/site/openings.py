@@ -4,7 +4,6 @@ from tidepool.model.spec import GIB
 from tidepool.policy.cadence import affordable_interval, weight_of
 from tidepool.site.desk import Desk
 
-SMALL_CAMPUS_SLOTS = 100  # keeps none spare: there, one idle slot costs more than a restore's wait
 LABS_TO_SAVE_AT_HOME = 3
 UPLINK_BACKLOG_SECONDS = 300.0
 SLOW_COPY_SECONDS = 60.0
@@ -13,10 +12,7 @@ GUESSED_SIZE = 3 * GIB
 
 
 def count_openings(desk: Desk, unplaced: int) -> int:
-    labs = desk.fleet.home_labs
-    slots = sum(lab.slots for lab in labs)
-    spare = int(desk.tuning.spare_slot_share * max(0, slots - SMALL_CAMPUS_SLOTS))
-    openings = sum(lab.free_slots for lab in labs) - spare - unplaced
+    openings = sum(lab.free_slots for lab in desk.fleet.home_labs) - unplaced
     if _saves_abroad(desk) and openings > 0:
         openings = min(openings, _uplink_openings(desk))
     return max(0, openings)

@@ -25,8 +25,8 @@ def set_interval(job: Job, runner: Host, desk: Desk) -> None:
     if job.route:
         tightest = max(job.route, key=lambda link: link.pressure)
         job.affordable = affordable = affordable_interval(weight_of(job.delta_size), tightest, tuning)
+        job.draft_interval = _draft_interval(job, runner, desk)
         if affordable > job.interval:
-            job.draft_interval = _draft_interval(job, runner, desk)
             job.interval, job.slowed_by = affordable, tightest
 
 
@@ -44,7 +44,7 @@ def _due_at(job: Job, desk: Desk) -> float:
         return job.captured_at + job.draft_interval
     usual = job.safe_at + job.interval
     rush = desk.rushes.next_after(desk.now)
-    if not desk.tuning.save_before_rushes or rush > usual + 2 * job.interval or job.slowed_by:
+    if rush > usual + 2 * job.interval or job.slowed_by:
         return usual
     # Jobs that weigh more on their links go earlier, and the small deltas fit in last.
     lead = RUSH_LEAD_SECONDS + 1.2 * job.commit_seconds

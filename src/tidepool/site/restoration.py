@@ -49,7 +49,7 @@ class Restoration:
         if candidate := self._candidates.advance(job, attempt, sources):
             if lost is None or certain:
                 self._claim(job, host, candidate, lost, on_trial=False)
-            elif desk.tuning.trials and not job.trial_failed:
+            elif not job.trial_failed:
                 self._claim(job, host, candidate, lost, on_trial=True)
             elif self._may_take_over(job, lost, lost.since):
                 self._claim(job, host, candidate, lost, on_trial=False)

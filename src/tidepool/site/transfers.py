@@ -224,7 +224,7 @@ class Transfers:
     def _cost(self, job: Job, source: Host, target: Host) -> tuple[bool, float]:
         seconds = max((link.owed_bytes + job.size) / link.budget for link in path(source, target))
         runs_it = job.record.runner is not None and job.record.runner.host == source.name
-        return job.shuns(source, self._desk.now), seconds * (2 if runs_it and self._desk.tuning.relay else 1)
+        return job.shuns(source, self._desk.now), seconds * (2 if runs_it else 1)
 
     def _order(self, shipment: Shipment) -> None:
         desk, order = self._desk, _as_order(shipment)
