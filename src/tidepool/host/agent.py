@@ -10,6 +10,7 @@ from typing import Any, assert_never
 
 import aiohttp
 from aiohttp import web
+from msgspec.structs import replace
 
 from tidepool.checkpoint.store import CopyStore
 from tidepool.host.core import HostCore, effects, events
@@ -25,6 +26,7 @@ from tidepool.host.throttle import Throttle
 from tidepool.host.vault import VaultClient
 from tidepool.host.worker import Worker
 from tidepool.host.workplace import Services, Workplace
+from tidepool.model.errors import TidepoolError
 from tidepool.model.host_messages import (
     AskTail,
     Drain,
@@ -32,7 +34,9 @@ from tidepool.model.host_messages import (
     Holding,
     JobOrder,
     News,
+    Prepare,
     ShareInputs,
+    Stocked,
     Tail,
     TransferFailed,
     Vitals,
@@ -96,7 +100,8 @@ class Agent:
 
     def hello(self) -> Hello:
         known = self._memory.known
-        return self._core.hello(self.port, known.generation, known.stamp, time.monotonic())
+        hello = self._core.hello(self.port, known.generation, known.stamp, time.monotonic())
+        return replace(hello, can_stock=True)
 
     def obey(self, order: JobOrder) -> None:
         if isinstance(order, News):
@@ -107,6 +112,8 @@ class Agent:
             for worker in self._workers.values():
                 if worker.place.job == order.job:
                     worker.place.results_pacer.rate = order.rate
+        elif isinstance(order, Prepare) and order.stock_seconds:
+            self.spawn(self._stock(order))
         elif isinstance(order, AskTail):
             self.spawn(self._send_tail(order))
         else:
@@ -185,6 +192,16 @@ class Agent:
         await asyncio.sleep(max(moment - time.monotonic(), 0.001))
         self._alarm_at, self._alarm = inf, None
         self.tell(events.Wake())
+
+    async def _stock(self, order: Prepare) -> None:
+        arrived = False
+        try:
+            if self._core.would_write(order.spec.extra_disk):
+                async with asyncio.timeout(order.stock_seconds), self._inputs.software(order):
+                    arrived = True
+        except (TidepoolError, OSError) as error:
+            log.info("Job %s: its software was not fetched ahead: %r", order.job, error)
+        self.link.send(Stocked(order.job, arrived))
 
     async def _send_tail(self, question: AskTail) -> None:
         offset, data = question.after, b""

@@ -17,7 +17,7 @@ from tidepool.host.vault import VaultClient
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.host_messages import MAX_TAIL_BYTES
 from tidepool.model.ids import JobId
-from tidepool.model.job import Output, SegmentReceipt, Stream
+from tidepool.model.job import Output, SegmentReceipt, Stream, beyond
 
 log = logging.getLogger(__name__)
 
@@ -69,11 +69,7 @@ class Spool:
         """Returns the heads at `positions`, and the receipts from `committed` on. Hold `turn`."""
         await self._extend(epoch, Stream.STDOUT, positions.stdout)
         await self._extend(epoch, Stream.STDERR, positions.stderr)
-        self._receipts = [
-            receipt
-            for receipt in self._receipts
-            if receipt.after.length > committed.head(receipt.stream).length
-        ]
+        self._receipts = list(beyond(committed, self._receipts))
         return self._uploaded, tuple(self._receipts)
 
     def tail(self, stream: Stream, after: int) -> tuple[int, bytes]:

@@ -102,6 +102,10 @@ class HostCore:
         """Why it takes no jobs, or nothing."""
         return self._not_lending or self._wear.reason or self._unfit
 
+    def would_write(self, size: int) -> bool:
+        """Whether its owner allows that for new work."""
+        return not (self._not_lending or self._wear.reason) and self._wear.affords(size)
+
     def has_any_of(self, job: JobId) -> bool:
         return job in self._shares
 
@@ -226,7 +230,7 @@ class HostCore:
     def _refuse(self, share: Share, candidate: Instance) -> Outcome | None:
         if self.reason:
             return Outcome(Cause.NO_ROOM, detail=self.reason)
-        if share.record and share.record.saved and not self._wear.affords(share.record.saved.size):
+        if share.record and share.record.saved and not self.would_write(share.record.saved.size):
             return Outcome(Cause.NO_ROOM, detail="the host may not write that much more today")
         # A job that needs the whole offer is not refused for its inputs, or it could run nowhere.
         wanted = max(candidate.needs.disk, min(candidate.disk_bytes, self.offer.total.disk))
@@ -261,8 +265,7 @@ class HostCore:
             return None if order.checkpoint in share.copies.kept else TransferFault.BAD_SOURCE
         # Beside another copy it may need far less than `size`. The store knows, and refuses before the bytes.
         fits = bool(share.copies.kept) or order.size <= self._capacity.spare_bytes
-        may_write = self._wear.affords(order.size) and not self._wear.reason
-        return None if fits and may_write and not self._not_lending else TransferFault.FULL
+        return None if fits and self.would_write(order.size) else TransferFault.FULL
 
     def _end_transfer(self, share: Share, ended: events.TransferEnded, now: float) -> None:
         order = share.copies.transfers.pop(ended.id, None)

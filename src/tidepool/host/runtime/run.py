@@ -6,19 +6,21 @@ import os
 import signal
 import socket
 import subprocess
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from tidepool import process_tree
 from tidepool.host.runtime import bubblewrap
 from tidepool.host.runtime.cgroups import JobCgroup
 from tidepool.host.runtime.interface import Launch
+from tidepool.host.tasks import in_thread
 from tidepool.model.job import Cause, Outcome
 
 START_SECONDS = 120.0
 _SENT_FROM_OUTSIDE = frozenset({"SIGKILL", "SIGTERM", "SIGHUP", "SIGINT", "SIGQUIT"})
 _MAIN_PID_INSIDE = "2"
 BLOCKED_LOOKS = 8  # in a row: a shell blocks every signal for a moment as it forks, and would die of it
+_PROCESS_MRELEASE = 448
 _libc = ctypes.CDLL(None)
 
 
@@ -68,6 +70,12 @@ class Run:
         elif self._process.returncode is None:
             with suppress(ProcessLookupError):
                 os.killpg(self._process.pid, signal.SIGKILL)
+
+    async def free_memory(self) -> None:
+        """After `kill`. Left to the job, at idle priority, this takes seconds on a busy machine."""
+        if self.init and self._init_handle is not None:
+            with suppress(OSError), open(os.dup(self._init_handle), "rb", buffering=0) as handle:
+                await in_thread(_free_memory, self.init, handle.fileno())
 
     def pids(self) -> list[int]:
         return process_tree.tree(init) if (init := self.init) else []
@@ -144,6 +152,21 @@ def _ending(code: int, checkpoint_signal: str | None) -> Outcome:
     if name in _SENT_FROM_OUTSIDE or name == checkpoint_signal:
         return Outcome(Cause.KILLED, 128 - code, f"killed by {name}")
     return Outcome(Cause.EXITED, 128 - code, f"crashed with {name}")
+
+
+def _free_memory(init: int, init_handle: int) -> None:
+    with ExitStack() as stack:
+        handles = []
+        for pid in process_tree.tree(init):
+            with suppress(ProcessLookupError):
+                handles.append(os.pidfd_open(pid))
+                stack.callback(os.close, handles[-1])
+        signal.pidfd_send_signal(init_handle, 0)  # raises if it has gone, and its pid may be a stranger's
+        for handle in handles:
+            with suppress(ProcessLookupError):
+                signal.pidfd_send_signal(handle, signal.SIGKILL)
+        for handle in handles:
+            _libc.syscall(_PROCESS_MRELEASE, handle, 0)  # does nothing before Linux 5.15
 
 
 def _has_bit(mask: str, number: int) -> bool:

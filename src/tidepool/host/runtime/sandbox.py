@@ -96,6 +96,8 @@ class ProcessSandbox:
 
     async def kill(self) -> None:
         self._end(Outcome(Cause.LOST, detail="stopped by the host"))
+        if self._run:
+            await self._run.free_memory()
         await asyncio.shield(self._life)
         await asyncio.to_thread(self._clear_away)
 
