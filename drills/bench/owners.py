@@ -144,8 +144,8 @@ def network() -> None:
     rate, size = 4 * MIB, 64 * MIB
     with _limited_pool(labs=3, network_rate=rate) as (pool, client):
         (pool.path / "input").write_bytes(os.urandom(size))
-        script = "date +%s.%N; printf x >&3; read _ <&3; exec sleep 600"
-        job = client.submit(JobSpec(("sh", "-c", script)), inputs=[pool.path / "input"])
+        script = "date +%s.%N; while sleep 0.2; do printf x >&3; read _ <&3; done"
+        job = client.submit(JobSpec(("sh", "-c", script), checkpoint_every=1), inputs=[pool.path / "input"])
         began = time.time()
         saved_at = wait_until("a save", lambda: client.status(job).saved_at)
         started = float(b"".join(client.logs(job)))
