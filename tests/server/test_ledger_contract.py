@@ -187,7 +187,8 @@ async def test_a_killed_members_disk_shows_its_last_write_unaided(tmp_path):
     assert await Storage(tmp_path).salvage({}) == salvage
 
 
-async def test_both_disks_of_a_majority_show_the_last_write_unaided(tmp_path):
+@pytest.mark.parametrize("sealed_by_next", [False, True])
+async def test_both_disks_of_a_majority_show_the_last_write_unaided(tmp_path, sealed_by_next):
     """Without its seal, the write is on both disks, but neither knows that it was committed."""
     addresses = {"one": free_address(), "two": free_address()}
     cluster = ",".join(f"{name}={peer_url(address)}" for name, address in addresses.items())
@@ -206,7 +207,9 @@ async def test_both_disks_of_a_majority_show_the_last_write_unaided(tmp_path):
     async def write():
         term = await ledger_on((await first).gateway).take()
         for number in range(20):
-            await term.write({"last": b"%d" % number})
+            await (term.stage if sealed_by_next else term.write)({"last": b"%d" % number})
+        if sealed_by_next:
+            await term.stage({"absent": None})
 
     await first_of(*map(run, members), write())
     for name in addresses:
