@@ -42,8 +42,44 @@ The next run came through that wave, with 7,056 connections made in all. What re
 | The same with 7,000 hosts, quiet machine | 80% |
 | Only every second beat of a busy host is answered, quiet machine | 66%, though with 199 saves a second against 240 |
 
-The last costs up to a second in noticing a silent controller. Still open: all 7,000 must shake hands again when their controller
-dies, which takes 22 s. Idle connections to a standby would avoid that, and are not built.
+The last costs up to a second in noticing a silent controller.
+
+## Handshakes
+When the controller of 7,000 hosts died, saves took 13 s and the last host 22 s. After a 40 s pause of all servers, 20,000 hosts
+were not all back when the run ended. Both are the same cost: 3 to 6 ms for each handshake, and most hosts made several,
+as they tried controllers at random.
+
+| Option | Verdict |
+|---|---|
+| Resume TLS sessions | Not built. Python cannot share ticket keys between processes, so it does nothing for a dead controller. |
+| Runners and holders dial first | Not built by itself. Half the hosts run a job and most others hold one, so it spares few. |
+| Keep a silent connection while looking for another | Built. A host sends no more beats on it, or a waking controller would read 40 from each. |
+| An idle connection to a standby, on which the host says hello when it likes | Not built. The host learns of a death before the standby does, would be turned away, and lose the connection. |
+| The same, but the standby calls | Built. It also paces the hellos, calls runners and holders first, and works for a planned move. |
+
+The successor used to be the controller with the fewest campuses and then the first name, which gave the biggest campus to the
+second biggest's. It now goes by hosts.
+
+Keeping connections was not enough. With 8,000 hosts, the first try at the pause still saw 41,354 hellos over 64 s, and 68
+needless starts. The log showed why: each controller's timer for the broker ran out as it woke, all six left, and the broker gave each
+one's campus to the next to leave. Controllers now count silence in their own beats, and a broker that finds it was paused waits
+2 s for those that leave. The same trial then saw 32 hellos, saves after 1.0 s, and no needless start. The controller's death
+went from 10,687 hellos and 8.1 s, with half the standby connections lost to that shuffle, to 2,918 and 2.4 s for 2,800 hosts.
+
+The price is a second connection for every host, and so about twice the controllers' memory. The chaos pools model the kept
+connection but are too small for standbys, which have tests of their own and the emulated runs.
+
+## What a finished job leaves behind
+We blamed the volumes for the leader's 47 MiB. `tracemalloc` on the core showed 440 bytes a job, of which 260 were invitations to
+read inputs, kept until 100,000 newer ones came. They now go with the job. The real leader then grew just as fast as before,
+550 bytes a job: `mallinfo2` showed the heap 48 MiB larger with 6 more in use. A `malloc_trim` every 5 s brought it to
+4 MiB for each 22,500 jobs, from 11 to 16.
+
+What is left is real: 25 to 140 bytes of compressed rows, and 90 (in an array) to 210 of indexes. Moving the rows to a scratch file
+would put I/O in the core to save half of 16 MiB a month, so it was not built.
+
+etcd grew by 80 MiB for each 22,500 jobs. Its metrics showed only 7,565 keys, but fewer than 10,000 entries applied, so it still
+had every write in its log. That is bounded by a count of writes, which are large only in such a rush.
 
 ## Wrong guesses
 - *Sending a request's head and body together will speed a lone client up.* 838 to 980 a second before, 910 to 998 after, with no
@@ -57,4 +93,6 @@ dies, which takes 22 s. Idle connections to a standby would avoid that, and are 
 ## Smaller things
 - A follower names the leader in each answer that it passes on, and clients move there.
 - `logs`, `history` and `fetch` ask about eight of an array's jobs at once. For 300 jobs they went from 3.1, 1.6 and 10.5 s to
-  1.3, 0.7 and 4.9 s.
+  1.3, 0.7 and 4.9 s. `fetch` then still made four requests a job, and the broker spent 2.4 s of its 2.9 on them. Small results
+  now come in one answer, and skip the synced spool. Timing 56 calls found `history ARRAY` the worst by far, at 2.0 s for 1,680
+  jobs, so histories come a page at a time.

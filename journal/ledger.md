@@ -43,3 +43,20 @@ The aim was 1,000 submissions a second from one client and 3,000 from many. On t
 2,360 to 2,540, which does not pay for letting a slow disk stall heartbeats. One client that only reads gets 700 a second,
 so most of the time goes on HTTP, TLS and waking processes. etcd gave 75 and 870 to 980: each commit is two writes, and a
 request may be forwarded. An array is one record, so a sweep does not meet these limits.
+
+A second look timed the ledger alone, with the variants taking turns so that the machine's noise fell on all of them.
+
+| One small commit | Median | Verdict |
+|---|---|---|
+| SQLite on its thread | 0.37 to 0.42 ms | Kept |
+| The same, with the loop blocking up to 1 ms for the thread | 0.38 to 0.40 ms | No gain |
+| An exclusive lock, or a shorter log | 0.33, 0.34 ms | Too little, and the first shuts a backup out |
+| On the event loop | 0.20 to 0.25 ms | So the hop is a cost after all, but a stalled disk would still stall heartbeats |
+| etcd, through a member that follows | 5.2 ms | |
+| Through the member that leads | 4.3 ms | Built: etcd's lead follows the leading broker. It also halves the round trips. |
+| The same with `GOMAXPROCS` 1, 2 or 4, or `GOGC` 400 | 3.9 to 4.4 ms | Too little to starve a catch-up for |
+| The seal alone, as a transaction or a bare put | 1.6, 1.5 ms | No gain |
+
+So even with no seal, one client could not pass about 400 a second on etcd, and the target of 1,000 needs another store. We kept
+the seal. Under load the next write now serves as it, so a busy leader makes one write a commit, and an answer waits for three
+writes where it waited for four. The price of moving etcd's lead is that every death of the leading broker includes an election.
