@@ -5,6 +5,7 @@ Each source of chance has its own stream, so a variant that adds a fault keeps i
 
 import itertools
 import math
+from collections import Counter
 from collections.abc import Iterable, Iterator
 from random import Random
 
@@ -13,6 +14,7 @@ from msgspec import Struct
 from drills.scenario import DAY, Action, Fault, Group, JobClass, Scenario
 
 FOUND_AT_RUN_TIME = (Group.LEADER, Group.RUNNER, Group.HOLDERS)
+LABS_AT_ONCE = "labs-at-once"
 
 
 class Outage(Struct, frozen=True):
@@ -22,7 +24,7 @@ class Outage(Struct, frozen=True):
     until: float  # infinite if it is for good
     action: Action
     nodes: tuple[str, ...]  # empty if `cause` is in FOUND_AT_RUN_TIME
-    cause: str  # "churn", "class-change", or a timed fault's target
+    cause: str  # "churn", "class-change", LABS_AT_ONCE, or a timed fault's target
     job: int = 0
 
 
@@ -200,6 +202,8 @@ def _timed(scenario: Scenario, seed: int) -> list[Outage]:
         for index, fault in enumerate(scenario.faults)
         for at in _times(fault, scenario.duration, _stream(seed, "times", index))
     )
+    labs = {lab.name for lab in scenario.labs}
+    labs_hit = Counter(at for at, index in times if scenario.faults[index].target in labs)
     found: list[Outage] = []
     for at, index in times:
         fault, chance = scenario.faults[index], _stream(seed, "targets", index, at)
@@ -208,7 +212,8 @@ def _timed(scenario: Scenario, seed: int) -> list[Outage]:
         if fault.count is not None and fault.count < len(nodes):
             nodes = chance.sample(nodes, fault.count)
         lasts = 0.0 if fault.action is Action.START else math.inf if fault.lasts is None else fault.lasts
-        found.append(Outage(at, at + lasts, fault.action, tuple(nodes), fault.target, fault.job))
+        cause = LABS_AT_ONCE if fault.target in labs and labs_hit[at] > 1 else fault.target
+        found.append(Outage(at, at + lasts, fault.action, tuple(nodes), cause, fault.job))
     return found
 
 

@@ -62,3 +62,10 @@ def test_a_job_that_ends_is_replaced_at_once():
     ends = [0.0] + [job.finished_at for job in accounts.jobs]
     assert accounts.jobs[-1].submitted_at > 0
     assert all(any(0 <= job.submitted_at - end <= 1 for end in ends) for job in accounts.jobs)
+
+
+def test_labs_that_go_at_once_count_as_one_outage():
+    faults = tuple(Fault(600.0, Action.POWER_OFF, lab, 60.0) for lab in ("north-1", "south-1"))
+    accounts, figures = simulate(replace(CALM, duration=700.0, faults=faults))
+    found = figures["restores"]["labs-at-once"]
+    assert (found["outages"], found["jobs_hit_least"]) == (1, len(accounts.restores))
