@@ -57,14 +57,19 @@ class Stream:
     def __init__(self, path: str, onward: int) -> None:
         self._file = os.open(path, os.O_RDWR | os.O_CREAT | os.O_TRUNC, 0o600)
         self._onward = onward
-        self._passed = 0
+        self._passed = self._freed = 0
 
     def pass_on(self) -> None:
         """Only what is there now, so that a flood cannot put off a safe point."""
         end = os.fstat(self._file).st_size
         while self._passed < end:
             self._passed += os.write(self._onward, os.pread(self._file, READ_BYTES, self._passed))
-            libc.fallocate(self._file, PUNCH_HOLE, 0, self._passed // MIB * MIB)
+
+    def free_passed(self) -> None:
+        """It may wait for the disk, so it is left out of a pause."""
+        if (whole := self._passed // MIB * MIB) > self._freed:
+            libc.fallocate(self._file, PUNCH_HOLE, 0, whole)
+            self._freed = whole
 
 
 class Qemu:
@@ -95,9 +100,13 @@ class Qemu:
         raise ConnectionError("QEMU has gone")
 
     def save_devices(self) -> None:
-        with self._migration("migrate") as stream, open("devices", "wb") as file:
+        """In place, because emptying a file waits for the disk, and ext4 writes such a file out at once."""
+        devices = os.open("devices", os.O_WRONLY | os.O_CREAT, 0o644)
+        with open(devices, "wb") as file, self._migration("migrate") as stream:
             while state := stream.recv(READ_BYTES):
                 file.write(state)
+            if file.tell() < os.fstat(devices).st_size:
+                file.truncate()
         self._await_migration()
 
     def load_devices(self) -> None:
@@ -226,6 +235,7 @@ def watch(qemu: Qemu, streams: "list[Stream]", disk_limit: int) -> "Ending | Non
     while qemu.process.poll() is None:
         for stream in streams:
             stream.pass_on()
+            stream.free_passed()
         if ending := guests_ending():
             qemu.ask("stop")  # which also delivers the output that the guest has handed over
             qemu.end()
