@@ -1,6 +1,7 @@
 """How the broker binds a VM to a flavour and an image, and what a job file may say of them."""
 
 from collections import Counter
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -49,6 +50,13 @@ def pool():
 )
 def test_kvm_is_chosen_only_if_enough_hosts_could_resume_the_job(hosts, chosen):
     assert choose_flavour(Counter(hosts)) == chosen
+
+
+def test_kvm_is_chosen_only_if_it_would_outlast_a_lab(pool):
+    pool.report("north", "north-a1", "north-a2", offer=offering(KVM, OLD))
+    assert pool.core.reports.spec("ada", pool.submit(runtime="vm")).flavour == OLD
+    pool.report("north", "north-b1", offer=offering(KVM, OLD))
+    assert pool.core.reports.spec("ada", pool.submit(runtime="vm")).flavour == KVM
 
 
 def test_a_vm_is_bound_at_admission_and_then_suits_only_hosts_of_its_flavour(pool):
@@ -144,3 +152,35 @@ async def test_the_trial_that_guards_kvm_tells_a_machine_that_starts_from_one_th
     (emulated,) = await runtime.flavours(tmp_path)
     assert await runtime._starts(emulated, tmp_path)
     assert not await runtime._starts(replace(emulated, cpu="no-such-model"), tmp_path)
+
+
+@pytest.fixture
+def fake_kvm(monkeypatch):
+    """A harmless device, and an emulated machine, with any extra options, in place of the accelerated one."""
+    extra, real = [], qemu.bare_command
+    monkeypatch.delenv("TIDEPOOL_NO_KVM")
+    monkeypatch.setattr(qemu, "KVM_DEVICE", Path("/dev/full"))
+    monkeypatch.setattr(qemu, "kvm_cpu", lambda: "Nehalem")
+    monkeypatch.setattr(qemu, "bare_command", lambda kind: [*real(replace(kind, accelerator="tcg")), *extra])
+    return extra
+
+
+async def accelerators(vms, folder):
+    return [flavour.accelerator for flavour in (await Runtimes(vms).added_to(OFFER, folder)).flavours]
+
+
+async def test_a_host_offers_kvm_beside_emulation_unless_told_not_to(fake_kvm, tmp_path, monkeypatch):
+    assert await accelerators(Vms.KVM, tmp_path) == ["kvm", "tcg"]
+    assert await accelerators(Vms.EMULATED, tmp_path) == ["tcg"]
+    monkeypatch.setenv("TIDEPOOL_NO_KVM", "1")
+    assert await accelerators(Vms.KVM, tmp_path) == ["tcg"]
+
+
+@pytest.mark.parametrize("fault", ["missing", "refuses", "never runs"])
+async def test_a_host_whose_kvm_does_not_work_emulates(fake_kvm, tmp_path, monkeypatch, fault):
+    monkeypatch.setattr(qemu, "TRIAL_SECONDS", 0.5)
+    if fault == "missing":
+        monkeypatch.setattr(qemu, "KVM_DEVICE", tmp_path / "kvm")
+    else:
+        fake_kvm.append("-S" if fault == "never runs" else "-no-such-option")
+    assert await accelerators(Vms.KVM, tmp_path) == ["tcg"]

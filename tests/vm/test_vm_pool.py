@@ -94,3 +94,24 @@ def test_software_comes_from_a_nearby_host_that_has_it(pool, tmp_path):
         for blob in blobs:
             blob.unlink()
         assert blobs and saved_with_output(client, client.submit(client.spec(first))).host != sharer
+
+
+def test_holders_fetch_the_software_ahead_so_a_restore_needs_neither_runner_nor_vault(pool, tmp_path):
+    (tmp_path / "tools").mkdir()
+    (tmp_path / "tools/large").write_bytes(random.Random(1).randbytes(2 << 20))
+    script = """
+        wc -c </software/large
+        while [ $TIDEPOOL_CHECKPOINT = 0 ]; do printf x >&3; read _ <&3; sleep 0.1; done
+    """
+    with Client(pool.client_file) as client:
+        job = client.submit(JobSpec(("sh", "-c", script)), software=tmp_path / "tools")
+        runner = saved_with_output(client, job).host
+        while len(list(pool.path.glob("nodes/*/data/work/inputs/*/files/large"))) < 3:
+            time.sleep(0.05)
+        for blob in [
+            path for path in pool.path.glob("nodes/*/data/vault/users/*/inputs/**/*") if path.is_file()
+        ]:
+            blob.unlink()
+        pool.kill(runner)
+        assert client.wait(job).state is JobState.SUCCEEDED
+        assert b"".join(client.logs(job)) == b"2097152\n" * 2
