@@ -1,4 +1,7 @@
+import os
 import platform
+import subprocess
+import sys
 
 import pytest
 
@@ -156,3 +159,18 @@ def test_a_slip_that_would_show_only_on_a_host_is_pointed_out(read, tmp_path, in
 def test_an_input_in_another_systems_spelling_gets_the_cause(tmp_path, written, advice):
     with pytest.raises(TidepoolError, match=advice):
         input_sources([tmp_path / written])
+
+
+def test_accented_inputs_and_results_are_found_under_an_ascii_locale(tmp_path):
+    (tmp_path / "données").touch()
+    (tmp_path / "job.toml").write_text('inputs = ["données"]\nresults = ["données", "donn?es"]', "utf-8")
+    script = """
+import pathlib
+from tidepool.client.inputs import input_sources
+from tidepool.client.job_file import read_job_file
+from tidepool.files.results import pack_results
+job = read_job_file(pathlib.Path("job.toml"))
+print(len(input_sources(job.inputs)), pack_results(pathlib.Path(), job.results).missing)
+"""
+    ascii_only = os.environ | {"LC_ALL": "C", "PYTHONUTF8": "0"}
+    assert subprocess.check_output([sys.executable, "-c", script], cwd=tmp_path, env=ascii_only) == b"1 ()\n"

@@ -22,22 +22,27 @@ class _EndsWithCommand(click.Command):
 
     def parse_args(self, ctx: click.Context, args: list[str]) -> list[str]:
         split = args.index("--") if "--" in args else len(args)
-        ctx.meta[_COMMAND] = tuple(args[split + 1 :])
+        ctx.meta[_COMMAND] = tuple(map(_text, args[split + 1 :]))
         return super().parse_args(ctx, args[:split])
 
     def collect_usage_pieces(self, ctx: click.Context) -> list[str]:
         return ["[JOB.toml]", "[OPTIONS]", "[-- COMMAND...]"]
 
 
+def _text(argument: str) -> str:
+    """Bytes that the locale could not read are taken as UTF-8."""
+    return argument.encode(errors="surrogateescape").decode(errors="surrogateescape")
+
+
 def _words(text: str) -> tuple[str, ...]:
     try:
-        return tuple(shlex.split(text))
+        return tuple(shlex.split(_text(text)))
     except ValueError as error:
         raise TidepoolError(Code.INVALID, f"{error}.") from None
 
 
 def _variable(text: str) -> tuple[str, str]:
-    name, equals, value = text.partition("=")
+    name, equals, value = _text(text).partition("=")
     if not equals:
         raise TidepoolError(Code.INVALID, f"Write {text[:60]}=VALUE.")
     return name, value
@@ -46,7 +51,7 @@ def _variable(text: str) -> tuple[str, str]:
 @click.command(cls=_EndsWithCommand)
 @click.argument("files", nargs=-1, type=click.Path(path_type=Path))
 @click.option("--command", type=Parsed("text", _words), help="The command, split as a shell would.")
-@click.option("--name", help="A name to know it by.")
+@click.option("--name", type=_text, metavar="TEXT", help="A name to know it by.")
 @click.option(
     "-i",
     "--input",
@@ -117,7 +122,7 @@ def _given(flags: dict[str, Any], command: tuple[str, ...]) -> JobFile:
     gathered: dict[str, Any] = {
         "command": command or flags["command"],
         "env": dict(flags["env"]),
-        "results": flags["results"] or None,
+        "results": tuple(map(_text, flags["results"])) or None,
         "labels": labels or None,
     }
     return JobFile(**flags | gathered)

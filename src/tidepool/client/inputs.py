@@ -9,6 +9,11 @@ from tidepool.model.errors import Code, TidepoolError
 CONTENTS = "."
 
 
+def as_file_name(text: str) -> str:
+    """The name that is spelt so in UTF-8, as a job sees it, whatever this machine's locale."""
+    return os.fsdecode(text.encode())
+
+
 def lands_as(path: Path | str) -> str:
     """Its base name, or CONTENTS for `.`, `..` or a trailing slash."""
     name = os.path.basename(path)

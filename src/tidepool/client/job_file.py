@@ -6,7 +6,7 @@ from typing import Annotated, Any
 
 from msgspec import Struct, structs
 
-from tidepool.client.inputs import CONTENTS, lands_as
+from tidepool.client.inputs import CONTENTS, as_file_name, lands_as
 from tidepool.config.fields import Duration, Size, parsed_by
 from tidepool.config.reader import BadValue, read_toml
 from tidepool.image.layout import require_image
@@ -109,7 +109,7 @@ def read_job_file(path: Path) -> JobFile:
 
     def found(given: str) -> str:
         # Not pathlib, which drops the trailing slash or dot that means a folder's contents.
-        return os.path.join(path.parent, os.path.expanduser(given))
+        return os.path.join(path.parent, os.path.expanduser(as_file_name(given)))
 
     settings = structs.asdict(job)
     settings["inputs"] = tuple(map(found, job.inputs))

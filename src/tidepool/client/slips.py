@@ -4,7 +4,7 @@ import os
 from collections.abc import Iterator
 from pathlib import Path, PurePosixPath
 
-from tidepool.client.inputs import CONTENTS, input_sources
+from tidepool.client.inputs import CONTENTS, as_file_name, input_sources
 from tidepool.client.job_file import JobFile
 
 _SHELLS = ("sh", "bash", "dash", "zsh")
@@ -45,7 +45,7 @@ def _line_ends(script: Path, start: bytes = b"") -> Iterator[str]:
 
 def _input_at(job: JobFile, path: str) -> Path | None:
     """The readable file that will be at `path` in the job's directory."""
-    wanted = PurePosixPath(path)
+    wanted = PurePosixPath(as_file_name(path))
     for name, source in input_sources(job.inputs):
         if not wanted.is_absolute() and (name == CONTENTS or wanted.parts[:1] == (name,)):
             file = source / wanted.relative_to(name)

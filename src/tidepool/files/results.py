@@ -1,6 +1,5 @@
 """Choosing a job's results from its directory, once nothing runs there."""
 
-import os
 import stat
 from collections.abc import Iterable, Sequence
 from fnmatch import fnmatchcase
@@ -72,7 +71,7 @@ def _matching(pattern: str, paths: Iterable[bytes]) -> list[bytes]:
     """Each path inherits the positions in the pattern that its directory reached, so none is tried twice."""
     if pattern.startswith("/"):
         return []
-    steps = [step for step in os.fsencode(pattern).split(b"/") if step not in (b"", b".")]
+    steps = [step for step in pattern.encode().split(b"/") if step not in (b"", b".")]
     reached = {b"": _skipping_any_depth(steps, {0})}
     for path in paths:
         parent, _, name = path.rpartition(b"/")
@@ -86,9 +85,14 @@ def _advance(steps: list[bytes], positions: set[int], name: bytes) -> set[int]:
     for position in positions:
         if position == len(steps) or steps[position] == _ANY_DEPTH:
             after.add(position)
-        elif steps[position] == name or fnmatchcase(os.fsdecode(name), os.fsdecode(steps[position])):
+        elif steps[position] == name or fnmatchcase(_text(name), _text(steps[position])):
             after.add(position + 1)
     return _skipping_any_depth(steps, after)
+
+
+def _text(name: bytes) -> str:
+    """A job's names are UTF-8, whatever its host's locale."""
+    return name.decode(errors="surrogateescape")
 
 
 def _skipping_any_depth(steps: list[bytes], positions: set[int]) -> set[int]:
