@@ -59,15 +59,49 @@ It risks one thing that comparing did not: a changed block with an unchanged tag
 any content as long as the key is secret, and makes that less likely than 2^-115 for each block. A hash with no such proof,
 such as XXH3, was not considered.
 
+## Sweeping by content
+The sweepers first knew blocks by their place in files that the base had. So a first capture, a file written anew and small
+files all went the slow way. Now they know a *set* of tags, list the directory themselves, and stage any block whose tag is not
+in the set. The pause yields only tags. Afterwards the agent finds the content for each, and checks every block that it reads
+back against its tag.
+
+| Other ways | Why not; none was built |
+|---|---|
+| Hold a new file open, and read it after the pause | If the job writes to it meanwhile the checkpoint is lost, and proving that it did not rests on leases or inotify. |
+| inotify for small files | It misses writes through a mapping, so every mapping and every descriptor in flight would have to be found. |
+| Keep small files mapped | A quarter of 50,000 files takes 150 ms, and listing them with `lstat` alone 53 ms. It might halve the pause, for a mapping each. |
+| A head start from the job's start | It would copy a directory that is still empty. Instead a large job's first safe point is let pass, if it would save under 30 s. |
+
+`python -m drills.bench.pause`, on a quiet 32-core AMD EPYC VM, with e820cf2 and 1b3c3dd in turn, three runs each. Real jobs.
+
+| Pause in ms, by the job's clock; 3 GiB and 4 cores unless stated | Before | After |
+|---|--:|--:|
+| A first capture that was due | 2,234, 2,384, 12,571 | 150, 214, 274 |
+| A first capture with no head start (`--first unasked`) | as above | 620, 622, 792 |
+| The same on 8 cores | 2,182, 2,311, 2,410 | 350, 468, 471 |
+| 40 MiB changed in place | 189, 201, 228 | 144, 219, 254 |
+| The same on 8 cores, now with 8 sweepers | 161, 188, 238 | 103, 135, 140 |
+| A new file each time, 40 MiB changed | 489, 782, 800 | 252, 274, 346 |
+| The same with 2,000 MiB, changed before the head start | not run | 197, 242, 315 |
+| 50,000 small files, 3% rewritten (`--mib 1 --changed 1 --files 50000`) | 970, 999, 1,293 | 242, 294, 375 |
+| The same on 8 cores | not run | 179, 237, 272 |
+| Their first capture | 982, 1,108, 1,156 | 255, 260, 407 |
+
+The old code took twice as long here for a change in place as in the table above, so compare only within a table.
+Besides the tests in CI, 600 seeds of hostile changes, many made during the head start, were restored exactly.
+
 ## Wrong guesses
 - *A lease only ever delays a writer.* The failure under `O_NONBLOCK` was known and judged rare. A review produced a wrong
   result from a three-line shell job.
 - *Sealing costs 0.2 s for each GiB of state.* With scattered changes it takes 1.5, 7.5 and 24 s, and did before too.
+- *Four sweepers will list 50,000 files in 85 ms.* A file costs 12 to 19 microseconds, not 5, and each sweeper reads every directory.
 - *Any random bytes will do for a benchmark.* Pages cut from one 32 MiB pool made a seal of 300 MiB take over 30 s, probably
   because the encoder took them for moved data. A real job could do the same.
 
 ## What is left
-- A job that writes a new file at each safe point gains nothing, and its head start is wasted work that may even cost it.
-  A job's first capture has no head start either, and pauses for about 5 s at 3 GiB. Many small files are as slow as they were.
-- The job is told that a checkpoint is due 1 to 4 s later. Staged blocks can take as much disk as the state, for a moment.
+- The steady pause is the time to read the state once. Only more cores have shortened it.
+- A safe point that is not due has no head start, and compares in the pause if there is a base. So does a directory that is more
+  than 32 deep, has a file that the agent's user may not read, or has more than doubled in small files since the head start.
+- Each sweeper holds every known tag, at about 100 bytes for each 64 KiB of state.
+- The job is told that a checkpoint is due 1 to 6 s later. Staged blocks can take as much disk as the state, for a moment.
 - The test VM delays write-back for ten minutes and has fast memory and AES units. No real desktop has been measured.

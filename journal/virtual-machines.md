@@ -36,13 +36,43 @@ A record could have been bound at the first claim, which would let a queued job 
 the queue and the hosts is keyed by the spec, and an array would be spread over flavours of very different speeds. So
 the broker binds the spec at admission, and `Offer.suits` does the rest. The cost is that a queued job ignores free
 hosts of other flavours. The machine type is QEMU's newest, so it changes with QEMU's version: that forbids moves that
-might work, since none across versions has been tried. KVM waits to be switched on, because it gives hostile code a large
-interface to the owner's kernel.
+might work, since none across versions has been tried.
+
+## KVM by default
+It was opt-in at first, because it gives hostile code a large interface to the owner's kernel. But a default that is several
+times slower wastes most of what is lent, so an owner now opts out. No guest has run under KVM, so each way to fail has a way back.
+
+| Risk | Options | Chosen |
+|---|---|---|
+| KVM opens but does not work | `-accel kvm -accel tcg` falls back unseen, so a checkpoint would have the wrong flavour. The old trial quit before any guest instruction. | The firmware must run as far as "No bootable device". |
+| It fails later | QEMU stops the guest and lives on, so the job hung. | The monitor asks for the run state at every look, and reports the host's fault. |
+| Nowhere to resume | One CPU model under both accelerators might migrate, but that cannot be tried here. | KVM only if two labs and half as many hosts offer it. A job whose KVM hosts all go still waits. |
+
+Local pools stay emulated, since hundreds of hosts would each run the trial.
+
+## Read against QEMU's documentation
+| It says | We had | Now |
+|---|---|---|
+| `internal-error` and `io-error` are run states, not exits | Only exits were noticed | The state is checked, also before each save |
+| Only a full disk stops the guest by default | A host's bad sector would have failed the job | `werror=stop,rerror=stop` |
+| `fd:` is deprecated for files from 9.1, and `file:` needs 8.2 | A file | A socket, which all versions take |
+
+The guide to CPU models advises flags such as `spec-ctrl`, which protect a guest's processes from each other. They were left out:
+a guest runs one job, and each flag excludes hosts.
+
+## Long pauses
+Timing the steps showed three causes. A first capture had no head start ([the pause](pause.md)). On a busy disk, pauses of
+0.8 and 2.9 s had only 20 to 70 ms in the agent; the suspects were emptying the devices' file and punching holes in the output,
+and both have left the pause. And on a machine with more busy threads than cores, about 400 ms passed before the capture began,
+presumably because threads at idle priority must get a core in order to stop. That one remains.
 
 ## Images
 An image is a folder that is large, shared and read-only, which is also what a process job's own software is. So there
 is one mechanism, a second bundle on the spec. The pool's default is one administrator's upload with a mark on it, which
 jobs of any user may name.
+
+Holders fetch it from the runner after the first save, at the lowest rank on the links. Sending it inside the first copy's
+transfer would have needed no new message, but would have delayed the first save by a third or more.
 
 mmdebstrap builds it, because unpacking packages by hand skips their scripts, and those choose a BLAS and compile
 Python's library. The guest's init is not in the image: the host sends it at the first boot, so images do not age with
