@@ -187,15 +187,39 @@ async def test_a_killed_members_disk_shows_its_last_write_unaided(tmp_path):
     assert await Storage(tmp_path).salvage({}) == salvage
 
 
+def two_members(path):
+    addresses = {"one": free_address(), "two": free_address()}
+    cluster = ",".join(f"{name}={peer_url(address)}" for name, address in addresses.items())
+    return [
+        one_member(path / name, address, NAME=name, INITIAL_CLUSTER=cluster)
+        for name, address in addresses.items()
+    ]
+
+
+async def test_a_member_without_a_quorum_confirms_no_term(tmp_path, monkeypatch):
+    """For all that it knows, the others have begun a later one."""
+    staying, leaving = two_members(tmp_path)
+    may_leave = asyncio.Event()
+
+    async def leave():
+        async with leaving:
+            await may_leave.wait()
+
+    left = asyncio.create_task(leave())
+    async with staying as cluster:
+        term = await ledger_on(cluster.gateway).take()
+        await term.confirm()
+        may_leave.set()
+        await left
+        monkeypatch.setattr("tidepool.broker.ledger.gateway.PATIENCE_SECONDS", 0.5)
+        with pytest.raises(TermLost):
+            await term.confirm()
+
+
 @pytest.mark.parametrize("sealed_by_next", [False, True])
 async def test_both_disks_of_a_majority_show_the_last_write_unaided(tmp_path, sealed_by_next):
     """Without its seal, the write is on both disks, but neither knows that it was committed."""
-    addresses = {"one": free_address(), "two": free_address()}
-    cluster = ",".join(f"{name}={peer_url(address)}" for name, address in addresses.items())
-    members = [
-        one_member(tmp_path / name, address, NAME=name, INITIAL_CLUSTER=cluster)
-        for name, address in addresses.items()
-    ]
+    members = two_members(tmp_path)
     first = asyncio.Future()
 
     async def run(member):
@@ -212,7 +236,7 @@ async def test_both_disks_of_a_majority_show_the_last_write_unaided(tmp_path, se
             await term.stage({"absent": None})
 
     await first_of(*map(run, members), write())
-    for name in addresses:
+    for name in ("one", "two"):
         assert (await Storage(tmp_path / name).salvage({})).records == [("last", b"19")]
 
 

@@ -144,7 +144,16 @@ class EtcdTerm:
             self._raft_term = await seal(self._gateway, self._raft_term)
 
     async def confirm(self) -> None:
-        await self._while_holder([])
+        """It writes, because only a write surely needs a quorum.
+
+        A member answers a bare comparison from its own copy, and etcd's reads can be stale after a pause.
+        """
+        with _lost_if_unanswered():
+            outcome = await self._gateway.transact(
+                [has_value(HOLDER, self._holder)], [put(HOLDER, self._holder)]
+            )
+        if not outcome.succeeded:
+            raise TermLost("another term has begun")
 
     async def pages(self) -> AsyncIterator[list[Record]]:
         with _lost_if_unanswered():
@@ -154,7 +163,7 @@ class EtcdTerm:
 
     async def hold(self) -> NoReturn:
         while True:
-            await self._while_holder([put(HOLDER, self._holder)])
+            await self.confirm()
             await asyncio.sleep(BEAT_SECONDS)
 
     async def _advance(self, guard: Body, steps: Sequence[Body]) -> Outcome:
@@ -166,12 +175,6 @@ class EtcdTerm:
         if not outcome.succeeded and not self._was_applied(outcome):
             raise TermLost("another term has begun")
         return outcome
-
-    async def _while_holder(self, steps: Sequence[Body]) -> None:
-        with _lost_if_unanswered():
-            outcome = await self._gateway.transact([has_value(HOLDER, self._holder)], steps)
-        if not outcome.succeeded:
-            raise TermLost("another term has begun")
 
     def _was_applied(self, refused: Outcome) -> bool:
         return [pair.value for pair in refused.pairs] == [self._mark()]
