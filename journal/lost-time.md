@@ -46,24 +46,21 @@ the roots of the deltas, so the interval that fills it has a closed form. Its fl
 It is flat, since what a shorter interval gains is lost in the queue. We kept 0.7.
 
 ## Trade-offs, both sides built
-Seed 2, with the measured costs. Each loser still runs, by the option shown or as `python -m experiments.policies NAME`.
+Seed 2, with the measured costs. Each loser still runs, as `python -m experiments.policies NAME` or by the option shown.
 
 | Design | Lost | Worst 1% of 2-4 / 4-12 h jobs | Verdict |
 |---|--:|--:|---|
 | **As chosen** | 0.497 | 3.4 / 4.0 | |
-| The runner sends to both holders (`--tune relay=false`) | 0.490 | 4.9 / 7.6 | A tie in the mean, and 1.03 against 0.91 in an earlier round. Relaying crosses a thin uplink once. |
-| Three holders (`holders=3`) | 0.612 | 6.5 / 4.8 | Lost: the links pay for it. A new third holder also never catches up if its first copy outlasts an interval. |
+| The runner sends to both holders (`direct`) | 0.490 | 4.9 / 7.6 | A tie in the mean, and 1.03 against 0.91 in an earlier round. Relaying crosses a thin uplink once. |
+| Three holders (`three-holders`) | 0.612 | 6.5 / 4.8 | Lost: the links pay for it. A new third holder also never catches up if its first copy outlasts an interval. |
 | One holder of each light job on another campus (`abroad`) | 0.521 | 3.4 / 4.6 | Lost: six times the uplink bytes and slower restores. No scenario here loses a campus, which is all that it would help. |
-| No trials (`trials=false`) | 0.538 | 2.3 / 5.8 | Lost: running again takes 44 s at the median, not 18 s. |
-| No saving before class changes (`save_before_rushes=false`) | 0.503 | 3.8 / 5.0 | Within the noise in the mean. A class change redoes 68 s at the median, not 38 s. |
-| Busy holders are never replaced (`standby_free_share=2.0`) | 0.496 | 1.7 / 2.6 | A tie here, and 0.57 against 0.53 on seed 1. Fetching is 0.02, not 0.01. |
+| No trials (`no-trials`) | 0.538 | 2.3 / 5.8 | Lost: running again takes 44 s at the median, not 18 s. |
+| No saving before class changes (`no-rushes`) | 0.503 | 3.8 / 5.0 | Within the noise in the mean. A class change redoes 68 s at the median, not 38 s. |
+| Busy holders are never replaced (`--tune standby_free_share=2.0`) | 0.496 | 1.7 / 2.6 | A tie here, and 0.57 against 0.53 on seed 1. Fetching is 0.02, not 0.01. |
 | Capture only when the links are clear (`clear-links`) | 0.494 | 2.0 / 5.0 | A tie, so the simpler design stays. It shortens the queue and lengthens the interval by as much. |
 | Encoding for free (`--cost seal_per_gb_changed=0`) | 0.483 | 1.9 / 4.2 | A bound: a faster codec would gain little. |
 
-A third holder only ahead of class changes (`spare_before_rushes=true`) cost 0.574 against 0.534 on seed 1. At full size (seed 11) it
-cost 0.555 against 0.539, and stranded 4 of 1,132 restores against 6 of 1,130, so it is off. Most of those stranded are probably the
-heavy writers, which get no third holder because their links cannot bear one; we did not confirm that.
-[two-levels.md](two-levels.md) has copies within the runner's lab, which pay only on thin links and are not built.
+[class-changes.md](class-changes.md) has the designs against stranding, and [two-levels.md](two-levels.md) the copies within the runner's lab.
 
 ### Free slots for restores
 On `small-full.toml`, where the backlog never empties:
@@ -73,8 +70,16 @@ On `small-full.toml`, where the backlog never empties:
 | None | 98.4% | 4.6% | 244 s | 1,080 s | 3,740 s |
 | 2% beyond a campus's first hundred | 96.9% | 5.5% | 46 s | 798 s | 2,880 s |
 
-By the headline measure, filling every slot wins, because an idle slot counts against the job that is next in line. We keep the 2%
-all the same: goodput stays above 95%, and the commonest wait is a fifth as long. This is the closest call here.
+By the headline measure, filling every slot wins, because an idle slot counts against the job that is next in line. At first we kept
+the 2% all the same, for the shorter wait after churn. A second look, with drafts and standbys, said the same more loudly:
+
+| Slots kept free (20 hours, seed 2) | Goodput | Lost time | Running again after churn, median |
+|---|--:|--:|--:|
+| **None** | 98.0% | 4.75% | 247 s |
+| 0.5% | 97.8% | 5.06% | 193 s |
+| 2% (`spare-slots`) | 96.7% | 5.79% | 52 s |
+
+The reserve shortens one job's wait by lengthening others' by more, and every job in a full pool has queued for hours. So none is kept now.
 
 ## Wrong guesses
 - *Restores should cross campuses whenever home is full.* In a real drill 30 of them queued for up to two minutes on one uplink,
@@ -84,13 +89,15 @@ all the same: goodput stays above 95%, and the commonest wait is a fifth as long
   without a save, against a usual 15 s, waiting for a first copy across the uplink.
 - *Send new jobs where links have room.* Links that were merely well used pushed the campus with the smallest labs to 86% busy,
   beside a mean of 54%. Counting strain only when links are nearly full was meant to mend that, and did not: it
-  still runs at 65 to 75%.
+  still ran at 65 to 75%. Saves are planned to fill lab links, so those are always strained somewhere. The third design lets
+  them sway the choice by four points at most.
 - *Older transfers should take their rate back from younger ones.* It made large saves slower still, at 286 s.
 - *Results are too small to ration.* One upload of 20 MB took the thinnest uplink to 131% of its budget.
 - *Ordinary engineering would lose twice as much.* Tuned hard and given our pause, two of the [baselines](baselines.md) come within a
   tenth of a point of this design. What it keeps over them is that it needs no server, and that a save is always in two labs.
 
-## What would come next
-The floor with this pause is about 0.3%. The rest is in the 2 GB writers, whose saves cross two links one after the other: relaying
-while still receiving would take a hop off. A standby that kept its directory ready would take 15 s off every restore, which is what
-the median of 10 s after a power-off needs.
+## What is left
+The floor with this pause is about 0.25%: the pauses, the work between them, and the hosts' own pauses. Three designs went at the rest.
+[Standbys](standbys.md) took reading the copy out of most restores. A cheaper seal, with verifying during the push, took a heavy save
+from 120 s to about 70 s. Drafts took the lab links out of the heavy writers' redone work. Relaying while still receiving would take
+another 16 s off a quarter of the jobs' saves, or about 0.01 of a point, and we did not build it.

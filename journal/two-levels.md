@@ -41,3 +41,51 @@ pool with 1 Gbit/s labs, and not for one with 5.
 on. Perfect use might cut its redone work by a third, to about 1.3% lost, which still leaves two levels well ahead.
 Both wait 40 s for a silent host instead of starting on trial. The ledger write that saves a near copy is taken to be
 free, the relay's second hop adds no delay, and the extra disk is not counted.
+
+## In the product: drafts
+
+The first full-size run of *Thin* lost 2.0%, against 1.0% for a checkpoint server, so we built it. The figures below are simulated
+with the product's cores: nine hours of `small.toml` with 1 Gbit/s labs, seed 2, from an empty pool. *Age* is the mean age of the saved
+checkpoint, sampled from the fourth hour on. It is far less noisy than lost time.
+
+**First we tried to do without.** A 2 GB save needed 72 s of link and took 1,000 s, so we guessed that the queue was the whole problem.
+
+| Design | Lost | Age |
+|---|--:|--:|
+| As it was | 1.78% | 805 s |
+| A displaced transfer's other links are offered to others at once | 1.73% | 716 s |
+| Capture only when the job's links owe little; best of eight settings | 1.56% | 619 s |
+| [Fewer rate changes, and no transfer left to crawl](simulator-speed.md) | 1.57% | 683 s |
+| That, with drafts | **0.97%** | 717 s |
+
+Holding a capture back shortens the queue, but the links then stand idle part of the time, and nothing can make 2 GB fit through them
+more often than every 20 minutes. About 0.25 of each figure is the first hour, when every job wants its first copy at once.
+
+**The protocol needed one new fact.** We feared a second kind of copy. Three ways to let a neighbour delete old drafts:
+
+| Way | Trouble |
+|---|---|
+| Drafts share a number, and the runner says which is the latest | A copy is deleted without the ledger's word, against rule 5. A controller that lagged could save one that is gone. |
+| Saving a draft closes the runner's epoch | Simple for the host, but a runner that was only paused loses its job with no candidate ready, against rule 6. |
+| **The record names the latest draft** | One small write for each draft. Saved numbers get gaps. |
+
+With the third, a draft is a proposal that the ledger has answered with "go on". The store, the output spool and the takeover did not
+change. The controller already finished a save whose runner had gone, and a rescue is that same path. It is two writes, a save and then
+the takeover, and not one. Each keeps its own rules, and a runner that wakes between them keeps its job.
+
+We could have counted the neighbour as one of the two holders of a rescued draft, and saved a hop of 36 s. We did not, because rule 3
+wants both outside the runner's lab, and the runner may wake.
+
+**When a capture becomes a save.** Captures now come every two minutes anyway, so the choice is made as each arrives, by its age and
+by what its links owe. That gives the gain of holding back, with no polling.
+
+| Earliest save, of the interval; delay for each delta owed | 0.7; 0.1 | 1.0; 0.1 | 1.3; 0.1 | 0.7; 0.3 | 1.3; 0.3 |
+|---|--:|--:|--:|--:|--:|
+| Lost | 0.97% | 0.95% | 0.95% | 0.96% | 0.96% |
+| Age | 717 s | 775 s | 896 s | 906 s | 1,089 s |
+
+Lost time is flat, so we took the setting with the youngest saves, since those are what survives a lab's power-off. With 5 Gbit/s labs,
+drafts for the heavy writers gave 0.443% against 0.452%, as the plain model had said.
+
+**The cost** is to owners: a heavy writer and its neighbour write as much on thin links as they would on fat ones. So a host with an
+owner's limit takes no part.
