@@ -12,12 +12,29 @@ def main() -> None:
     match sys.argv[1:]:
         case ["host", "reclaim", directory]:
             _reclaim_at_once(directory)
-        case ["host", "run", *_]:
-            # An agent trusts only its pool, but aiohttp would load the machine's authorities: 2 MiB of them.
-            os.environ["SSL_CERT_FILE"] = os.devnull
+        case ["host", "run", directory] if os.path.isdir(directory):
+            _run_agent(directory)
+            return
     from tidepool import cli
 
     cli.main(prog_name="tidepool")
+
+
+def _run_agent(directory: str) -> None:
+    """Spares the owner 2 MiB of other commands, and 2 MiB of public authorities, which aiohttp would load."""
+    os.environ["SSL_CERT_FILE"] = os.devnull
+    from pathlib import Path
+
+    from tidepool.host import server
+    from tidepool.model.errors import TidepoolError
+    from tidepool.model.views import Role
+    from tidepool.node.folder import Folder
+    from tidepool.node.running import run_node
+
+    try:
+        run_node(Folder.load(Path(directory), Role.HOST), server.run)
+    except TidepoolError as error:
+        sys.exit(f"Error: {error.message}")
 
 
 def _reclaim_at_once(directory: str) -> None:

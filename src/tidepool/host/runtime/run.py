@@ -71,11 +71,14 @@ class Run:
             with suppress(ProcessLookupError):
                 os.killpg(self._process.pid, signal.SIGKILL)
 
-    async def free_memory(self) -> None:
-        """After `kill`. Left to the job, at idle priority, this takes seconds on a busy machine."""
-        if self.init and self._init_handle is not None:
-            with suppress(OSError), open(os.dup(self._init_handle), "rb", buffering=0) as handle:
-                await in_thread(_free_memory, self.init, handle.fileno())
+    async def kill_and_free(self) -> None:
+        """Left to the job, at idle priority, freeing its memory would take seconds on a busy machine."""
+        try:
+            if self.init and self._init_handle is not None:
+                with suppress(OSError), open(os.dup(self._init_handle), "rb", buffering=0) as handle:
+                    await in_thread(_kill_and_free, self.init, handle.fileno())
+        finally:
+            self.kill()
 
     def pids(self) -> list[int]:
         return process_tree.tree(init) if (init := self.init) else []
@@ -154,19 +157,22 @@ def _ending(code: int, checkpoint_signal: str | None) -> Outcome:
     return Outcome(Cause.EXITED, 128 - code, f"crashed with {name}")
 
 
-def _free_memory(init: int, init_handle: int) -> None:
+def _kill_and_free(init: int, init_handle: int) -> None:
+    """All are stopped first, since a process that has begun to exit can no longer be helped."""
     with ExitStack() as stack:
         handles = []
-        for pid in process_tree.tree(init):
+        for pid in process_tree.tree(init)[1:]:
             with suppress(ProcessLookupError):
                 handles.append(os.pidfd_open(pid))
                 stack.callback(os.close, handles[-1])
-        signal.pidfd_send_signal(init_handle, 0)  # raises if it has gone, and its pid may be a stranger's
+        signal.pidfd_send_signal(init_handle, signal.SIGSTOP)  # raises if its pid may be a stranger's by now
+        for handle in handles:
+            with suppress(ProcessLookupError):
+                signal.pidfd_send_signal(handle, signal.SIGSTOP)
         for handle in handles:
             with suppress(ProcessLookupError):
                 signal.pidfd_send_signal(handle, signal.SIGKILL)
-        for handle in handles:
-            _libc.syscall(_PROCESS_MRELEASE, handle, 0)  # does nothing before Linux 5.15
+                _libc.syscall(_PROCESS_MRELEASE, handle, 0)  # does nothing before Linux 5.15
 
 
 def _has_bit(mask: str, number: int) -> bool:

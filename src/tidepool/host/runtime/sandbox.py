@@ -95,9 +95,10 @@ class ProcessSandbox:
             await asyncio.to_thread(process_tree.continue_tree, init)
 
     async def kill(self) -> None:
-        self._end(Outcome(Cause.LOST, detail="stopped by the host"))
+        self._verdict = self._verdict or Outcome(Cause.LOST, detail="stopped by the host")
+        self._go_on.set()
         if self._run:
-            await self._run.free_memory()
+            await self._run.kill_and_free()
         await asyncio.shield(self._life)
         await asyncio.to_thread(self._clear_away)
 
