@@ -6,6 +6,7 @@ import gc
 import logging
 import resource
 import signal
+import time
 from collections.abc import Callable, Coroutine, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -23,6 +24,8 @@ Entry: TypeAlias = Callable[[Folder], Coroutine[Any, Any, None]]
 
 # With Python's 700, the timers of thousands of connections live long enough to bring on full collections.
 SERVER_GC_OBJECTS = 50_000
+COLLECT_SECONDS = 60.0
+COLLECT_SHARE = 0.0005  # of a core, which spaces out the collections of a large server
 
 log = logging.getLogger(__name__)
 
@@ -62,8 +65,18 @@ def _log_unless_only_a_lost_peer(loop: asyncio.AbstractEventLoop, context: dict[
         loop.default_exception_handler(context)
 
 
+def _collect_now_and_then() -> None:
+    """A closed connection is few objects in a cycle, with 256 KiB of buffer. Counting objects misses that."""
+    began = time.thread_time()
+    gc.collect()
+    pause = max(COLLECT_SECONDS, (time.thread_time() - began) / COLLECT_SHARE)
+    asyncio.get_running_loop().call_later(pause, _collect_now_and_then)
+
+
 async def _until_signalled(folder: Folder, entry: Entry) -> None:
     asyncio.get_running_loop().set_exception_handler(_log_unless_only_a_lost_peer)
+    if folder.identity.role is not Role.HOST:  # an agent trims itself more often
+        asyncio.get_running_loop().call_later(COLLECT_SECONDS, _collect_now_and_then)
     node = asyncio.create_task(entry(folder))
 
     def stop() -> None:
