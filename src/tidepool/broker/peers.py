@@ -91,6 +91,17 @@ class BrokerPeers:
     def enrolled(self) -> bool:
         return self._folder.name in self.brokers()
 
+    @property
+    def wrong_address(self) -> str:
+        """Says so if node.toml was edited, which leaves the rest of the pool dialling the old address."""
+        known = self.brokers().get(self._folder.name, self._folder.address)
+        if known == self._folder.address:
+            return ""
+        return (
+            f"The pool knows {self._folder.name} at {known}, but its node.toml says {self._folder.address}. "
+            "Put `listen` and `advertise` back, or replace this broker."
+        )
+
     def is_dead(self, address: Address) -> bool:
         return self._refusals[address] >= DEAD_AFTER_REFUSALS or self._misses[address] >= DEAD_AFTER_MISSES
 
@@ -116,6 +127,8 @@ class BrokerPeers:
             self._adopt(Roster(self.roster.version + 1, brokers, replicated))
 
     async def run(self) -> NoReturn:
+        if self.wrong_address:
+            log.error("%s", self.wrong_address)
         while True:
             await self.survey()
             await asyncio.sleep(SURVEY_SECONDS)

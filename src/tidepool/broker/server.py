@@ -114,7 +114,7 @@ class Broker:
         leading, standing = self._leadership.leading, self._peers.standing
         led = leading or any(report.leading for report in self._peers.reports.values())
         in_place = standing.voting if self._peers.roster.replicated else bool(self._peers.roster.brokers)
-        problem = self._leadership.halted or standing.waiting
+        problem = self._leadership.halted or self._peers.wrong_address or standing.waiting
         role = "leading" if leading else "following" if led else "looking for a leader"
         ready, lagging = led and in_place and not problem, tuple(self._vault.lagging())
         return json_response(BrokerHealth(self._folder.name, leading, ready, problem or role, lagging))
@@ -181,9 +181,12 @@ class Broker:
         return not absent or any(report.standing.generation for report in reports.values())
 
     async def _lead_while_enrolled(self, ledger: EtcdLedger) -> NoReturn:
+        def may_lead() -> bool:
+            return self._peers.enrolled and not self._peers.wrong_address  # or no controller would find it
+
         while True:
-            await until(lambda: self._peers.enrolled)
-            await first_of(self._leadership.run(ledger), until(lambda: not self._peers.enrolled))
+            await until(may_lead)
+            await first_of(self._leadership.run(ledger), until(lambda: not may_lead()))
 
     def _endpoints(self) -> list[Address]:
         return [client_endpoint(broker) for broker in (self._folder.address, *self._peers.others())]
