@@ -81,7 +81,7 @@ async def measure(top: Path, blocks: int, files: int) -> None:
         with _showing(f"Standby {number}", lags):
             await asyncio.to_thread(holder.keep_standby, JOB, checkpoint)
         base = checkpoint
-    holder.standbys.drop(JOB)
+    await asyncio.to_thread(holder.standbys.drop, JOB)
     with _showing("Restore", lags):
         await asyncio.to_thread(holder.materialise, JOB, checkpoint, top / "restored")
     watching.cancel()

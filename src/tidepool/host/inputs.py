@@ -1,6 +1,7 @@
 """A cache of jobs' inputs and software, filled from nearby hosts where possible, or else from the vault."""
 
 import asyncio
+import time
 from collections import OrderedDict
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
@@ -33,6 +34,9 @@ from tidepool.net.identity import Role, tls_name
 INPUTS_PATH = f"/v{Format.WIRE.version}/inputs"
 MAX_GUESTS = 4096  # permissions remembered for one bundle
 MAX_BUNDLES = 256
+# An unused bundle stays ten minutes, and longer if it is dear to fetch: six hours more for each GiB.
+KEEP_SECONDS = 600.0
+KEEP_SECONDS_A_BYTE = 6 * 3600 / 2**30
 PERMISSION_WAIT_SECONDS = 1.0
 _PEER_DEADLINE = aiohttp.ClientTimeout(connect=2.0, sock_read=5.0, total=120.0)
 
@@ -42,6 +46,7 @@ class _Cached:
     size: int
     blobs: BlobFolder
     users: int = 0
+    kept_until: float = 0.0
     files: Path | None = None  # software, once it has been unpacked whole
     unpacking: asyncio.Lock = field(default_factory=asyncio.Lock)
     filling: asyncio.Lock = field(default_factory=asyncio.Lock)
@@ -104,7 +109,8 @@ class Inputs:
     def trim(self, budget_bytes: int) -> None:
         excess = sum(cached.size for cached in self._cached.values()) - budget_bytes
         for digest, cached in list(self._cached.items()):
-            if (excess > 0 or len(self._cached) > MAX_BUNDLES) and not cached.users:
+            is_stale = time.monotonic() > cached.kept_until
+            if (excess > 0 or is_stale or len(self._cached) > MAX_BUNDLES) and not cached.users:
                 excess -= cached.size
                 del self._cached[digest]
                 self._spawn(_remove(cached.blobs.path))
@@ -141,6 +147,7 @@ class Inputs:
             yield cached
         finally:
             cached.users -= 1
+            cached.kept_until = time.monotonic() + KEEP_SECONDS + cached.size * KEEP_SECONDS_A_BYTE
 
     async def _download(
         self, order: Prepare, bundle: Bundle, cached: _Cached, only_index: bool = False

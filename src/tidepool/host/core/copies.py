@@ -61,9 +61,8 @@ class Copies:
             if record.has_outlived(order.checkpoint):
                 self.cancel(order.id)
         outlived = [checkpoint for checkpoint in self.kept if record.has_outlived(checkpoint)]
-        wants_base = record.state not in FINAL_STATES and self.kept.keys().isdisjoint(
-            (record.checkpoint, record.draft)
-        )
+        is_current = record.checkpoint in self.kept or record.draft in self.kept
+        wants_base = record.state not in FINAL_STATES and not is_current
         self.base = max(outlived, key=_age, default=None) if wants_base else None
         for checkpoint in outlived:
             if checkpoint != self.base:
