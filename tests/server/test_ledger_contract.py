@@ -128,6 +128,32 @@ def test_an_unknown_format_is_refused_untouched(tmp_path):
     assert path.read_bytes() == before
 
 
+def test_no_other_user_of_the_machine_can_read_the_ledger(tmp_path):
+    tmp_path.chmod(0o755)
+    Storage(tmp_path)
+    assert not tmp_path.stat().st_mode & 0o077
+
+
+async def test_a_write_to_a_full_disk_ends_the_term_and_leaves_no_part_of_itself(tmp_path):
+    async with open_sqlite(tmp_path) as ledger:
+        term = await ledger.take()
+        await term.write({"kept": b"1"})
+        await ledger.transact(lambda database: database.execute("PRAGMA max_page_count = 8").fetchall())
+        with pytest.raises(TermLost, match="full"):
+            await term.write({"kept": b"2", "large": bytes(1 << 20)})
+        assert await read_all(await ledger.take()) == [("kept", b"1")]
+
+
+@pytest.mark.parametrize("sound_bytes", [0, 4096])
+async def test_a_damaged_file_is_named_with_the_remedy(tmp_path, sound_bytes):
+    async with open_sqlite(tmp_path):
+        path = tmp_path / "ledger.sqlite"
+    path.write_bytes(path.read_bytes()[:sound_bytes].ljust(path.stat().st_size, b"?"))
+    with pytest.raises(TidepoolError, match="backup restore"):
+        async with open_sqlite(tmp_path) as ledger:
+            await ledger.take()
+
+
 class LosesFirstAnswers:
     """Sends every transaction twice, as a hedged request may, and can send them all again later."""
 

@@ -10,6 +10,7 @@ from typing import NoReturn, TypeVar
 
 from tidepool.broker.ledger.interface import Record, TermLost, Writes
 from tidepool.durable import make_directory
+from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
 
 T = TypeVar("T")
@@ -29,7 +30,11 @@ COMMIT;
 class SqliteLedger:
     def __init__(self, path: Path) -> None:
         make_directory(path.parent)
-        self._database = _open(path)
+        self._path = path
+        try:
+            self._database = _open(path)
+        except sqlite3.DatabaseError as error:
+            raise _unusable(path, error) from error
         self._thread = ThreadPoolExecutor(1, thread_name_prefix="ledger")
 
     async def vacancy(self) -> None:
@@ -50,6 +55,8 @@ class SqliteLedger:
             return await asyncio.get_running_loop().run_in_executor(self._thread, commit)
         except sqlite3.OperationalError as error:
             raise TermLost(f"the ledger's disk failed: {error}") from error
+        except sqlite3.DatabaseError as error:
+            raise _unusable(self._path, error) from error
 
     def close(self) -> None:
         self._thread.shutdown()
@@ -102,6 +109,14 @@ class SqliteTerm:
             return work(database)
 
         return await self._ledger.transact(check_then_work)
+
+
+def _unusable(path: Path, error: sqlite3.DatabaseError) -> TidepoolError:
+    return TidepoolError(
+        Code.UNFIT_MACHINE,
+        f"Cannot use the ledger in {path}: {error}. See that its disk is sound and has room. If the file is "
+        "damaged, run `tidepool backup restore`.",
+    )
 
 
 def _open(path: Path) -> sqlite3.Connection:

@@ -49,6 +49,7 @@ class Storage:
         self._learner = self.etcd / "learner"
         self._salvaged = self.directory / "salvaged"
         open_versioned_directory(self.directory, Format.LEDGER)
+        data.chmod(0o700)  # SQLite makes its files readable by all, and they hold every job's variables
 
     async def salvage(self, brokers: dict[Address, str]) -> Salvage | None:
         """The furthest ledger on this disk. `brokers` are the seats of one that was in SQLite."""
