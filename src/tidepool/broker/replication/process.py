@@ -3,8 +3,10 @@
 import asyncio
 import logging
 import os
+import re
 import shutil
 import socket
+import subprocess
 from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager, suppress
 from pathlib import Path
@@ -35,12 +37,11 @@ SETTINGS = {
     "AUTO_COMPACTION_RETENTION": "1m",
     "CLIENT_CERT_AUTH": "true",
     "PEER_CLIENT_CERT_AUTH": "true",
-    # The certificate proves membership. The address that a peer dials from is the kernel's choice.
-    "EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION": "true",
-    "PEER_SKIP_CLIENT_SAN_VERIFICATION": "true",
+    "UNSUPPORTED_ARCH": "arm64",  # without which 3.4 will not start on one; ignored on any other
     "LOGGER": "zap",
     "LOG_LEVEL": "error",
 }
+VERSION_SECONDS = 10.0
 _CHATTER = (b"environment variable", b"grpc: ")  # printed whatever the log level
 
 log = logging.getLogger(__name__)
@@ -67,6 +68,16 @@ def broker_at(url: str) -> Address:
 
 def has_etcd() -> bool:
     return shutil.which("etcd") is not None
+
+
+def etcd_version() -> tuple[int, ...]:
+    """Empty if it is missing, or does not run."""
+    try:
+        said = subprocess.check_output(["etcd", "--version"], env=_environment({}), timeout=VERSION_SECONDS)
+    except (OSError, subprocess.SubprocessError):
+        return ()
+    found = re.search(rb"Version: (\d+)\.(\d+)\.(\d+)", said)
+    return tuple(map(int, found.groups())) if found else ()
 
 
 def make_credentials(directory: Path, secret: bytes, host: str) -> Credentials:
@@ -108,10 +119,10 @@ async def running_etcd(
     directory: Path, credentials: Credentials, settings: Mapping[str, str]
 ) -> AsyncIterator[None]:
     """Runs etcd for the length of the block, and ends the block with `MemberStopped` if it exits first."""
-    variables = {**SETTINGS, **_tls_settings(credentials), "DATA_DIR": str(directory), **settings}
+    tls = _tls_settings(credentials, await asyncio.to_thread(etcd_version))
     process = await asyncio.create_subprocess_exec(
         *("setpriv", "--pdeathsig", "KILL", "etcd"),
-        env={"PATH": os.environ["PATH"], **{f"ETCD_{name}": value for name, value in variables.items()}},
+        env=_environment({**tls, "DATA_DIR": str(directory), **settings}),
         stdin=asyncio.subprocess.DEVNULL,
         stderr=asyncio.subprocess.PIPE,
         limit=16 << 20,  # of one line
@@ -141,10 +152,19 @@ async def _log_until_exit(process: asyncio.subprocess.Process) -> None:
     await process.wait()
 
 
-def _tls_settings(credentials: Credentials) -> dict[str, str]:
+def _environment(settings: Mapping[str, str]) -> dict[str, str]:
+    variables = {f"ETCD_{name}": value for name, value in {**SETTINGS, **settings}.items()}
+    return {"PATH": os.environ["PATH"], **variables}
+
+
+def _tls_settings(credentials: Credentials, version: tuple[int, ...]) -> dict[str, str]:
     files = {
         "TRUSTED_CA_FILE": credentials.authority,
         "CERT_FILE": credentials.certificate,
         "KEY_FILE": credentials.key,
     }
-    return {f"{side}{name}": str(path) for side in ("", "PEER_") for name, path in files.items()}
+    settings = {f"{side}{name}": str(path) for side in ("", "PEER_") for name, path in files.items()}
+    # The certificate proves membership, and the address that a peer dials from is the kernel's choice.
+    # 3.6 renamed this setting, and refuses to be given both names.
+    prefix = "" if version >= (3, 6) else "EXPERIMENTAL_"
+    return settings | {f"{prefix}PEER_SKIP_CLIENT_SAN_VERIFICATION": "true"}
