@@ -75,6 +75,7 @@ class Run:
         """Left to the job, at idle priority, freeing its memory would take seconds on a busy machine."""
         try:
             if self.init and self._init_handle is not None:
+                self.set_session_nice(0)  # for a process that begins to exit before it can be helped
                 with suppress(OSError), open(os.dup(self._init_handle), "rb", buffering=0) as handle:
                     await in_thread(_kill_and_free, self.init, handle.fileno())
         finally:
@@ -97,10 +98,10 @@ class Run:
                     return not _libc.sigqueue(pid, number, None)  # init would take `kill` for a stranger's
         return False
 
-    def lower_session_priority(self) -> bool:
+    def set_session_nice(self, nice: int) -> bool:
         """Some kernels share the CPU between sessions first. False if this one says to try again later."""
         try:
-            Path(f"/proc/{self._process.pid}/autogroup").write_text("19")
+            Path(f"/proc/{self._process.pid}/autogroup").write_text(str(nice))
         except OSError as error:
             return not isinstance(error, BlockingIOError)
         return True

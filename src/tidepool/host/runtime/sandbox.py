@@ -15,6 +15,7 @@ from tidepool.model.job import Cause, Outcome
 from tidepool.model.spec import CHECKPOINT_EXIT_CODE
 
 WATCH_SECONDS = 0.25
+LOWEST_NICE = 19
 DISK_CHECK_SHARE = 0.02  # of a core, which spaces out the walks of a large directory
 MAX_DISK_CHECK_GAP_SECONDS = 60.0
 _RESTART = Outcome(Cause.EXITED, CHECKPOINT_EXIT_CODE)
@@ -170,7 +171,7 @@ class ProcessSandbox:
         try:
             while not (await asyncio.wait([ending], timeout=WATCH_SECONDS))[0]:
                 if run.init:
-                    lowered = lowered or run.lower_session_priority()
+                    lowered = lowered or run.set_session_nice(LOWEST_NICE)
                     await self._signal_if_due(run)
                     self._end(await asyncio.to_thread(lambda: self._check_limits(run.pids())))
         finally:
