@@ -6,7 +6,9 @@ No one encoding suits all state, so each frame uses the one that does best on it
 from __future__ import annotations
 
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from itertools import islice
 
 import zstandard
 
@@ -24,16 +26,19 @@ _WORD = 8
 _INCOMPRESSIBLE = 0.98  # a sample that keeps this much of its size
 _MAX_DICTIONARY_BYTES = 12 * 2**20  # zstd holds three times as much
 _ZSTD_HEADER_BYTES, _ZSTD_BLOCK_BYTES, _ZSTD_BLOCK_HEADER_BYTES = 10, 128 * 1024, 3
+_PATCH_TABLE_BITS = 18  # enough for the long matches of moved data, and four times as quick as 20
+_THREADS = 2
+_FRAMES_AT_ONCE = 8
 _GOOD_RATIO = 32  # a frame that shrinks this much is not searched for shifted data
 
 
-def compress(content: bytes | memoryview, reference: bytes = b"") -> bytes:
+def compress(content: bytes | memoryview, reference: bytes = b"", table_bits: int = 22) -> bytes:
     if not reference:
         return zstandard.ZstdCompressor(level=1).compress(content)
     # Both the window and the match table must reach all of the reference.
     reach = min(max((len(reference) + len(content)).bit_length(), 12), 27)
     parameters = zstandard.ZstdCompressionParameters.from_level(
-        1, window_log=reach, hash_log=min(reach - 2, 22), write_content_size=True
+        1, window_log=reach, hash_log=min(reach - 2, table_bits), write_content_size=True
     )
     return zstandard.ZstdCompressor(dict_data=_dictionary(reference), compression_params=parameters).compress(
         content
@@ -139,13 +144,18 @@ class DeltaEncoder:
         self._shifts = ShiftFinder(base, new.manifest)
 
     def frames(self) -> Iterator[Frame | Outline]:
+        with ThreadPoolExecutor(_THREADS, "encoder") as threads:
+            waiting = self._batches()
+            while some := list(islice(waiting, _FRAMES_AT_ONCE)):
+                yield from threads.map(self._frame, some) if len(some) > 1 else map(self._frame, some)
+
+    def _batches(self) -> Iterator[Array]:
         new = self._new.manifest
         for span in spill.spans(len(new)):
             rows = np.flatnonzero(self._base.manifest.rows_named(new.names[span]) < 0) + span.start
             slots = self._new.table.slots[rows]
             written = (slots != 0) & (slots != self._base.table.take(self._sources[rows]).slots)
-            for batch in batches(rows, written.sum(axis=1), FRAME_PAGES, MAX_FRAME_ROWS):
-                yield self._frame(batch)
+            yield from batches(rows, written.sum(axis=1), FRAME_PAGES, MAX_FRAME_ROWS)
 
     def _frame(self, rows: Array) -> Frame | Outline:
         sources = self._sources[rows]
@@ -165,7 +175,7 @@ class DeltaEncoder:
             and size * _GOOD_RATIO > pages.nbytes > 0
             and len(similar := self._shifts.similar_rows(pages, sources))
         ):
-            patch = compress(pages.reshape(-1).data, self._base.read(similar).tobytes())
+            patch = compress(pages.reshape(-1).data, self._base.read(similar).tobytes(), _PATCH_TABLE_BITS)
             if len(patch) < size:
                 encoding, payload, reference = Encoding.PATCH, patch, similar.tolist()
         if encoding is Encoding.PLAIN and (sent == present).all():

@@ -6,8 +6,8 @@ are the *anchors*, and a *probe* looks every offset of such a stretch up among t
 
 from __future__ import annotations
 
+import threading
 from dataclasses import dataclass
-from functools import cached_property
 
 from tidepool.checkpoint import spill
 from tidepool.checkpoint.arrays import BLOCK_PAGES, PAGE, Array, find, np
@@ -32,10 +32,14 @@ class _Anchors:
 
 
 class ShiftFinder:
+    """Several threads may use it at once."""
+
     def __init__(self, base: Reader, new: Manifest) -> None:
         self._base = base
         self._new = new
         self._misses = 0
+        self._lock = threading.Lock()
+        self._anchors: _Anchors | None = None
 
     def similar_rows(self, pages: Array, sources: Array) -> Array:
         """Rows of the base that hold some of these bytes at any offset, with their neighbours; or none."""
@@ -50,7 +54,8 @@ class ShiftFinder:
         return np.array(sorted(valid[:MAX_REFERENCE_ROWS]), np.int64)
 
     def _probe(self, pages: Array, page: int) -> range:
-        anchors = self._anchors
+        with self._lock:
+            anchors = self._anchors = self._anchors or self._find_anchors()
         stretch = pages.reshape(-1)[page * PAGE : (page + anchors.stride) * PAGE + _ANCHOR_BYTES - 1]
         words = np.ndarray((len(stretch) - _WORD + 1,), np.uint64, stretch, strides=(1,)).copy()
         offsets = len(stretch) - _ANCHOR_BYTES + 1
@@ -62,8 +67,7 @@ class ShiftFinder:
         before, after = (page + anchors.stride) // BLOCK_PAGES, (len(pages) - page) // BLOCK_PAGES
         return range(row - before - 1, row + after + 2)
 
-    @cached_property
-    def _anchors(self) -> _Anchors:
+    def _find_anchors(self) -> _Anchors:
         """Only the pages that the new version has replaced have one."""
         base, manifest = self._base, self._base.manifest
         replaced = np.flatnonzero(self._new.rows_named(manifest.names) < 0)
