@@ -43,10 +43,25 @@ memory with no spill file.
 - *A damaged base can only make a capture larger,* since content is compared. But a page that the disk lost reads as zeros, and
   if the job has zeroed it too it looks unchanged and inherits the old hash. Stored zeros now always count as changed.
 
+## Memory
+Sealing a state with the blocks of 16 GiB peaked at 320 MiB. Most of it was temporaries the size of a whole table, such as numpy widening
+every slot to 64 bits in order to index with it.
+
+| Option | Against it |
+|---|---|
+| A compact table: a home and a mask, with exceptions | Scattered changes make nearly every row an exception, and the names still grow. |
+| Sealing in another process | It only moves the memory. |
+| Tables read with `pread`, a row at a time | Every use of a table in the capture, the codec and the fold would have to change. |
+| **Tables in mapped files, worked on in spans and shed** | A disk error under a mapping ends the agent, as one in swap would. |
+
+Only tables of 4 MiB or more are mapped, so ordinary jobs never are. zstd needs a whole dictionary in memory, so a manifest over 12 MiB is
+sent without one. [docs/data-path.md](../docs/data-path.md#memory) has the figures. A wrong guess: that tmpfs would be a quick place to measure
+this. A mapped hole there is a real page, and a sparse 64 GiB took 72 GB.
+
 ## What is left
 - This pause missed its aim for large states. [pause.md](pause.md) tells how it was shortened.
 - 50,000 small files pause a job for about a second, because each one is opened and read. Trusting times would be quick, and wrong
   for a write through `mmap`.
-- Manifests and tables are held whole in memory, which passes 256 MiB somewhere below 16 GiB of state. Paging them would lift that.
+- Entries are still held in memory, at about 1.3 KiB a file in a capture.
 - A holder hashes the blocks that changed and trusts the rest from its last full read. Rot in between is found by a scrub or a
   restore, and never reaches a job.

@@ -119,14 +119,14 @@ def _save(meter: _Meter, runner: CopyStore, work: Path, base: Checkpoint, repeat
         return runner.seal(capture, 1, 2).checkpoint
 
 
-def measure_store(steps: Iterator[None], size: int, top: Path) -> dict[str, str]:
+def measure_store(steps: Iterator[None], top: Path, repeats: int) -> dict[str, str]:
     meter, work = _Meter(), top / "work"
     runner, holder = CopyStore(top / "runner", 2**50), CopyStore(top / "holder", 2**50)
     base = runner.seal(runner.capture(JOB, work, None), 1, 1).checkpoint
     asyncio.run(push(runner, holder, base))
     list(steps)
     os.sync()
-    checkpoint = _save(meter, runner, work, base, 5 if size <= REPEATED_UP_TO_BYTES else 1)
+    checkpoint = _save(meter, runner, work, base, repeats)
     expected = _digest_and_remove(work)
     with meter("Push"):
         wire_bytes = asyncio.run(push(runner, holder, checkpoint))
@@ -154,12 +154,12 @@ def measure_store(steps: Iterator[None], size: int, top: Path) -> dict[str, str]
     }
 
 
-def measure_tools(steps: Iterator[None], size: int, top: Path) -> dict[str, str]:
+def measure_tools(steps: Iterator[None], top: Path) -> dict[str, str]:
     meter, old, work = _Meter(), top / "old", top / "work"
     shutil.copytree(work, old)
     list(steps)
     row = {"zstd MB": "-", "zstd CPU s": "-"}
-    if size < 2**31:  # it takes no larger reference
+    if sum(path.stat().st_size for path in old.rglob("*")) < 2**31 - 2**25:  # it takes no larger reference
         for version in (old, work):
             _run("tar", "--sort=name", "-C", version, "-cf", version.with_suffix(".tar"), ".")
         with meter("zstd"):
@@ -199,13 +199,16 @@ def main() -> None:
     if options.mib < 1 or not set(options.patterns) <= set(PATTERNS):
         parser.error(f"--mib must be at least 1, and the patterns are {', '.join(PATTERNS)}")
     footprint.use_one_heap()  # as the agent does
-    measure, size = measure_tools if options.tools else measure_store, options.mib * MIB
+    size = options.mib * MIB
+    repeats = 5 if size <= REPEATED_UP_TO_BYTES else 1
     for index, name in enumerate(options.patterns or PATTERNS):
         with tempfile.TemporaryDirectory(dir=options.scratch) as top:
             (work := Path(top, "work")).mkdir()
             steps = PATTERNS[name](work, size, np.random.default_rng(0))
             next(steps)
-            row = measure(steps, size, Path(top))
+            row = (
+                measure_tools(steps, Path(top)) if options.tools else measure_store(steps, Path(top), repeats)
+            )
         if index == 0:
             print(f"| Pattern | {' | '.join(row)} |\n|---|{'--:|' * len(row)}")
         print(f"| {name} | {' | '.join(row.values())} |", flush=True)
