@@ -11,12 +11,11 @@ from collections.abc import Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 
-import aiohttp
 import click
 
 from drills import trace
 from drills.history.witness import Witness
-from drills.real.api import Api
+from drills.real.api import Api, new_session
 from drills.real.researcher import Researchers, probe
 from drills.record import Begin, End, NodeEntry, Recorder
 from drills.scenario import Scenario, read_scenario
@@ -46,7 +45,7 @@ async def _attach(file: Path, admin_file: Path, folder: Path, seed: int, tidepoo
     scenario = read_scenario(file)
     users = add_users(scenario, admin_file, folder)
     brokers = list(ClientConfig.load(admin_file).brokers)
-    async with aiohttp.ClientSession() as session, asyncio.timeout(_ASKING_SECONDS):
+    async with new_session() as session, asyncio.timeout(_ASKING_SECONDS):
         nodes = await _nodes(Api(session, admin_file, brokers), brokers)
     begin = Begin(file.stem, seed, scenario.duration, "separate machines", nodes, {}, scenario.sentinels)
     await load(scenario, begin, admin_file, users, folder, tidepool)
@@ -74,7 +73,7 @@ async def load(
 ) -> None:
     """Begins at `begin.at`, and returns once the jobs are judged or out of time."""
     brokers = list(ClientConfig.load(admin_file).brokers)
-    async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
+    async with new_session() as session:
         admin = Api(session, admin_file, brokers)
         apis = {user: Api(session, each, brokers) for user, each in users.items()}
         await asyncio.sleep(begin.at - time.time())

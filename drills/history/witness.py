@@ -12,6 +12,7 @@ import ssl
 import threading
 import time
 import tomllib
+from collections import Counter
 from collections.abc import Coroutine
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
@@ -32,7 +33,7 @@ from drills.history.testimony import (
     Refusal,
     Testimony,
 )
-from drills.real.api import BROKER_TLS_NAME
+from drills.real.api import BROKER_TLS_NAME, new_session
 from drills.real.researcher import OVER
 from drills.record import Begin, End, Event, Json, Output, Status, Submit
 
@@ -46,6 +47,7 @@ _IMPATIENCE_SECONDS = 0.004
 _CLOSING_SECONDS = 120.0
 _MOST_SUBMISSIONS_AT_ONCE = 64
 _OTHER_JOBS_A_ROUND = 8  # in a run with sentinels, which are read every round
+_MOST_OPEN_REQUESTS = 128  # of each broker, likewise: each needs a handshake when a paused one wakes
 
 
 class Witness:
@@ -62,6 +64,7 @@ class Witness:
         self._owners: dict[str, str] = {}  # of the jobs that are not over
         self._sentinel_class = begin.sentinels
         self._others: set[str] = set()
+        self._open: Counter[str] = Counter()  # requests, by broker
         self._users = {ADMIN}
         self._lengths: dict[str, int] = {}
         self._surveyed: set[tuple[str, int, str]] = set()
@@ -80,14 +83,15 @@ class Witness:
             self._done.result()
 
     async def _run(self) -> None:
-        async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as self._session:
+        async with new_session() as self._session:
             self._reads: set[asyncio.Task[None]] = set()
             submissions: set[asyncio.Task[None]] = set()
             async with asyncio.timeout(None) as deadline, asyncio.TaskGroup() as self._group:
                 for number in itertools.count():
                     if self._ending.is_set() or not threading.main_thread().is_alive():
                         break
-                    self._read_all()
+                    if self._unswamped():
+                        self._read_all()
                     if len(submissions) < _MOST_SUBMISSIONS_AT_ONCE:
                         submit = self._flood if number % _FLOOD_EVERY == 0 else self._submit_and_cancel
                         self._spawn(submissions, submit(f"witness{number}"))
@@ -101,6 +105,11 @@ class Witness:
         task = self._group.create_task(work)
         tasks.add(task)
         task.add_done_callback(tasks.discard)
+
+    def _unswamped(self) -> list[str]:
+        if not self._others:
+            return self._brokers
+        return [broker for broker in self._brokers if self._open[broker] < _MOST_OPEN_REQUESTS]
 
     def _read_all(self) -> None:
         while self._new:
@@ -203,12 +212,14 @@ class Witness:
     async def _ask(
         self, method: str, path: str, user: str, body: Json | None, patience: float = _PATIENCE_SECONDS
     ) -> Json:
+        broker = self._chance.choice(self._unswamped() or self._brokers)
+        self._open[broker] += 1
         try:
             async with (
                 asyncio.timeout(patience),
                 self._session.request(
                     method,
-                    f"https://{self._chance.choice(self._brokers)}{path}",
+                    f"https://{broker}{path}",
                     json=body,
                     headers={"Authorization": f"Bearer {self._token}", "Tidepool-User": user},
                     ssl=self._tls,
@@ -218,6 +229,8 @@ class Witness:
                 content = await response.read()
         except (aiohttp.ClientError, TimeoutError):
             return {"code": UNKNOWN, "message": ""}
+        finally:
+            self._open[broker] -= 1
         if response.content_type != "application/json":
             return {"code": f"HTTP {response.status}", "message": content.decode(errors="replace")}
         return msgspec.json.decode(content, type=Json)

@@ -2,6 +2,7 @@
 
 import asyncio
 import ssl
+import time
 import tomllib
 from contextlib import suppress
 from pathlib import Path
@@ -12,12 +13,22 @@ import msgspec
 from drills.record import Json
 
 BROKER_TLS_NAME = "broker.tidepool.invalid"
+_LEADER_HEADER = "Tidepool-Leader"
 _PATIENCE_SECONDS = 2.0
+_MOST_PATIENCE_SECONDS = 30.0
 _RETRY_SECONDS = 0.1
+_KEEP_ALIVE_SECONDS = 300.0
 
 
 class DrillError(Exception):
     """The pool refused something that the drill cannot do without."""
+
+
+def new_session() -> aiohttp.ClientSession:
+    """It keeps its connections, since each new one costs a broker a handshake."""
+    return aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=_KEEP_ALIVE_SECONDS)
+    )
 
 
 class Api:
@@ -53,13 +64,16 @@ class Api:
         return await self._attempt(broker, "GET", "/v1/broker", {}, None, _PATIENCE_SECONDS) or {}
 
     async def _insist(self, method: str, path: str, query: dict[str, str | int], body: Json | None) -> Json:
-        """Has no deadline of its own: every caller runs under the drill's."""
-        patience = _PATIENCE_SECONDS + int(query.get("wait", 0))
+        """Has no deadline of its own: every caller runs under the drill's. Like the product's client, it
+        waits longer after each silence, because giving up on a slow broker only adds to its load."""
+        patience, poll = _PATIENCE_SECONDS, int(query.get("wait", 0))
         while True:
-            index = self._favourite
-            answer = await self._attempt(self._brokers[index], method, path, query, body, patience)
+            index, began = self._favourite, time.monotonic()
+            answer = await self._attempt(self._brokers[index], method, path, query, body, patience + poll)
             if answer is not None:
                 return answer
+            if time.monotonic() - began >= patience:
+                patience = min(1.5 * patience, _MOST_PATIENCE_SECONDS)
             if self._favourite == index:
                 self._favourite = (index + 1) % len(self._brokers)
             await asyncio.sleep(_RETRY_SECONDS)
@@ -80,6 +94,8 @@ class Api:
                     server_hostname=BROKER_TLS_NAME,
                 ) as response,
             ):
+                if (leader := response.headers.get(_LEADER_HEADER)) in self._brokers:
+                    self._favourite = self._brokers.index(leader)
                 if response.ok:
                     return msgspec.json.decode(await response.read(), type=Json)
                 if response.status not in (429, 503):

@@ -13,10 +13,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar
 
-import aiohttp
-
 from drills import trace
-from drills.real.api import Api, DrillError
+from drills.real.api import Api, DrillError, new_session
 from drills.real.network import Loopback, Namespaces, Network, may_make_namespaces
 from drills.real.pool import Pool
 from drills.real.researcher import Researchers, probe
@@ -79,7 +77,7 @@ class _Drill:
             raise DrillError("The run was stopped.") from None
 
     async def _run(self) -> None:
-        async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
+        async with new_session() as session:
             await self._on_pool(self._pool.found)
             admin = Api(session, self._pool.admin_file, list(self._brokers.values()))
             await self._bring_up(admin)

@@ -20,7 +20,7 @@ from drills.trace import Batch, Task
 OVER = ("succeeded", "failed", "cancelled")
 _SAMPLE_SECONDS = 0.25
 _JOB_SAMPLES_A_SECOND = 500  # over the whole run, so that watching does not become the load
-_FOLLOW_SECONDS = 5
+_FOLLOW_SECONDS, _LARGE_RUN_FOLLOW_SECONDS = 5, 20
 _SMALL_RUN_JOBS = 400  # with more unfinished, only a sample is followed from start to end
 _FOLLOWED_SHARE = 0.05
 _OVERLOADED_EXIT_CODE = 3
@@ -126,7 +126,8 @@ class Researchers:
         followed = b""
         while True:
             sent = time.time()
-            part = await job.api.get(f"/v1/jobs/{job.id}/output", offset=len(followed), wait=_FOLLOW_SECONDS)
+            wait = _FOLLOW_SECONDS if len(self.jobs) <= _SMALL_RUN_JOBS else _LARGE_RUN_FOLLOW_SECONDS
+            part = await job.api.get(f"/v1/jobs/{job.id}/output", offset=len(followed), wait=wait)
             data = base64.b64decode(part["data"])
             if data or part["final"]:
                 self._record.write(Output(sent, job.id, len(followed), data, part["length"], part["final"]))
