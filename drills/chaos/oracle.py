@@ -184,6 +184,8 @@ class Oracle:
             self._check_output(old, new)
         if new.checkpoint != old.checkpoint:
             self._check_save(old, new)
+        if new.draft:
+            self._check_draft(old, new, new.draft)
         if new.checkpoint:
             self._named[job, new.checkpoint].update(new.holders)
         for placement in (new.runner, new.trial):
@@ -234,6 +236,13 @@ class Oracle:
         self._faults[job].clear()
         if state.fate:
             self._world.note("an end was saved as a checkpoint")
+
+    def _check_draft(self, old: JobRecord, new: JobRecord, draft: Checkpoint) -> None:
+        """Only a draft lets a save skip numbers, so it is held to a save's order."""
+        job, (run, _) = new.id, self._captures[new.id, draft]
+        require(new.runner and new.runner.ticket == run.ticket, "P3", f"{job} has a stale instance's draft")
+        require(new.checkpoint == old.checkpoint, "P2", f"a draft of {job} outlasted a save")
+        require(draft == old.draft or draft.number == _last_answered(old) + 1, "P2", f"{job} skipped a draft")
 
     def _check_grant(self, old: JobRecord, new: JobRecord, placement: Placement) -> None:
         job, run = new.id, self.runs[placement.ticket]

@@ -20,6 +20,7 @@ if TYPE_CHECKING:
     from drills.chaos.agent import Agent
 
 PAUSE_SECONDS = 0.01
+PREPARE_SECONDS = (0.01, 0.05, 0.3, 2.0)
 
 
 class Worker:
@@ -93,7 +94,7 @@ class Worker:
 
     async def _prepare(self) -> None:
         agent, run = self._agent, self.run
-        await sleep(self._world.random.choice((0.01, 0.05, 0.3, 2.0)))
+        await sleep(self._world.random.choice(PREPARE_SECONDS))
         if agent.machine.trouble is Cause.HOST_FAULT:
             return self._fail(Cause.HOST_FAULT, "its host is broken")
         if agent.disk.is_full:

@@ -5,7 +5,8 @@ from tests.chaos.scripted import Pool
 
 
 @pytest.mark.parametrize(("callers", "is_restored"), [(5, True), (100, False)])
-def test_silence_counts_for_nothing_while_a_crowd_connects(callers, is_restored):
+def test_silence_counts_for_nothing_while_a_crowd_connects(callers, is_restored, monkeypatch):
+    monkeypatch.setattr("drills.chaos.worker.PREPARE_SECONDS", (0.3,))  # the imitated disk is not on trial
     pool = Pool(grid("north", 4, 26))
     job = pool.saved_job()
     idle = [each for each in pool.machines.values() if each is not pool.runner(job)]
@@ -17,5 +18,6 @@ def test_silence_counts_for_nothing_while_a_crowd_connects(callers, is_restored)
     for machine in crowd:
         machine.start()
     pool.run(5)
+    assert (len(pool.starts(job)) == 2) is is_restored
     assert (pool.status(job).state == "restoring") is is_restored
     pool.until(lambda: len(pool.starts(job)) == 2)
