@@ -16,7 +16,17 @@ HOT = (
     *(f"tidepool/broker/core/{name}.py" for name in ("changes", "jobs", "outbox", "sites")),
     "drills/simulator/*.py",
 )
-COLD = {"__init__", "__main__", "calibrate", "compile", "controller", "picture", "server", "slices"}
+COLD = {
+    "__init__",
+    "__main__",
+    "calibrate",
+    "compile",
+    "controller",
+    "figures",
+    "picture",
+    "server",
+    "slices",
+}
 PICKLED = {"accounts"}
 
 

@@ -11,7 +11,9 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     pause_floor: float = 0.012
     pause_per_gb_of_state: float = 0.027
     pause_per_gb_changed: float = 0.025
-    first_pause_per_gb: float = 1.7  # a capture with no base
+    first_pause_per_gb: float = 1.7  # a capture with no base, of what has had no head start
+    head_start_from_bytes: int = 48 << 20
+    head_start_per_gb: float = 1.4  # for which the job runs on before its first capture
     seal_floor: float = 0.1  # hashing, encoding, a sync and the output's upload
     seal_per_gb_of_state: float = 0.35
     seal_per_gb_changed: float = 1.0  # to encode a delta of scattered, incompressible pages
@@ -35,7 +37,10 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
         )
 
     def first_pause(self, state: float) -> float:
-        return self.pause_floor + self.first_pause_per_gb * state / GB
+        return self.pause(state, 0) + self.first_pause_per_gb * min(state, self.head_start_from_bytes) / GB
+
+    def head_start(self, state: float) -> float:
+        return self.head_start_per_gb * state / GB if state >= self.head_start_from_bytes else 0.0
 
     def seal(self, state: float, changed: float, disk_rate: float) -> float:
         encoded = changed if changed < state else 0.0  # a whole copy has no delta

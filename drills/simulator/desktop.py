@@ -255,8 +255,11 @@ class Desktop:
         self._watch_for_end(run)
 
     def _offer_safe_point(self, effect: effects.InstanceEffect) -> None:
-        step = self.runs[effect.ticket].account.batch.kind.step
-        self._later(step / 2, self.handle, events.SafePoint(effect.job, effect.ticket))
+        account = self.runs[effect.ticket].account
+        head_start = 0.0 if effect.job in self.disk else self._around.costs.head_start(account.task.state)
+        self._later(
+            head_start + account.batch.kind.step / 2, self.handle, events.SafePoint(effect.job, effect.ticket)
+        )
 
     def _watch_for_end(self, run: Run) -> None:
         if run.ticket not in self.runs:
