@@ -7,6 +7,7 @@ import pytest
 from tidepool.broker.recovery import recover, start_without
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.spec import JobSpec
+from tidepool.model.views import Role
 
 
 def assert_refuses(pool, name, words):
@@ -65,6 +66,21 @@ def test_a_lone_broker_on_an_old_disk_halts_until_it_is_recovered(brokers, hosts
     pool.submit(3)
     pool.check_nothing_is_lost()
     assert lost not in pool.acknowledged.values()
+
+
+def test_a_controller_that_restarts_still_shows_a_broker_what_it_has_lost(brokers):
+    pool = brokers(1)
+    (site,) = (node.name for node in pool.pool.with_role(Role.SITE))
+    stamp = pool.folder(site).data / "stamp.json"
+    old = pool.photograph("broker1")
+    for _ in range(2):  # the first that it stores may be from before the photograph
+        stamp.unlink(missing_ok=True)
+        pool.submit(1)
+        pool.eventually(stamp.exists)
+    pool.pool.kill("broker1", site)
+    pool.restore("broker1", old)
+    pool.pool.start("broker1", site)
+    pool.wait_until_it_says("broker1", "lost writes")
 
 
 def test_a_pool_grows_under_load_and_its_first_broker_is_then_not_special(brokers):

@@ -111,6 +111,15 @@ class ControllerCore:
     def next_wake(self) -> float:
         return min([self._check_at, *(campus.next_wake for campus in self._campuses.values())])
 
+    @property
+    def stamp(self) -> Stamp | None:
+        """The latest that a broker has sent."""
+        return self._stamp
+
+    def recall(self, stamp: Stamp | None) -> None:
+        """One that an earlier run stored."""
+        self._shown = _later(self._shown, stamp)
+
     def greet_broker(self) -> SiteHello:
         """The first message of each connection to the leader."""
         return SiteHello(self._address, self._stamp or self._shown, can_stand_by=True)
@@ -235,11 +244,12 @@ class ControllerCore:
             self._liveness.forget(probe.host)
             session.campus.host_died(session.host, now)
 
-    def drain(self, now: float, wall: float) -> list[Effect]:
+    def drain(self, now: float, wall: float, *, behind: bool = False) -> list[Effect]:
+        """While reports wait unread, pass `behind`. Campuses would repeat orders that have been answered."""
         if now >= self._check_at:
             self._check(now)
         self._effects += [ToConnection(connection, Summons()) for connection in self._room.summon()]
-        for name, campus in self._campuses.items():
+        for name, campus in () if behind else self._campuses.items():
             mail = campus.drain(now, wall)
             for host, order in mail.to_hosts:
                 session = self._sessions.get(host)

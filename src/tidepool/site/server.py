@@ -35,6 +35,7 @@ from tidepool.node.servers import ask_for_servers
 from tidepool.policy.tuning import Tuning
 from tidepool.site.controller import ControllerCore, Probe, ToConnection
 from tidepool.site.known_brokers import KnownBrokers
+from tidepool.site.stamp_file import StampFile
 
 HELLO_SECONDS = 10.0
 ABANDON_SECONDS = 600.0  # a host that lost power leaves its socket open for ever
@@ -67,6 +68,8 @@ class Controller:
         self._session = session
         self._tasks = tasks
         self._core = ControllerCore(folder.address, Tuning(), random.Random(), time.monotonic())
+        self._stamp_file = StampFile(folder.data)
+        self._core.recall(self._stamp_file.stored)
         self.known = KnownBrokers(folder)
         self._dialling: set[Address] = set()
         self._leader: Channel[ToSite, FromSite] | None = None
@@ -82,13 +85,17 @@ class Controller:
         self._dial_new_brokers()
         self._tasks.create_task(self._beat())
         self._tasks.create_task(self.known.keep_saved())
+        self._tasks.create_task(self._stamp_file.keep_written(lambda: self._core.stamp))
         self._tasks.create_task(self._ask_for_brokers())
         loop = asyncio.get_running_loop()
+        unread = 0  # of the reports that were waiting when the campuses last acted
         while self._bug is None:
             self._stirred.clear()
-            for _ in range(min(len(self._backlog), REPORTS_A_TURN)):
+            unread = unread or len(self._backlog)
+            for _ in range(min(unread, REPORTS_A_TURN)):
                 self._backlog.popleft()(time.monotonic())
-            for effect in self._core.drain(time.monotonic(), time.time()):
+                unread -= 1
+            for effect in self._core.drain(time.monotonic(), time.time(), behind=unread > 0):
                 match effect:
                     case ToConnection(channel, message):
                         assert isinstance(channel, Channel)
