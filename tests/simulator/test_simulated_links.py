@@ -59,3 +59,14 @@ def test_the_meter_finds_the_fullest_ten_seconds(seed):
 )
 def test_inputs_cross_the_uplinks_between_a_host_and_its_broker(host, apart, uplinks):
     assert [wire.name for wire in Wires(TINY, brokers_apart=apart).between(None, host)[2:]] == uplinks
+
+
+def test_results_that_wait_for_a_full_uplink_keep_within_its_budget():
+    """The one lab must save across its uplink, at rates that cannot make way."""
+    north, south = TINY.campuses
+    alone = replace(south, uplink=2_500_000, labs=south.labs[:1])
+    kind = replace(ARRAYS.jobs[0], input_size=0, result_size=20_000_000)
+    scenario = replace(ARRAYS, duration=300.0, campuses=(north, alone), jobs=(kind,), faults=())
+    figures = play(Pool(scenario, 1, Tuning(), Costs()), scenario, drain=True, each_hour=lambda now: None)
+    assert figures["unfinished"] == 0
+    assert 0.89 < figures["worst_link_use"]["uplinks"] <= 1

@@ -1,6 +1,6 @@
 """Grants a finished job a rate for its results, which may have to cross the campus's uplink."""
 
-from tidepool.model.host_messages import Drain
+from tidepool.model.host_messages import UNGRANTED_RATE, Drain
 from tidepool.policy.rationing import Flow, Worth
 from tidepool.site.desk import Desk
 from tidepool.site.fleet import Host
@@ -8,6 +8,7 @@ from tidepool.site.job import Job
 from tidepool.site.transfers import Cargo, Transfers
 
 GRACE_SECONDS = 0.3  # most results are small, and have arrived by then
+WAITING_SHARE = 0.06  # of a link, beyond what is granted: about half of what is kept for headers
 GUESSED_SIZE = 64 << 20
 
 
@@ -21,8 +22,7 @@ class Draining:
     def pace(self, job: Job, runner: Host) -> None:
         desk = self._desk
         if flow := self._flows.get(job):
-            if flow.rate:
-                desk.order(runner, Drain(job.id, flow.rate))
+            desk.order(runner, Drain(job.id, flow.rate or self._trickle(flow)))
         elif desk.now < (at := self._asked_at.setdefault(job, desk.now + GRACE_SECONDS)):
             desk.wake(job, at)
         else:
@@ -30,7 +30,17 @@ class Draining:
             self._flows[job] = flow = Flow[Cargo](job, links, GUESSED_SIZE, Worth.RESTORE, desk.now)
             flow.top_rate /= 2  # results may be gigabytes, and saves must go on beside them
             self._transfers.rationing.request(flow)
+            for each in self._waiting():
+                desk.stirred[each] = None
 
     def stop(self, job: Job) -> None:
         if self._asked_at.pop(job, None) is not None and (flow := self._flows.pop(job, None)):
             self._transfers.rationing.close(flow)
+
+    def _waiting(self) -> list[Job]:
+        return [job for job, flow in self._flows.items() if not flow.rate]
+
+    def _trickle(self, flow: Flow[Cargo]) -> int:
+        """A host's own rate, until it is told one, is too much for a thin link that is full."""
+        share = WAITING_SHARE * min(link.budget for link in flow.links) / len(self._waiting())
+        return int(max(1, min(UNGRANTED_RATE, share)))
