@@ -41,6 +41,7 @@ class Vaults:
         self.now = 0
         self.leader = "b1"
         self.members = {}
+        self.on_request, self.waiting = lambda request: None, 0
         self.rosters = {}  # of brokers that believe in other members than the leader does
         self.running = {}
         self.awake = {}
@@ -122,7 +123,10 @@ class Vaults:
 
         @web.middleware
         async def unless_paused(request, handler):
+            self.on_request(request)
+            self.waiting += 1
             await self.awake[name].wait()
+            self.waiting -= 1
             self.puts += request.method == "PUT" and "/peer/" not in request.path
             return await handler(request)
 

@@ -1,10 +1,12 @@
 """Three vaults, of which some are dead, paused, wiped, rotten or new."""
 
+import asyncio
 import random
 import shutil
 
 import pytest
 
+from tidepool.broker.vault.peers import REQUESTS_PER_LANE, cancel_all
 from tidepool.broker.vault.questions import Fates
 from tidepool.broker.vault.replicas import Replicas
 from tidepool.broker.vault.shelf import VaultShelf
@@ -230,3 +232,19 @@ async def test_a_write_that_reaches_a_stopping_broker_is_refused_plainly(three):
     await three.running["b2"].replicas.close()
     with pytest.raises(TidepoolError, match="stopping"):
         await peer.put(VaultShelf.of_job("ada", "1"), *blobs.encode(b"late"))
+
+
+async def test_requests_that_are_given_up_keep_their_connections(three):
+    """Or a slow broker would be made slower by a handshake for each."""
+    peers = three.running["b1"].peers
+    [peer], connections = peers.among({"b2": three.members["b2"]}), set()
+    three.on_request = lambda request: connections.add(request.transport)
+    for _ in range(3):
+        three.awake["b2"].clear()
+        askers = [asyncio.create_task(peer.post("run", None, str)) for _ in range(2 * REQUESTS_PER_LANE)]
+        while three.waiting < REQUESTS_PER_LANE:
+            await asyncio.sleep(0.01)
+        await cancel_all(askers)
+        three.awake["b2"].set()
+        await peer.post("run", None, str)
+    assert len(connections) == REQUESTS_PER_LANE

@@ -86,7 +86,8 @@ def test_a_real_pool_gives_metrics_json_logs_and_its_page(start_pool, tidepool, 
     certificate = Folder.load(pool.folder(broker)).credentials.certificate.read_text()
     told = tidepool("web", config=pool.client_file)
     assert told.stdout == f"https://{config.brokers[0]}/\n"
-    assert hashlib.sha256(ssl.PEM_cert_to_DER_cert(certificate)).hexdigest() in told.stderr
+    der = ssl.PEM_cert_to_DER_cert(certificate.partition("\n")[2])  # below the line with its expiry
+    assert hashlib.sha256(der).hexdigest() in told.stderr
     assert config.token not in told.stderr
     assert tidepool("web", "--ca", config=pool.client_file).stdout.strip() == config.ca.strip()
 

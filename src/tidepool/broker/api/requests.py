@@ -35,13 +35,13 @@ async def arguments_of(request: web.Request, route: Route[Q, A]) -> Q:
             return msgspec.convert(dict(request.query), route.request, strict=False)
         if request.query_string:
             raise TidepoolError(Code.INVALID, "A POST takes a JSON body, and no query parameters.")
-        return msgspec.json.decode(await _body(request) or b"{}", type=route.request)
+        return msgspec.json.decode(await read_body(request) or b"{}", type=route.request)
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
         problem = ascii(str(error)[:300])[1:-1]
         raise TidepoolError(Code.INVALID, f"{problem}. GET /v1/openapi.json describes the API.") from None
 
 
-async def _body(request: web.Request) -> bytes:
+async def read_body(request: web.Request) -> bytes:
     body = bytearray()
     try:
         async with asyncio.timeout(BODY_SECONDS):

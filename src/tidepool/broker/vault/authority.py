@@ -1,6 +1,7 @@
 """Putting a question to whichever broker leads. Only the question travels; the bytes stay where they are."""
 
 import asyncio
+import time
 from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import TypeAlias
@@ -16,6 +17,7 @@ from tidepool.model.problem import Problem
 ASK_SECONDS = 2.0  # then the asker does better to try another broker
 HEAD_START_SECONDS = 0.1
 ASK_AGAIN_SECONDS = 0.2
+TRUST_SECONDS = 0.5  # since the leader last answered anyone; until then it is busy, and not gone
 
 Call: TypeAlias = Callable[[Callable[[BrokerCore], Answer]], Awaitable[Answer]]
 
@@ -26,6 +28,7 @@ class Authority:
         self._peers = peers
         self._replicated = replicated
         self._leader = peers.me
+        self._trusted_until = 0.0
 
     async def answer(self, question: Question) -> Answer:
         """From this broker's own core. UNAVAILABLE if it does not lead."""
@@ -65,10 +68,12 @@ class Authority:
 
     async def _keep_asking(self, name: str, way: Callable[[], Awaitable[Answer]]) -> Answer:
         while True:
+            while name != self._leader and time.monotonic() < self._trusted_until:
+                await asyncio.sleep(ASK_AGAIN_SECONDS)
             try:
                 answer = await way()
             except TidepoolError:
                 await asyncio.sleep(ASK_AGAIN_SECONDS)
             else:
-                self._leader = name
+                self._leader, self._trusted_until = name, time.monotonic() + TRUST_SECONDS
                 return answer

@@ -1,6 +1,7 @@
 """Asking the other brokers, any of which may be dead, paused or cut off."""
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Callable, Coroutine, Iterable, Mapping
 from typing import Annotated, Any, TypeAlias, TypeVar
 
@@ -18,15 +19,61 @@ from tidepool.net.identity import Role, tls_name
 
 BLOB_SECONDS = 60.0
 MESSAGE_SECONDS = 10.0
+REQUESTS_PER_LANE = 48  # of one kind to one broker, which bounds the connections
 CHAIN_HINTS = 256  # the most heads in one answer about a chain
 
 T = TypeVar("T")
 Listing: TypeAlias = list[tuple[VaultShelf, list[Annotated[Digest, Meta(pattern=DIGEST_PATTERN)]]]]
 
 
-class Peer:
-    def __init__(self, session: aiohttp.ClientSession, name: str, address: Address) -> None:
+class Lines:
+    """Requests to other brokers. One that has set out is finished even if its asker has given up.
+
+    Cancelling it would close its connection. Under load, when many are given up, the handshakes that
+    replace those connections would slow the brokers until all are given up.
+    """
+
+    def __init__(self, session: aiohttp.ClientSession) -> None:
         self._session = session
+        self._lanes: dict[tuple[Address, str], asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(REQUESTS_PER_LANE)
+        )
+        self._requests: set[asyncio.Task[bytes]] = set()
+
+    async def request(
+        self, name: str, address: Address, method: str, path: str, body: bytes | None, seconds: float
+    ) -> bytes:
+        lane = self._lanes[address, path.partition("/")[0]]  # so that no question waits behind blobs
+        try:
+            async with asyncio.timeout(seconds):
+                await lane.acquire()
+        except TimeoutError:
+            raise TidepoolError(Code.UNAVAILABLE, f"The broker {name} is not keeping up.") from None
+
+        def finish(request: asyncio.Task[bytes]) -> None:
+            lane.release()
+            self._requests.remove(request)
+            if not request.cancelled():
+                request.exception()  # which nobody may be left to hear
+
+        server_name, path = tls_name(Role.BROKER, name), f"/vault/peer/{path}"
+        request = asyncio.create_task(
+            exchange(self._session, address, server_name, method, path, body, seconds, MAX_BLOB_BYTES)
+        )
+        self._requests.add(request)
+        request.add_done_callback(finish)
+        await asyncio.wait([request])
+        if request.cancelled():
+            raise TidepoolError(Code.UNAVAILABLE, "This broker is stopping.")
+        return request.result()
+
+    async def close(self) -> None:
+        await cancel_all(self._requests)
+
+
+class Peer:
+    def __init__(self, lines: Lines, name: str, address: Address) -> None:
+        self._lines = lines
         self._address = address
         self.name = name
 
@@ -42,11 +89,7 @@ class Peer:
         return wire.parse(answer, expected)
 
     async def _request(self, method: str, path: str, body: bytes | None, seconds: float) -> bytes:
-        server_name = tls_name(Role.BROKER, self.name)
-        path = f"/vault/peer/{path}"
-        return await exchange(
-            self._session, self._address, server_name, method, path, body, seconds, MAX_BLOB_BYTES
-        )
+        return await self._lines.request(self.name, self._address, method, path, body, seconds)
 
 
 class VaultPeers:
@@ -56,10 +99,10 @@ class VaultPeers:
         self.me = me
         self.brokers = brokers
         self.named_by_leader: Mapping[str, Address] = {}
-        self._session = session
+        self.lines = Lines(session)
 
     def among(self, brokers: Mapping[str, Address]) -> list[Peer]:
-        return [Peer(self._session, name, address) for name, address in brokers.items() if name != self.me]
+        return [Peer(self.lines, name, address) for name, address in brokers.items() if name != self.me]
 
     def current(self) -> list[Peer]:
         return self.among(self.brokers())

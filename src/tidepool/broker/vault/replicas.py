@@ -57,6 +57,7 @@ class Replicas:
         """Once this returns, nothing writes to the disk."""
         self._closed = True
         await cancel_all(self._writes)
+        await self.peers.lines.close()
         await asyncio.to_thread(self._threads.shutdown, cancel_futures=True)
 
     async def off_loop(self, work: Callable[P, T], *args: P.args, **kwargs: P.kwargs) -> T:
