@@ -30,6 +30,7 @@ PING_AFTER_SECONDS = 0.5
 PING_SECONDS = 1.0
 FIRST_PAUSE_SECONDS = 0.02
 LONGEST_PAUSE_SECONDS = 0.5
+MOST_SLACK = 16
 
 NearbySource: TypeAlias = Callable[[Digest], Awaitable[bytes | None]]
 
@@ -51,6 +52,9 @@ class VaultClient:
         self._brokers = brokers
         self._patience = patience
         self._favourite: Address | None = None
+        # Multiplies the waits above. Giving up on a ping costs a handshake, which slows a busy broker.
+        self._slack = 1
+        self._pings: set[asyncio.Task[Address | None]] = set()
 
     async def upload_output(
         self,
@@ -136,9 +140,11 @@ class VaultClient:
         give_up, pause = time.monotonic() + self._patience, FIRST_PAUSE_SECONDS
         while True:
             await self._throttle.up.admit(len(body or b""))
-            address = self._choose()
+            address, began = self._choose(), time.monotonic()
             try:
                 answer = await self._attempt(address, method, path, body)
+                if time.monotonic() < began + PING_AFTER_SECONDS:
+                    self._slack = 1
                 await self._throttle.down.admit(len(answer))
                 return answer
             except TidepoolError as error:
@@ -146,7 +152,7 @@ class VaultClient:
                     raise
             await self._move_on_from(address)
             await asyncio.sleep(random.uniform(pause / 2, pause))
-            pause = min(2 * pause, LONGEST_PAUSE_SECONDS)
+            pause = min(2 * pause, LONGEST_PAUSE_SECONDS * self._slack)
 
     def _choose(self) -> Address:
         brokers = self._brokers()
@@ -166,15 +172,13 @@ class VaultClient:
             return other if await self._answers(other) else None
 
         pings = [asyncio.create_task(ping(other)) for other in self._brokers() if other != address]
-        try:
-            for answer in asyncio.as_completed(pings):
-                if other := await answer:
-                    return other
-            return None
-        finally:
-            for task in pings:
-                task.cancel()
-            await asyncio.gather(*pings, return_exceptions=True)
+        for task in pings:  # the slower one runs on to its deadline, and so keeps its connection
+            self._pings.add(task)
+            task.add_done_callback(self._pings.discard)
+        for answer in asyncio.as_completed(pings):
+            if other := await answer:
+                return other
+        return None
 
     async def _attempt(self, address: Address, method: str, path: str, body: bytes | None) -> bytes:
         request = asyncio.create_task(self._exchange(address, method, path, body, REQUEST_SECONDS))
@@ -193,14 +197,17 @@ class VaultClient:
     async def _until_another_is_livelier(self, address: Address) -> Address:
         """A deadline cannot tell a paused broker from a slow link, but a ping to each broker can."""
         while True:
-            await asyncio.sleep(PING_AFTER_SECONDS)
+            await asyncio.sleep(PING_AFTER_SECONDS * self._slack)
             if not await self._answers(address) and (other := await self._first_to_answer_besides(address)):
                 return other
 
     async def _answers(self, address: Address) -> bool:
+        began, slack = time.monotonic(), self._slack
         with suppress(TidepoolError):
-            await self._exchange(address, "GET", "/vault/ping", None, PING_SECONDS)
+            await self._exchange(address, "GET", "/vault/ping", None, PING_SECONDS * slack)
             return True
+        if address == self._favourite and time.monotonic() > began + PING_SECONDS / 2:  # slow, and not dead
+            self._slack = min(2 * slack, MOST_SLACK)
         return False
 
     async def _exchange(

@@ -19,6 +19,7 @@ from tidepool.net.addresses import split_address
 from tidepool.net.doorway import MAX_WAITING, Doorway
 from tidepool.net.identity import Identity, Role, identity_in
 
+KEEP_ALIVE_SECONDS = 600.0  # longer than between a job's saves, or each would cost a handshake
 CONNECT_SECONDS = 10.0
 READ_SECONDS = 60.0
 _SHUTDOWN_SECONDS = 0.2  # every request can be repeated, so little is gained by waiting for one
@@ -72,7 +73,12 @@ def client_session(tls: ssl.SSLContext, source_ip: str | None = None) -> aiohttp
     Connecting and each read have a default deadline. A whole request has none, since bodies may be large.
     """
     return aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(ssl=tls, local_addr=(source_ip, 0) if source_ip else None, limit=0),
+        connector=aiohttp.TCPConnector(
+            ssl=tls,
+            local_addr=(source_ip, 0) if source_ip else None,
+            limit=0,
+            keepalive_timeout=KEEP_ALIVE_SECONDS,
+        ),
         timeout=aiohttp.ClientTimeout(total=None, connect=CONNECT_SECONDS, sock_read=READ_SECONDS),
         cookie_jar=aiohttp.DummyCookieJar(),
         auto_decompress=False,
