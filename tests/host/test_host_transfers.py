@@ -1,0 +1,67 @@
+"""Whole agents: a push that outgrows its order, and a restore from a standby."""
+
+import pytest
+from msgspec.structs import replace
+
+from tests.host.test_host_agent import QUEUED, pool  # noqa: F401
+from tidepool.host.core import standbys
+from tidepool.model.host_messages import Due, Holding, News, Transfer, TransferFailed, TransferFault
+from tidepool.model.job import Saved, Stamp
+from tidepool.model.spec import GIB, JobSpec
+
+pytestmark = pytest.mark.timeout(60)
+
+SIZE = 4_000_000
+SPEC = JobSpec(
+    (
+        "sh",
+        "-c",
+        f"[ -e state ] || head -c {SIZE} /dev/urandom > state; "
+        "while :; do printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD; sleep 0.05; done",
+    )
+)
+
+
+async def proposed(runner, number):
+    def is_it(held):
+        return held.instance.proposal and held.instance.proposal.checkpoint.number == number
+
+    return (await runner.says(Holding, is_it)).instance.proposal
+
+
+def order(runner, holder, checkpoint, size):
+    for end in (runner, holder):
+        name = f"{checkpoint.number}-{size}"
+        end.channel.send(Transfer("7", name, checkpoint, runner.peer, holder.peer, size, GIB, limit=GIB))
+
+
+async def test_a_push_is_held_to_its_order_and_a_standby_becomes_the_job_s_directory(pool, monkeypatch):  # noqa: F811
+    monkeypatch.setattr(standbys, "MIN_BYTES", 1)
+    site = await pool.controller()
+    runner, holder = await pool.start("a", site), await pool.start("b", site)
+    record = await runner.run(QUEUED, SPEC)
+
+    async def save(checkpoint, size):
+        order(runner, holder, checkpoint, size)
+        await holder.says(Holding, lambda held: checkpoint in held.copies)
+        saved = replace(
+            record, version=record.version + 1, saved=Saved(checkpoint, SIZE, 0.0), holders=("b",)
+        )
+        for end in (runner, holder):
+            end.channel.send(News("7", saved, Stamp(saved.version, "term", "seal")))
+        return saved
+
+    first = (await proposed(runner, 1)).checkpoint
+    order(runner, holder, first, size=1000)
+    failure = await holder.says(TransferFailed)
+    assert failure.fault is TransferFault.BROKEN and 0 < failure.needs < SIZE
+    record = await save(first, failure.needs)
+
+    runner.channel.send(Due("7", 1, 2, 0.0, 10.0))
+    second = await proposed(runner, 2)
+    record = await save(second.checkpoint, second.delta_size)
+    await holder.says(Holding, lambda held: held.ready == second.checkpoint)
+    (standby,) = (file.stat().st_ino for file in pool.path.glob("b/data/copies/standbys/*/0"))
+    await holder.run(record, SPEC)
+    (original,), (state,) = (pool.path.glob(f"{host}/data/work/*/state/state") for host in "ab")
+    assert (state.stat().st_ino, state.read_bytes()) == (standby, original.read_bytes())
