@@ -6,6 +6,7 @@ from collections.abc import Callable
 import aiohttp
 from aiohttp import web
 
+from tidepool.broker.api.requests import read_body
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address
 from tidepool.net.addresses import LEADER_HEADER
@@ -36,7 +37,7 @@ class Forwarder:
                     deadline.reschedule(0)
 
     async def forward(self, request: web.Request) -> web.StreamResponse:
-        body = await request.read()
+        body = await read_body(request)
         if FORWARDED in request.headers or self._leader in (None, self._me):
             raise self._no_leader()
         headers = {name: value for name, value in request.headers.items() if _travels(name)}
