@@ -1,0 +1,24 @@
+"""Which safe point a job's first checkpoint is taken at."""
+
+import time
+
+from tidepool.client import Client, JobSpec
+
+COUNTS_ITS_SAFE_POINTS = """
+    seq 2000 | head -n $FILES | xargs -r touch
+    for number in $(seq 600); do echo $number; printf x >&3; read _ <&3; sleep 0.1; done
+"""
+
+
+def test_only_a_job_with_much_to_copy_has_its_first_safe_point_let_pass(pool):
+    with Client(pool.client_file) as client:
+        specs = (
+            JobSpec(("sh", "-c", COUNTS_ITS_SAFE_POINTS), env={"FILES": files}) for files in ("0", "2000")
+        )
+        covered = []
+        for job in list(map(client.submit, specs)):
+            while not (view := client.status(job)).saved_checkpoint:
+                assert not view.is_over, view.reason
+                time.sleep(0.02)
+            covered.append(view.output.stdout.length)
+    assert covered[0] == len("1\n") < covered[1]
