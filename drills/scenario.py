@@ -58,7 +58,6 @@ class Fault(Struct, frozen=True):
     jitter: Duration = 0.0  # each time comes up to this much later
     count: Count | None = None  # hits only so many of the target's nodes, drawn at random
     job: Natural = 0  # whose runner or holders, counting jobs in the order of their submission
-    name: str = ""  # what its figures are listed under, if not its target
 
     def __post_init__(self) -> None:
         if self.every == 0:

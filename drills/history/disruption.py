@@ -57,6 +57,8 @@ def service_returns_in_time(run: Evidence) -> Iterator[str]:
                 f"after the {outage.action} of {outage.nodes[0]} at {run.when(outage.begins)}, a submission "
                 f"took {stall.submission:.1f} s and the slowest job's save {stall.slowest_save:.1f} s"
             )
+        if is_promised and run.begin.sentinels and math.isnan(stall.slowest_save):
+            yield f"no sentinel could time the {outage.action} at {run.when(outage.begins)}"
 
 
 def no_healthy_job_is_interrupted(run: Evidence) -> Iterator[str]:

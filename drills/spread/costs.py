@@ -27,12 +27,12 @@ def describe_costs(notes: dict[str, list[Note]]) -> Iterator[str]:
         )
     if of_hosts := [own for own in readings if len(own) > 1 and not any(each.servers for each in own)]:
         busy = [[_busy(*pair) for pair in itertools.pairwise(own)] for own in of_hosts]
-        everything = list(itertools.chain.from_iterable(of_hosts))
+        most_memory = max(each.memory for own in of_hosts for each in own)
+        most_disk = max(each.disk - own[0].disk for own in of_hosts for each in own)
         yield (
             f"{'Hosts':<15}their machines were {statistics.mean(map(statistics.mean, busy)):.0%} busy, "
             f"and the busiest {max(map(statistics.mean, busy)):.0%}; one used at most "
-            f"{format_size(max(each.memory for each in everything))} of memory and "
-            f"{format_size(max(each.disk for each in everything))} of disk"
+            f"{format_size(most_memory)} of memory and {format_size(most_disk)} of disk"
         )
 
 

@@ -225,6 +225,7 @@ FORGERIES = {
         LATE_SAVE,
         LATE_SAVE | churn(2, "b2"),
         LATE_SAVE | with_sentinels("standard"),
+        LATE_SAVE | with_sentinels("another"),
     ],
     disruption.no_healthy_job_is_interrupted: [{"runner dies": None}],
 }
@@ -236,7 +237,6 @@ INNOCENT = {
     | {"survey": Survey(10, "c1", None, [], unchanged_since=11, at=11)},
     "a holder that was replaced before its power was cut": held_by("b1", "d1") | empty_after_a_cut(at=9.5),
     "a late save whose holder was paused by churn": LATE_SAVE | churn(2, "b1"),
-    "a late save of a job that is no sentinel": LATE_SAVE | with_sentinels("another"),
     "a wiped holder": on_disk() | {"wipe": fault(2.1, Action.WIPE, "b1")},
     "a holder that becomes the runner": {
         "restored": status(22, 2, epoch=2, saved_at=5.5, holders=[{"host": "d1"}, {"host": "c1"}])
