@@ -1,10 +1,8 @@
 """`tidepool doctor`: what is wrong with this machine or one of its nodes. It changes nothing."""
 
 import asyncio
-import re
 import shutil
 import ssl
-import subprocess
 import tempfile
 from collections.abc import AsyncIterator, Sequence
 from datetime import UTC, datetime, timedelta
@@ -14,7 +12,7 @@ from typing import NamedTuple
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 
-from tidepool.broker.replication.process import NEEDS_ETCD, has_etcd
+from tidepool.broker.replication.process import NEEDS_ETCD, etcd_version
 from tidepool.host import status
 from tidepool.host.memory import Known, Memory
 from tidepool.host.runtime import cgroups
@@ -114,17 +112,9 @@ def _job_limits(node: Path | None) -> Finding:
 
 
 def _etcd(needed: bool) -> Finding:
-    try:
-        said = (
-            subprocess.check_output(["etcd", "--version"], text=True, timeout=ANSWER_SECONDS)
-            if has_etcd()
-            else ""
-        )
-    except (OSError, subprocess.SubprocessError):
-        said = ""
-    version = re.search(r"Version: (\d+)\.(\d+)\.(\d+)", said)
-    if version and tuple(map(int, version.groups())) >= OLDEST_ETCD:
-        return Finding("etcd", True, f"Version {'.'.join(version.groups())}.")
+    version = etcd_version()
+    if version >= OLDEST_ETCD:
+        return Finding("etcd", True, f"Version {'.'.join(map(str, version))}.")
     problem = "Too old" if version else "Missing, or does not run"
     if needed:
         return Finding("etcd", False, f"{problem}. {NEEDS_ETCD}")
