@@ -55,6 +55,11 @@ later. Reads now also ask those that the leader named in its answer, and a test 
 left no spare broker for the hours that a large one takes to fill. The real risk is a second wipe in those hours, so
 `tidepool brokers --wait` waits for the vaults as well as the ledger.
 
+## Hedged questions
+A broker asked the others who leads whenever the leader took 0.1 s, and cancelled the losers. A cancelled request closes its
+connection. With 2,000 real jobs all three brokers then spent 30 to 47% of their time in handshakes, which made every answer
+late. Now a request that has set out is finished, and nobody hedges against a leader that has answered within half a second.
+
 ## Usage
 Summing jobs' histories would forget removed jobs, and knows nothing of idle hosts. A pass over every host and job takes about
 10 ms at 4,000 hosts, too much for each second. So the leader keeps counts as records change, and charges them once a second.
