@@ -30,6 +30,7 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     # These depend on the program. One that looks at TIDEPOOL_DUE offers no safe point in vain.
     program_start: float = 0.0
     unwanted_safe_point: float = 0.0
+    unseen_pause: float = 0.0  # by which a save delays the job, beyond the pause that its agent reports
 
     def pause(self, state: float, changed: float) -> float:
         return (

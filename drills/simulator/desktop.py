@@ -278,7 +278,7 @@ class Desktop:
         run.captured_at = now
         if effect.end is None:
             offers = (work - run.work) / run.account.batch.kind.step
-            held_up = pause + offers * around.costs.unwanted_safe_point
+            held_up = pause + around.costs.unseen_pause + offers * around.costs.unwanted_safe_point
             run.work, run.since = work, max(now, run.since) + held_up
             run.paused_seconds += held_up
         checkpoint = Checkpoint(effect.epoch, effect.number, repr(work))
