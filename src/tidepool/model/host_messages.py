@@ -43,6 +43,7 @@ class InstanceReport(Struct, frozen=True):
     ending: Ending | None = None  # set exactly when it has ended
     trouble: str = ""  # why its latest capture failed, until one succeeds
     can_draft: bool = False  # it gives up a proposal that the record names as the draft
+    draft: Proposal | None = None  # the one so given up, which a new controller may yet have to save
 
 
 class Holding(Message, frozen=True):
