@@ -6,6 +6,7 @@ saves do not grow old in a queue.
 """
 
 from tidepool.model.fleet import HostState
+from tidepool.model.host_messages import InstanceReport
 from tidepool.model.job import Proposal
 from tidepool.model.site_messages import Draft
 from tidepool.policy.rationing import Worth
@@ -43,15 +44,29 @@ class Drafts:
         elif job.is_drafting and neighbour.has_copy(job.id, proposal.checkpoint):
             self._desk.change(job, Draft(proposal.checkpoint))
 
+    def recall(self, job: Job, instance: InstanceReport) -> None:
+        """Take over a draft that an earlier controller made."""
+        if job.draft is None and instance.draft and instance.draft.checkpoint == job.record.draft:
+            job.draft, job.drafted_at = instance.draft, job.time_of(instance.draft)
+
+    def drop_if_gone(self, job: Job) -> None:
+        """A draft that is being saved, and has no copy left, would hold up every later checkpoint."""
+        if job.is_saving_draft and not self._is_in_reach(job):
+            job.proposal = None
+
     def save_if_overdue(self, job: Job) -> None:
-        """The next safe point, which would have been saved in its place, may be hours away."""
-        if job.draft and job.proposal is None:
-            latest = self._desk.tuning.earliest_save + LONGEST_DELAY
-            at = job.safe_at + latest * job.interval + 2 * job.draft_interval
-            if self._desk.now >= at:
-                job.propose_draft()
-            else:
-                self._desk.wake(job, at)
+        """The next safe point may be hours away, and a draft may never reach a neighbour."""
+        desk = self._desk
+        if not (job.is_drafting if job.proposal else self._is_in_reach(job)):
+            return
+        latest = desk.tuning.earliest_save + LONGEST_DELAY
+        at = job.safe_at + latest * job.interval + 2 * job.draft_interval
+        if desk.now < at:
+            desk.wake(job, at)
+        elif job.proposal:
+            job.is_drafting = False
+        else:
+            job.propose_draft()
 
     def rescue(self, job: Job) -> None:
         """The runner is gone. Its draft is to be saved, if that is quicker than doing the work again."""
@@ -61,3 +76,6 @@ class Drafts:
         thinnest = min((link.budget for link in job.route), default=0)
         if HOPS * job.draft.delta_size < thinnest * (job.drafted_at - job.safe_at):
             job.propose_draft()
+
+    def _is_in_reach(self, job: Job) -> bool:
+        return job.draft is not None and bool(self._desk.sources(job, job.draft.checkpoint))

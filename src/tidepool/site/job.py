@@ -39,6 +39,7 @@ class Job:
         self.started_at: float | None = None
         self.safe_at = now  # when the work that is not saved began
         self.saved_at = -inf
+        self.lost_at: float | None = None  # when it went, if a save of its work is being finished
 
         # Saving
         self.targets: list[Host] = []  # the hosts that are to hold its checkpoints
@@ -58,7 +59,7 @@ class Job:
         # Drafting
         self.draft_interval = 0.0  # 0 unless its saves are rare enough for drafts to pay
         self.is_drafting = False  # `proposal` is to be a draft
-        self.draft: Proposal | None = None  # the one that the record names, if this controller made it so
+        self.draft: Proposal | None = None  # the one that the record names, if its proposal is known
         self.drafted_at = -inf  # when that was captured
 
         # Starting and restoring
@@ -81,6 +82,14 @@ class Job:
         if self.proposal:
             return self.proposal.size
         return self.record.saved.size if self.record.saved else 0
+
+    @property
+    def is_saving_draft(self) -> bool:
+        return self.draft is not None and self.proposal is self.draft
+
+    def time_of(self, proposal: Proposal) -> float:
+        """When the runner captured it."""
+        return (self.started_at or 0.0) + proposal.ran_seconds
 
     def propose_draft(self) -> None:
         self.proposal, self.captured_at, self.is_drafting = self.draft, self.drafted_at, False

@@ -103,7 +103,7 @@ class Records:
             promoted = old.trial is not None and old.trial == record.runner
             job.safe_at = (promoted and job.trial_started_at) or desk.now
             job.started_at = job.safe_at if record.runner else None
-            job.proposal = job.moving_since = None
+            job.proposal = job.moving_since = job.lost_at = None
             job.trial_failed, job.draft_interval = False, 0.0
         if record.trial != old.trial:
             job.trial_started_at = desk.now if record.trial else None
@@ -141,4 +141,5 @@ def _concerns(holding: Holding, old: JobRecord, new: JobRecord) -> bool:
         return True
     if _for_hosts(old) != _for_hosts(new):
         return holding.instance is not None or not all(map(old.has_outlived, holding.copies))
-    return old.draft != new.draft and (holding.instance is not None or new.draft in holding.copies)
+    has_either = old.draft in holding.copies or new.draft in holding.copies
+    return old.draft != new.draft and (holding.instance is not None or has_either)

@@ -114,10 +114,14 @@ class Tending:
             self._drafts.rescue(job)
         if job.proposal is None:
             return False
-        give_up_at = runner.since + (job.captured_at - job.safe_at)
-        in_time = runner.in_touch or self._desk.now < give_up_at
+        if job.lost_at is None:
+            job.lost_at = self._desk.now if runner.in_touch else runner.since
+        in_time = self._desk.now < job.lost_at + (job.captured_at - job.safe_at)
         if not begun and in_time and self.copies.save(job, job.proposal, runner, Worth.RESTORE):
             self._desk.wake(job, self._desk.now + RETRY_SECONDS)
+            if job.is_saving_draft:
+                reason = f"Its work since the last save is being rescued from {runner.lab.name}."
+                self._desk.note(job, JobState.RESTORING, reason)
             return True
         job.proposal = None  # a runner that returns lists it again
         return False
@@ -154,6 +158,9 @@ class Tending:
         if record.trial:
             desk.change(job, Note(state, "", void_trial=True))
             return
+        job.lost_at = None
+        self._drafts.recall(job, instance)
+        self._drafts.drop_if_gone(job)
         self._take_proposal(job, placement, host, instance)
         self._drafts.save_if_overdue(job)
         reason = ""
@@ -180,7 +187,7 @@ class Tending:
         if checkpoint.epoch != placement.epoch or checkpoint.number != record.next_number:
             return
         job.proposal = proposal
-        job.captured_at = (job.started_at or 0.0) + proposal.ran_seconds
+        job.captured_at = job.time_of(proposal)
         job.is_drafting = self._drafts.will_do(job, proposal, host)
         if record.saved:  # a first capture copies everything, and says nothing of those to come
             known = proposal.pause_seconds if job.pause_seconds is None else job.pause_seconds
