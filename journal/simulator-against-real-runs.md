@@ -5,6 +5,8 @@ predictions of runs that can also be made for real. The aim was to be within 20%
 
 **Outcome.** The power-off drill is predicted within 20%, its lost time only just. The baseline drill's lost time is missed
 by 30%. The simulator is too hopeful in both, and no cost was changed to close the gap.
+[A later look](#what-it-left-out) found what it left out. Given a run's own measured costs it is 5% below one run and 23% above
+another, and it has not yet been shown to predict a run on an idle machine.
 
 ## The real runs
 The first working scheduler (425a140, "old") and 313aabd ("new") ran alternately, three times each, with seed 844978 and
@@ -87,6 +89,42 @@ traffic. Neither gap was traced further.
 
 A few seconds at the start are 0.01% of a 16 h job, so they should matter little to the week's figures. But no real run
 here checks those figures' own regime, of gigabyte states and lost time under 1%.
+
+## What it left out
+Each line of the standard job's output has a time, so a record shows where a job waited. `python -m drills.simulator.calibrate FOLDER`
+prints it. `baseline` ran twice at b452fb3, on the same kind of machine beside 35 to 45 busy processes. No idle one was to be had.
+
+| Seconds | Had been simulated | Seed 844978 | Seed 51207 | Now the cost |
+|---|--:|--:|--:|---|
+| A safe point that is not wanted, four times a second | 0 | 0.0006 | 0.0007 | `unwanted_safe_point` |
+| A save, by the job's own clock | 0.013 | 0.095 | 0.97 | `unseen_pause`, the difference |
+| From a restart to the job's first line | 0 | 0.23 | 0.28 | `program_start` |
+| A first start, beyond the job's own work | About 0.1 | 0.82 | 0.68 | Only `program_start` of it |
+| Without idle CPU | | 3 | 70 | |
+
+| | Seed 844978 | Seed 51207 |
+|---|--:|--:|
+| Real lost time | 4.85% | 9.45% |
+| Simulated with none of those costs, median of ten scheduler seeds | 3.40% (-30%) | 3.73% (-61%) |
+| With the first run's costs | 4.62% (-5%) | 4.64% (**-51%**) |
+| With the run's own costs | 4.62% (-5%) | 11.58% (**+23%**) |
+| Uplinks, MB a kept job hour: real; simulated with its own costs | 340; 332 | 332; 297 |
+| Saves, likewise | 573; 646 | 465; 657 |
+
+So the gap is what a job's own clock sees and its agent does not, and it grows with the machine's load, since jobs run on idle CPU.
+One run's costs do not predict another under a different load. The second run also had a restore that was stranded for 46 s.
+
+**A wrong guess.** We first charged the 0.095 s as the pause itself. Controllers then saved half as often as the real ones, which are told
+only of the agent's part.
+
+**Uplink bytes.** The simulated vault was on no campus, so inputs were never counted and every result was. It is now behind its brokers'
+uplinks, and each save on another campus adds 5.5 KB of talk and output, as measured on the quiet uplink of the first run.
+For `power-off-short` that gives 9.0 to 11.4 MB a kept job hour (medians, under three sets of costs), against 8.7 before and a real 12.4.
+With the first run's costs its lost time is 14.6%, against a real 16.7%. Those real figures are of an older commit, so this is no proof.
+
+The three costs are 0 unless set, as they belong to a program and its machine. At the 0.1 ms that an idle machine takes, four unwanted safe
+points a second would add 0.04 points to the reference pool's lost time, under any policy that saves. If each of its saves delayed a job by
+0.08 s more than its agent sees, its pauses would cost about two thirds more.
 
 ## Earlier single runs, on a busy machine
 Every answer was right in all of them.
