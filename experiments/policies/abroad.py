@@ -3,19 +3,19 @@
 from collections.abc import Iterator
 
 from tidepool.site.choosing import ABROAD, Chooser
-from tidepool.site.copies import Copies
 from tidepool.site.fleet import Host, Lab
 from tidepool.site.job import Job
+from tidepool.site.targets import Targets
 
 LIGHT_BYTES = 64 << 20
 UPLINK_USE = 0.4  # of its budget; beyond this no more jobs are sent abroad
 
 
 def install() -> None:
-    improve, tiers = Copies._improve, Chooser._tiers
+    improve, tiers = Targets._improve, Chooser._tiers
     wanted_abroad: set[Job] = set()
 
-    def improve_or_send_abroad(self: Copies, job: Job, runner: Host | None, kept: list[Host]) -> None:
+    def improve_or_send_abroad(self: Targets, job: Job, runner: Host | None, kept: list[Host]) -> None:
         uplink = self._desk.fleet.uplink
         if not 0 < job.delta_size < LIGHT_BYTES or len(self._desk.fleet.home_labs) < 3:
             improve(self, job, runner, kept)
@@ -33,5 +33,5 @@ def install() -> None:
         idle = [lab for lab in labs if lab.in_touch and lab.uplink.inward.pressure < 0.02]
         return iter([[lab for lab in idle if self.distance(lab, runner) == ABROAD]])
 
-    setattr(Copies, "_improve", improve_or_send_abroad)  # noqa: B010
+    setattr(Targets, "_improve", improve_or_send_abroad)  # noqa: B010
     setattr(Chooser, "_tiers", tiers_or_abroad)  # noqa: B010

@@ -3,7 +3,7 @@
 from math import inf
 
 from tidepool.policy.rushes import Rushes
-from tidepool.site import campus, copies
+from tidepool.site import campus, copies, targets
 from tidepool.site.job import Job
 
 SPARE_SLOT_SHARE = 0.02
@@ -12,19 +12,19 @@ SMALL_CAMPUS_SLOTS = 100
 
 def direct():
     """The runner sends to both holders itself."""
-    weigh = copies.Copies.weigh
+    weigh = targets.Targets.weigh
 
     def weigh_direct(self, job, runner):
         weigh(self, job, runner)
         if runner:
             for link in job.route:
                 link.weight -= job.weight
-            job.route = [link for target in job.targets for link in copies.path(runner, target)]
+            job.route = [link for target in job.targets for link in targets.path(runner, target)]
             for link in job.route:
                 link.weight += job.weight
 
     copies._is_first_hop = lambda sources, runner: False
-    copies.Copies.weigh = weigh_direct
+    targets.Targets.weigh = weigh_direct
 
 
 def three_holders():
@@ -36,11 +36,11 @@ def three_holders():
         current = (t for t in job.targets if t.in_touch and t.has_copy(job.id, job.record.checkpoint))
         if not sources or all(target in sources for target in current):
             return save(self, job, proposal, runner, worth)
-        self._choose_targets(job, runner)
+        self._targets.choose(job, runner)
         self._spread(job, proposal.checkpoint, sources, runner, worth)
         return True
 
-    copies.HOLDERS = 3
+    targets.HOLDERS = 3
     copies.Copies.save = save_on_all
 
 

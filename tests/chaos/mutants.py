@@ -6,7 +6,7 @@ from drills.chaos import disk, worker
 from tidepool.broker.core import changes
 from tidepool.broker.vault.questions import WriteForJob
 from tidepool.model.job import FINAL_STATES, JobRecord
-from tidepool.site import choosing, copies, tending
+from tidepool.site import choosing, copies, saving
 
 
 def no_epoch_check(patch):
@@ -24,7 +24,7 @@ def no_epoch_check(patch):
     put_to, runner_of = WriteForJob.put_to, changes._runner_of
     patch(JobRecord, "has_closed", lambda record, epoch: record.state in FINAL_STATES)
     patch(WriteForJob, "put_to", let_anyone_write)
-    patch(tending.Tending, "_take_proposal", take_any_proposal)
+    patch(saving.Saving, "_take_proposal", take_any_proposal)
     patch(changes, "_runner_of", lambda record, epoch: runner_of(record, record.epoch))
 
 

@@ -111,6 +111,15 @@ class Candidates:
             job.shunned.clear()
             desk.change(job, Hold(f"It could not be set up on any of {tried} hosts: {outcome.detail}"))
 
+    def proved_good(self, job: Job, host: Host) -> None:
+        """The job and the host both work, so the hosts on which it would not start are at fault."""
+        self._bench.pardon(host)
+        for culprit in job.failed_starts:
+            if culprit is not host:
+                self._bench.strike(culprit, f"job {job.id} starts elsewhere but not here", self._desk.now)
+        job.failed_starts.clear()
+        job.host_faults.clear()
+
     def has_untried_host(self, job: Job, besides: str = "") -> bool:
         tried = {besides, *job.record.faults, *job.host_faults}
         return any(

@@ -1,6 +1,6 @@
 """Grants a finished job a rate for its results, which may have to cross the campus's uplink."""
 
-from tidepool.model.host_messages import UNGRANTED_RATE, Drain
+from tidepool.model.host_messages import UNGRANTED_RATE, Drain, Phase
 from tidepool.policy.rationing import Flow, Worth
 from tidepool.site.desk import Desk
 from tidepool.site.fleet import Host
@@ -12,14 +12,25 @@ WAITING_SHARE = 0.06  # of a link, beyond what is granted: about half of what is
 GUESSED_SIZE = 64 << 20
 
 
-class Draining:
+class Results:
     def __init__(self, desk: Desk, transfers: Transfers) -> None:
         self._desk = desk
         self._transfers = transfers
         self._asked_at: dict[Job, float] = {}
         self._flows: dict[Job, Flow[Cargo]] = {}
 
-    def pace(self, job: Job, runner: Host) -> None:
+    def tend(self, job: Job, runner: Host | None) -> None:
+        instance = job.instance_on(runner) if runner and runner.in_touch else None
+        if runner and instance and instance.phase is Phase.FINISHING:
+            self._pace(job, runner)
+        else:
+            self.forget(job)
+
+    def forget(self, job: Job) -> None:
+        if self._asked_at.pop(job, None) is not None and (flow := self._flows.pop(job, None)):
+            self._transfers.rationing.close(flow)
+
+    def _pace(self, job: Job, runner: Host) -> None:
         desk = self._desk
         if flow := self._flows.get(job):
             desk.order(runner, Drain(job.id, flow.rate or self._trickle(flow)))
@@ -32,10 +43,6 @@ class Draining:
             self._transfers.rationing.request(flow)
             for each in self._waiting():
                 desk.stirred[each] = None
-
-    def stop(self, job: Job) -> None:
-        if self._asked_at.pop(job, None) is not None and (flow := self._flows.pop(job, None)):
-            self._transfers.rationing.close(flow)
 
     def _waiting(self) -> list[Job]:
         return [job for job, flow in self._flows.items() if not flow.rate]

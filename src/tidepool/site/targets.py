@@ -1,0 +1,117 @@
+"""Decides which hosts are to hold a job's checkpoints: the same as last time, while they will do."""
+
+from tidepool.model.fleet import HostState
+from tidepool.policy.cadence import use_of_allowance, weight_of
+from tidepool.policy.links import path
+from tidepool.site.choosing import ABROAD, CLOSING, OWN_LAB, Chooser
+from tidepool.site.desk import RETRY_SECONDS, Desk
+from tidepool.site.fleet import Host
+from tidepool.site.job import Job
+from tidepool.site.moves import leave_at
+from tidepool.site.transfers import Transfers
+
+HOLDERS = 2
+
+
+class Targets:
+    def __init__(self, desk: Desk, chooser: Chooser, transfers: Transfers) -> None:
+        self._desk = desk
+        self._chooser = chooser
+        self._transfers = transfers
+
+    def choose(self, job: Job, runner: Host | None) -> None:
+        desk, chooser = self._desk, self._chooser
+        kept: list[Host] = []
+        for host in job.targets or desk.named(job.record.holders):
+            if host is not runner and self._will_stay(job, host) and all(host.lab is not k.lab for k in kept):
+                kept.append(host)
+        del kept[HOLDERS:]
+        while len(kept) < HOLDERS and (chosen := chooser.holder(job, runner, kept)):
+            kept.append(chosen)
+        if len(kept) < 2:
+            desk.wake(job, desk.now + RETRY_SECONDS)
+        elif job.proposal is None and not self._transfers.of(job):
+            self._improve(job, runner, kept)
+        if kept != job.targets:
+            self._set(
+                job, sorted(kept, key=lambda host: (not host.local, host.lab.link.outward.pressure)), runner
+            )
+
+    def weigh(self, job: Job, runner: Host | None) -> None:
+        """Enter the job's saves on the links that they will cross."""
+        for link in job.route:
+            link.weight = max(0.0, link.weight - job.weight)
+        route = [host.wear for host in (runner, *job.targets) if host and host.wear]
+        sender = runner
+        for target in job.targets:
+            target.standby_for[job.id] = runner.lab.name if runner else None
+            if sender:
+                route += path(sender, target)
+                sender = target
+        job.route = route
+        job.weight = weight_of(job.delta_size) * use_of_allowance(job.affordable, job.interval)
+        for link in route:
+            link.weight += job.weight
+
+    def forget(self, job: Job) -> None:
+        self._set(job, [], None)
+
+    def _improve(self, job: Job, runner: Host | None, kept: list[Host]) -> None:
+        """Swap one holder for a better. It keeps the saved copy meanwhile, so this is done between saves."""
+        desk, chooser = self._desk, self._chooser
+        for index, host in enumerate(kept):
+            distance = OWN_LAB + 1 if host.drained else chooser.distance(host.lab, runner)
+            if distance and (distance != CLOSING or desk.now >= leave_at(job, host, desk)):
+                others = kept[:index] + kept[index + 1 :]
+                if better := chooser.holder(job, runner, others, nearer_than=distance):
+                    kept[index] = better
+                    return
+        if self._lacks_standby(job, kept):
+            better = chooser.holder(job, runner, kept[:-1], nearer_than=ABROAD, standby=True)
+            kept[-1] = better or kept[-1]
+
+    def _lacks_standby(self, job: Job, kept: list[Host]) -> bool:
+        """Whether a restore would have to fetch its copy, though there are slots and time to spare."""
+        desk = self._desk
+        if any(host in host.lab.free for host in kept) or job.attempt or job.record.trial:
+            return False
+        labs = desk.fleet.home_labs
+        roomy = sum(lab.free_slots for lab in labs) > desk.tuning.standby_free_share * sum(
+            lab.slots for lab in labs
+        )
+        return (
+            roomy
+            and job.record.runner is not None
+            and job.size / kept[0].links[0].inward.budget < job.interval / 2
+        )
+
+    def _will_stay(self, job: Job, host: Host) -> bool:
+        desk = self._desk
+        if host.in_touch:
+            serving = host.address is not None and (host.state is HostState.READY or host.has_base(job.id))
+            return serving and (not job.shuns(host, desk.now) or self._is_current(job, host))
+        if host.dead or host.state is HostState.REVOKED:
+            return False
+        # Waiting for a silent holder is worth about what a first copy to another would cost.
+        patience = min(2 * job.size / host.links[0].inward.budget, desk.tuning.holder_patience_seconds)
+        # After a whole campus restarts, hosts come back as they finish checking their copies.
+        until = max(host.since + patience, desk.doubts.back_at + 2 * patience, desk.doubts.settled_at)
+        if desk.now >= until:
+            return False
+        desk.wake(job, until)
+        return True
+
+    def _is_current(self, job: Job, host: Host) -> bool:
+        return host.has_copy(job.id, job.proposal.checkpoint if job.proposal else job.record.checkpoint)
+
+    def _set(self, job: Job, targets: list[Host], runner: Host | None) -> None:
+        for host in job.targets:
+            if host not in targets:
+                host.standby_for.pop(job.id, None)
+                shipment = self._transfers.of(job).get(host)
+                if shipment and not (job.attempt and job.attempt.host is host):
+                    self._transfers.cancel(shipment)
+        job.targets = targets
+        for host in targets:
+            self._desk.watch(job, host)
+        self.weigh(job, runner)
