@@ -6,6 +6,7 @@ import random
 import signal
 import subprocess
 import threading
+import tracemalloc
 from contextlib import suppress
 
 import pytest
@@ -214,6 +215,59 @@ def test_a_moved_block_that_rots_in_the_base_after_the_pause_is_never_saved(runn
     assert runner.versions(JOB) == ()
 
 
+@pytest.mark.parametrize("rotten", ["in the early copy", "in the base"])
+def test_a_block_copied_early_that_rots_before_the_pause_is_never_saved(
+    runner, work, memory, tmp_path, rotten
+):
+    """A job's next safe point may be hours away. The block has one new page, and fifteen of the base's."""
+    base, pages = save(runner, work, 1), tmp_path / "runner/jobs" / JOB / "pages"
+    memory[:PAGE] = noise(PAGE, 1)
+    runner.warm(JOB, base, work)
+    page = memory[:PAGE] if rotten == "in the early copy" else memory[PAGE : 2 * PAGE]
+    flip(pages, pages.read_bytes().index(page))
+    assert content(runner, runner.capture(JOB, work, base), 2, tmp_path) == describe(work)
+
+
+@pytest.mark.parametrize("is_first", [False, True])
+def test_a_head_start_on_a_former_instances_directory_is_not_used(runner, work, state, tmp_path, is_first):
+    base = None if is_first else save(runner, work, 1)
+    runner.warm(JOB, base, work)
+    (successor := tmp_path / "successor").mkdir()
+    (successor / "state").write_bytes(noise(SIZE, 1))
+    assert content(runner, runner.begin_capture(JOB, successor, base), 2, tmp_path) == describe(successor)
+
+
+def test_a_sweeper_that_dies_of_a_file_cut_short_takes_only_the_head_start_along(
+    runner, work, state, memory, tmp_path, monkeypatch
+):
+    base, tag_blocks = save(runner, work, 1), crew.Crew._tag_blocks
+
+    def cut_under_a_read(self, files, still):
+        os.truncate(state, PAGE)
+        os.kill(sweepers()[0], signal.SIGBUS)
+        tag_blocks(self, files, still)
+
+    monkeypatch.setattr(crew.Crew, "_tag_blocks", cut_under_a_read)
+    runner.warm(JOB, base, work)
+    assert (state.stat().st_size, sweepers()) == (PAGE, [])
+    assert content(runner, runner.begin_capture(JOB, work, base), 2, tmp_path) == describe(work)
+
+
+def test_long_paths_cost_the_agent_no_memory_for_each_file_below_them(runner, work, state):
+    os.truncate(state, 5 * MIB)  # a partial block would be compared, in a buffer of 4 MB
+    (deep := work.joinpath(*["d" * 250] * 15)).mkdir(parents=True)
+    for number in range(2000):
+        (deep / str(number)).touch()
+    runner.warm(JOB, None, work)
+    captured = runner.begin_capture(JOB, work, None)
+    tracemalloc.start()
+    captured.settle()
+    peak = tracemalloc.get_traced_memory()[1]
+    tracemalloc.stop()
+    captured.close()
+    assert peak < 2000 * 1500
+
+
 def test_a_file_cut_short_under_the_sweepers_spoils_nothing(
     runner, work, state, memory, tmp_path, monkeypatch
 ):
@@ -352,14 +406,20 @@ def test_whatever_a_job_does_to_its_tree_is_saved_exactly(runner, holder, work, 
         base = checkpoint
 
 
-@pytest.mark.parametrize("obstacle", ["deep", "grown"])
-def test_what_sweepers_cannot_do_the_agent_does(runner, work, state, tmp_path, compared, obstacle):
+@pytest.mark.parametrize("obstacle", ["deep", "grown", "many sparse"])
+def test_what_sweepers_cannot_do_the_agent_does(
+    runner, work, state, tmp_path, compared, monkeypatch, obstacle
+):
+    monkeypatch.setattr(survey, "MAX_LARGE_FILES", 3)
     base = save(runner, work, 1)
     runner.warm(JOB, base, work)
     if obstacle == "deep":
         work.joinpath(*"d" * (survey.MAX_DEPTH + 1)).mkdir(parents=True)
     for number in range(12 * (obstacle == "grown")):
         (work / str(number)).write_bytes(noise(MIB, number + 1))
+    for number in range(3 * (obstacle == "many sparse")):
+        (work / str(number)).touch()
+        os.truncate(work / str(number), MIB)
     compared.clear()
     captured = runner.begin_capture(JOB, work, base)
     assert compared and sweepers() == []

@@ -132,6 +132,7 @@ def test_every_listed_version_restores_exactly(work, tmp_path, seed, monkeypatch
                 )
                 stores[index] = store
             for version in rng.sample(store.versions(JOB), len(store.versions(JOB))):
+                assert store.verify(JOB, version)  # a restore from a standby reads only part of the copy
                 out = restored(store, version, tmp_path)
                 assert describe(out) == expected[version]
                 shutil.rmtree(out)

@@ -5,9 +5,12 @@ from __future__ import annotations
 import marshal
 import os
 import socket
+import stat
 import subprocess
 import sys
 import tempfile
+from collections import defaultdict
+from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -44,11 +47,20 @@ class Sweep:
     large_files: dict[Identity, LargeFile]
     listings: list[bytes]
 
-    def entries(self) -> list[Listed]:
+    def entries(self) -> Iterator[Listed]:
         """Parents first, and then by name."""
-        found = [Listed(*facts) for listing in self.listings for facts in marshal.loads(listing)]
-        found.sort(key=lambda entry: os.fsencode("\0".join((*entry.folder, entry.name))))
-        return found
+        folders: defaultdict[Names, list[Listed]] = defaultdict(list)
+        for listing in self.listings:
+            for entry in map(Listed._make, marshal.loads(listing)):
+                folders[entry.folder].append(entry)
+
+        def below(folder: Names) -> Iterator[Listed]:
+            for entry in sorted(folders.pop(folder, ()), key=lambda entry: os.fsencode(entry.name)):
+                yield entry
+                if stat.S_ISDIR(entry.st_mode):
+                    yield from below((*folder, entry.name))
+
+        return below(())
 
 
 class _Member:
@@ -134,6 +146,7 @@ class Crew:
         self._scratch.close()
 
     def _find_blocks(self, paths: list[Names], blocks: int, still: bool) -> dict[Identity, LargeFile]:
+        survey.require_few(paths)
         files: dict[Identity, LargeFile] = {}
         for path in paths:
             with suppress(*(() if still else (OSError,))):

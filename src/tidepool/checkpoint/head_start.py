@@ -26,6 +26,7 @@ MIN_BYTES = 48 * 2**20  # less work does not pay for starting a process
 MIN_BYTES_IN_A_PAUSE = 256 * 2**20  # nor this, if the job has to wait for that too
 _TAGGED_PAGES = 128  # at a time, which stay in the processor's cache
 _THREADS = 2
+_ROTTEN = "The disk has changed a block since it was tagged."
 
 
 def worth_sweeping(directory: Path, in_pause: bool = False) -> Survey | None:
@@ -42,6 +43,7 @@ class HeadStart:
     def __init__(self, comparer: Comparer, crew: Crew, directory: Path, to_copy: list[Names]) -> None:
         """Takes about as long as reading the files twice."""
         self.crew = crew
+        self.directory = directory
         self.copied: dict[Identity, int] = {}  # each file's number
         self._comparer = comparer
         early = self._copy(directory, to_copy)
@@ -49,7 +51,7 @@ class HeadStart:
         self._known, self._lengths = self._with_rest_of_base(early)
         key = os.urandom(16)
         self._tag = tagger(key)
-        self._tags = self._tag_known()
+        self._tags = self._tag_known(np.arange(len(self._lengths)))
         crew.brief(key, self._tags)
 
     def resolve(self, blocks: Blocks, tags: Array, copied: Array) -> None:
@@ -60,6 +62,7 @@ class HeadStart:
         rows[by_source] = find(known.sources, blocks.sources[by_source], np.argsort(known.sources))
         same = rows >= 0
         same[same] = self._tags[rows[same]] == tags[same]
+        self._check_early(rows[same])
         blocks.table.put(np.flatnonzero(same), known.table.take(rows[same]))
         blocks.sources[same] = known.sources[rows[same]]
         self._compare(blocks, np.flatnonzero(~same), tags[~same])
@@ -97,17 +100,28 @@ class HeadStart:
         rest_lengths = np.minimum(sizes - rest.positions.astype(np.int64) * BLOCK, BLOCK)
         return Blocks.join([early, rest]), spill.joined([lengths, rest_lengths])
 
-    def _tag_known(self) -> Array:
-        tags = spill.zeros(len(self._lengths), TAG_TYPE)
+    def _check_early(self, rows: Array) -> None:
+        """Blocks that the base has no hash for will be hashed as they lie now, perhaps hours later."""
+        known, base = self._known, self._comparer.base
+        for span in spill.spans(len(rows)):
+            new = rows[span]
+            if base:
+                inherited = base.reader.table.take(known.sources[new]).slots
+                new = new[(known.table.slots[new] != inherited).any(axis=1)]
+            if (self._tag_known(new) != self._tags[new]).any():
+                raise BadCopy(_ROTTEN)
+
+    def _tag_known(self, rows: Array) -> Array:
+        tags = spill.zeros(len(rows), TAG_TYPE)
         buffer = np.empty((_TAGGED_PAGES + BLOCK_PAGES, PAGE), np.uint8)
-        page_counts = -(-self._lengths // PAGE)
-        for rows in batches(np.arange(len(tags)), page_counts, _TAGGED_PAGES, _TAGGED_PAGES):
-            slots = self._known.table.slots[rows][np.arange(BLOCK_PAGES) < page_counts[rows, None]]
+        page_counts = -(-self._lengths[rows] // PAGE)
+        for some in batches(np.arange(len(rows)), page_counts, _TAGGED_PAGES, _TAGGED_PAGES):
+            slots = self._known.table.slots[rows[some]][np.arange(BLOCK_PAGES) < page_counts[some, None]]
             pages = self._comparer.draft.file.read(slots, buffer)
-            tags[rows] = self._tags_of(pages, self._lengths[rows])
+            tags[some] = self._tags_of(pages, self._lengths[rows[some]])
             spill.shed_now_and_then()
             lost = are_zeros(pages, among=slots != 0)
-            tags[np.repeat(rows, page_counts[rows])[lost]] = b""  # so that they count as changed
+            tags[np.repeat(some, page_counts[some])[lost]] = b""  # so that they count as changed
         return tags
 
     def _tags_of(self, pages: Array, lengths: Array) -> Array:
@@ -134,7 +148,7 @@ class HeadStart:
                     self._comparer.draft.file.read(slots, pages[start // PAGE :])
             if (wrong := self._tags_of(pages, lengths[rows]) != tags[rows]).any():
                 if self._comparer.base and (homes[rows][wrong] >= len(staged_tags)).all():
-                    raise BadCopy("The disk has changed a block since it was tagged.")
+                    raise BadCopy(_ROTTEN)
                 raise OSError(errno.EIO, "Input/output error: the disk has lost a captured block")
             chunk = blocks.take(changed[rows])
             self._comparer.update_from_pages(chunk, pages, page_counts[rows])

@@ -35,8 +35,10 @@ class Capture:
             self._comparer = Comparer(cleanup.enter_context(shelf.draft()), self._base)
             self._cleanup = cleanup.pop_all()
 
-    def is_against(self, base: Checkpoint | None) -> bool:
+    def suits(self, directory: Path | None, base: Checkpoint | None) -> bool:
         """Whether it has that base and the base is still good, or else a head start on a first capture."""
+        if self._early and self._early.directory != directory:
+            return False  # a former instance's, which is still being cleared away
         usable = base in self.shelf.listed(Standing.VERIFIED)
         return (usable and self._base.checkpoint == base) if self._base else bool(self._early and not usable)
 

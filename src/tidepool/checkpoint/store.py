@@ -91,7 +91,7 @@ class CopyStore:
             cleanup.callback(capture.close)
             capture.prepare(directory)
             with self._lock:
-                if capture.is_against(base) and self._warmed.setdefault(job, capture) is capture:
+                if capture.suits(directory, base) and self._warmed.setdefault(job, capture) is capture:
                     cleanup.pop_all()
 
     def cool(self, job: JobId) -> None:
@@ -109,7 +109,7 @@ class CopyStore:
         """
         with self._lock:
             capture = self._warmed.pop(job, None)
-        if capture and not capture.is_against(base):
+        if capture and not capture.suits(directory, base):
             capture.close()
             capture = None
         with full_disk_as_no_room():

@@ -14,6 +14,7 @@ from pathlib import Path
 from tidepool.checkpoint.arrays import BLOCK
 
 LARGE_FILE_BYTES = 16 * 2**20  # from here on, sweepers share a file and keep it mapped
+MAX_LARGE_FILES = 8192  # each costs the agent memory and time; only sparse ones can be so many
 MAX_DEPTH = 32  # each level takes a descriptor
 BYTES_LIKE_AN_ENTRY = 32 * 1024  # as many are swept in the time that a file takes to open
 READ_FLAGS = os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK | os.O_NOCTTY
@@ -69,6 +70,11 @@ def is_large(status: os.stat_result, large_bytes: int) -> bool:
     return status.st_size >= large_bytes or status.st_size > 4 * BLOCK + 1024 * status.st_blocks
 
 
+def require_few(large_files: list[Names]) -> None:
+    if len(large_files) > MAX_LARGE_FILES:
+        raise OSError("The directory has too many large or sparse files")
+
+
 @dataclass
 class Survey:
     large_files: list[Names] = field(default_factory=list)
@@ -94,4 +100,5 @@ def survey(top: Path, max_entries: int) -> Survey:
                     found.large_bytes += min(status.st_size, 512 * status.st_blocks)
                 else:
                     found.small_bytes += status.st_size
+    require_few(found.large_files)
     return found
