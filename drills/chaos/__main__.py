@@ -4,6 +4,7 @@ import logging
 import re
 import sys
 from collections import Counter
+from functools import partial
 from multiprocessing import Pool
 
 import click
@@ -16,7 +17,8 @@ from drills.chaos.trial import Result, run_seed
 @click.option("--jobs", default=1, type=click.IntRange(1), show_default=True, help="Processes to use.")
 @click.option("--trace", is_flag=True, help="Print every fault, message and write, in one process.")
 @click.option("--reached", is_flag=True, help="Print how often each rare event came about.")
-def main(seeds: str, jobs: int, trace: bool, reached: bool) -> None:
+@click.option("--upkeep", is_flag=True, help="Also drain labs, change classes and stock software.")
+def main(seeds: str, jobs: int, trace: bool, reached: bool, upkeep: bool) -> None:
     """Run the product's cores under seeded faults. Exits 1 if any seed breaks a promise."""
     if not (bounds := re.fullmatch(r"(\d+)(?:-(\d+))?", seeds)) or int(bounds[2] or bounds[1]) < int(
         bounds[1]
@@ -24,11 +26,12 @@ def main(seeds: str, jobs: int, trace: bool, reached: bool) -> None:
         raise click.BadParameter("give one seed, or a rising range such as 0-999", param_hint="--seeds")
     chosen = range(int(bounds[1]), int(bounds[2] or bounds[1]) + 1)
     logging.disable(logging.WARNING)
+    run = partial(run_seed, upkeep=upkeep)
     if trace:
-        results = [_report(run_seed(seed, click.echo)) for seed in chosen]
+        results = [_report(run(seed, click.echo)) for seed in chosen]
     else:
         with Pool(jobs) as pool:
-            results = [_report(result) for result in pool.imap_unordered(run_seed, chosen)]
+            results = [_report(result) for result in pool.imap_unordered(run, chosen)]
     if reached:
         _print_reached(results)
     broken = Counter(result.promise for result in results if result.promise)

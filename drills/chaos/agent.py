@@ -22,6 +22,7 @@ from tidepool.model.host_messages import (
     News,
     Prepare,
     ShareInputs,
+    Stocked,
     TransferFailed,
     Vitals,
 )
@@ -56,7 +57,9 @@ class Agent:
             self.world.oracle.shown(order.record)
         if isinstance(order, News):
             self.witness(order.stamp)
-        if not isinstance(order, ShareInputs | Drain | AskTail):
+        if isinstance(order, Prepare) and order.stock_seconds:
+            self.process.spawn(self._stock, order)
+        elif not isinstance(order, ShareInputs | Drain | AskTail):
             self.tell(order)
 
     def witness(self, stamp: Stamp | None) -> None:
@@ -122,6 +125,11 @@ class Agent:
                 pass  # a standby is never what a candidate depends on
             case _:
                 assert_never(effect)
+
+    async def _stock(self, order: Prepare) -> None:
+        await sleep(self.world.random.choice((0.1, 2.0, order.stock_seconds + 1)))
+        self.world.note("software was stocked" if not self.disk.is_full else "stocking failed")
+        self.link.send(Stocked(order.job, not self.disk.is_full))
 
     def _keep_standby(self, effect: effects.KeepStandby) -> None:
         kept = self.read((effect.job, effect.checkpoint)) and not self.disk.is_full

@@ -144,7 +144,8 @@ class Visit:
         self._is_idling = False
         self._deadline: float | None = None
         end.on_message, end.on_close = self._hear, lambda: agent.link.part_with(self, TurnAway(""))
-        end.send(agent.core.hello(1, agent.known.generation, agent.known.stamp, self._process.now))
+        hello = agent.core.hello(1, agent.known.generation, agent.known.stamp, self._process.now)
+        end.send(replace(hello, can_stock=True))
         self._expect(WELCOME_SECONDS)
 
     def keep_up(self) -> None:

@@ -9,6 +9,7 @@ from random import Random
 from drills.chaos import audit, rollback
 from drills.chaos.faults import Faults
 from drills.chaos.layout import random_layout
+from drills.chaos.upkeep import Upkeep
 from drills.chaos.users import Users
 from drills.chaos.verdict import Broken, require
 from drills.chaos.world import World
@@ -30,7 +31,7 @@ class Result:
     reached: Counter[str]
 
 
-def run_seed(seed: int, trace: Callable[[str], None] | None = None) -> Result:
+def run_seed(seed: int, trace: Callable[[str], None] | None = None, *, upkeep: bool = False) -> Result:
     """Of every ten seeds, two fail only servers, and one brings back an old ledger."""
     random = Random(f"chaos {seed}")
     only_servers = seed % 10 in (0, 5)
@@ -39,7 +40,7 @@ def run_seed(seed: int, trace: Callable[[str], None] | None = None) -> Result:
     world.log(world.layout)
     promise = how = ""
     try:
-        _run(world, random, old_ledger=seed % 10 == 9)
+        _run(world, random, old_ledger=seed % 10 == 9, upkeep=upkeep)
     except Broken as broken:
         promise, how = broken.promise, str(broken)
     except Exception:
@@ -47,8 +48,9 @@ def run_seed(seed: int, trace: Callable[[str], None] | None = None) -> Result:
     return Result(seed, promise, how, world.clock.now, world.reached)
 
 
-def _run(world: World, random: Random, *, old_ledger: bool) -> None:
-    users, faults = Users(world, Random(random.random())), Faults(world, Random(random.random()))
+def _run(world: World, random: Random, *, old_ledger: bool, upkeep: bool) -> None:
+    users = Users(world, Random(random.random()), brings_software=upkeep)
+    faults = (Upkeep if upkeep else Faults)(world, Random(random.random()))
     kinds = faults.server_faults + ([] if world.oracle.hosts_are_sound else faults.host_faults)
     users.begin(FAULT_SECONDS)
     faults.plan(kinds, FAULT_SECONDS)

@@ -4,6 +4,8 @@ from collections.abc import Callable
 from random import Random
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from drills.chaos.layout import MIB, SLOT
 from drills.chaos.oracle import ALL_COPIES_GONE
 from drills.chaos.process import sleep
@@ -23,12 +25,13 @@ AMPLE_QUOTA = 1 << 40
 
 
 class Users:
-    def __init__(self, world: World, random: Random) -> None:
+    def __init__(self, world: World, random: Random, *, brings_software: bool = False) -> None:
         self.owners: dict[JobId, str] = {}  # of every acknowledged job that nobody has asked to remove
         self.specs: dict[JobId, JobSpec] = {}
         self.busy = 0
         self._world = world
         self._random = random
+        self._brings_software = brings_software
         self._keys = 0
         self._acknowledged: set[JobId] = set()
 
@@ -88,14 +91,14 @@ class Users:
     async def _submit(self) -> None:
         world, random = self._world, self._random
         user, spec = random.choice(USERS), random_spec(random, world)
+        if self._brings_software and random.random() < 0.5:
+            spec = replace(spec, software=Bundle(digest_of(f"software {random.randrange(2)}"), 2 * MIB))
         self._keys += 1
         request = SubmitRequest(spec, f"key{self._keys}")
 
         def submit(core: BrokerCore) -> JobId:
-            if spec.inputs:
-                core.storage.finish_inputs(
-                    user, spec.inputs.digest, core.storage.open_inputs(user, spec.inputs)
-                )
+            for bundle in spec.bundles():
+                core.storage.finish_inputs(user, bundle.digest, core.storage.open_inputs(user, bundle))
             return core.admission.submit(user, request).id
 
         answer = await self.call(submit)

@@ -1,5 +1,6 @@
 """Learns when many hosts leave at once, as they do when classes change, and expects it to happen again."""
 
+from bisect import insort
 from collections import deque
 from math import inf
 
@@ -25,7 +26,11 @@ class Rushes:
         if len(losses) >= max(RUSH_LEAST_HOSTS, RUSH_SHARE * pool_size) and now > self._last + APART_SECONDS:
             self._last = now
             began = losses[len(losses) // 2] - NOTICE_SECONDS
-            self._expected = sorted([*self._expected, *(began + repeat for repeat in REPEATS)])
+            for repeat in REPEATS:
+                self.expect(began + repeat)
+
+    def expect(self, at: float) -> None:
+        insort(self._expected, at)
 
     def next_after(self, now: float) -> float:
         while self._expected and self._expected[0] < now:

@@ -1,0 +1,42 @@
+"""Planned events that `--upkeep` mixes in with the faults: drains and class changes."""
+
+from random import Random
+
+from drills.chaos.faults import Faults
+from drills.chaos.process import sleep
+from drills.chaos.world import World
+
+RUSH_SHARE = 0.6  # of a lab's hosts
+
+
+class Upkeep(Faults):
+    def __init__(self, world: World, random: Random) -> None:
+        super().__init__(world, random)
+        self.host_faults += [self.drain, self.rush] * 6  # so that most seeds draw them
+
+    def drain(self) -> None:
+        desktop = self._pick().desktop
+        name = self._random.choice((desktop.name, desktop.lab))
+        self._say("a host or lab is drained", name)
+        self._world.clients.spawn(self._drain_for, name, self._duration())
+
+    def rush(self) -> None:
+        """Controllers learn of one an hour ahead, which is longer than a run, so here they are told."""
+        world, seconds = self._world, self._random.uniform(3, 25)
+        self._say("a rush is expected", f"in {seconds:.1f} s")
+        for controller in world.controllers.values():
+            for campus in controller.core._campuses.values():
+                campus.desk.rushes.expect(controller.process.now + seconds)
+        world.clock.after(seconds, self._strike, self._begin_class, [])
+
+    def _begin_class(self) -> None:
+        lab = self._victim("a class begins").desktop.lab
+        for machine in self._world.machines.values():
+            if machine.desktop.lab == lab and self._random.random() < RUSH_SHARE:
+                machine.power_off()
+                self._later(machine.start)
+
+    async def _drain_for(self, name: str, seconds: float) -> None:
+        await self._administer(lambda core: core.drainer.set(name, True))
+        await sleep(seconds)
+        await self._administer(lambda core: core.drainer.set(name, False))
