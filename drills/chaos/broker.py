@@ -9,10 +9,9 @@ from drills.chaos.process import Process, Reply, sleep
 from drills.chaos.vault import NOTARY
 from tidepool.broker.core import Batch, BrokerCore, LinkId
 from tidepool.broker.reign import TICK_SECONDS
-from tidepool.broker.sites import SILENT_BEATS
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.host_messages import Beat
-from tidepool.model.site_messages import SITE_BEAT_SECONDS, FromCampus, FromSite, SiteHello
+from tidepool.model.site_messages import SILENT_BEATS, SITE_BEAT_SECONDS, FromCampus, FromSite, SiteHello
 
 if TYPE_CHECKING:
     from drills.chaos.world import World

@@ -24,7 +24,7 @@ def test_a_save_waits_for_the_link_and_then_has_all_of_it():
 
 
 @pytest.mark.parametrize(
-    ("size", "worth", "rate"), [(3000 * MB, Worth.RESTORE, 98), (40 * MB, Worth.SAVE, 20)]
+    ("size", "worth", "rate"), [(3000 * MB, Worth.RESTORE, 98), (50 * MB, Worth.SAVE, 20)]
 )
 def test_a_restore_or_a_small_save_overtakes(size, worth, rate):
     rationing, link = Rationing(), Link("lab", 100 * MB)
@@ -34,7 +34,7 @@ def test_a_restore_or_a_small_save_overtakes(size, worth, rate):
 
 
 @pytest.mark.parametrize(
-    ("size", "worth", "rate"), [(3000 * MB, Worth.RESTORE, 100), (2 * MB, Worth.SAVE, 99)]
+    ("size", "worth", "rate"), [(3000 * MB, Worth.RESTORE, 100), (50 * MB, Worth.SAVE, 80)]
 )
 def test_an_overtaken_save_is_sped_up_again_only_if_it_gains_much(size, worth, rate):
     rationing, link = Rationing(), Link("lab", 100 * MB)
