@@ -25,8 +25,9 @@ APPARMOR_FIX = (
     "  sudo apparmor_parser -r /etc/apparmor.d/bwrap-userns-restrict"
 )
 NAMESPACE_FIX = (
-    "Jobs need bubblewrap 0.8 or newer and unprivileged user namespaces: see `bwrap --version` and "
-    "`sysctl user.max_user_namespaces`. A container must be allowed to create namespaces and mounts."
+    "Jobs need bubblewrap 0.8 or newer, not setuid, and unprivileged user namespaces: see `bwrap --version` "
+    "and `sysctl user.max_user_namespaces kernel.unprivileged_userns_clone`. A container must be allowed to "
+    "create namespaces and mounts."
 )
 
 

@@ -9,6 +9,7 @@ from itertools import islice
 from pathlib import Path
 
 from tidepool import process_tree
+from tidepool.host.runtime.bubblewrap import SOFTWARE
 from tidepool.host.runtime.folders import walk
 from tidepool.host.runtime.interface import Launch
 from tidepool.model.job import Cause, Outcome
@@ -19,8 +20,9 @@ MIB = 1 << 20
 
 _AS_READER_OF_ALL = (
     *("--unshare-user", "--uid", "0", "--cap-add", "CAP_DAC_READ_SEARCH"),
-    *("--new-session", "--die-with-parent", "--ro-bind", "/", "/"),
+    *("--new-session", "--die-with-parent", "--chdir", "/"),
 )
+_UNMEASURED = "it has a folder that this host may not read, and so cannot measure. Keep folders readable."
 
 Entry = tuple[int, int]  # an inode and its 512-byte blocks
 
@@ -43,7 +45,9 @@ def check_disk(bwrap: str, launch: Launch, pids: list[int]) -> Outcome | None:
         found = ((status.st_ino, status.st_blocks) for root in roots for _, status in walk(root))
         entries = list(islice(found, len(roots) + MAX_FILES + 1))
     except OSError:
-        entries = _list_locked(bwrap, roots)
+        entries, is_whole = _list_locked(bwrap, roots)
+        if pids and not is_whole:
+            return Outcome(Cause.DISK_LIMIT, detail=_UNMEASURED)
     if len(entries) - len(roots) > MAX_FILES:
         return Outcome(Cause.TOO_LARGE, detail=f"it made more than {MAX_FILES:,} files")
     used = 512 * sum(dict([*entries, *_deleted_but_open(pids)]).values())
@@ -100,10 +104,16 @@ def _deleted_but_open(pids: list[int]) -> Iterator[Entry]:
                         yield status.st_ino, status.st_blocks
 
 
-def _list_locked(bwrap: str, roots: list[Path]) -> list[Entry]:
-    """Lists folders that are too deep for a path, or that the job made unreadable to an ordinary user."""
-    command = ["/usr/bin/find", *(str(root.absolute()) for root in roots), "-printf", r"%i %b\n"]
+def _list_locked(bwrap: str, roots: list[Path]) -> tuple[list[Entry], bool]:
+    """Lists folders that are too deep for a path, or that the job made unreadable to an ordinary user.
+
+    Also says whether it could: Ubuntu's AppArmor profile denies bubblewrap's children every capability.
+    """
+    paths = [str(root.absolute()) for root in roots]
+    command = ["/usr/bin/find", *paths, "-printf", r"%i %b\n"]
     if os.geteuid() != 0:  # in a user namespace, a user may read all of their own files
-        command = [bwrap, *_AS_READER_OF_ALL, *command]
-    listing = subprocess.run(command, capture_output=True, check=False).stdout
-    return [(int(inode), int(blocks)) for inode, blocks in map(bytes.split, listing.splitlines())]
+        mounts = (word for path in (*SOFTWARE, *paths) for word in ("--ro-bind-try", path, path))
+        command = [bwrap, *_AS_READER_OF_ALL, *mounts, *command]
+    done = subprocess.run(command, capture_output=True, check=False, env={"LC_ALL": "C"})
+    entries = [(int(inode), int(blocks)) for inode, blocks in map(bytes.split, done.stdout.splitlines())]
+    return entries, not (done.stderr.startswith(b"bwrap:") or b": Permission denied\n" in done.stderr)
