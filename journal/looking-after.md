@@ -32,12 +32,18 @@ Waiting for a stamp to halt the restored broker is not enough, because it would 
 So the restore runs the recovery itself. Writing it showed two more ways to be wrong:
 
 - *The same backup twice gives the same era,* and so the same "new" ids. The backup's folder now notes the era that was used.
-  An era from the clock would cover other backups too, but would put safety on a clock. Stamps cover those, seconds late.
+  An era from the clock would cover other backups too, but would put safety on a clock. Stamps cover those, but seconds late, and
+  a user could by then hold one id for two jobs. So each restore also skips a random number of ids, below half a billion. Two
+  restores that issue a thousand ids each then overlap about once in 250,000 times. A random era would do as well, but would
+  make ids several digits longer.
 - *A cold start prefers the furthest disk,* which is a surviving old broker's and not the restored one. Restoring all three
   would also wait for ever if two machines are gone, since no broker can enrol before the ledger opens. So a restore always
   makes a lone broker, and the others' names go into the pool's keys as retired. The test starts them again by mistake.
 
 A follower of output could join the old history to the new. Each part of output now carries the era, and the client stops.
+
+A recovered pool takes back the nodes that it forgot, so one that had joined and been revoked since the backup came back,
+and could not be revoked again until it had. In such a pool `revoke` now bars a name that it does not know.
 
 ## A wiped broker's vault
 Rule 15 says that it catches up before it answers, and its vault does not wait. We looked for harm in each use:

@@ -28,7 +28,7 @@ from tidepool.node.enrolment import (
     Renewal,
     Servers,
 )
-from tidepool.node.folder import Folder
+from tidepool.node.folder import Folder, PoolKeys
 
 T = TypeVar("T")
 
@@ -67,13 +67,9 @@ def enrolment_routes(
         return json_response(Enrolled(identity, certificate, brokers, shared_keys))
 
     async def renew(request: web.Request) -> web.Response:
-        name, public_key = authority.holder_of((await _read(request, Renewal)).certificate)
-        member = await leadership.call(lambda core: core.members.require(name))
-        if member.key not in ("", fingerprint(public_key)):  # one that a recovery took back has none
-            raise TidepoolError(
-                Code.FORBIDDEN, f"Another machine has enrolled as {name}. Join again under a new name."
-            )
-        return json_response(Renewal(certify(keys, _identity_of(member), public_key, member.address)))
+        holder, public_key = authority.holder_of((await _read(request, Renewal)).certificate)
+        member = await leadership.call(lambda core: core.members.require(holder.name))
+        return json_response(Renewal(next_certificate(keys, member, holder, public_key)))
 
     async def servers(request: web.Request) -> web.Response:
         campus = require_member(request, *Role).campus
@@ -82,6 +78,15 @@ def enrolment_routes(
         return json_response(await leadership.call(lambda core: _servers(core, campus)))
 
     return [web.post(ENROL_PATH, enrol), web.post(RENEW_PATH, renew), web.get(SERVERS_PATH, servers)]
+
+
+def next_certificate(keys: PoolKeys, member: Member, holder: Identity, public_key: bytes) -> str:
+    """A member that a recovery took back has no key on record, so its role and place must match too."""
+    if holder != _identity_of(member) or member.key not in ("", fingerprint(public_key)):
+        raise TidepoolError(
+            Code.FORBIDDEN, f"Another machine has enrolled as {member.name}. Join again under a new name."
+        )
+    return certify(keys, holder, public_key, member.address)
 
 
 async def renew_own(folder: Folder, is_enrolled: Callable[[], bool], present: str) -> str:

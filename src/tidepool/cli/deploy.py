@@ -128,7 +128,11 @@ def revoke(node: str | None, user: str | None, join_token: str | None) -> None:
         raise click.UsageError("Give one of NODE, --user and --token.")
     admin = connect().admin
     if node is not None:
-        click.echo(f"Revoked {admin.revoke_member(node).role} {node}.")
+        member = admin.revoke_member(node)
+        unknown = (
+            f"No machine is enrolled as {node}. In case the recovery forgot one, the name is now barred."
+        )
+        click.echo(f"Revoked {member.role} {node}." if member.campus else unknown)
     elif user is not None:
         click.echo(f"Revoked the client files of {admin.revoke_user(user).name}.")
     elif join_token is not None:

@@ -11,12 +11,18 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.net.addresses import as_ip
-from tidepool.net.identity import Identity, tls_name
+from tidepool.net.identity import Identity, Role, tls_name
 
 # A slow clock must not find a new certificate too young.
 _VALID_FROM = datetime.datetime(1970, 1, 1, tzinfo=datetime.UTC)
 _NEVER = datetime.datetime(9999, 12, 31, 23, 59, 59, tzinfo=datetime.UTC)
 _PUBLIC_KEY_FORM = (serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo)
+_SUBJECT_PARTS = (
+    NameOID.ORGANIZATION_NAME,
+    NameOID.LOCALITY_NAME,
+    NameOID.ORGANIZATIONAL_UNIT_NAME,
+    NameOID.COMMON_NAME,
+)
 
 
 def new_key() -> str:
@@ -72,25 +78,28 @@ class Authority:
         )
         return certificate.public_bytes(serialization.Encoding.PEM).decode()
 
-    def holder_of(self, certificate_pem: str) -> tuple[str, bytes]:
-        """The name and the public key in a certificate that this authority issued, however long ago."""
+    def holder_of(self, certificate_pem: str) -> tuple[Identity, bytes]:
+        """The member and the public key in a certificate that this authority issued, however long ago."""
         try:
             certificate = x509.load_pem_x509_certificate(certificate_pem.encode())
             certificate.verify_directly_issued_by(self._certificate)
+            holder = _identity_in(certificate.subject)
         except (ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm, x509.InvalidVersion):
             raise TidepoolError(Code.FORBIDDEN, "That is not a certificate of this pool.") from None
-        (name,) = certificate.subject.get_attributes_for_oid(NameOID.COMMON_NAME)
-        return str(name.value), certificate.public_key().public_bytes(*_PUBLIC_KEY_FORM)
+        return holder, certificate.public_key().public_bytes(*_PUBLIC_KEY_FORM)
 
 
 def _subject(identity: Identity) -> x509.Name:
-    parts = (
-        (NameOID.ORGANIZATION_NAME, identity.campus),
-        (NameOID.LOCALITY_NAME, identity.lab),
-        (NameOID.ORGANIZATIONAL_UNIT_NAME, str(identity.role)),
-        (NameOID.COMMON_NAME, identity.name),
-    )
+    values = (identity.campus, identity.lab, str(identity.role), identity.name)
+    parts = zip(_SUBJECT_PARTS, values, strict=True)
     return x509.Name([x509.NameAttribute(oid, value) for oid, value in parts if value])
+
+
+def _identity_in(subject: x509.Name) -> Identity:
+    """Raises `ValueError` for the authority's own subject, which has no role."""
+    values = {part.oid: str(part.value) for part in subject}
+    campus, lab, role, name = (values.get(oid, "") for oid in _SUBJECT_PARTS)
+    return Identity(Role(role), name, campus, lab)
 
 
 def _builder(

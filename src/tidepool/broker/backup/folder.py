@@ -3,9 +3,10 @@
 format     the version of all this
 pool       a BLAKE3 hash, then the `Backup` in msgpack and zstd; replacing it is the commit point
 vault/     as a broker's, with at least what that ledger refers to
-restored   the ledger's sequence after the last restore, so that the next one reuses no id
+restored   the ledger's sequence after the last restore, so that no node's stamp halts the next one
 """
 
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -74,4 +75,5 @@ class BackupFolder:
         return int(self._restored.read_text()) if self._restored.exists() else 0
 
     def note_restored(self, sequence: int) -> None:
-        write_file(self._restored, b"%d\n" % sequence)
+        with suppress(OSError):  # a backup may well be read-only
+            write_file(self._restored, b"%d\n" % sequence)

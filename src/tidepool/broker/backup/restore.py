@@ -5,6 +5,7 @@ brokers are retired, because a cold start would prefer their disks to it. The po
 """
 
 import asyncio
+import secrets
 from contextlib import aclosing, closing
 from pathlib import Path
 
@@ -16,6 +17,8 @@ from tidepool.broker.backup.files import Inventory, Reader
 from tidepool.broker.backup.folder import Backup, BackupFolder
 from tidepool.broker.backup.summary import Summary, summarise
 from tidepool.broker.core import recover
+from tidepool.broker.core.jobs import SUBMISSION_COUNTER
+from tidepool.broker.core.recovery import NUMBERS_PER_ERA
 from tidepool.broker.core.schema import ONLY, Halt, Snapshot, Table
 from tidepool.broker.ledger.interface import Record, split_writes
 from tidepool.broker.ledger.sqlite import SqliteLedger
@@ -50,7 +53,7 @@ async def restore_backup(source: BackupFolder, path: Path) -> Summary:
     await asyncio.gather(*(_require_stopped(broker) for broker in brokers if not broker.revoked))
     await _read_whole(source, backup, inventory)
     others = [broker for broker in brokers if broker.name != backup.broker.name]
-    records = _recovered(backup.records, others, source.restored_sequence())
+    records = _with_skip(_recovered(backup.records, others, source.restored_sequence()))
     source.note_restored(Snapshot(records).floors().sequence)
 
     layout = Layout(path)
@@ -102,3 +105,14 @@ def _recovered(records: list[Record], retired: list[Member], used_sequence: int)
     for writes in recover([*records, halt]):
         ledger.update(writes)
     return [(key, value) for key, value in ledger.items() if value is not None]
+
+
+def _with_skip(records: list[Record]) -> list[Record]:
+    """A restore of another backup may have had this era, and a stamp says so only once a node connects."""
+    ledger, skip = Snapshot(records), secrets.randbelow(NUMBERS_PER_ERA // 2)
+    last_id = ledger.row(Table.COUNTER, SUBMISSION_COUNTER, int) or 0
+    changes = {
+        Table.COUNTER.key(SUBMISSION_COUNTER): msgspec.msgpack.encode(last_id + skip),
+        Table.FLOORS.key(ONLY): msgspec.msgpack.encode(replace(ledger.floors(), skip=skip)),
+    }
+    return list((dict(records) | changes).items())

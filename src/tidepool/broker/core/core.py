@@ -14,7 +14,6 @@ from tidepool.broker.core.jobs import Jobs
 from tidepool.broker.core.members import Members
 from tidepool.broker.core.outbox import Batch, Outbox
 from tidepool.broker.core.postings import Postings
-from tidepool.broker.core.recovery import SEQUENCES_PER_ERA
 from tidepool.broker.core.reports import Reports
 from tidepool.broker.core.schema import Snapshot
 from tidepool.broker.core.settings import Clock, Settings
@@ -91,8 +90,8 @@ class BrokerCore:
 
     @property
     def era(self) -> int:
-        """Rises with each recovery, which may take back what was shown before it."""
-        return self._outbox.floors.sequence // SEQUENCES_PER_ERA
+        """Changes with each recovery, which may take back what was shown before it."""
+        return self._outbox.floors.sequence + self._outbox.floors.skip
 
     def require_running(self) -> None:
         self._outbox.require_running()

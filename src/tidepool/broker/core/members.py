@@ -25,6 +25,7 @@ class Members:
         self._grants = dict(snapshot.rows(Table.JOIN, JoinGrant))
         self._plans = dict(snapshot.rows(Table.PLAN, CampusPlan))
         self.drained = dict(snapshot.rows(Table.DRAIN, CampusName))  # labs and hosts, with their campuses
+        self._barred = set(snapshot.raw(Table.BARRED))
         self._members: dict[str, Member] = {}
         self._by_role: dict[Role, dict[str, Member]] = {role: {} for role in Role}
         self._meanings: dict[str, str] = {}  # what each node's, lab's and campus's name stands for
@@ -100,7 +101,7 @@ class Members:
         """May be repeated with the same key, and may then change the address. A name is never given twice."""
         _check_lab(member.role, member.lab)
         known = self._members.get(member.name)
-        if known and known.revoked:
+        if member.name in self._barred or (known and known.revoked):
             raise TidepoolError(
                 Code.CONFLICT, f"{member.name} was revoked. Join under another name, in a new folder."
             )
@@ -116,7 +117,7 @@ class Members:
     def revoke(self, name: str) -> Member:
         member = self._members.get(name)
         if member is None:
-            raise TidepoolError(Code.NOT_FOUND, f"No machine has enrolled as {name[:80]!r}.")
+            return self._bar(name)
         if not member.revoked:
             if member.role is Role.BROKER and self.brokers() == (member.address,):
                 raise TidepoolError(Code.CONFLICT, f"{name} is the only broker. Add another one first.")
@@ -146,6 +147,16 @@ class Members:
             del self.drained[name]
             self._outbox.delete(Table.DRAIN.key(name))
         self.on_plans()
+
+    def _bar(self, name: str) -> Member:
+        """A recovered pool would take back a node that it has forgotten. Such a member has no campus."""
+        if not self._outbox.has_recovered or name in self._meanings:
+            raise TidepoolError(Code.NOT_FOUND, f"No machine has enrolled as {name[:80]!r}.")
+        limits.check_name("name", name)
+        self._outbox.boundary()
+        self._barred.add(name)
+        self._outbox.put(Table.BARRED.key(name), True)
+        return Member(name, Role.HOST, "", revoked=True)
 
     def _store(self, member: Member) -> None:
         self._outbox.boundary()

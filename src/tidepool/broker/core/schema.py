@@ -31,12 +31,11 @@ class Table(StrEnum):
     TOKEN = "token"  # a token's hash: its user
     JOIN = "join"  # a join token's hash: JoinGrant
     MEMBER = "member"  # member: Member
+    BARRED = "barred"  # a name that was revoked while a recovered ledger had no record of it: True
     OFFER = "offer"  # host: Offer
     PLAN = "plan"  # campus: CampusPlan
     DRAIN = "drain"  # lab or host: its campus
-    USAGE = (
-        "usage"  # month/user/USER/campus or month/lab/LAB/campus: the seconds of a UserUsage or a LabUsage
-    )
+    USAGE = "usage"  # month/user/USER/campus or month/lab/LAB/campus: a UserUsage's or LabUsage's seconds
     POSTING = "posting"  # campus: Appointment
     INPUTS = "inputs"  # user/digest: Inputs
     SUBMISSION = "submission"  # id: Submission
@@ -55,6 +54,7 @@ class Floors(Struct, frozen=True):
     generation: int = 0
     epoch: int = 0
     version: int = 0
+    skip: int = 0  # a restore's random step in job ids, which tells it from others of the same sequence
 
 
 class Halt(Struct, frozen=True):
