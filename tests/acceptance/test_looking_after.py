@@ -68,6 +68,7 @@ def test_a_drained_lab_empties_and_its_time_is_reported(up):
     assert lab not in {view.lab, *(holder.lab for holder in view.holders)}
     assert "drained" in world.run("hosts", "--lab", lab).stdout
     world.run("undrain", lab)
+    assert "no lab or host called 'slip'" in world.run("drain", lab, "slip", check=False).stderr
     assert world.run("drain").stdout == "Nothing is drained.\n"
     world.until(lambda: world.client.admin.usage().users)
     world.finish(job)

@@ -4,15 +4,17 @@ import math
 import re
 import time
 from collections.abc import Callable, Iterable
+from functools import partial
 
 import click
 
 from tidepool.cli.options import DURATION, SIZE, Parsed, connect, json_option
 from tidepool.cli.text import note, print_json, table
+from tidepool.client import Client
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address
 from tidepool.model.units import counted, format_size
-from tidepool.model.upkeep import MONTH_PATTERN, BrokerHealth, DrainView
+from tidepool.model.upkeep import MONTH_PATTERN, BrokerHealth, DrainView, no_such_place
 
 POLL_SECONDS = 0.5
 
@@ -86,16 +88,11 @@ def drain(names: tuple[str, ...], wait: bool, timeout: float | None, as_json: bo
 
     With no NAME it shows what is left on those that are drained.
     """
-    admin = connect().admin
+    client = connect()
+    _require_places(client, names)
     for name in names:
-        admin.drain(name)
-
-    def views() -> list[DrainView]:
-        found = [view for view in admin.drains() if not names or view.name in names]
-        if undone := set(names) - {view.name for view in found}:
-            raise TidepoolError(Code.CONFLICT, f"Somebody has undrained {min(undone)}.")
-        return found
-
+        client.admin.drain(name)
+    views = partial(_drains, client, names)
     if wait or timeout is not None:
         _wait_for(lambda: (_left_on(view) for view in views() if not view.is_empty), timeout)
     if as_json:
@@ -109,9 +106,10 @@ def drain(names: tuple[str, ...], wait: bool, timeout: float | None, as_json: bo
 @click.argument("names", metavar="NAME...", nargs=-1, required=True)
 def undrain(names: tuple[str, ...]) -> None:
     """Let drained labs or hosts take jobs and copies again."""
-    admin = connect().admin
+    client = connect()
+    _require_places(client, names)
     for name in names:
-        admin.undrain(name)
+        client.admin.undrain(name)
         click.echo(f"{name} is not drained.")
 
 
@@ -140,6 +138,21 @@ def brokers(wait: bool, timeout: float | None, as_json: bool) -> None:
     click.echo(
         f"Stop no broker yet: {'; '.join(troubles)}." if troubles else "All are ready, and no vault lags."
     )
+
+
+def _require_places(client: Client, names: tuple[str, ...]) -> None:
+    """The broker takes names one at a time, and a slip in the last must not leave the others changed."""
+    if len(names) > 1:
+        known = {name for host in client.hosts() for name in (host.name, host.lab)}
+        if unknown := set(names) - known:
+            raise no_such_place(min(unknown))
+
+
+def _drains(client: Client, names: tuple[str, ...]) -> list[DrainView]:
+    found = [view for view in client.admin.drains() if not names or view.name in names]
+    if undone := set(names) - {view.name for view in found}:
+        raise TidepoolError(Code.CONFLICT, f"Somebody has undrained {min(undone)}.")
+    return found
 
 
 def _wait_for(troubles: Callable[[], Iterable[str]], timeout: float | None) -> None:

@@ -2,6 +2,7 @@
 
 from msgspec import Struct
 
+from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import CampusName, HostName, LabName, UserName
 
 HEALTH_PATH = "/v1/broker"  # which each broker answers for itself
@@ -18,6 +19,12 @@ class DrainView(Struct, frozen=True):
     @property
     def is_empty(self) -> bool:
         return not self.jobs and not self.copies
+
+
+def no_such_place(name: str) -> TidepoolError:
+    return TidepoolError(
+        Code.NOT_FOUND, f"There is no lab or host called {name[:80]!r}. `tidepool hosts` lists them."
+    )
 
 
 class Drains(Struct, frozen=True):

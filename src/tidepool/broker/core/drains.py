@@ -5,9 +5,8 @@ from tidepool.broker.core.dispatch import Dispatcher
 from tidepool.broker.core.jobs import Jobs
 from tidepool.broker.core.members import Members
 from tidepool.broker.core.placed import placed_jobs
-from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import CampusName, HostName
-from tidepool.model.upkeep import DrainView
+from tidepool.model.upkeep import DrainView, no_such_place
 
 
 class Drainer:
@@ -33,9 +32,7 @@ class Drainer:
         for campus, hosts in self._directory.campuses.items():
             if name in hosts.labs:
                 return campus
-        raise TidepoolError(
-            Code.NOT_FOUND, f"There is no lab or host called {name[:80]!r}. `tidepool hosts` lists them."
-        )
+        raise no_such_place(name)
 
     def _views(self, places: dict[str, CampusName]) -> tuple[DrainView, ...]:
         jobs, copies = dict.fromkeys(places, 0), dict.fromkeys(places, 0)
