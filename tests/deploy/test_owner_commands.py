@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from tidepool.client import Client
+from tidepool.host import wish
 from tidepool.host.core.idleness import OUT_OF_HOURS
 from tidepool.model.fleet import HostState
 from tidepool.node.create import write_settings
@@ -65,3 +66,13 @@ def test_a_host_that_may_not_serve_is_out_of_touch_while_it_is_not_lent(desk, ti
     assert "out of touch" in tidepool("host", "status", desk.path).stdout
     tidepool("host", "lend", desk.path)
     desk.until(HostState.READY)
+
+
+@pytest.mark.parametrize("name", [wish.DOORBELL, wish.RECLAIMED])
+def test_a_reclaim_writes_through_no_link(tmp_path, name):
+    other = tmp_path / "roots-own"
+    other.write_text("kept")
+    (tmp_path / name).symlink_to(other)
+    with pytest.raises(OSError, match="symbolic links"):
+        wish.reclaim(tmp_path)
+    assert other.read_text() == "kept"

@@ -8,18 +8,19 @@ import os
 
 RECLAIMED = "reclaimed"
 DOORBELL = "doorbell"
+_WRITE = os.O_WRONLY | os.O_NONBLOCK | os.O_NOFOLLOW  # root runs this in a folder that is the agent's user's
 
 
 def reclaim(directory: str | os.PathLike[str]) -> bool:
     """Like `ring`, returns whether an agent is there to hear it. Nothing is synced."""
-    os.close(os.open(os.path.join(directory, RECLAIMED), os.O_WRONLY | os.O_CREAT, 0o666))
+    os.close(os.open(os.path.join(directory, RECLAIMED), _WRITE | os.O_CREAT, 0o666))
     return ring(directory)
 
 
 def ring(directory: str | os.PathLike[str]) -> bool:
     """Returns whether an agent is there to hear it."""
     try:
-        doorbell = os.open(os.path.join(directory, DOORBELL), os.O_WRONLY | os.O_NONBLOCK)
+        doorbell = os.open(os.path.join(directory, DOORBELL), _WRITE)
     except OSError as error:
         if error.errno in (errno.ENOENT, errno.ENXIO):
             return False

@@ -4,6 +4,7 @@ import os
 import pwd
 import subprocess
 import sys
+from contextlib import suppress
 from importlib.resources import files
 from pathlib import Path
 
@@ -41,19 +42,12 @@ def prepare_service(role: Role, path: Path) -> None:
     try:
         pwd.getpwnam(USER)
     except KeyError:
-        _call(
-            "useradd",
-            "--system",
-            "--user-group",
-            "--home-dir",
-            str(HOME),
-            "--shell",
-            "/usr/sbin/nologin",
-            USER,
-        )
+        _call("useradd", "--system", "--user-group", f"--home-dir={HOME}", "--shell=/usr/sbin/nologin", USER)
     advice = f"Install Tidepool where the user {USER} can read it, such as /opt/tidepool."
     _call("runuser", "--user", USER, "--", str(_program()), "--version", advice=advice)
-    HOME.mkdir(0o755, exist_ok=True)
+    with suppress(FileExistsError):
+        HOME.mkdir()
+        HOME.chmod(0o755)  # whatever root's umask is, the service must reach its folder
 
 
 def start_service(role: Role) -> None:
