@@ -1,6 +1,7 @@
 """The page in a real browser. Any script error or breach of its security policy fails the test."""
 
 import re
+from base64 import b64encode
 from contextlib import contextmanager
 
 from playwright.sync_api import expect
@@ -107,3 +108,22 @@ def test_a_real_job_shows_its_restore_and_its_output_as_text(pool):
         expect(output).to_have_text(f"{MARKUP} from 0\n{MARKUP} from {origin}\n")
         page.get_by_role("link", name="stderr").click()
         expect(page.get_by_role("region", name="stderr")).to_have_text("trouble\ntrouble\n")
+
+        go_back_in_time(page, job, b"an altogether different history\n")
+        expect(page.get_by_role("region", name="stderr")).to_have_text("an altogether different history\n")
+
+
+def go_back_in_time(page, job, stderr):
+    """Answers as a restored ledger would, in which the job wrote that instead."""
+
+    def view(route):
+        answer = route.fetch().json()
+        answer["output"][1][0] = len(stderr)
+        route.fulfill(json=answer)
+
+    def output(route):
+        offset = int(re.search(r"offset=(\d+)", route.request.url)[1])
+        route.fulfill(json={"data": b64encode(stderr[offset:]).decode(), "era": 1})
+
+    page.route(f"**/v1/jobs/{job}/output?*", output)
+    page.route(re.compile(rf"/v1/jobs/{job}\??$"), view)

@@ -6,12 +6,12 @@ import { address, card, empty, quiet, tabs } from "./parts.js";
 
 const SHOWN_BYTES = 64 * 1024;
 const STREAMS = ["stdout", "stderr"];
+const NOTHING = { bytes: new Uint8Array(), end: 0 };
 
 export async function outputCard({ get, query, memory }, path, job) {
   const stream = query.stream === "stderr" ? "stderr" : "stdout";
   const [length] = job.output[STREAMS.indexOf(stream)];
-  const kept = (memory.output ??= { bytes: new Uint8Array(), end: 0 });
-  if (kept.end < length) await catchUp(kept, get, path, stream, length);
+  const kept = (memory.output = await caughtUp(memory.output ?? NOTHING, get, path, stream, length));
   const tail = job.state === "running" ? await get(`${path}/tail`, { stream, offset: kept.end }) : null;
 
   const decoder = new TextDecoder();
@@ -31,13 +31,18 @@ export async function outputCard({ get, query, memory }, path, job) {
   );
 }
 
-// Committed bytes never change, so each is fetched once.
-async function catchUp(kept, get, path, stream, length) {
+// Each byte is fetched once, unless the ledger goes back in time, which begins a new era.
+async function caughtUp(kept, get, path, stream, length) {
+  if (kept.end === length) return kept;
+  const afresh = () => caughtUp(NOTHING, get, path, stream, length);
+  if (kept.end > length) return afresh();
   const offset = Math.max(kept.end, length - SHOWN_BYTES);
-  const added = bytesOf((await get(`${path}/output`, { stream, offset })).data);
+  const { data, era } = await get(`${path}/output`, { stream, offset });
+  if (kept.end && era !== kept.era) return afresh();
+  const added = bytesOf(data);
   const before = offset === kept.end ? kept.bytes : [];
-  kept.bytes = Uint8Array.from([...before, ...added.subarray(-SHOWN_BYTES)].slice(-SHOWN_BYTES));
-  kept.end = offset + added.length;
+  const bytes = Uint8Array.from([...before, ...added.subarray(-SHOWN_BYTES)].slice(-SHOWN_BYTES));
+  return { bytes, end: offset + added.length, era };
 }
 
 const bytesOf = (base64) => Uint8Array.from(atob(base64), (character) => character.charCodeAt(0));
