@@ -127,6 +127,11 @@ class Saved(Struct, frozen=True):
     at: float  # wall clock, for people only
     end: Outcome | None = None
     ran_seconds: float = 0.0  # of the instance that saved it, at the safe point
+    age: float = 0.0  # seconds from the safe point to `at`
+
+    @property
+    def captured_at(self) -> float:
+        return self.at - self.age
 
 
 class Placement(Struct, frozen=True, array_like=True):

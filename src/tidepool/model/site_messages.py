@@ -19,6 +19,7 @@ class Save(Message, frozen=True):
 
     proposal: Proposal
     holders: tuple[HostName, ...]
+    age: float = 0.0  # seconds since its safe point
 
 
 class Draft(Message, frozen=True):

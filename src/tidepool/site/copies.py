@@ -46,7 +46,8 @@ class Copies:
         if spans_two_labs(vouched):
             if proposal.receipts:  # a draft may have been saved since it was captured
                 proposal = replace(proposal, receipts=beyond(job.record.output, proposal.receipts))
-            desk.change(job, Save(proposal, tuple(host.name for host in vouched[:MOST_HOLDERS])))
+            holders = tuple(host.name for host in vouched[:MOST_HOLDERS])
+            desk.change(job, Save(proposal, holders, max(0.0, desk.now - job.captured_at)))
             return True
         if not sources:
             return False

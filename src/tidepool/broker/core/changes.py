@@ -137,7 +137,12 @@ class Changes:
             trial=None,
             draft=None,
             saved=Saved(
-                proposal.checkpoint, proposal.size, self._clock.wall, proposal.end, proposal.ran_seconds
+                proposal.checkpoint,
+                proposal.size,
+                self._clock.wall,
+                proposal.end,
+                proposal.ran_seconds,
+                save.age,
             ),
             holders=save.holders,
             former_holders=(),

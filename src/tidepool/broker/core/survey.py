@@ -123,7 +123,7 @@ class Surveyor:
         if runner is None or (saved and saved.end):
             return 0.0
         if saved and saved.checkpoint.epoch == runner.epoch:
-            since = saved.at
+            since = saved.captured_at
         else:
             starts = (each.started_at for each in self._histories.of(record.id) if each.epoch == runner.epoch)
             since = next(starts, self._clock.wall)
