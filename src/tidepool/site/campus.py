@@ -44,6 +44,7 @@ from tidepool.site.attendance import Attendance
 from tidepool.site.bench import Bench
 from tidepool.site.desk import LEASE_SECONDS, Desk
 from tidepool.site.fleet import Host
+from tidepool.site.guests import Guests
 from tidepool.site.job import Job
 from tidepool.site.openings import count_openings, is_last_resort
 from tidepool.site.records import Records
@@ -64,6 +65,7 @@ class CampusCore:
         self.desk = desk = Desk(name, tuning, random, now)
         self._bench = Bench()
         self._transfers = Transfers(desk)
+        self._guests = Guests(desk, self._transfers)
         self._attendance = Attendance(desk, self._bench)
         self._tending = Tending(desk, self._transfers, self._bench)
         self._records = Records(desk, self._attendance, self._tending)
@@ -230,13 +232,13 @@ class CampusCore:
                 self._guest_bookings[host, order.job] = desk.now + LEASE_SECONDS
                 desk.book(host, order.job, order.needs)
             return
-        if isinstance(order, Transfer) and not self._transfers.admit_guest(order):
+        if isinstance(order, Transfer) and not self._guests.admit(order):
             desk.report_abroad(host, TransferFailed(order.job, order.id, TransferFault.BUSY))
             return
-        if isinstance(order, Prepare) and not self._transfers.admit_guest_inputs(order, host):
+        if isinstance(order, Prepare) and not self._guests.admit_inputs(order, host):
             return  # its controller hears nothing, and tries another host
         if isinstance(order, Abort):
-            self._transfers.dismiss_guest(order.id)
+            self._guests.dismiss(order.id)
         over = isinstance(order, News) and (order.record is None or order.record.state in FINAL_STATES)
         if over and order.job not in desk.jobs:
             self._attendance.forget_holding(host, order.job)
@@ -271,7 +273,7 @@ class CampusCore:
         desk.slot_freed = True  # an uplink may have cleared for a waiting restore
         self._measure_links()
         self._bench.release_rested(desk.now)
-        self._transfers.dismiss_lapsed_guests()
+        self._guests.dismiss_lapsed()
         for host, job in [key for key, until in self._guest_bookings.items() if until < desk.now]:
             del self._guest_bookings[host, job]
             attempt = desk.jobs[job].attempt if job in desk.jobs else None

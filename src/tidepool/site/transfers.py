@@ -5,12 +5,12 @@ from itertools import count
 from math import inf
 from typing import TypeAlias
 
-from tidepool.model.host_messages import Abort, Prepare, Transfer, TransferFailed, TransferFault
+from tidepool.model.host_messages import Abort, Transfer, TransferFailed, TransferFault
 from tidepool.model.ids import JobId
 from tidepool.model.job import Checkpoint
 from tidepool.policy.links import Link, path
 from tidepool.policy.rationing import Flow, Rationing, Worth
-from tidepool.site.desk import LEASE_SECONDS, RETRY_SECONDS, Desk
+from tidepool.site.desk import RETRY_SECONDS, Desk
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
 
@@ -26,7 +26,6 @@ REPEAT_SECONDS = 30.0
 # Orders are dropped while the other campus finds a new leader, or its hosts a new controller.
 FAILOVER_RETRY_SECONDS = 0.4
 FAILOVER_SECONDS = 6.0
-KEPT_ROOM = ""  # stands among the guests' ids
 
 
 @dataclass(slots=True, eq=False)
@@ -52,8 +51,6 @@ class Transfers:
         self._breaks: dict[JobId, int] = {}
         self._needs: dict[JobId, int] = {}  # the size to order, after a push that outgrew its order
         self._busy: dict[JobId, tuple[int, float]] = {}  # refusals by another campus, and when to ask again
-        self._guests: dict[str, tuple[Flow[Cargo], float]] = {}
-        self._refused: dict[JobId, tuple[float, float]] = {}  # guests: since when, and when that lapses
         self._reserved: dict[Job, Flow[Cargo]] = {}
         self._id_prefix = f"{desk.random.getrandbits(48):x}"
         self._numbers = count()
@@ -154,58 +151,6 @@ class Transfers:
         if flow := self._reserved.pop(job, None):
             self.rationing.close(flow)
 
-    def admit_guest(self, order: Transfer) -> bool:
-        """Find room on this campus's links for a transfer that another campus's controller has ordered."""
-        guest = self._guests.get(order.id)
-        if guest:
-            flow = guest[0]
-        else:
-            source, target = self._desk.named((order.source.name, order.target.name))
-            flow = Flow[Cargo](None, _home_links(source, target), order.size, Worth.RESTORE, self._desk.now)
-            if not self._admit_in_turn(flow, order):
-                return False
-        self._guests[order.id] = (flow, self._desk.now + LEASE_SECONDS)
-        return True
-
-    def admit_guest_inputs(self, order: Prepare, host: Host) -> bool:
-        """Likewise for the inputs of another campus's job, for about as long as they will take."""
-        if not order.input_rate:
-            return True
-        size = sum(bundle.size for bundle in (order.spec.inputs, order.spec.software) if bundle)
-        flow = Flow[Cargo](
-            None, [duplex.inward for duplex in host.links], size, Worth.RESTORE, self._desk.now
-        )
-        self.dismiss_guest(order.job)
-        if admitted := self.rationing.admit(flow, order.input_rate):
-            self._guests[order.job] = (flow, self._desk.now + size / order.input_rate)
-        return admitted
-
-    def _admit_in_turn(self, flow: Flow[Cargo], order: Transfer) -> bool:
-        """Guests do not queue, so room is kept for the job that has been refused longest."""
-        now, refused = self._desk.now, self._refused
-        self.grant()  # room that has just come free goes first to the transfers that queued for it
-        is_first = next(iter(refused), None) == order.job
-        if is_first:
-            self.dismiss_guest(KEPT_ROOM)
-        if self.rationing.admit(flow, order.rate):
-            refused.pop(order.job, None)
-            return True
-        since = refused.get(order.job, (now, now))[0]
-        refused[order.job] = (since, now + LEASE_SECONDS)
-        if is_first and now > since + LEASE_SECONDS:
-            self.rationing.keep_free(flow, order.rate)
-            self._guests[KEPT_ROOM] = (flow, now + LEASE_SECONDS)
-        return False
-
-    def dismiss_guest(self, transfer_id: str) -> None:
-        if guest := self._guests.pop(transfer_id, None):
-            self.rationing.close(guest[0])
-
-    def dismiss_lapsed_guests(self) -> None:
-        self._refused = {job: times for job, times in self._refused.items() if times[1] >= self._desk.now}
-        for transfer_id in [key for key, (_, until) in self._guests.items() if until < self._desk.now]:
-            self.dismiss_guest(transfer_id)
-
     def grant(self) -> None:
         for flow in self.rationing.grant():
             cargo = flow.cargo
@@ -277,8 +222,3 @@ def _as_order(shipment: Shipment) -> Transfer:
 
 def _limit(job: Job) -> int:
     return 2 * (job.record.needs.disk + job.spec.extra_disk)
-
-
-def _home_links(source: Host, target: Host) -> list[Link]:
-    crossed = path(source, target)
-    return (crossed[0::2] if source.local else []) + (crossed[1::2] if target.local else [])

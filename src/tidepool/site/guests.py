@@ -1,0 +1,76 @@
+"""Finds room on this campus's links for the transfers that other campuses' controllers order."""
+
+from tidepool.model.host_messages import Prepare, Transfer
+from tidepool.model.ids import JobId
+from tidepool.policy.links import Link, path
+from tidepool.policy.rationing import Flow, Worth
+from tidepool.site.desk import LEASE_SECONDS, Desk
+from tidepool.site.fleet import Host
+from tidepool.site.transfers import Cargo, Transfers
+
+KEPT_ROOM = ""  # stands among the guests' ids
+
+
+class Guests:
+    def __init__(self, desk: Desk, transfers: Transfers) -> None:
+        self._desk = desk
+        self._transfers = transfers
+        self._rationing = transfers.rationing
+        self._flows: dict[str, tuple[Flow[Cargo], float]] = {}  # and when each lapses
+        self._refused: dict[JobId, tuple[float, float]] = {}  # since when, and when that lapses
+
+    def admit(self, order: Transfer) -> bool:
+        guest = self._flows.get(order.id)
+        if guest:
+            flow = guest[0]
+        else:
+            source, target = self._desk.named((order.source.name, order.target.name))
+            flow = Flow[Cargo](None, _home_links(source, target), order.size, Worth.RESTORE, self._desk.now)
+            if not self._admit_in_turn(flow, order):
+                return False
+        self._flows[order.id] = (flow, self._desk.now + LEASE_SECONDS)
+        return True
+
+    def admit_inputs(self, order: Prepare, host: Host) -> bool:
+        """Room is kept for about as long as they will take."""
+        if not order.input_rate:
+            return True
+        size = sum(bundle.size for bundle in (order.spec.inputs, order.spec.software) if bundle)
+        flow = Flow[Cargo](
+            None, [duplex.inward for duplex in host.links], size, Worth.RESTORE, self._desk.now
+        )
+        self.dismiss(order.job)
+        if admitted := self._rationing.admit(flow, order.input_rate):
+            self._flows[order.job] = (flow, self._desk.now + size / order.input_rate)
+        return admitted
+
+    def _admit_in_turn(self, flow: Flow[Cargo], order: Transfer) -> bool:
+        """Guests do not queue, so room is kept for the job that has been refused longest."""
+        now, refused = self._desk.now, self._refused
+        self._transfers.grant()  # room that has just come free goes first to the transfers that queued for it
+        is_first = next(iter(refused), None) == order.job
+        if is_first:
+            self.dismiss(KEPT_ROOM)
+        if self._rationing.admit(flow, order.rate):
+            refused.pop(order.job, None)
+            return True
+        since = refused.get(order.job, (now, now))[0]
+        refused[order.job] = (since, now + LEASE_SECONDS)
+        if is_first and now > since + LEASE_SECONDS:
+            self._rationing.keep_free(flow, order.rate)
+            self._flows[KEPT_ROOM] = (flow, now + LEASE_SECONDS)
+        return False
+
+    def dismiss(self, transfer_id: str) -> None:
+        if guest := self._flows.pop(transfer_id, None):
+            self._rationing.close(guest[0])
+
+    def dismiss_lapsed(self) -> None:
+        self._refused = {job: times for job, times in self._refused.items() if times[1] >= self._desk.now}
+        for transfer_id in [key for key, (_, until) in self._flows.items() if until < self._desk.now]:
+            self.dismiss(transfer_id)
+
+
+def _home_links(source: Host, target: Host) -> list[Link]:
+    crossed = path(source, target)
+    return (crossed[0::2] if source.local else []) + (crossed[1::2] if target.local else [])
