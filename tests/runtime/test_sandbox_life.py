@@ -147,6 +147,28 @@ async def test_a_traced_job_gets_its_own_signals_and_its_checkpoint_signal_and_c
 
 
 UNTIL_TRACED = "while 'TracerPid:\\t0' in open('/proc/self/status').read(): time.sleep(0.01)\n"
+
+
+async def test_a_traced_job_loses_none_of_its_own_signals_whichever_thread_takes_them(start):
+    source = (
+        "import os, signal, threading, time\n"
+        "signal.signal(15, lambda *_: None); taken, noted = os.pipe2(0)\n"
+        "os.set_blocking(noted, False); signal.set_wakeup_fd(noted)\n"
+        "side = threading.Thread(target=lambda: [time.sleep(0.001) for _ in iter(int, 1)], daemon=True)\n"
+        f"side.start()\n{UNTIL_TRACED}"
+        "for turn in range(400):\n"
+        "    signal.pthread_kill(side.ident, 15) if turn % 2 else os.kill(os.getpid(), 15)\n"
+        "    assert os.read(taken, 9) == bytes([15])\n"
+        "    turn % 20 or (os.write(3, b'x'), os.read(3, 1))"
+    )
+    job = await start(python(source))
+    for _ in range(20):
+        await job.reach_safe_point()
+        assert await job.sandbox.freeze() and await job.sandbox.stayed_frozen()
+        await job.sandbox.resume()
+    assert await job.finish() == SUCCESS
+
+
 CATCH_SIGTERM = f"import os, signal, sys, threading, time\nsignal.signal(15, print)\n{UNTIL_TRACED}"
 
 
@@ -202,6 +224,23 @@ async def test_a_strangers_sigterm_is_seen_however_it_is_taken_and_the_agents_is
         end_by(lambda pid: os.kill(pid, 15)), end_by(lambda pid: ctypes.CDLL(None).sigqueue(pid, 15, None))
     )
     assert (strangers, agents) == (Outcome(Cause.KILLED, 143, "killed by SIGTERM"), SUCCESS)
+
+
+LATE_ASKERS = {
+    "often": "for _ in range(250): sigtimedwait({15}, 0); time.sleep(0.01)\n"
+    "open('ready', 'w')\nwhile not sigtimedwait({15}, 0): pass",
+    "seldom": "open('ready', 'w'); ask_at = time.monotonic() + 3\n"
+    "while time.monotonic() < ask_at or not sigpending(): os.getppid()",
+}
+
+
+@pytest.mark.parametrize("asks", LATE_ASKERS)
+async def test_a_strangers_sigterm_is_seen_though_the_job_first_asks_after_a_long_start(start, asks):
+    opening = f"import os, time\nfrom signal import *\npthread_sigmask(SIG_BLOCK, {{15}})\n{UNTIL_TRACED}"
+    job = await start(python(f"{opening}[os.getppid() for _ in range(30_000)]\n{LATE_ASKERS[asks]}"))
+    await until((job.work / "ready").exists)
+    os.kill(processes(job)[1], signal.SIGTERM)
+    assert await job.finish() == Outcome(Cause.KILLED, 143, "killed by SIGTERM")
 
 
 async def test_a_broken_sandbox_is_the_hosts_fault(start, monkeypatch):

@@ -34,6 +34,7 @@ SIGINFO_BYTES = 128
 SIGINFO, SIGNALFD_INFO = "i4xi4xi108x", "i4xii112x"  # the signal's number, its code and its sender
 MAX_PENDING = 32
 PROBATION_STOPS = 4000  # two for each system call
+RETRIAL_STOPS, RETRIAL_SECONDS = 200, 1.0  # which slow a thread by half a percent
 SI_USER = 0
 LOOK_SECONDS = 0.1
 LOOK_SHARE = 0.01  # of a core, which spaces out the looks at a job with many processes
@@ -99,16 +100,31 @@ def is_signalfd(thread: int, descriptor: object) -> bool:
     return os.readlink(f"/proc/{thread}/fd/{descriptor}") == "anon_inode:[signalfd]"
 
 
+def pending_signals(thread: int) -> "list[tuple[int, int, int]]":
+    infos = ctypes.create_string_buffer(MAX_PENDING * SIGINFO_BYTES)
+    question = struct.pack("QIi", 0, PTRACE_PEEKSIGINFO_SHARED, MAX_PENDING)
+    count = libc.ptrace(PTRACE_PEEKSIGINFO, thread, question, infos)
+    return list(struct.iter_unpack(SIGINFO, infos.raw[: max(count, 0) * SIGINFO_BYTES]))
+
+
 class Follower:
     """Watches the system calls of a thread that may take signals with no handler, which no tracer hears of.
 
-    That slows every call, so it gives up on a thread that shows no sign of doing so.
+    That slows every call, so it only samples a thread that shows no sign of doing so.
     """
 
     def __init__(self, thread: int) -> None:
         self.stops_left: float = PROBATION_STOPS
         self._thread = thread
+        self._retry_at = 0.0
         self._call, self._arguments = -1, (0, 0)
+
+    def takes_up_again(self) -> bool:
+        if self.stops_left > 0 or time.monotonic() < self._retry_at:
+            return False
+        self.stops_left, self._retry_at = RETRIAL_STOPS, time.monotonic() + RETRIAL_SECONDS
+        self._call = -1  # the next stop may be the end of a call whose start was not seen
+        return True
 
     def signals_seen(self) -> "list[tuple[int, int, int]]":
         """At either end of a call: the number, code and sender of each signal that it takes or sees."""
@@ -121,7 +137,7 @@ class Follower:
         self._count_stop()
         if self._call in (SIGTIMEDWAIT, SIGPENDING):
             taken = self._result(SIGINFO_BYTES) if has_result and self._call == SIGTIMEDWAIT else b""
-            return list(struct.iter_unpack(SIGINFO, taken + self._pending()))
+            return list(struct.iter_unpack(SIGINFO, taken)) + pending_signals(self._thread)
         if self._call == READ and has_result and is_signalfd(self._thread, self._arguments[0]):
             return list(struct.iter_unpack(SIGNALFD_INFO, self._result(value)))
         return []
@@ -135,12 +151,6 @@ class Follower:
     def _result(self, length: int) -> bytes:
         with open(f"/proc/{self._thread}/mem", "rb", buffering=0) as memory:
             return os.pread(memory.fileno(), length, self._arguments[1])
-
-    def _pending(self) -> bytes:
-        infos = ctypes.create_string_buffer(MAX_PENDING * SIGINFO_BYTES)
-        question = struct.pack("QIi", 0, PTRACE_PEEKSIGINFO_SHARED, MAX_PENDING)
-        count = libc.ptrace(PTRACE_PEEKSIGINFO, self._thread, question, infos)
-        return infos.raw[: max(count, 0) * SIGINFO_BYTES]
 
 
 class Tracer:
@@ -172,13 +182,11 @@ class Tracer:
             libc.ptrace(PTRACE_DETACH, thread, None, None)
         elif event and number != signal.SIGTRAP:  # it is being stopped
             libc.ptrace(PTRACE_LISTEN, thread, None, None)
-        elif event:
-            self._resume(thread, 0)
         else:
-            for seen in self._signals_seen(thread, number):
+            for seen in pending_signals(thread) if event else self._signals_seen(thread, number):
                 if is_from_outside(*seen):
                     return f"ended {-seen[0]}"
-            self._resume(thread, 0 if number == SYSCALL_STOP else number)
+            self._resume(thread, 0 if event or number == SYSCALL_STOP else number)
         return None
 
     def _look_at(self, pid: int, blocked_before: bool) -> None:
@@ -190,9 +198,15 @@ class Tracer:
         if takes or lists_sigterm(status, b"SigCgt:"):
             for thread in map(int, os.listdir(f"/proc/{pid}/task")):
                 libc.ptrace(PTRACE_SEIZE, thread, None, TRACE_OPTIONS)  # refused if it is traced already
-                is_new = takes and thread not in self._followers
-                if is_new and libc.ptrace(PTRACE_INTERRUPT, thread, None, None) == 0:
-                    self._followers[thread] = Follower(thread)
+                if takes:
+                    self._follow(thread, is_urgent=lists_sigterm(status, b"ShdPnd:"))
+
+    def _follow(self, thread: int, is_urgent: bool) -> None:
+        """An interruption shows what is pending, and lets a follower begin."""
+        follower = self._followers.get(thread)
+        is_wanted = not follower or follower.takes_up_again() or (is_urgent and follower.stops_left <= 0)
+        if is_wanted and libc.ptrace(PTRACE_INTERRUPT, thread, None, None) == 0:
+            self._followers.setdefault(thread, Follower(thread))
 
     def _is_in_sigwait(self, pid: int) -> bool:
         try:
