@@ -51,6 +51,7 @@ class Instance:
         self.is_runner = False
         self.has_directory = True
         self.proposal: Proposal | None = None
+        self.draft: Proposal | None = None
         self.trouble = ""
         self.wake_at = inf
         self._effects = effects
@@ -101,6 +102,7 @@ class Instance:
             ending,
             self.trouble,
             can_draft=True,
+            draft=self.draft,
         )
 
     def learn(self, record: JobRecord) -> None:
@@ -110,7 +112,9 @@ class Instance:
                 self.is_runner = placement is record.runner
         if self.proposal and self.proposal.checkpoint in (record.checkpoint, record.draft):
             self._saved_end = self.proposal.end
-            self.proposal = None
+            self.draft, self.proposal = self.proposal, None
+        if self.draft and self.draft.checkpoint != record.draft:
+            self.draft = None
 
     def is_stale(self, record: JobRecord) -> bool:
         if self.epoch:
