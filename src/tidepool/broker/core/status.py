@@ -97,7 +97,8 @@ class Viewer:
         view = replace(view, host=runner.host, lab=runner.lab)
         if record.saved and record.saved.end:
             return view
-        at_risk = max(0.0, self._clock.wall - max(runner.started_at, view.saved_at or 0.0))
+        safe_at = max(runner.started_at, record.saved.captured_at if record.saved else 0.0)
+        at_risk = max(0.0, self._clock.wall - safe_at)
         if record.saved:
             return replace(view, at_risk_seconds=at_risk)
         warning = f"nothing is saved, so {format_duration(round(at_risk))} of work is at risk"
