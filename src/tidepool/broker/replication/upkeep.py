@@ -19,7 +19,6 @@ SPACE_SECONDS = 30.0
 DEFRAGMENT_SECONDS = 300.0
 DEFRAGMENT_FROM_BYTES = 64 << 20  # of waste
 IDLE_LEARNER_ROUNDS = 6
-HAND_OVER_SECONDS = 30.0  # between tries, because one that fails holds writes up for an election's time
 
 log = logging.getLogger(__name__)
 
@@ -33,7 +32,6 @@ class Upkeep:
         self._own = own
         self._peers = peers
         self._idle_rounds: Counter[int] = Counter()
-        self._hand_over_at = 0.0
 
     async def run(self) -> NoReturn:
         space_tended_at = time.monotonic()
@@ -56,7 +54,6 @@ class Upkeep:
                 if not view.member_at(seat) and (self._peers.is_dead(seat) or self._is_revoked(name)):
                     await self._own.clear_seat(seat, view)
                     log.info("%s gave up its seat, so a cold start will not wait for it", name)
-            await self._follow_leading_broker(view)
         elif len(view.voters) >= min(2, len(set(view.disk.seats.values()) - self._peers.given_up())):
             await self._own.open()
 
@@ -79,16 +76,6 @@ class Upkeep:
                 await member.gateway.ask_once("maintenance/defragment", {}, object, DEFRAGMENT_SECONDS)
         for alarm in full:
             await gateway.ask_once("maintenance/alarm", {**alarm, "action": "DEACTIVATE"}, object)
-
-    async def _follow_leading_broker(self, view: View) -> None:
-        """A write is one round trip between brokers if the writer's own member leads, and otherwise two."""
-        reports = self._peers.reports.values()
-        leading = [view.member_at(each.address) for each in reports if each.leading and each.standing.voting]
-        if self._peers.leading or len(leading) != 1 or len(view.voters) < len(view.members):
-            return
-        if leading[0] and time.monotonic() >= self._hand_over_at:
-            self._hand_over_at = time.monotonic() + HAND_OVER_SECONDS
-            await self._own.hand_lead_to(leading[0])
 
     async def _view_if_leading(self) -> View | None:
         status = await self._own.status()
