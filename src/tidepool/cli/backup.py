@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any
 
 import click
 
-from tidepool.cli.deploy import making, service_option
+from tidepool.cli.nodes import directory_argument, making, service_option
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.units import counted, format_size
 from tidepool.model.views import Role
@@ -16,9 +16,7 @@ from tidepool.node.folder import Folder, writing_in
 if TYPE_CHECKING:
     from tidepool.broker.backup.summary import Summary
 
-_FOLDER = click.Path(file_okay=False, path_type=Path)
-_directory = click.argument("directory", metavar="DIR", type=_FOLDER)
-_backup = click.argument("place", metavar="BACKUP", type=_FOLDER)
+_backup = click.argument("place", metavar="BACKUP", type=click.Path(file_okay=False, path_type=Path))
 
 
 @click.group()
@@ -27,7 +25,7 @@ def backup() -> None:
 
 
 @backup.command()
-@_directory
+@directory_argument
 @_backup
 def take(directory: Path, place: Path) -> None:
     """Back up the pool of the running broker in DIR.
@@ -57,7 +55,7 @@ def verify(place: Path) -> None:
 
 @backup.command()
 @_backup
-@_directory
+@directory_argument
 @service_option
 def restore(place: Path, directory: Path, service: bool) -> None:
     """Make DIR a lone broker's folder from a backup.

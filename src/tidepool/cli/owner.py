@@ -1,20 +1,129 @@
-"""`host status` and `host leave`. docs/owners.md describes them."""
+"""`tidepool host`: all that a machine's owner does. docs/owners.md describes it."""
 
 from pathlib import Path
+from typing import Any
 
 import click
 
+from tidepool.cli.nodes import (
+    directory_argument,
+    join_node,
+    name_option,
+    node_settings,
+    run_folder,
+    service_option,
+    token_argument,
+)
+from tidepool.cli.options import SIZE, Parsed
 from tidepool.cli.text import fields, printable
 from tidepool.config.node_file import HostSettings
-from tidepool.model.units import counted, format_rate, format_size
+from tidepool.config.reader import BadValue
+from tidepool.config.timetable import checked_period
+from tidepool.model.flavours import Vms
+from tidepool.model.units import counted, format_rate, format_size, parse_rate
 from tidepool.model.views import Role
 from tidepool.node.folder import Folder, writing_in
+from tidepool.node.machine import host_settings
 
-_directory = click.argument("directory", metavar="DIR", type=click.Path(file_okay=False, path_type=Path))
+
+@click.group()
+def host() -> None:
+    """Lend a machine to the pool, and take it back."""
 
 
-@click.command("status")
-@_directory
+@host.command("join")
+@directory_argument
+@token_argument
+@name_option
+@click.option(
+    "--listen", default="0.0.0.0:7720", show_default=True, metavar="IP:PORT", help="For other hosts."
+)
+@click.option("--slots", type=click.IntRange(1, 4096), help="Jobs at once.  [default: as many of 2GB as fit]")
+@click.option("--cores", type=click.IntRange(1, 4096), help="Cores to lend.  [default: all]")
+@click.option("--memory", type=SIZE, help="Memory to lend.  [default: three quarters]")
+@click.option("--disk", type=SIZE, help="Disk to lend.  [default: half of what is free]")
+@click.option("--label", "labels", multiple=True, help="Something that jobs can ask for. May be repeated.")
+@click.option(
+    "--vms",
+    type=click.Choice(Vms, case_sensitive=False),
+    default=Vms.KVM,
+    help="How to run virtual machines, if QEMU is installed. kvm falls back to emulation.  [default: kvm]",
+)
+@click.option("--always", is_flag=True, help="Lend it even when it is not idle. For a dedicated machine.")
+@click.option(
+    "--hours",
+    multiple=True,
+    type=Parsed("period", checked_period),
+    help="Lend it only then, as in 'Mon-Fri 18:00-08:00'. May be repeated.",
+)
+@click.option(
+    "--serve-in-use/--no-serve-in-use",
+    default=True,
+    help="Whether it serves its copies while it is not lent.  [default: it does]",
+)
+@click.option(
+    "--network-rate",
+    type=Parsed("rate", parse_rate),
+    help="The most that it sends, and receives, as in 100Mbit.  [default: no limit]",
+)
+@click.option(
+    "--daily-writes", type=SIZE, help="The most that it writes to disk in a day.  [default: no limit]"
+)
+@service_option
+def host_join(
+    directory: Path, join_token: str, name: str | None, listen: str, service: bool, **lent: Any
+) -> None:
+    """Make DIR a host's folder.
+
+    TOKEN may be - for standard input. What is lent can be changed later in DIR/node.toml.
+    """
+    if lent["always"] and lent["hours"]:
+        raise click.UsageError("Give only one of --always and --hours.")
+    try:
+        settings = host_settings(directory, **lent)
+    except BadValue as error:
+        raise click.UsageError(str(error)) from None
+    join_node(Role.HOST, directory, join_token, name, node_settings(listen, host=settings), service)
+    click.echo(
+        f"It lends slots: {settings.slots}, cores: {settings.cores}, "
+        f"memory: {format_size(settings.memory)}, disk: {format_size(settings.disk)}."
+    )
+    click.echo(f"It is lent {_when_lent(settings)}.")
+
+
+@host.command("run")
+@directory_argument
+def host_run(directory: Path) -> None:
+    """Run the host's agent in DIR until it is told to stop."""
+    run_folder(Role.HOST, directory)
+
+
+@host.command("reclaim")
+@directory_argument
+def host_reclaim(directory: Path) -> None:
+    """Take the machine back: its jobs go elsewhere, until `lend`."""
+    from tidepool.host import owner
+
+    with writing_in(directory):
+        is_running = owner.reclaim(Folder.load(directory, Role.HOST).path)
+    click.echo(
+        "Reclaimed." if is_running else "Reclaimed. The agent is not running, and will see it at start."
+    )
+
+
+@host.command("lend")
+@directory_argument
+def host_lend(directory: Path) -> None:
+    """Undo `reclaim`: the machine takes jobs again whenever it is idle."""
+    from tidepool.host import owner
+
+    with writing_in(directory):
+        is_running = owner.lend(Folder.load(directory, Role.HOST).path)
+    click.echo("Lent." if is_running else f"Lent. Start the agent with: tidepool host run {directory}")
+
+
+@host.command("status")
+@directory_argument
 def host_status(directory: Path) -> None:
     """Show what is lent, and why or why not."""
     from tidepool.host import owner, status
@@ -37,11 +146,11 @@ def host_status(directory: Path) -> None:
             ("Written", f"{format_size(now.written)} in the last 24 hours"),
         ]
     in_use = "serves the copies that it has" if lent.serve_in_use else "leaves the pool, and serves nothing"
-    click.echo(fields([*rows, ("Limits", _limits(lent)), ("When", when_lent(lent)), ("Otherwise", in_use)]))
+    click.echo(fields([*rows, ("Limits", _limits(lent)), ("When", _when_lent(lent)), ("Otherwise", in_use)]))
 
 
-@click.command("leave")
-@_directory
+@host.command("leave")
+@directory_argument
 @click.option("--yes", is_flag=True, help="Do not ask first.")
 def host_leave(directory: Path, yes: bool) -> None:
     """Delete the host's folder, with its keys and copies, and its service. Stop any other agent first."""
@@ -78,7 +187,7 @@ def _limits(lent: HostSettings) -> str:
     return ", ".join(limits)
 
 
-def when_lent(settings: HostSettings) -> str:
+def _when_lent(settings: HostSettings) -> str:
     if settings.always:
         return "always"
     hours = f", within {' and '.join(settings.hours)}" if settings.hours else ""

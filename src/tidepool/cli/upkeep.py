@@ -5,15 +5,17 @@ import re
 import time
 from collections.abc import Callable, Iterable
 from functools import partial
+from pathlib import Path
 
 import click
 
-from tidepool.cli.options import DURATION, SIZE, Parsed, connect, json_option
+from tidepool.cli.options import DURATION, Parsed, connect, json_option
 from tidepool.cli.text import note, print_json, table
 from tidepool.client import Client
+from tidepool.config.fleet_file import read_fleet
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address
-from tidepool.model.units import counted, format_size
+from tidepool.model.units import counted
 from tidepool.model.upkeep import MONTH_PATTERN, BrokerHealth, DrainView, no_such_place
 
 POLL_SECONDS = 0.5
@@ -27,23 +29,18 @@ def _month(text: str) -> str:
     return text
 
 
-@click.command()
-@click.argument("name")
-@click.option("--quota", type=SIZE, help="Room for the user's inputs, output and results.")
-@click.option("--shares", type=click.IntRange(min=1), help="The user's weight in fair share.")
-@click.option("--admin/--no-admin", "is_admin", default=None, help="Whether the user is an administrator.")
-def user(name: str, quota: int | None, shares: int | None, is_admin: bool | None) -> None:
-    """Change a user's shares, quota or role."""
-    admin = connect().admin
-    if name not in {each.name for each in admin.users()}:
-        raise TidepoolError(
-            Code.NOT_FOUND, f"There is no user {name[:80]!r}. Add one with `tidepool token user`."
-        )
-    now = admin.set_user(name, quota=quota, shares=shares, admin=is_admin)
-    role = "an administrator" if now.admin else "a user"
-    click.echo(
-        f"{name} is {role} with {counted(now.shares, 'share')} and a quota of {format_size(now.quota)}."
-    )
+@click.group()
+def fleet() -> None:
+    """Describe the campuses, labs and links. For administrators."""
+
+
+@fleet.command("apply")
+@click.argument("file", type=click.Path(path_type=Path))
+def fleet_apply(file: Path) -> None:
+    """Give the pool the links and closing times in FILE."""
+    plans = read_fleet(file).plans
+    connect().admin.apply_fleet(plans)
+    click.echo(f"Applied the plans of {', '.join(plan.name for plan in plans)}.")
 
 
 @click.command()

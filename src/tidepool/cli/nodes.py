@@ -1,0 +1,78 @@
+"""What the commands that make and run a node have in common."""
+
+import socket
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import click
+
+from tidepool.cli.text import printable
+from tidepool.config.node_file import NodeFile
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.views import Role
+from tidepool.net.addresses import checked_address, checked_listen_address
+from tidepool.node.folder import Folder, writing_in
+from tidepool.node.service import prepare_service, start_service, unit_name
+from tidepool.node.tokens import JoinToken
+
+directory_argument = click.argument(
+    "directory", metavar="DIR", type=click.Path(file_okay=False, path_type=Path)
+)
+token_argument = click.argument("join_token", metavar="TOKEN")
+name_option = click.option(
+    "--name", help="Unique in the pool.  [default: this machine's name, and a server's role]"
+)
+campus_option = click.option("--campus", required=True, help="The campus that the machine is on.")
+service_option = click.option(
+    "--service", is_flag=True, help="Also run it under systemd, now and at every boot."
+)
+
+
+def join_node(
+    role: Role, directory: Path, text: str, name: str | None, settings: NodeFile, service: bool
+) -> None:
+    from tidepool.client.deployment import join_pool
+
+    given = JoinToken.decode(sys.stdin.read(1 << 16) if text == "-" else text)
+    if given.role is not role:
+        raise TidepoolError(
+            Code.INVALID, f"That token is for a {given.role}. Get one from `tidepool token {role}`."
+        )
+    with making(role, directory, service):
+        joined = join_pool(directory, given, name or default_name(role), settings).identity
+        click.echo(printable(f"Joined as {role} {joined.name} in {joined.lab or joined.campus}."))
+
+
+@contextmanager
+def making(role: Role, directory: Path, service: bool) -> Iterator[None]:
+    """Around the making of a node's folder: starts it as a service, or says how to run it."""
+    if service:
+        prepare_service(role, directory)
+    with writing_in(directory):
+        yield
+    if service:
+        start_service(role)
+    click.echo(
+        f"It runs as {unit_name(role)}." if service else f"Start it with: tidepool {role} run {directory}"
+    )
+
+
+def run_folder(role: Role, directory: Path) -> None:
+    from tidepool.node.roles import entry_of
+    from tidepool.node.running import run_node
+
+    run_node(Folder.load(directory, role), entry_of(role))
+
+
+def node_settings(listen: str, advertise: str | None = None, **tables: Any) -> NodeFile:
+    return NodeFile(
+        checked_listen_address(listen), checked_address(advertise) if advertise else None, **tables
+    )
+
+
+def default_name(role: Role) -> str:
+    machine = socket.gethostname().partition(".")[0]
+    return machine if role is Role.HOST else f"{machine}-{role}"
