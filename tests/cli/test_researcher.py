@@ -89,6 +89,7 @@ def test_live_output_is_marked_and_kept_apart_from_what_is_committed(run, pool):
     assert "1/1" in run("hosts").stdout
     run("cancel", job)
     assert run("logs", job, "-f", "--live").stdout == "saved\n"
+    assert "Copies" not in run("status", job).stdout
 
 
 def test_watching_shows_each_state_and_ends_with_the_job(run):

@@ -52,12 +52,12 @@ def history_table(histories: Iterable[History]) -> str:
 
 def _progress(view: JobView) -> list[tuple[str, object]]:
     place = f"{view.host} (lab {view.lab}, campus {view.campus}), epoch {view.epoch}" if view.host else None
-    at_risk = _at_risk(view)
+    at_risk, holders = _at_risk(view), () if view.is_over else view.holders  # who then drop their copies
     return [
         ("Exit code", view.exit_code),
         ("Host", place),
         ("Saved", _saved(view)),
-        ("Copies", ", ".join(f"{each.host} (lab {each.lab})" for each in view.holders)),
+        ("Copies", ", ".join(f"{each.host} (lab {each.lab})" for each in holders)),
         ("At risk", f"{at_risk} of work" if at_risk else None),
         ("Warning", None if view.warning == view.reason else view.warning),
         ("Output", f"{format_size(view.output_bytes)} committed"),

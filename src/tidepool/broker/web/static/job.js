@@ -29,7 +29,8 @@ export async function jobView(visit) {
 const quoted = (word) => (/^[\w./=:,+@%-]+$/.test(word) ? word : `'${word.replaceAll("'", "'\\''")}'`);
 
 function facts(job) {
-  const { needs, holders, saved_checkpoint: saved, exit_code: code } = job;
+  const { needs, saved_checkpoint: saved, exit_code: code } = job;
+  const holders = ["succeeded", "failed", "cancelled"].includes(job.state) ? [] : job.holders; // who then drop their copies
   const remark = job.warning || job.reason;
   return html(
     "section",
