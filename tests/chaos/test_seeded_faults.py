@@ -33,3 +33,9 @@ def test_a_seed_replays_exactly_in_another_process():
 def test_a_backward_range_is_refused():
     done = chaos("--seeds", "9-1")
     assert done.returncode == 2 and "rising range" in done.stderr
+
+
+@pytest.mark.parametrize("seed", range(1, 4))
+def test_nor_is_one_broken_among_drains_and_class_changes(seed):
+    result = run_seed(seed, upkeep=True)
+    assert not result.promise, result.how

@@ -91,3 +91,78 @@ def test_a_draft_is_saved_in_the_end_if_no_safe_point_follows():
     force_setattr(run.program, "safe_every", 0)
     pool.until_saved(job, 1000)
     assert record(pool, job).checkpoint == draft
+
+
+def stop_safe_points(pool, job):
+    force_setattr(pool.starts(job)[0].program, "safe_every", 0)
+
+
+def test_a_job_is_saved_though_none_of_its_many_neighbours_can_be_reached():
+    pool = Pool(grid("north", 3, 9), THIN, link_fill=0.02)
+    job = pool.saved_job(HEAVY)
+    pool.until(lambda: drafts_ahead(pool, job) == 2, 600)
+    runner = pool.runner(job)
+    pool.cut([runner.node], [m.node for m in pool.machines.values() if m.desktop.lab == runner.desktop.lab])
+    pool.until_saved(job, 400)
+
+
+def test_a_job_goes_on_saving_after_every_copy_of_its_overdue_draft_has_rotted(pool, job):
+    stop_safe_points(pool, job)
+    pool.run(3)
+    key = (job, record(pool, job).draft)
+    for machine in pool.oracle.keepers(key):
+        machine.corrupt(key)
+    pool.run(400)
+    assert "no two hosts" not in pool.status(job).reason
+    force_setattr(pool.starts(job)[0].program, "safe_every", 1)
+    pool.until_saved(job, 60)
+
+
+def test_a_neighbour_that_was_replaced_is_told_that_its_draft_is_outlived():
+    pool = Pool(grid("north", 3, 3), THIN, link_fill=0.02)
+    job = pool.saved_job(HEAVY)
+    for ahead in (2, 4):  # the second neighbour never has the saved checkpoint
+        pool.until(lambda: drafts_ahead(pool, job) == ahead, 600)  # noqa: B023
+        draft = record(pool, job).draft
+        [former] = set(pool.oracle.keepers((job, draft))) - {pool.runner(job)}
+        for machine in pool.machines.values():
+            machine.lend(machine is not former)
+    pool.until_saved(job, 600)
+    pool.run(1)
+    assert former.agent.core._shares[job].disk.kept == 0
+
+
+def test_a_job_whose_draft_is_being_rescued_is_not_said_to_be_running(pool, job):
+    saved = record(pool, job).checkpoint
+    pool.runner(job).kill()
+    pool.until_state(job, "restoring")
+    assert record(pool, job).checkpoint == saved
+
+
+def test_a_reclaimed_runner_does_not_wait_for_ever_for_a_draft_that_cannot_get_out():
+    pool = Pool(grid("north", 3, 9), THIN, link_fill=0.02)
+    job = pool.saved_job(HEAVY)
+    pool.until(lambda: drafts_ahead(pool, job) == 6, 600)
+    runner, saved = pool.runner(job), record(pool, job).checkpoint
+    lab = {m.node for m in pool.machines.values() if m.desktop.lab == runner.desktop.lab}
+    pool.cut(lab, set(pool.machines) - lab)
+    runner.lend(False)
+    pool.until(lambda: len(pool.starts(job)) == 2, 300)
+    assert pool.starts(job)[1].origin == saved
+
+
+def test_a_new_controller_saves_the_draft_that_an_earlier_one_made(pool, job):
+    stop_safe_points(pool, job)
+    pool.run(3)
+    draft, controller = record(pool, job).draft, pool.controllers["north-site"]
+    controller.process.kill()
+    controller.start()
+    pool.until_saved(job, 400)
+    assert record(pool, job).checkpoint == draft
+
+
+def test_work_since_the_safe_point_is_at_risk_however_late_its_draft_was_saved(pool, job):
+    stop_safe_points(pool, job)
+    stopped_at = pool.clock.now
+    pool.until_saved(job, 1000)
+    assert pool.status(job).at_risk_seconds == pytest.approx(pool.clock.now - stopped_at, abs=3)

@@ -4,6 +4,7 @@ import dataclasses
 
 from msgspec.structs import replace
 
+from drills.chaos import worker
 from drills.chaos.layout import MIB, grid
 from tests.chaos.scripted import LONG, Pool
 
@@ -65,3 +66,12 @@ def test_copies_avoid_a_host_whose_owner_allows_little_network():
     pool = Pool(tuple(desktops))
     job = pool.saved_job(replace(LONG, size=16 * MIB, delta_size=8 * MIB), seconds=600)
     assert not any(holder.desktop.network_rate for holder in pool.holders(job))
+
+
+def test_a_move_is_completed_though_the_job_captures_again_while_its_new_host_is_prepared(monkeypatch):
+    pool = Pool(grid("north", 4, 1))
+    job = pool.saved_job(checkpoint_every=1.0)
+    monkeypatch.setattr(worker, "PREPARE_SECONDS", (5.0,))
+    drain(pool, pool.runner(job).node)
+    until_empty(pool)
+    pool.until_saved(job)

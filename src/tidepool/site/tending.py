@@ -89,12 +89,13 @@ class Tending:
         desk, saved = self._desk, job.record.saved
         ended = instance.phase is Phase.FINISHING or (saved is not None and saved.end is not None)
         state = JobState.FINISHING if ended else JobState.RUNNING
-        if job.moving_since is None:
+        if job.moving_since is None or ended:
             self.restoration.stand_down(job)
         if job.record.trial:
             desk.change(job, Note(state, "", void_trial=True))
             return
-        self._saving.take(job, placement, host, instance)
+        if job.attempt is None:  # or a save would undo the move, and wait for the links that it has booked
+            self._saving.take(job, placement, host, instance)
         if job.proposal:
             if not self._saving.advance(job, job.proposal, host):
                 desk.note(job, state, NO_SECOND_LAB)
