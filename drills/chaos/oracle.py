@@ -50,6 +50,7 @@ class Oracle:
         )  # hosts that the ledger has known to have it
         self._grants: dict[tuple[JobId, int], Placement] = {}
         self._runners: set[tuple[JobId, int]] = set()
+        self._answered: dict[tuple[JobId, int], int] = {}  # by epoch, since a stale runner goes on for a time
         self._started: set[tuple[JobId, int]] = set()
         self._faults: defaultdict[JobId, list[str]] = defaultdict(list)
 
@@ -128,7 +129,7 @@ class Oracle:
 
     def capturing(self, run: Run, epoch: int, number: int) -> None:
         self.uploading(run, epoch)
-        in_turn = number <= _last_answered(self.records[run.job]) + 1
+        in_turn = number <= self._answered.get((run.job, epoch), 0) + 1
         self._require(in_turn, "rule 10", f"{run.job} has two saves in flight")
 
     def captured(self, run: Run, checkpoint: Checkpoint, state: State) -> None:
@@ -165,6 +166,8 @@ class Oracle:
         self._world.log("ledger", new)
         old = self.records.get(new.id) or JobRecord(new.id, new.user, -1, JobState.QUEUED, new.needs)
         self.records[new.id], self._changed_at[new.id] = new, self._world.clock.now
+        if new.runner:
+            self._answered[new.id, new.runner.epoch] = _last_answered(new)
         if not self.ledger_went_back:
             self._check_change(old, new)
 
