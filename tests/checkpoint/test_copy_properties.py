@@ -16,7 +16,7 @@ from tests.checkpoint.copy_helpers import (
     restored,
     write_at,
 )
-from tidepool.checkpoint import codec, shelf, spill, standby
+from tidepool.checkpoint import codec, patching, shelf, spill
 from tidepool.checkpoint.heap import punch_hole
 
 SEEDS = int(os.environ.get("TIDEPOOL_TEST_SEEDS", 25))
@@ -99,7 +99,7 @@ def change(rng, top):
 @pytest.mark.parametrize("seed", range(SEEDS))
 def test_every_listed_version_restores_exactly(work, tmp_path, seed, monkeypatch):
     rng = random.Random(seed)
-    monkeypatch.setattr(standby, "LARGE_FILE_BYTES", 2 * PAGE)
+    monkeypatch.setattr(patching, "LARGE_FILE_BYTES", 2 * PAGE)
     if seed % 2:  # as for a very large state
         for module, name, value in AS_IF_LARGE:
             monkeypatch.setattr(module, name, value)

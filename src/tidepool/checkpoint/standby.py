@@ -18,20 +18,16 @@ from itertools import count
 from pathlib import Path
 
 from tidepool.checkpoint.arrays import (
-    BLOCK,
     BLOCK_PAGES,
     PAGE,
-    Array,
-    block_pages,
-    consecutive_runs,
-    find,
     np,
 )
 from tidepool.checkpoint.errors import BadCopy, NoRoom
-from tidepool.checkpoint.heap import WriteBehind, punch_hole, write_pages
-from tidepool.checkpoint.manifest import Kind, Manifest
+from tidepool.checkpoint.heap import WriteBehind, write_pages
+from tidepool.checkpoint.manifest import Manifest
+from tidepool.checkpoint.patching import LargeFile, differences, large_files, pair, read_blocks, write_blocks
 from tidepool.checkpoint.room import Reservation, Room
-from tidepool.checkpoint.spill import pieces, shed_now_and_then, spans
+from tidepool.checkpoint.spill import pieces, shed_now_and_then
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.checkpoint.version import Reader, read_whole
 from tidepool.model.ids import JobId
@@ -39,23 +35,12 @@ from tidepool.model.job import Checkpoint
 
 log = logging.getLogger(__name__)
 
-LARGE_FILE_BYTES = 256 * 1024  # for a smaller one, making the file costs more than reading its content
 _STEP_BLOCKS = 16
 _MANIFEST = "manifest"
 
 
 class Spoilt(Exception):
     """The standby is not what it should be, or is no longer wanted. The copy itself may be fine."""
-
-
-@dataclass
-class _File:
-    """One large file of a version."""
-
-    entry: int
-    path: int  # a hash of it
-    size: int
-    rows: range
 
 
 @dataclass
@@ -87,11 +72,11 @@ class Standby:
         manifest = reader.manifest
         if manifest.checkpoint == self._checkpoint:
             return
-        files = _large_files(manifest)
+        files = large_files(manifest)
         if lasting:
             self._reserve(manifest, files)
         old = self._manifest()
-        pairs, left_over = _pair(files, _large_files(old) if old else [])
+        pairs, left_over = pair(files, large_files(old) if old else [])
         for gone in left_over:
             self._written[gone.entry].path.unlink()
         written = {}
@@ -118,13 +103,13 @@ class Standby:
         """Reads its blocks back from the disk."""
         if not (manifest := self._manifest()):
             return
-        for file in _large_files(manifest):
+        for file in large_files(manifest):
             positions = manifest.positions[file.rows.start : file.rows.stop]
             with _opened(self._written[file.entry].path) as descriptor:
                 os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
                 for step in self._steps(len(positions)):
                     rows = np.arange(step.start, step.stop) + file.rows.start
-                    pages = _read_blocks(descriptor, positions[step])
+                    pages = read_blocks(descriptor, positions[step])
                     present = manifest.present(rows)
                     if pages[~present].any():
                         raise Spoilt("a page that should be zeros is not")
@@ -143,30 +128,26 @@ class Standby:
         with _spoilt_if_bad():
             return Manifest(read_whole(self._folder / _MANIFEST), self._job, self._checkpoint)
 
-    def _reserve(self, manifest: Manifest, files: list[_File]) -> None:
+    def _reserve(self, manifest: Manifest, files: list[LargeFile]) -> None:
         pages = sum(int(manifest.page_counts[file.rows.start : file.rows.stop].sum()) for file in files)
         if 2 * pages <= int(manifest.page_counts.sum()):
             raise Spoilt("most of the state is in small files")
         self._room.reserve_spare(self._reservation, pages * PAGE + len(manifest.encoded))
 
     def _patch(
-        self, descriptor: int, reader: Reader, file: _File, old: Manifest | None, former: _File | None
+        self, descriptor: int, reader: Reader, file: LargeFile, old: Manifest | None, former: LargeFile | None
     ) -> None:
         """Writes only the pages that differ, since scattered changes touch most blocks."""
         manifest, behind = reader.manifest, WriteBehind(descriptor)
-        changed, emptied = _differences(manifest, file, old, former)
+        changed, emptied = differences(manifest, file, old, former)
         for step in self._steps(len(emptied)):
             nothing = np.zeros((len(emptied[step]), BLOCK_PAGES), bool)
-            _write_blocks(descriptor, file.size, emptied[step], nothing, np.zeros((0, PAGE), np.uint8))
+            write_blocks(descriptor, file.size, emptied[step], nothing, np.zeros((0, PAGE), np.uint8))
         for step in self._steps(len(changed)):
             rows = changed[step]
-            pages = reader.read(rows)
+            pages, positions = reader.read(rows), manifest.positions[rows]
             if former:
-                behind.wrote(
-                    _write_blocks(
-                        descriptor, file.size, manifest.positions[rows], manifest.present(rows), pages
-                    )
-                )
+                behind.wrote(write_blocks(descriptor, file.size, positions, manifest.present(rows), pages))
             else:
                 write_pages(descriptor, file.size, manifest.page_places(rows), pages)
                 behind.wrote(pages.nbytes)
@@ -244,76 +225,6 @@ class Standbys:
                 on_failure.pop_all()
             except (Spoilt, NoRoom, OSError) as error:
                 log.info("Job %s: no standby: %s", job, error)
-
-
-def _large_files(manifest: Manifest) -> list[_File]:
-    files, row = [], 0
-    paths: list[int] = []
-    for index, entry in enumerate(manifest.entries):
-        paths[entry.depth :] = [hash((paths[entry.depth - 1], entry.name)) if entry.depth else 0]
-        if entry.kind is Kind.FILE and entry.size >= LARGE_FILE_BYTES:
-            files.append(_File(index, paths[-1], entry.size, range(row, row + entry.rows)))
-        row += entry.rows
-    return files
-
-
-def _pair(files: list[_File], formers: list[_File]) -> tuple[list[tuple[_File, _File | None]], list[_File]]:
-    """Each file with the one to make it from, by path or else by size, and the formers that are left over.
-
-    A wrong guess only costs time.
-    """
-    unused = {former.entry: former for former in formers}
-    by_path = {former.path: former.entry for former in formers}
-    pairs = [(file, unused.pop(by_path.get(file.path, -1), None)) for file in files]
-    left_over = sorted(unused.values(), key=lambda former: former.size)
-    pairs.sort(key=lambda pair: -pair[0].size)
-    return [(file, former or (left_over.pop() if left_over else None)) for file, former in pairs], left_over
-
-
-def _differences(
-    new: Manifest, file: _File, old: Manifest | None, former: _File | None
-) -> tuple[Array, Array]:
-    """The rows that the former file does not have in place, and the positions that only it has."""
-    rows = np.arange(file.rows.start, file.rows.stop)
-    if not (old and former):
-        return rows, np.zeros(0, "<u4")
-    positions = new.positions[file.rows.start : file.rows.stop]
-    old_positions = old.positions[former.rows.start : former.rows.stop]
-    same = np.zeros(len(rows), bool)
-    for part in spans(len(rows)):
-        found = find(old_positions, positions[part])
-        same[part][found >= 0] = (
-            new.names[rows[part][found >= 0]] == old.names[found[found >= 0] + former.rows.start]
-        )
-    if file.size != former.size:
-        same &= positions != former.size // BLOCK  # its hash also covers what lay past the old end
-    emptied = (find(positions, old_positions) < 0) & (old_positions < -(-file.size // BLOCK))
-    return rows[~same], old_positions[emptied]
-
-
-def _read_blocks(descriptor: int, positions: Array) -> Array:
-    """Sixteen pages for each. What lies past the end of the file is zeros."""
-    blocks = np.zeros((len(positions), BLOCK_PAGES, PAGE), np.uint8)
-    for start, stop in consecutive_runs(positions):
-        os.preadv(descriptor, [blocks[start:stop].data], int(positions[start]) * BLOCK)
-    return blocks
-
-
-def _write_blocks(descriptor: int, size: int, positions: Array, present: Array, pages: Array) -> int:
-    """Makes those blocks have `pages` where `present` says, and holes elsewhere. Says how much it wrote."""
-    if present.all():
-        wanted = pages
-    else:
-        wanted = np.zeros((present.size, PAGE), np.uint8)
-        wanted[present.reshape(-1)] = pages
-    found = _read_blocks(descriptor, positions).reshape(-1, PAGE)
-    places = block_pages(positions.astype(np.int64)).reshape(-1)
-    differs = (wanted.view(np.uint64) != found.view(np.uint64)).any(axis=1) & (places * PAGE < size)
-    places, wanted, zeros = places[differs], wanted[differs], ~present.reshape(-1)[differs]
-    write_pages(descriptor, size, places, wanted)
-    for start, stop in consecutive_runs(holes := places[zeros]):  # zeros were written, as punching may fail
-        punch_hole(descriptor, int(holes[start]) * PAGE, (stop - start) * PAGE)
-    return len(places) * PAGE
 
 
 @contextmanager

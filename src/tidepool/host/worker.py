@@ -109,17 +109,21 @@ class Worker:
                 self._stop(event)
                 break
             previous, self._paused_at = self._paused_at, time.monotonic()
-            ran, unasked, first = self._paused_at - previous, first and not self._due, False
-            # Once the store is warm, the pause will be far shorter.
-            if unasked and not event.exited and await is_worth_passing(self.place, ran):
-                self._warm(None)
-            elif event.exited or not self._is_warming or ran > FREQUENT_SECONDS:
+            if event.exited or not await self._lets_pass(self._paused_at - previous, first):
                 self._may_go_on.clear()
                 self._services.tell(events.SafePoint(self.place.job, self.place.ticket))
                 await self._may_go_on.wait()
+            first = False
             if not self._killed:
                 await sandbox.resume()
         await self._kill()
+
+    async def _lets_pass(self, ran_seconds: float, first: bool) -> bool:
+        """Whether to skip a safe point, since the pause will be far shorter once the store is warm."""
+        if first and not self._due and await is_worth_passing(self.place, ran_seconds):
+            self._warm(None)
+            return True
+        return self._is_warming and ran_seconds <= FREQUENT_SECONDS
 
     async def _start(self, epoch: int) -> Sandbox:
         launch = self.place.launch(epoch)
