@@ -19,7 +19,7 @@ from unittest.mock import patch
 import numpy as np
 
 from tidepool import process_tree
-from tidepool.checkpoint import standby
+from tidepool.checkpoint import patching
 from tidepool.checkpoint.arrays import BLOCK_PAGES, PAGE, Array
 from tidepool.checkpoint.store import CopyStore
 from tidepool.model.job import Checkpoint
@@ -49,7 +49,7 @@ def _cost(work: Callable[[], object]) -> str:
 
 def _try(way: str, store: CopyStore, first: Checkpoint, second: Checkpoint, into: Path) -> None:
     def update() -> None:
-        with patch.object(standby, "_read_blocks", _nothing_found) if way == BLOCKS else nullcontext():
+        with patch.object(patching, "read_blocks", _nothing_found) if way == BLOCKS else nullcontext():
             if way != NONE:
                 store.keep_standby(JOB, second)
 

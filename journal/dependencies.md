@@ -1,11 +1,10 @@
-# What etcd, SQLite and aiohttp really promise
+# What etcd, SQLite, aiohttp and bubblewrap really promise
 
 ## The problem
 
 The fault simulation imitates the ledger and the network, so it shares whatever we misunderstood about them. The real drills
 meet only the faults that we thought of. So the code was read against each library's source and its known bugs, and every
-warning in the product was read as a possible fault. [sandbox](sandbox.md) and [virtual-machines](virtual-machines.md) have
-bubblewrap and QEMU.
+warning in the product was read as a possible fault. [virtual-machines](virtual-machines.md) has QEMU.
 
 ## A confirmation that asked nobody
 
@@ -52,6 +51,27 @@ The last was found by installing the lowest version of each dependency, and runn
 
 A host's frame may be 8 MiB, which holds receipts for about 150 GB of output between two saves. That is beyond the default
 quota, and 25 times the default disk. A job that is allowed more, and prints it, would keep its host from reporting.
+
+## bubblewrap
+
+Every option that we pass was read against the manual of 0.12 and bubblewrap's open issues. No other version has been run, nor has AppArmor.
+
+| We assumed | In fact | Now |
+|---|---|---|
+| `--cap-add` lets an ordinary user's agent measure a folder that a job has locked | Ubuntu's profile, which we tell owners to install, denies bubblewrap's children every capability. The folder counted as empty, so `disk` did not hold. | The running job is held, and told why. It was tried by withholding the capability. |
+| `--ro-bind / /` always works | One mount that cannot be remounted, such as a slow automount, fails it. The whole job then counted as empty. | Only the system's software and the job's folders are bound, and a failure is as above. |
+| Any packaged version will do | `--disable-userns` needs 0.8, and Ubuntu 22.04 has 0.6. It also rules out a setuid bubblewrap. | The agent's trial refuses such a host, and names both. |
+
+| Read, and found sound | Why it holds |
+|---|---|
+| `--die-with-parent` fires when the parent *thread* ends (containers/bubblewrap#692) | A job's is started by the event loop's thread. The measuring one's thread waits for it. |
+| It misses a parent that dies before it is armed (#633) | The init starts the job only on the agent's word, which comes later. |
+| It kills no grandchildren without a pid namespace (#529) | There is one, and with `--as-pid-1` our init is its process 1. |
+| Its exit status is 128 + n for a signal, and 1 for its own failure | Neither is believed: the init reports how the job ended. |
+| Without `--new-session` a job could type into a terminal | The agent has already left the terminal for it. |
+| `--unshare-all` only tries for a user namespace | `--unshare-user` is given too. It only tries for a cgroup namespace as well, but `/sys` is not mounted. |
+| Started by root it keeps its capabilities, whatever the manual says (#287) | Root is dropped first, and so are they. |
+| `--remount-ro` covers one mount point | That is what leaves `/work`, `/tmp` and `/dev/shm` writable. |
 
 ## Caveats
 

@@ -105,3 +105,11 @@ Besides the tests in CI, 600 seeds of hostile changes, many made during the head
 - Each sweeper holds every known tag, at about 100 bytes for each 64 KiB of state.
 - The job is told that a checkpoint is due 1 to 6 s later. Staged blocks can take as much disk as the state, for a moment.
 - The test VM delays write-back for ten minutes and has fast memory and AES units. No real desktop has been measured.
+
+## Two ways that a head start saved the wrong thing
+Both were found by reading, and then shown by tests. Each gave a checkpoint whose hashes were sound.
+
+| Fault | Now |
+|---|---|
+| It was kept by job, and its sweepers list the directory that it began with. A second instance on the same host could use the first's, while that was being cleared away. | It serves only its own directory. |
+| A block that was copied early was tagged then, and hashed only when the version was sealed, perhaps hours later. Rot in between, in it or in the base's pages that it shared, became the job's state. | Blocks that the base has no hash for are tagged again after the pause. That reads what has changed once more. |
