@@ -89,3 +89,8 @@ drafts for the heavy writers gave 0.443% against 0.452%, as the plain model had 
 
 **The cost** is to owners: a heavy writer and its neighbour write as much on thin links as they would on fat ones. So a host with an
 owner's limit takes no part.
+
+**What a review found.** No wrong answer, but ways to stop saving, each a wait with no end: a draft that rotated among unreachable
+neighbours, an overdue draft with no copy left, a draft that a new controller knew nothing of, and a reclaimed runner's draft that
+could not get out. Random faults had missed them, because they end after 90 s and only one seed in twenty saved a draft.
+With drafts forced on, two seeds in 800 found one more: a capture during a move stopped the move, whose booked links then starved the save.
