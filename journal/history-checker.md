@@ -120,3 +120,51 @@ cases, and each job had ended within 3.9 s of the fault.
 8. In the simulation, a job was never saved again, and its status said so. It had captured with no base, so its transfer was sized as a whole
    32 MiB copy. The only possible holder in one lab had 16 MiB spare, and refused on that size, though it had an older copy to share blocks with.
    Since 71002dd a host that has a copy of the job lets its store judge.
+
+## Every promise, and what covers it
+
+Read from the README and the manual of 0.2.0. *History* is this checker, with the scenarios that bear on it. *Chaos* is the simulation.
+Other names are under `tests/`. Figures of speed and size are measured, not promised, and are left out.
+
+| Page | Promise | Covered by |
+|---|---|---|
+| guarantees | P1: two labs besides the runner have it, whole and synced; `status` shows the latest | History, all; syncs by `power` and `checkpoint/test_copy_power_loss`; chaos |
+| | P2: the latest save, whole | History, all; chaos; damaged copies by `acceptance/test_lost_hosts` |
+| | P3: one instance commits, each byte once | History, all; chaos |
+| | P4: durable before acknowledged; queued or refused; nothing evicted | History, all; `acceptance/test_short_of_room` |
+| | A lost runner, lab or holder costs only unsaved work, and no retry | History, `hosts` and `mayhem`: its jobs have no retries |
+| | With every copy away a job is stranded, and with every copy gone it is held | History, `last-copy`; `acceptance/test_lost_hosts` |
+| | 5 s after one server's death or pause, and no job interrupted | History, `servers`, `silent` and `large-campus` |
+| | An empty or old broker catches up before it votes | History, `mayhem` (empty); `server/test_broker_faults` (old) |
+| | With every server away, no job restarts | History, `blackout` and `one-broker` |
+| | A cut-off campus keeps its jobs for 5 minutes | History, `cut-off`, for 30 s. The limit itself only by `site/test_site_outages`. |
+| | The pool returns by itself from a total power loss | History, `power` |
+| | Lost, late or repeated messages and jumping clocks cost only time | Chaos alone |
+| | Rule 9: a deposed leader answers no read | History, `deposed`, `servers`; `server/test_group_commit`, `server/test_ledger_contract` |
+| | Rules 1, 5, 6 and 7: guarded changes, deletion, takeovers, one start | Chaos, at every step; History sees only their effects |
+| | Rule 13: restores come first | `site/test_site_restoring` |
+| | Rule 14: the vault keeps what is referred to; quotas | `vault/`; History fetches every result, but never collects or fills a quota |
+| | Rule 15: clones; a ledger that went back halts | `acceptance/test_boundaries`, `acceptance/test_lost_servers`; chaos |
+| scheduling | A draft is never shown as saved, or resumed from unless saved; numbers only rise | History, `rescues` and `drafts`; chaos; `site/test_site_drafts` |
+| | A draft's work is shown as at risk | History, all; `site/test_site_drafts` |
+| | Neighbours' copies before a rush; moves before a lab closes | Chaos and the simulator. No real run is long enough to learn a rush. |
+| | Links stay within their budgets | The drills' "Peak links"; `policy/test_policy_rationing` |
+| copy-store | A version keeps files, links, modes and times; a crash leaves it whole or absent | `checkpoint/`; History for one plain file |
+| | A restore from a standby is exact | History, `standbys`; `checkpoint/test_copy_standby` |
+| | A head start misses no change | History, `standbys` and `power`; `checkpoint/test_copy_pause` |
+| brokers | A standby controller takes a large campus over | History, `large-campus`; `site/test_site_standby` |
+| | Growing, replacing and cold starts lose nothing | `server/test_broker_faults`, `server/test_cold_start_choice` |
+| administering | A drained lab empties, gets nothing new, and stays drained | History, `upkeep`; chaos; `site/test_site_drains` |
+| | A backup has the ledger and its files; an interrupted one leaves the last whole | History, `upkeep`; `acceptance/test_looking_after` |
+| | A restore reuses no id, and takes hosts back | `acceptance/test_looking_after`, `server/test_restore` |
+| | Old and expired certificates renew with no job interrupted; a revoked one does not | History, `upkeep`; revocation and expired brokers by `acceptance/test_looking_after` |
+| | Jobs run through a rolling upgrade, and stored data opens | `drills.upgrade` |
+| | A failover loses at most a minute of usage | `broker_core/test_core_upkeep`; never under real faults |
+| owners | Limits are kept, and drop no copy | `host/test_host_limits`, `drills.bench.owners`. History, `upkeep`, shows only that P1 to P4 hold on limited hosts. |
+| | A reclaim or the owner's return kills jobs; `leave` removes everything | History, `hosts`; `host/test_host_owners`, `deploy/test_owner_commands` |
+| commands, api | A key gives one job; a cancel is final; a follower sees each byte once | History, all |
+| | `hold`, `release`, `rerun`, `remove`; a refusal changes nothing; limits | `api/`, `broker_core/`, `acceptance/test_failing_jobs` |
+| | Broken uploads and downloads resume | `client/test_cut_transfers` |
+| jobs | The sandbox; limits on memory and disk; exit 85; an outside SIGTERM | `runtime/`, `acceptance/test_boundaries`, `drills.programs` |
+| vms | The same promises for a guest | `vm/`, `drills.bench.vms`. Not History, and never under KVM. |
+| deploy | Users see only their own; a host speaks only for itself; revocation | `api/`, `acceptance/test_boundaries`, `deploy/test_real_deployment` |

@@ -9,6 +9,7 @@ import click
 from drills.history.checks import PROMISES, breaches
 from drills.history.disruption import stalls
 from drills.history.evidence import Evidence
+from drills.history.reach import reached
 from drills.history.saved import claims
 from drills.history.testimony import UNDECIDED, Attempt, Listing, Survey
 from drills.record import RECORD_FILE, Output, Status
@@ -50,6 +51,8 @@ def _summary(run: Evidence) -> Iterator[str]:
     yield f"Reads        {len(run.every(Status))} of status, {len(run.every(Output))} of output"
     yield f"Submissions  {len(attempts)} attempts: {undecided} undecided, {refused} refused"
     yield f"Disks        {copies} copies read, {len(list(claims(run)))} holders' claims tested"
+    if met := [f"{count} {what}" for what, count in reached(run).items() if count]:
+        yield f"Met          {', '.join(met)}"
     for stall in stalls(run):
         outage = stall.outage
         notes = [", from its end"] * stall.from_its_end + [", among other faults"] * (not stall.is_alone)

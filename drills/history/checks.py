@@ -1,6 +1,6 @@
 """Every check, under the promise that it guards."""
 
-from drills.history import admission, disruption, output, resume, saved
+from drills.history import admission, disruption, output, reach, resume, saved, upkeep
 from drills.history.evidence import Check, Evidence
 
 PROMISES: dict[str, list[Check]] = {
@@ -13,6 +13,7 @@ PROMISES: dict[str, list[Check]] = {
     ],
     "P2 Resume": [
         resume.instances_resume_from_the_latest_save,
+        resume.only_a_save_is_resumed_from,
         resume.jobs_see_the_checkpoint_that_was_shown,
         resume.jobs_get_the_right_answer,
     ],
@@ -37,6 +38,13 @@ PROMISES: dict[str, list[Check]] = {
         disruption.service_returns_in_time,
         disruption.no_healthy_job_is_interrupted,
     ],
+    "At risk": [saved.unsaved_work_is_shown_at_risk],
+    "Upkeep": [
+        upkeep.drained_hosts_get_nothing,
+        upkeep.backups_have_all_that_was_shown,
+        upkeep.old_certificates_are_renewed,
+    ],
+    "Reach": [reach.the_run_met_what_it_is_for],
 }
 
 

@@ -29,9 +29,11 @@ class Damage(Exception):
 
 def survey(host: str, folder: Path, job: str | None = None) -> Survey:
     """The host may be running. A job is read again until its records are the same before and after."""
-    sent, jobs = time.time(), folder / "data" / "copies" / "jobs"
-    copies = [copy for each in sorted(jobs.glob(job or "*")) for copy in _settled_copies(each)]
-    return Survey(sent, host, job, copies)
+    sent, store = time.time(), folder / "data" / "copies"
+    copies = [copy for each in sorted(store.glob(f"jobs/{job or '*'}")) for copy in _settled_copies(each)]
+    return Survey(
+        sent, host, job, copies, has_standby=any(files for *_, files in os.walk(store / "standbys"))
+    )
 
 
 def _settled_copies(folder: Path) -> list[Copy]:

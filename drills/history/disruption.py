@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 from drills.history.evidence import Evidence, Outage
 from drills.history.testimony import Attempt
+from drills.scenario import Action
 
 STALL_SECONDS = 5.0
 _TAKES_EFFECT_SECONDS = 0.3  # a fault is recorded just before it is imposed
@@ -52,6 +53,7 @@ def service_returns_in_time(run: Evidence) -> Iterator[str]:
     for stall in stalls(run):
         outage = stall.outage
         is_promised = stall.is_alone and len(outage.nodes) == 1 and not stall.from_its_end
+        is_promised &= outage.action is not Action.CUT_OFF  # the 5 s is for a death or a pause
         if is_promised and (stall.submission > STALL_SECONDS or stall.slowest_save > STALL_SECONDS):
             yield (
                 f"after the {outage.action} of {outage.nodes[0]} at {run.when(outage.begins)}, a submission "

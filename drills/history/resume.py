@@ -21,6 +21,16 @@ def instances_resume_from_the_latest_save(run: Evidence) -> Iterator[str]:
             latest = max(origin, instance["saved_checkpoint"])
 
 
+def only_a_save_is_resumed_from(run: Evidence) -> Iterator[str]:
+    """A draft must be saved first. Then status shows its number, which P1 follows to the disks."""
+    for job, instances in run.instances.items():
+        origins = {each["epoch"]: each["resumed_from"] for each in instances}
+        for status in run.statuses.get(job, ()):
+            epoch, saved = status.view["epoch"], status.view["saved_checkpoint"]
+            if saved < origins.get(epoch, 0):
+                yield f"job {job} resumed in epoch {epoch} from {origins[epoch]}, with only {saved} saved"
+
+
 def jobs_see_the_checkpoint_that_was_shown(run: Evidence) -> Iterator[str]:
     """An instance's first line says what it was told, and comes right after that checkpoint's output."""
     for job, lines in run.lines.items():

@@ -1,11 +1,15 @@
 """P1: what `status` calls saved is on two disks in different labs, and is never taken back."""
 
+import math
 from collections.abc import Iterator
 
+from drills.history.disruption import STALL_SECONDS
 from drills.history.evidence import Evidence, grouped, heads_of, regressions
 from drills.history.testimony import Copy, Survey
 from drills.real.researcher import OVER
 from drills.record import Status
+
+_CLOCKS_DIFFER_SECONDS = 0.5
 
 
 def two_labs_hold_each_save(run: Evidence) -> Iterator[str]:
@@ -43,6 +47,24 @@ def a_number_names_one_checkpoint(run: Evidence) -> Iterator[str]:
         for number, same in grouped(sorted(saves), lambda save: str(save[0])).items():
             if len(same) > 1:
                 yield f"job {job} shows checkpoint {number} with {len(same)} different outputs"
+
+
+def unsaved_work_is_shown_at_risk(run: Evidence) -> Iterator[str]:
+    """All the work since the saved safe point, whatever drafts came after and however late the save."""
+    for job, lines in run.lines.items():
+        starts = {each["epoch"]: each["started_at"] for each in run.instances.get(job, ())}
+        steps = {line.offset: float(line.facts["time"]) for line in lines if line.facts["kind"] == "step"}
+        for status in run.statuses.get(job, ()):
+            view = status.view
+            if view["state"] == "running" and view["epoch"] in starts:
+                went_on = steps.get(heads_of(view)[0][0], math.inf)
+                saved = min(view["saved_at"] or 0, went_on + STALL_SECONDS)  # a failover may go uncounted
+                unsaved = status.sent - max(saved, starts[view["epoch"]])
+                if view["at_risk_seconds"] < unsaved - _CLOCKS_DIFFER_SECONDS:
+                    yield (
+                        f"job {job} had run unsaved for {unsaved:.1f} s or more at {run.when(status.sent)}, "
+                        f"and showed {view['at_risk_seconds']:.1f} s at risk"
+                    )
 
 
 def every_copy_verifies(run: Evidence) -> Iterator[str]:

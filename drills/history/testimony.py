@@ -64,9 +64,36 @@ class Survey(Entry, frozen=True):
     job: str | None
     copies: list[Copy]
     unchanged_since: float | None = None  # given by a machine that cannot see which holders `status` names
+    has_standby: bool = False  # of any job
 
 
-Testimony: TypeAlias = Attempt | Cancelled | Refusal | Listing | Survey | Status | Output | Fault
+class Drain(Entry, frozen=True):
+    """Written just before the undrain."""
+
+    hosts: tuple[str, ...]
+    acknowledged: float
+    emptied: float | None  # when `drain --wait` said so
+    is_listed: bool
+
+
+class Backup(Entry, frozen=True):
+    """What a broker showed that was restored from the backup which began at `sent`."""
+
+    sent: float
+    problem: str
+    outputs: dict[str, bytes]  # each job's stdout
+
+
+class Certificates(Entry, frozen=True):
+    """Every node's was made old at `sent`."""
+
+    sent: float
+    still_old: list[str]
+
+
+Testimony: TypeAlias = (
+    Attempt | Cancelled | Refusal | Listing | Survey | Drain | Backup | Certificates | Status | Output | Fault
+)
 
 
 def read_testimony(folder: Path) -> list[Testimony]:

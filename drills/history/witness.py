@@ -23,6 +23,7 @@ import aiohttp
 import msgspec
 
 from drills.history import disks
+from drills.history.errands import ERRANDS, Scene
 from drills.history.testimony import (
     UNDECIDED,
     UNKNOWN,
@@ -61,6 +62,7 @@ class Witness:
         self._disks = {node.name: Path(node.dir) for node in begin.nodes if node.role == "host" and node.dir}
         self._chance = Random(begin.seed)
         self._file = (folder / WITNESS_FILE).open("wb")
+        self._scene = Scene(folder, admin_file, begin, self._note)
         self._owners: dict[str, str] = {}  # of the jobs that are not over
         self._sentinel_class = begin.sentinels
         self._others: set[str] = set()
@@ -87,6 +89,8 @@ class Witness:
             self._reads: set[asyncio.Task[None]] = set()
             submissions: set[asyncio.Task[None]] = set()
             async with asyncio.timeout(None) as deadline, asyncio.TaskGroup() as self._group:
+                for errand in ERRANDS.get(self._scene.begin.scenario, ()):
+                    self._group.create_task(errand(self._scene))
                 for number in itertools.count():
                     if self._ending.is_set() or not threading.main_thread().is_alive():
                         break

@@ -4,22 +4,33 @@ import pytest
 from click.testing import CliRunner
 from msgspec import json, structs
 
-from drills.history import admission, disruption, output, resume, saved
+from drills.history import admission, disruption, output, reach, resume, saved, upkeep
 from drills.history.__main__ import main
 from drills.history.checks import PROMISES, breaches
 from drills.history.evidence import Evidence
-from drills.history.testimony import WITNESS_FILE, Attempt, Cancelled, Copy, Listing, Refusal, Survey
+from drills.history.testimony import (
+    WITNESS_FILE,
+    Attempt,
+    Backup,
+    Cancelled,
+    Certificates,
+    Copy,
+    Drain,
+    Listing,
+    Refusal,
+    Survey,
+)
 from drills.jobs import standard
 from drills.record import RECORD_FILE, Answer, Begin, Crash, Fault, History, NodeEntry, Output, Status, Submit
 from drills.scenario import Action
 
 TEXTS = [
     "start job=1 epoch=1 checkpoint=0",
-    "step epoch=1",
-    "step epoch=1",
+    "step epoch=1 time=1.2",
+    "step epoch=1 time=1.4",
     "start job=1 epoch=2 checkpoint=2",
-    "step epoch=2",
-    "step epoch=2",
+    "step epoch=2 time=22",
+    "step epoch=2 time=22.2",
 ]
 LINES_BY_CHECKPOINT = [0, 2, 3, 5, 6]  # the last is the job's end
 
@@ -52,6 +63,7 @@ def status(at, number, epoch=1, saved_at=None, **changes):
         "host": "a1" if epoch == 1 else "d1",
         "saved_checkpoint": number,
         "saved_at": saved_at or at - 0.5,
+        "at_risk_seconds": at - (saved_at or at - 0.5),
         "holders": [{"host": "b1"}, {"host": "c1"}],
         "output": heads(number),
         "output_bytes": heads(number)[0][0],
@@ -153,6 +165,42 @@ def with_sentinels(kind):
     return {"begin": structs.replace(sound_run()["begin"], sentinels=kind)}
 
 
+def called(scenario):
+    return {"begin": structs.replace(sound_run()["begin"], scenario=scenario)}
+
+
+def drained(host, emptied=None, is_listed=True):
+    return {"drain": Drain((host,), 10, emptied, is_listed, at=25)}
+
+
+def backed_up(outputs, problem=""):
+    return {"backup": Backup(10, problem, outputs, at=11)}
+
+
+def certificates(*still_old):
+    return {"certificates": Certificates(1, list(still_old), at=60)}
+
+
+def standby_on(host):
+    return {"standby": Survey(19, host, "1", [], has_standby=True, at=19.1)}
+
+
+def rescue(saved_at):
+    """Checkpoint 1 is a draft, and so is 2 until it is saved."""
+    return {
+        "first save": None,
+        "first save again": None,
+        "nothing saved": status(saved_at + 0.1, 0, holders=[]),
+        "second save": status(saved_at + 0.3, 2, saved_at=saved_at),
+    }
+
+
+UPKEEP = (
+    called("promises-upkeep")
+    | drained("b2", emptied=12)
+    | backed_up({"1": b"".join(LINES[:3])})
+    | certificates("b2")  # which never restarted
+)
 LATE_SAVE = {"second save": status(9, 2)}
 DAMAGED = Copy("1", 1, "block 0 fails its hash")
 HELD = {"answer": None, "end": status(30, 3, epoch=2, state="held", reason="Every copy is gone.")}
@@ -160,6 +208,10 @@ FORGERIES = {
     saved.two_labs_hold_each_save: [held_by("b1"), held_by("b1", "b2"), held_by("a1", "b1"), held_by()],
     saved.status_never_goes_back: [{"stale": status(8, 1)}, {"stale": status(25, 3, epoch=1)}],
     saved.a_number_names_one_checkpoint: [{"other": status(8, 2, output=((9, "other"), (0, "")))}],
+    saved.unsaved_work_is_shown_at_risk: [
+        {"reset by a draft": status(15, 2, saved_at=5.5, at_risk_seconds=1)},
+        {"counted from a late save": status(29, 3, epoch=2, saved_at=28.9)},
+    ],
     saved.every_copy_verifies: [on_disk(copy(1), DAMAGED)],
     saved.holders_have_their_copies: [
         on_disk(),
@@ -177,6 +229,7 @@ FORGERIES = {
         second_instance(2, "d1", 3, 3),
         {"history": History("1", [instance(1, "a1", 0, 1), instance(2, "d1", 1, 3)], at=32)},
     ],
+    resume.only_a_save_is_resumed_from: [{"second save": status(22, 1, epoch=2)}],
     resume.jobs_see_the_checkpoint_that_was_shown: [
         printed(*TEXTS[:3], "start job=1 epoch=2 checkpoint=1"),
         printed(*TEXTS[:2], *TEXTS[3:]),
@@ -187,7 +240,7 @@ FORGERIES = {
         {"stdout": b"".join(LINES[:2] + LINES[1:])},
         {"stdout": b"".join(LINES[:1] + LINES[2:])},
     ],
-    output.epochs_take_turns: [printed(*TEXTS, "step epoch=1"), printed(*TEXTS, TEXTS[3])],
+    output.epochs_take_turns: [printed(*TEXTS, TEXTS[1]), printed(*TEXTS, TEXTS[3])],
     output.an_epoch_has_one_runner: [{"other": status(8, 2, host="b2")}],
     output.readers_see_the_final_bytes: [
         {"second read": structs.replace(read(7, 1, 2), data=b"from a stale instance")},
@@ -228,6 +281,27 @@ FORGERIES = {
         LATE_SAVE | with_sentinels("another"),
     ],
     disruption.no_healthy_job_is_interrupted: [{"runner dies": None}],
+    upkeep.drained_hosts_get_nothing: [
+        drained("b2", is_listed=False),
+        drained("d1"),
+        drained("b1", emptied=12),
+        drained("a1", emptied=12) | {"still there": status(15, 2)},
+    ],
+    upkeep.backups_have_all_that_was_shown: [
+        backed_up({}),
+        backed_up({"1": b"".join(LINES[:2])}),
+        backed_up({"1": STDOUT.upper()}),
+        backed_up({"1": STDOUT}, "A file fails its hash."),
+    ],
+    upkeep.old_certificates_are_renewed: [certificates("broker1")],
+    reach.the_run_met_what_it_is_for: [
+        called("promises-deposed"),
+        called("promises-rescues") | rescue(saved_at=5),
+        called("promises-standbys") | standby_on("b2"),
+        UPKEEP | drained("b2"),
+        UPKEEP | {"backup": None},
+        UPKEEP | {"leader returns": None},
+    ],
 }
 INNOCENT = {
     "as it is": {},
@@ -237,6 +311,9 @@ INNOCENT = {
     | {"survey": Survey(10, "c1", None, [], unchanged_since=11, at=11)},
     "a holder that was replaced before its power was cut": held_by("b1", "d1") | empty_after_a_cut(at=9.5),
     "a late save whose holder was paused by churn": LATE_SAVE | churn(2, "b1"),
+    "a drain, a backup and a renewal": UPKEEP,
+    "a draft that is saved and then resumed from": called("promises-rescues") | rescue(saved_at=20.2),
+    "a restore beside a standby": called("promises-standbys") | standby_on("d1"),
     "a wiped holder": on_disk() | {"wipe": fault(2.1, Action.WIPE, "b1")},
     "a holder that becomes the runner": {
         "restored": status(22, 2, epoch=2, saved_at=5.5, holders=[{"host": "d1"}, {"host": "c1"}])

@@ -13,6 +13,7 @@ from drills.history.evidence import Evidence
 from drills.history.saved import claims
 from drills.history.testimony import Attempt
 
+TIMED = ("Progress", "At risk")
 SCENARIO = """
 duration = "8s"
 drain = "3m"
@@ -84,7 +85,7 @@ DAMAGE = [
 
 def test_a_real_run_keeps_the_promises_and_damage_to_its_copies_is_seen(folder, tmp_path):
     run = Evidence.read(folder / "run")
-    checks = [check for promise, checks in PROMISES.items() if promise != "Progress" for check in checks]
+    checks = [check for promise, checks in PROMISES.items() if promise not in TIMED for check in checks]
     assert [finding for check in checks for finding in check(run)] == []
     assert run.outputs and list(claims(run))
     assert any(attempt.code == "overloaded" for attempt in run.every(Attempt))

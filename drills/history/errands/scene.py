@@ -1,0 +1,61 @@
+"""The running drill, as an errand sees it."""
+
+import asyncio
+import os
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+from drills.history.testimony import Testimony
+from drills.real.api import DrillError
+from drills.record import Begin, NodeEntry
+
+TIDEPOOL = str(Path(sys.executable).with_name("tidepool"))
+_COMMAND_SECONDS = 90.0
+
+
+@dataclass(frozen=True)
+class Scene:
+    folder: Path
+    admin_file: Path
+    begin: Begin
+    note: Callable[[Testimony], None]
+
+    @property
+    def seconds_left(self) -> float:
+        return self.begin.at + self.begin.duration - time.time()
+
+    def nodes(self, role: str) -> list[NodeEntry]:
+        return [node for node in self.begin.nodes if node.role == role]
+
+    @contextmanager
+    def machine_of(self, node: NodeEntry) -> Iterator[list[str]]:
+        """What to put before a command to run it in a node's namespace. The node must be up at first."""
+        if not self.begin.network.startswith("namespaces"):
+            raise DrillError(f"{self.begin.scenario} needs network namespaces. Run it as root.")
+        children = (pid for file in Path("/proc/self/task").glob("*/children") for pid in _words(file, None))
+        pid = next(pid for pid in children if node.dir in _words(Path(f"/proc/{pid}/cmdline"), "\0"))
+        with open(f"/proc/{pid}/ns/net", "rb") as namespace:
+            yield ["nsenter", f"--net=/proc/{os.getpid()}/fd/{namespace.fileno()}"]
+
+
+async def run(*command: str | Path, patience: float = _COMMAND_SECONDS) -> subprocess.CompletedProcess[str]:
+    """A command that outlasts the patience is killed."""
+    return await asyncio.to_thread(
+        subprocess.run,
+        ["timeout", "--signal=KILL", f"{patience:.3f}", *map(str, command)],
+        stdin=subprocess.DEVNULL,
+        capture_output=True,
+        text=True,
+    )
+
+
+def _words(file: Path, separator: str | None) -> list[str]:
+    try:
+        return file.read_text().split(separator)
+    except (FileNotFoundError, ProcessLookupError):
+        return []

@@ -1,0 +1,72 @@
+"""A scenario that never meets the feature that it is for would pass on nothing."""
+
+from collections.abc import Iterator
+from itertools import pairwise
+
+from drills.history.evidence import Evidence
+from drills.history.testimony import Backup, Certificates, Drain, Survey
+from drills.history.upkeep import restarted
+from drills.scenario import Action
+
+_WANTED = {
+    "promises-rescues": ["gaps in saved numbers", "drafts saved after their runner's death"],
+    "promises-standbys": ["restores beside a standby"],
+    "promises-deposed": ["leaders cut off"],
+    "promises-upkeep": ["drains that emptied", "backups restored", "restarts on an old certificate"],
+}
+_DEATHS = (Action.KILL, Action.POWER_OFF, Action.WIPE)
+_SHORTEST_SAVE_SECONDS = 0.5  # no scenario saves twice a second
+_STANDBY_SEEN_SECONDS = 15.0
+
+
+def reached(run: Evidence) -> dict[str, int]:
+    return {
+        "gaps in saved numbers": sum(_gaps(run)),
+        "drafts saved after their runner's death": sum(_rescues(run)),
+        "restores beside a standby": sum(_restores_beside_standbys(run)),
+        "leaders cut off": sum(
+            (each.action, each.cause) == (Action.CUT_OFF, "leader") for each in run.outages
+        ),
+        "drains that emptied": sum(each.emptied is not None for each in run.every(Drain)),
+        "backups restored": sum(bool(each.outputs) for each in run.every(Backup)),
+        "restarts on an old certificate": sum(len(restarted(run, each)) for each in run.every(Certificates)),
+    }
+
+
+def the_run_met_what_it_is_for(run: Evidence) -> Iterator[str]:
+    for what in _WANTED.get(run.begin.scenario, ()):
+        if not reached(run)[what]:
+            yield f"it had no {what}"
+
+
+def _gaps(run: Evidence) -> Iterator[bool]:
+    """Between two reads that were too close together to have missed a save."""
+    for statuses in run.statuses.values():
+        for one, other in pairwise(statuses):
+            is_close = other.at - one.sent < _SHORTEST_SAVE_SECONDS
+            yield is_close and other.view["saved_checkpoint"] > one.view["saved_checkpoint"] + 1
+
+
+def _rescues(run: Evidence) -> Iterator[bool]:
+    """A gap that opened while the runner was dead can only have been filled from a neighbour."""
+    for job, instances in run.instances.items():
+        for lost, following in pairwise(instances):
+            views = [each.view for each in run.statuses.get(job, ())]
+            origin = following["resumed_from"]
+            saved_at = next((view["saved_at"] for view in views if view["saved_checkpoint"] == origin), None)
+            before = max((v["saved_checkpoint"] for v in views if v["saved_checkpoint"] < origin), default=0)
+            deaths = [each for each in run.outages_of(lost["host"]) if each.action in _DEATHS]
+            yield origin > before + 1 and any(
+                lost["started_at"] < each.begins < (saved_at or 0) for each in deaths
+            )
+
+
+def _restores_beside_standbys(run: Evidence) -> Iterator[bool]:
+    surveys = [each for each in run.every(Survey) if each.has_standby]
+    for job, instances in run.instances.items():
+        for instance in instances[1:]:
+            yield any(
+                (each.job, each.host) == (job, instance["host"])
+                and 0 < instance["started_at"] - each.at < _STANDBY_SEEN_SECONDS
+                for each in surveys
+            )
