@@ -69,6 +69,12 @@ went from 10,687 hellos and 8.1 s, with half the standby connections lost to tha
 The price is a second connection for every host, and so about twice the controllers' memory. The chaos pools model the kept
 connection but are too small for standbys, which have tests of their own and the emulated runs.
 
+## Thousands of starts at once
+Giving a campus of 7,000 hosts 3,500 one-moment jobs, on a loaded machine, stopped all starts after the first 500. The controller was at
+99%, making attempts and discarding them. We guessed that answers waited unread while their timers rang, so campuses now act only
+once the waiting reports have been read. Starts then went on, but at a few a second: it is not cured. A longer wait for a first
+start's answer, or fewer attempts at once, is the next thing to try.
+
 ## What a finished job leaves behind
 We blamed the volumes for the leader's 47 MiB. `tracemalloc` on the core showed 440 bytes a job, of which 260 were invitations to
 read inputs, kept until 100,000 newer ones came. They now go with the job. The real leader then grew just as fast as before,

@@ -53,10 +53,12 @@ A second look timed the ledger alone, with the variants taking turns so that the
 | An exclusive lock, or a shorter log | 0.33, 0.34 ms | Too little, and the first shuts a backup out |
 | On the event loop | 0.20 to 0.25 ms | So the hop is a cost after all, but a stalled disk would still stall heartbeats |
 | etcd, through a member that follows | 5.2 ms | |
-| Through the member that leads | 4.3 ms | Built: etcd's lead follows the leading broker. It also halves the round trips. |
+| Through the member that leads | 4.3 ms | Built, by moving etcd's lead to the leading broker, and taken out again |
 | The same with `GOMAXPROCS` 1, 2 or 4, or `GOGC` 400 | 3.9 to 4.4 ms | Too little to starve a catch-up for |
 | The seal alone, as a transaction or a bare put | 1.6, 1.5 ms | No gain |
 
 So even with no seal, one client could not pass about 400 a second on etcd, and the target of 1,000 needs another store. We kept
 the seal. Under load the next write now serves as it, so a busy leader makes one write a commit, and an answer waits for three
-writes where it waited for four. The price of moving etcd's lead is that every death of the leading broker includes an election.
+writes where it waited for four. Neither change showed in `waits submissions` on a loaded machine.
+Moving etcd's lead did show in failovers: each death of the leading broker then included an election, and submissions stopped for
+2.7 s where they had for 1.7. The 5 s matters more, so it went.
