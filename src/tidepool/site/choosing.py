@@ -74,10 +74,8 @@ class Chooser:
         far.sort(
             key=lambda lab: (self.closing(lab), journey(lab), self._noisy(1 - lab.free_slots / lab.slots))
         )
-        for lab in chain(labs, far):
-            if drawn := self._draw(list(lab.free), will_do):
-                return min(drawn, key=cost)
-        return None
+        draws = (self._draw(list(lab.free), will_do) for lab in chain(labs, far))
+        return _first_not_slow(job, (min(drawn, key=cost) for drawn in draws if drawn))
 
     def distance(self, lab: Lab, runner: Host | None) -> int:
         """How poor a place for a copy the lab is."""
@@ -190,8 +188,18 @@ class Chooser:
         return value * (1 + NOISE * self._desk.random.random())
 
 
+def _first_not_slow(job: Job, hosts: Iterator[Host]) -> Host | None:
+    """Or else the first. A lab's hosts tend to have the same limits, so it looks on into the next labs."""
+    first = next(hosts, None)
+    if first is None or not _would_slow(job, first):
+        return first
+    return next((host for host in hosts if host.local and not _would_slow(job, host)), first)
+
+
 def _would_slow(job: Job, host: Host) -> bool:
     if not host.is_limited:
         return False
-    rate = min(host.links[0].inward.budget, host.wear.budget if host.wear else inf)
-    return (job.delta_size or job.size) / rate > BEARABLE_SAVE_SECONDS
+    link = host.links[0].inward.budget
+    rate = min(link, host.wear.budget if host.wear else inf)
+    inputs = job.spec.inputs.size if job.spec.inputs and not job.record.saved else 0
+    return max((job.delta_size or job.size) / rate, inputs / link) > BEARABLE_SAVE_SECONDS

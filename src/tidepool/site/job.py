@@ -53,6 +53,7 @@ class Job:
         self.slowed_by: Link | None = None  # the link that keeps `interval` above what is wanted
         self.due: tuple[int, int, bool] | None = None  # the epoch, number and urgency last ordered
         self.route: list[Link] = []
+        self.route_from: Host | None = None  # the runner for which that was worked out
         self.weight = 0.0
         self.neighbours: dict[Lab, Host] = {}  # for extra copies
 

@@ -36,6 +36,8 @@ class Targets:
             self._set(
                 job, sorted(kept, key=lambda host: (not host.local, host.lab.link.outward.pressure)), runner
             )
+        elif runner and runner is not job.route_from:
+            self.weigh(job, runner)
 
     def weigh(self, job: Job, runner: Host | None) -> None:
         """Enter the job's saves on the links that they will cross."""
@@ -48,7 +50,7 @@ class Targets:
             if sender:
                 route += path(sender, target)
                 sender = target
-        job.route = route
+        job.route, job.route_from = route, runner
         job.weight = weight_of(job.delta_size) * use_of_allowance(job.affordable, job.interval)
         for link in route:
             link.weight += job.weight
