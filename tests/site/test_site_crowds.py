@@ -1,5 +1,6 @@
 import pytest
 
+from drills.chaos.agent import Agent
 from drills.chaos.layout import grid
 from tests.chaos.scripted import Pool
 
@@ -21,3 +22,12 @@ def test_silence_counts_for_nothing_while_a_crowd_connects(callers, is_restored,
     assert (len(pool.starts(job)) == 2) is is_restored
     assert (pool.status(job).state == "restoring") is is_restored
     pool.until(lambda: len(pool.starts(job)) == 2)
+
+
+def test_a_job_starts_though_every_answer_is_late(monkeypatch):
+    def obey_late(agent, order):
+        agent.process.after(4.0, obey, agent, order)
+
+    obey, pool = Agent.obey, Pool(grid("north", 4, 26))
+    monkeypatch.setattr(Agent, "obey", obey_late)
+    pool.until_state(pool.submit(), "running", 20)

@@ -15,6 +15,7 @@ from tidepool.site.job import Attempt, Job
 from tidepool.site.transfers import Transfers
 
 ANSWER_SECONDS = 1.5  # a host that has not begun by then may be silent, and no restore waits on one
+MOST_DOUBLINGS = 3  # of that, when host after host is late: the controller itself may be behind
 SHUN_SECONDS = {Cause.NO_ROOM: 2.0, Cause.BAD_COPY: 1.0, Cause.HOST_FAULT: 60.0}
 FAULTS_THAT_BLAME_THE_JOB = 6
 
@@ -55,7 +56,7 @@ class Candidates:
         elif attempt.asked_at is None:
             self._fetch_then_prepare(job, attempt, sources)
         elif instance and instance.origin == attempt.origin and not instance.epoch:
-            attempt.ticket = instance.ticket
+            attempt.ticket, job.unanswered = instance.ticket, 0
             desk.unbook(host, job.id)
             if instance.ending:
                 self.failed(job, host, instance.ending.outcome)
@@ -63,11 +64,12 @@ class Candidates:
             elif instance.phase is Phase.READY:
                 self.inputs.done(job, host)
                 return instance
-        elif attempt.ticket or desk.now >= attempt.asked_at + ANSWER_SECONDS:
+        elif attempt.ticket or desk.now >= attempt.asked_at + _patience(job):
+            job.unanswered += attempt.ticket is None
             job.shunned[host] = desk.now + RETRY_SECONDS
             self.abandon(job)
         else:
-            desk.wake(job, attempt.asked_at + ANSWER_SECONDS)
+            desk.wake(job, attempt.asked_at + _patience(job))
         return None
 
     def abandon(self, job: Job) -> None:
@@ -141,4 +143,8 @@ class Candidates:
             attempt.asked_at = desk.now
             desk.invite(job)
             desk.order(host, order)
-            desk.wake(job, desk.now + ANSWER_SECONDS)
+            desk.wake(job, desk.now + _patience(job))
+
+
+def _patience(job: Job) -> float:
+    return ANSWER_SECONDS * (1 << min(job.unanswered, MOST_DOUBLINGS))

@@ -65,6 +65,7 @@ class Job:
 
         # Starting and restoring
         self.attempt: Attempt | None = None
+        self.unanswered = 0  # attempts in a row whose host did not answer in time
         self.trial_started_at: float | None = None
         self.trial_failed = False  # trials that never last would keep a lost runner in place for ever
         self.waiting_since: float | None = None
