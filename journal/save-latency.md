@@ -23,6 +23,8 @@ With 1.3%, 10% and all of the pages changed, 0.42, 2.1 and 3.8 s became 0.13, 0.
 - Moved data changes every page in its way, so only frames with wholly changed blocks are probed. A sieve on the fingerprints' top bits
   spares nearly all the searching, and after eight misses a frame gets one probe in place of four.
 - The disk is told to start writing when the seal starts, and every 32 MiB on a receiver.
+- For moved data, filling zstd's match table took 16 ms a frame. With 2^18 entries in place of 2^20 it took 4, and with 2^16 half the matches were
+  lost. With that and two threads, sealing a shifted 2,000 MiB went from 19.4 s to 12.0, and the stencil from 12.6 s to 7.5.
 
 ## Wrong guesses
 - *The codec was the cost.* zstd was 2% of it. It gives up on random bytes very quickly.
