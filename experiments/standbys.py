@@ -21,16 +21,18 @@ import numpy as np
 from tidepool import process_tree
 from tidepool.checkpoint import patching
 from tidepool.checkpoint.arrays import BLOCK_PAGES, PAGE, Array
+from tidepool.checkpoint.standby import Standby
 from tidepool.checkpoint.store import CopyStore
 from tidepool.model.job import Checkpoint
 
 JOB = "1"
-NONE, ANEW, BLOCKS, PAGES, READ_BACK = WAYS = (
+NONE, ANEW, BLOCKS, PAGES, UNREAD, READ_BACK = WAYS = (
     "No standby",
     "Written anew at each save",
     "Changed blocks",
     "Changed pages (chosen)",
-    "Changed pages, read back at the start",
+    "Changed pages, not read again at the start",
+    "Changed pages, read from the disk at the start",
 )
 
 
@@ -56,7 +58,8 @@ def _try(way: str, store: CopyStore, first: Checkpoint, second: Checkpoint, into
     def start() -> None:
         if way == READ_BACK:
             store.standbys.verify(JOB)
-        store.materialise(JOB, second, into)
+        with patch.object(Standby, "verify") if way == UNREAD else nullcontext():
+            store.materialise(JOB, second, into)
 
     if way not in (NONE, ANEW):
         store.keep_standby(JOB, first)

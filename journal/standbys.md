@@ -14,7 +14,7 @@ page cache, except the read-back's.
 | No standby | 0 / 0 / 0.00 | 1,075 / 1,074 / 0.52 |
 | Written anew at each save | 1,075 / 1,074 / 0.60 | 2 / 0 / 0.00 |
 | Changed blocks | 418 / 417 / 0.48 | 2 / 0 / 0.01 |
-| **Changed pages** | 835 / 33 / 0.46 | 2 / 0 / 0.00 |
+| Changed pages | 835 / 33 / 0.46 | 2 / 0 / 0.00 |
 | Changed pages, read back at the start | 835 / 33 / 0.45 | 1,076 / 0 / 2.00 |
 
 The manifest says which 64 KiB blocks changed, and 3% of pages touch 39% of blocks. So the standby's own blocks are read and
@@ -35,8 +35,16 @@ A flat folder of the large files. The ordinary restore builds the tree and renam
 implementation. Nothing about a standby is stored, so there is no recovery: a new run deletes the folder. `materialise` itself
 brings the standby to the exact checkpoint, and so neither the core's bookkeeping nor the controller's hint can cause a wrong start.
 
-The closest call is not reading it back at the start. That would cost a slow disk the same 15 s. What is given up is rot that the disk
-does not report, in the hours between a write and a scrub. A running job's own files have that risk for longer.
+The closest call was whether to read it again at the start. At first we did not, since that would cost a slow disk the same 15 s, and a
+running job's own files can rot too. A review called that what it is: rot that the disk does not report, in the six hours between scrubs,
+would reach a restored job, against P2. The argument was also wrong. Whatever has left the page cache the job must read anyway, so checking
+it first only moves that wait, and what is cached is quick to check. For 3 GiB on a busy machine, one run:
+
+| The start | No standby | Not read again | **Read through the cache** | Read from the disk, and then the cache |
+|---|--:|--:|--:|--:|
+| Seconds; MB written | 1.31; 3,221 | 0.02; 0 | 0.89; 0 | 8.59; 0 |
+
+With no standby the copy was cached too, and its writes were not waited for. What a standby saves a slow disk is those writes, and the reading if it is cached.
 
 The thresholds (a quarter of the copy changed to begin, a half to give up) were chosen so that the reference pool's two lighter
 classes qualify and its 2 GB writers do not. They were not tuned.
@@ -49,5 +57,5 @@ classes qualify and its 2 GB writers do not. They were not tuned.
 
 ## What is left
 - A job that rewrites most of its state, or keeps it in small files, restores as slowly as before.
-- A standby that has left the page cache is read by the job as it goes, so some of the 15 s is only spread out.
+- A standby that has left the page cache takes the 15 s to check. The simulator takes it to be cached.
 - A discarded candidate takes the standby with it, and the next save builds it again.

@@ -108,6 +108,14 @@ def test_a_scrub_finds_rot_that_left_no_trace(runner, work, tmp_path, second, mo
     assert describe(restored(runner, second, tmp_path)) == describe(work)
 
 
+def test_rot_since_the_last_scrub_does_not_reach_the_job(runner, work, tmp_path, second, monkeypatch):
+    runner.standbys.drop(JOB)
+    monkeypatch.setattr(standby, "_seal", lambda status: ())
+    assert runner.keep_standby(JOB, second)
+    flip(*standby_files(tmp_path), MIB)
+    assert describe(restored(runner, second, tmp_path)) == describe(work)
+
+
 @pytest.mark.parametrize("call", ["pwrite", "fsync", "ftruncate"])
 def test_an_update_that_fails_leaves_no_standby(runner, work, tmp_path, second, monkeypatch, call):
     def fail(*_):

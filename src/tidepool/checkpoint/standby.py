@@ -1,7 +1,7 @@
-"""Standbys: a version's large files, written out ahead of a restore, which then only renames them.
+"""Standbys: a version's large files, written out ahead of a restore, which then only checks and renames them.
 
-Every block was verified on its way in, and the files were synced. A standby is handed over only if each file
-is still as it was left. Any failure deletes it, and none outlives its run, so a crash needs no recovery.
+A standby is handed over only once every block has been read again and found right (rule 6).
+Any failure deletes it, and none outlives its run, so a crash needs no recovery.
 """
 
 from __future__ import annotations
@@ -99,14 +99,17 @@ class Standby:
     def paths(self) -> dict[int, Path]:
         return {entry: written.path for entry, written in self._written.items()}
 
-    def verify(self) -> None:
-        """Reads its blocks back from the disk."""
-        if not (manifest := self._manifest()):
-            return
+    def scrub(self) -> None:
+        if manifest := self._manifest():
+            self.verify(manifest, from_disk=True)
+
+    def verify(self, manifest: Manifest, *, from_disk: bool) -> None:
+        """Otherwise it reads through the page cache, as the job is about to."""
         for file in large_files(manifest):
             positions = manifest.positions[file.rows.start : file.rows.stop]
             with _opened(self._written[file.entry].path) as descriptor:
-                os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+                if from_disk:
+                    os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
                 for step in self._steps(len(positions)):
                     rows = np.arange(step.start, step.stop) + file.rows.start
                     pages = read_blocks(descriptor, positions[step])
@@ -194,13 +197,14 @@ class Standbys:
                 cleanup.enter_context(standby.lock)
                 with self._closed_on_failure(job, standby):
                     standby.update(reader, lasting=False)
+                    standby.verify(reader.manifest, from_disk=False)
                     paths = standby.paths()
             yield paths
 
     def verify(self, job: JobId) -> None:
         if standby := self._standbys.get(job):
             with self._closed_on_failure(job, standby):
-                standby.verify()
+                standby.scrub()
 
     def drop(self, job: JobId) -> None:
         if standby := self._standbys.get(job):
