@@ -54,3 +54,12 @@ def test_a_rush_is_expected_again_and_steady_churn_is_not():
         rushes.lost_host(1000, HOUR + 3)
     assert rushes.next_after(HOUR + 10) == 2 * HOUR
     assert rushes.next_after(4 * HOUR) == DAY + HOUR
+
+
+def test_a_lab_is_risky_before_the_hour_of_the_week_at_which_it_emptied_until_that_is_forgotten():
+    timetable, week = Timetable(Plans(())), 7 * DAY
+    power_off(timetable, "a", 10 * HOUR)
+    assert timetable.riskiness("a", 20, week + 9.5 * HOUR) > 3
+    assert timetable.riskiness("b", 20, week + 9.5 * HOUR) == 1
+    assert timetable.riskiness("a", 20, week + 10.5 * HOUR) == 1
+    assert timetable.riskiness("a", 20, 4 * week + 9.5 * HOUR) == 1

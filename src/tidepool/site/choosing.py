@@ -118,6 +118,7 @@ class Chooser:
             # A second copy on the campus that has the first spares both uplinks.
             apart = all(lab.uplink is not host.lab.uplink for host in beside)
             together = max((desk.timetable.shared_outages(lab.name, other.name) for other in kin), default=0)
+            load *= desk.timetable.riskiness(lab.name, len(lab.hosts), desk.now + desk.wall_offset)
             crowding = 1.0 if lab.free else 1.5
             return self.distance(lab, runner), apart, together > 1, self._noisy(load * crowding)
 
