@@ -72,8 +72,8 @@ connection but are too small for standbys, which have tests of their own and the
 ## Thousands of starts at once
 Giving a campus of 7,000 hosts 3,500 one-moment jobs, on a loaded machine, stopped all starts after the first 500. The controller was at
 99%, making attempts and discarding them. We guessed that answers waited unread while their timers rang, so campuses now act only
-once the waiting reports have been read. Starts then went on, but at a few a second: it is not cured. A longer wait for a first
-start's answer, or fewer attempts at once, is the next thing to try.
+once the waiting reports have been read. Starts then went on, but at a few a second. The real cause was the 1.5 s that a host
+has to answer: with 12 s, 9,000 jobs finished in 20 s. The wait now grows after each late answer, and they take about 30 s.
 
 ## What a finished job leaves behind
 We blamed the volumes for the leader's 47 MiB. `tracemalloc` on the core showed 440 bytes a job, of which 260 were invitations to
