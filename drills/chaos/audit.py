@@ -121,7 +121,7 @@ def _kept_by(campus: CampusCore) -> Iterator[str]:
         yield from (f"a holding of {job} on {host.name}" for host in hosts)
     for host in desk.fleet.hosts.values():
         yield from (f"a booking for {job} on {host.name}" for job in host.bookings)
-        yield from (f"a standby for {job} on {host.name}" for job in host.standby_for)
+        yield from (f"a target of {job} on {host.name}" for job in host.target_of)
         for link in (way for duplex in host.links for way in (duplex.inward, duplex.outward)):
             if link.granted or link.owed_bytes or link.weight > 0.001:
                 yield f"a share of the link of {link.name}"

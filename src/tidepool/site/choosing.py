@@ -46,13 +46,13 @@ class Chooser:
         def cost(host: Host) -> tuple[bool, bool, bool, float]:
             holding = host.holdings.get(job.id)
             is_cold = holding is None or holding.ready is None
-            crowding = len(host.standby_for) - (job.id in host.standby_for)
+            crowding = len(host.target_of) - (job.id in host.target_of)
             crowding += LIMITED_HOST * _would_slow(job, host)
             risk = desk.reliability.riskiness(host.name)
             return self.closing(host.lab), not host.local, is_cold, crowding + risk
 
-        if standbys := [host for host in sources if will_do(host)]:
-            return min(standbys, key=cost)
+        if holders := [host for host in sources if will_do(host)]:
+            return min(holders, key=cost)
         near = {source.lab for source in sources}
 
         def lab_cost(lab: Lab) -> tuple[bool, float, float]:
@@ -91,7 +91,7 @@ class Chooser:
         runner: Host | None,
         beside: Sequence[Host],
         nearer_than: int = OWN_LAB + 1,
-        standby: bool = False,
+        with_slot: bool = False,
     ) -> Host | None:
         """A host for one more copy, in a lab that has none of the others."""
         desk = self._desk
@@ -99,7 +99,7 @@ class Chooser:
         kin = [host.lab for host in (*beside, *([runner] if runner else []))]
 
         def will_do(host: Host) -> bool:
-            has_slot = not standby or host.has_slot_for(job.spec, job.record.needs)
+            has_slot = not with_slot or host.has_slot_for(job.spec, job.record.needs)
             return has_slot and self._takes_copy(job, host, runner)
 
         def can_resume(host: Host) -> bool:
@@ -155,10 +155,10 @@ class Chooser:
         )
 
     def _holder_cost(self, job: Job, host: Host, runner: Host | None) -> float:
-        # Jobs that fail together need different standbys, or their restores queue for one slot.
-        rivals = sum(runner is not None and lab == runner.lab.name for lab in host.standby_for.values())
+        # Jobs that fail together need different holders, or their restores queue for one slot.
+        rivals = sum(runner is not None and lab == runner.lab.name for lab in host.target_of.values())
         could_take_over = host.has_slot_for(job.spec, job.record.needs)
-        crowding = 3 * rivals + len(host.standby_for) + 2 * self._desk.reliability.riskiness(host.name)
+        crowding = 3 * rivals + len(host.target_of) + 2 * self._desk.reliability.riskiness(host.name)
         return crowding + (0 if could_take_over else 4) + LIMITED_HOST * _would_slow(job, host)
 
     def _tiers(self, job: Job, runner: Host | None, taken: set[Lab], nearer_than: int) -> Iterator[list[Lab]]:

@@ -49,7 +49,7 @@ class Host:
         self.room = NO_ROOM  # as it reported it, without the bookings
         self.bookings: dict[JobId, Resources] = {}  # slots promised that its reports do not show yet
         self.holdings: dict[JobId, Holding] = {}
-        self.standby_for: dict[JobId, LabName | None] = {}  # the jobs that it is to hold, and where each runs
+        self.target_of: dict[JobId, LabName | None] = {}  # the jobs that it is to hold, and where each runs
         self.counted = (0, 0)  # the slots and free slots that its lab's totals include
 
     @property

@@ -46,7 +46,7 @@ class Targets:
         route = [host.wear for host in (runner, *job.targets) if host and host.wear]
         sender = runner
         for target in job.targets:
-            target.standby_for[job.id] = runner.lab.name if runner else None
+            target.target_of[job.id] = runner.lab.name if runner else None
             if sender:
                 route += path(sender, target)
                 sender = target
@@ -68,11 +68,11 @@ class Targets:
                 if better := chooser.holder(job, runner, others, nearer_than=distance):
                     kept[index] = better
                     return
-        if self._lacks_standby(job, kept):
-            better = chooser.holder(job, runner, kept[:-1], nearer_than=ABROAD, standby=True)
+        if self._lacks_free_slot(job, kept):
+            better = chooser.holder(job, runner, kept[:-1], nearer_than=ABROAD, with_slot=True)
             kept[-1] = better or kept[-1]
 
-    def _lacks_standby(self, job: Job, kept: list[Host]) -> bool:
+    def _lacks_free_slot(self, job: Job, kept: list[Host]) -> bool:
         """Whether a restore would have to fetch its copy, though there are slots and time to spare."""
         desk = self._desk
         if any(host in host.lab.free for host in kept) or job.attempt or job.record.trial:
@@ -109,7 +109,7 @@ class Targets:
     def _set(self, job: Job, targets: list[Host], runner: Host | None) -> None:
         for host in job.targets:
             if host not in targets:
-                host.standby_for.pop(job.id, None)
+                host.target_of.pop(job.id, None)
                 shipment = self._transfers.of(job).get(host)
                 if shipment and not (job.attempt and job.attempt.host is host):
                     self._transfers.cancel(shipment)
