@@ -2,10 +2,10 @@
 
 from collections.abc import Iterator
 
-from tidepool.site.choosing import ABROAD, Chooser
 from tidepool.site.fleet import Host, Lab
 from tidepool.site.job import Job
-from tidepool.site.targets import Targets
+from tidepool.site.tending.choosing import ABROAD, Chooser
+from tidepool.site.tending.targets import Targets
 
 LIGHT_BYTES = 64 << 20
 UPLINK_USE = 0.4  # of its budget; beyond this no more jobs are sent abroad

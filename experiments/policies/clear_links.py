@@ -4,10 +4,10 @@ from math import inf
 
 from tidepool.model.host_messages import Due
 from tidepool.model.job import Placement
-from tidepool.site import pacing, tending
 from tidepool.site.desk import Desk
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
+from tidepool.site.tending import pacing, tending
 
 CLEAR_DELTAS = 2.0  # a link is clear while it owes no more than this many of the job's deltas
 LONGEST_WAIT_SHARE = 0.4  # of the job's interval

@@ -3,8 +3,9 @@
 from math import inf
 
 from tidepool.policy.rushes import Rushes
-from tidepool.site import campus, copies, targets
+from tidepool.site import campus
 from tidepool.site.job import Job
+from tidepool.site.tending import copies, targets
 
 SPARE_SLOT_SHARE = 0.02
 SMALL_CAMPUS_SLOTS = 100

@@ -5,8 +5,8 @@ hour before, keeps it as a base, and needs only the difference at the last momen
 """
 
 from tidepool.policy.rationing import Worth
-from tidepool.site.choosing import ABROAD
-from tidepool.site.neighbours import Neighbours
+from tidepool.site.tending.choosing import ABROAD
+from tidepool.site.tending.neighbours import Neighbours
 
 SOONEST, EARLIEST = 600.0, 3000.0  # before a rush, between which first copies are spread
 

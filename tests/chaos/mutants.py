@@ -6,7 +6,7 @@ from drills.chaos import disk, worker
 from tidepool.broker.core import changes
 from tidepool.broker.vault.questions import WriteForJob
 from tidepool.model.job import FINAL_STATES, JobRecord
-from tidepool.site import choosing, copies, saving
+from tidepool.site.tending import choosing, copies, saving
 
 
 def no_epoch_check(patch):

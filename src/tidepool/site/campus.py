@@ -48,7 +48,7 @@ from tidepool.site.guests import Guests
 from tidepool.site.job import Job
 from tidepool.site.openings import count_openings, is_last_resort
 from tidepool.site.records import Records
-from tidepool.site.tending import Tending
+from tidepool.site.tending.tending import Tending
 from tidepool.site.transfers import Transfers
 
 CHORES_SECONDS = 2.0

@@ -10,7 +10,7 @@ from tidepool.site.attendance import Attendance
 from tidepool.site.desk import Desk
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
-from tidepool.site.tending import Tending
+from tidepool.site.tending.tending import Tending
 
 REST_SECONDS = 1.0  # after a refusal that the record does not explain
 

@@ -4,14 +4,14 @@ from tidepool.model.host_messages import InstanceReport
 from tidepool.model.job import JobState, Placement, Proposal
 from tidepool.policy.links import Link
 from tidepool.policy.rationing import Worth
-from tidepool.site.candidates import Candidates
-from tidepool.site.copies import Copies
 from tidepool.site.desk import RETRY_SECONDS, Desk
-from tidepool.site.drafts import Drafts
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
-from tidepool.site.neighbours import Neighbours
-from tidepool.site.targets import Targets
+from tidepool.site.tending.candidates import Candidates
+from tidepool.site.tending.copies import Copies
+from tidepool.site.tending.drafts import Drafts
+from tidepool.site.tending.neighbours import Neighbours
+from tidepool.site.tending.targets import Targets
 
 NO_SECOND_LAB = (
     "Its latest work is not saved and is at risk: no two hosts in different labs, other than its own host, "

@@ -7,11 +7,11 @@ from tidepool.model.job import Cause, Outcome
 from tidepool.model.site_messages import Hold
 from tidepool.policy.rationing import Worth
 from tidepool.site.bench import Bench
-from tidepool.site.choosing import Chooser
 from tidepool.site.desk import RETRY_SECONDS, Desk
 from tidepool.site.fleet import Host
-from tidepool.site.inputs import Inputs
 from tidepool.site.job import Attempt, Job
+from tidepool.site.tending.choosing import Chooser
+from tidepool.site.tending.inputs import Inputs
 from tidepool.site.transfers import Transfers
 
 ANSWER_SECONDS = 1.5  # a host that has not begun by then may be silent, and no restore waits on one

@@ -13,7 +13,7 @@ from tidepool.policy.rationing import Worth
 from tidepool.site.desk import Desk
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
-from tidepool.site.neighbours import Neighbours
+from tidepool.site.tending.neighbours import Neighbours
 
 BACKLOG_WEIGHT = 0.1  # of the interval more, for each of its deltas that a link owes to others
 LONGEST_DELAY = 0.8  # of the interval

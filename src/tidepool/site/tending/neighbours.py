@@ -6,10 +6,10 @@ before one, each of the three passes its copy to a neighbour.
 
 from tidepool.model.job import Checkpoint
 from tidepool.policy.rationing import Worth
-from tidepool.site.choosing import Chooser
 from tidepool.site.desk import Desk
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
+from tidepool.site.tending.choosing import Chooser
 from tidepool.site.transfers import Transfers
 
 INTERVALS_BEFORE_RUSH = 2.5  # a first copy takes one of them

@@ -8,8 +8,8 @@ from tidepool.policy.links import path
 from tidepool.policy.rationing import LEAST_RATE, Flow, Worth
 from tidepool.site.desk import LEASE_SECONDS, Desk
 from tidepool.site.fleet import Host
-from tidepool.site.inputs import Inputs
 from tidepool.site.job import Job
+from tidepool.site.tending.inputs import Inputs
 from tidepool.site.transfers import Cargo, Transfers
 
 REST_SECONDS = 300.0  # after a failure

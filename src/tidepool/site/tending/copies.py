@@ -9,7 +9,7 @@ from tidepool.policy.rationing import Worth
 from tidepool.site.desk import RETRY_SECONDS, Desk
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
-from tidepool.site.targets import Targets
+from tidepool.site.tending.targets import Targets
 from tidepool.site.transfers import Transfers
 
 MOST_HOLDERS = 6  # keeps a job's record small

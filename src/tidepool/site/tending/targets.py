@@ -3,11 +3,11 @@
 from tidepool.model.fleet import HostState
 from tidepool.policy.cadence import use_of_allowance, weight_of
 from tidepool.policy.links import path
-from tidepool.site.choosing import ABROAD, CLOSING, OWN_LAB, Chooser
 from tidepool.site.desk import RETRY_SECONDS, Desk
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
-from tidepool.site.moves import leave_at
+from tidepool.site.tending.choosing import ABROAD, CLOSING, OWN_LAB, Chooser
+from tidepool.site.tending.moves import leave_at
 from tidepool.site.transfers import Transfers
 
 HOLDERS = 2

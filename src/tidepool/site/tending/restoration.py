@@ -10,12 +10,12 @@ from tidepool.model.fleet import HostState
 from tidepool.model.host_messages import InstanceReport, Phase
 from tidepool.model.job import Checkpoint, JobState, Placement
 from tidepool.model.site_messages import Claim, HandBack, Hold, Note
-from tidepool.site.candidates import Candidates
-from tidepool.site.copies import Copies
 from tidepool.site.desk import RETRY_SECONDS, Desk
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
-from tidepool.site.moves import Move
+from tidepool.site.tending.candidates import Candidates
+from tidepool.site.tending.copies import Copies
+from tidepool.site.tending.moves import Move
 
 HAND_BACK_SECONDS = 1.0
 QUICK_MOVE_SECONDS = 5.0

@@ -4,22 +4,22 @@ from tidepool.model.fleet import HostState
 from tidepool.model.host_messages import InstanceReport, Phase
 from tidepool.model.job import Cause, Ending, JobState, Placement
 from tidepool.model.site_messages import End, Note
-from tidepool.site.abroad import ask_abroad
 from tidepool.site.bench import Bench
-from tidepool.site.candidates import Candidates
-from tidepool.site.choosing import Chooser
-from tidepool.site.copies import Copies
 from tidepool.site.desk import Desk
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
-from tidepool.site.moves import leave_at, wanted_move
-from tidepool.site.neighbours import Neighbours
-from tidepool.site.pacing import order_next_save
-from tidepool.site.restoration import Restoration
-from tidepool.site.results import Results
-from tidepool.site.saving import NO_SECOND_LAB, Saving, why_unsaved
-from tidepool.site.stocking import Stocking
-from tidepool.site.targets import Targets
+from tidepool.site.tending.abroad import ask_abroad
+from tidepool.site.tending.candidates import Candidates
+from tidepool.site.tending.choosing import Chooser
+from tidepool.site.tending.copies import Copies
+from tidepool.site.tending.moves import leave_at, wanted_move
+from tidepool.site.tending.neighbours import Neighbours
+from tidepool.site.tending.pacing import order_next_save
+from tidepool.site.tending.restoration import Restoration
+from tidepool.site.tending.results import Results
+from tidepool.site.tending.saving import NO_SECOND_LAB, Saving, why_unsaved
+from tidepool.site.tending.stocking import Stocking
+from tidepool.site.tending.targets import Targets
 from tidepool.site.transfers import Transfers
 
 
