@@ -10,8 +10,8 @@ from tidepool.broker.core import BrokerCore
 from tidepool.broker.vault.questions import Answer, ReadInputs, WriteForJob
 from tidepool.host.core import effects, events
 from tidepool.host.ending import QUOTA_RETRY_SECONDS
-from tidepool.host.output import _PASSING, RETRY_SECONDS
-from tidepool.host.worker import _cause_of
+from tidepool.host.insisting import PASSING_CODES, RETRY_SECONDS
+from tidepool.host.worker import cause_of
 from tidepool.model.errors import TidepoolError
 from tidepool.model.job import Cause, Checkpoint, Ending, Outcome, Output, Proposal, SegmentReceipt
 from tidepool.model.spec import Bundle
@@ -88,7 +88,7 @@ class Worker:
             try:
                 await work(*arguments)
             except TidepoolError as error:
-                self._fail(_cause_of(error, self._is_prepared), error.message)
+                self._fail(cause_of(error, self._is_prepared), error.message)
 
         self._tasks.append(self._agent.process.spawn(guarded))
 
@@ -186,7 +186,7 @@ class Worker:
 
     async def _ask_vault(self, question: Callable[[BrokerCore], Answer]) -> Answer:
         while isinstance(answer := await self._world.ask(self._agent.process, question), TidepoolError):
-            if answer.code not in _PASSING:
+            if answer.code not in PASSING_CODES:
                 raise answer
             await sleep(RETRY_SECONDS)
         return answer

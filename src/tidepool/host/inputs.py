@@ -17,7 +17,7 @@ from tidepool.checkpoint.tree import remove_tree
 from tidepool.files.blobs import MAX_BLOB_BYTES, BlobFolder
 from tidepool.files.bundle import Entry, read_index
 from tidepool.files.unpack import unpack
-from tidepool.host.output import insist
+from tidepool.host.insisting import insist
 from tidepool.host.runtime.bubblewrap import give_to_jobs
 from tidepool.host.tasks import Spawn, in_thread
 from tidepool.host.throttle import Throttle

@@ -1,49 +1,20 @@
 """One instance's output: two spool files, and how much of them the vault has."""
 
 import asyncio
-import logging
 import mmap
 import os
-from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from pathlib import Path
-from typing import TypeVar
 
 from msgspec.structs import replace
 
+from tidepool.host.insisting import insist
 from tidepool.host.runtime.interface import OutputPositions
 from tidepool.host.tasks import in_thread
 from tidepool.host.vault import VaultClient
-from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.host_messages import MAX_TAIL_BYTES
 from tidepool.model.ids import JobId
 from tidepool.model.job import Output, SegmentReceipt, Stream, beyond
-
-log = logging.getLogger(__name__)
-
-Result = TypeVar("Result")
-
-FIRST_RETRY_SECONDS = 0.02
-RETRY_SECONDS = 1.0
-# A conflict may only mean that the vault has not yet heard of the epoch or the candidate. A record or a
-# `Discard` says if it is really over.
-_PASSING = frozenset({Code.UNAVAILABLE, Code.OVERLOADED, Code.CONFLICT})
-
-
-async def insist(job: JobId, call: Callable[[], Awaitable[Result]]) -> Result:
-    """Repeats a call to the vault for as long as the servers are away (rule 11)."""
-    complaint, pause = "", FIRST_RETRY_SECONDS
-    while True:
-        try:
-            return await call()
-        except TidepoolError as error:
-            if error.code not in _PASSING:
-                raise
-            if complaint != error.message:
-                complaint = error.message
-                log.info("Job %s: waiting for the vault: %s", job, complaint)
-        await asyncio.sleep(pause)
-        pause = min(2 * pause, RETRY_SECONDS)
 
 
 class Spool:

@@ -74,7 +74,7 @@ class Worker:
         try:
             await work()
         except (TidepoolError, OSError) as error:
-            self._stop(Outcome(_cause_of(error, self._prepared), detail=str(error)))
+            self._stop(Outcome(cause_of(error, self._prepared), detail=str(error)))
 
     def _stop(self, outcome: Outcome) -> None:
         log.info(
@@ -197,7 +197,7 @@ class Worker:
         await self.place.borrowed.aclose()
 
 
-def _cause_of(error: TidepoolError | OSError, prepared: bool) -> Cause:
+def cause_of(error: TidepoolError | OSError, prepared: bool) -> Cause:
     match error:
         case OSError():
             return Cause.LOST if error.errno in _HOST_IS_FULL else Cause.HOST_FAULT
