@@ -59,6 +59,41 @@ def test_controllers_that_left_while_the_broker_was_paused_keep_their_campuses(p
     assert pool.roster.postings == before
 
 
+def appointments(pool):
+    return [(each.campus, each.generation, each.address, each.standby) for each in pool.roster.postings]
+
+
+def lag(pool, seconds):
+    for _ in range(seconds):
+        pool.core.note_lag()
+        pool.wait(1)
+
+
+def test_a_controller_that_cannot_get_through_to_a_lagging_broker_keeps_its_campus(pool):
+    before = appointments(pool)
+    lag(pool, 1)
+    pool.disconnect("north")
+    lag(pool, 8)
+    connect(pool, "north")
+    assert appointments(pool) == before
+
+
+def test_a_lagging_new_leader_waits_for_the_last_controller(pool):
+    before = appointments(pool)
+    pool.restart()
+    connect(pool, "south", "west")
+    lag(pool, 8)
+    connect(pool, "north")
+    assert appointments(pool) == before
+
+
+def test_a_dead_controller_is_replaced_however_long_the_broker_lags(pool):
+    lag(pool, 1)
+    pool.disconnect("north")
+    lag(pool, 10)
+    assert postings(pool)["north"][0] == "west:1"
+
+
 def test_a_finished_job_leaves_no_invitation(pool):
     job = pool.running()
     pool.say("north", site.Invite("north-b1", job))

@@ -1,17 +1,20 @@
-"""A real broker, with the test in its controller's place."""
+"""A real broker with the test in its controller's place, and the other way round."""
 
 import asyncio
 from contextlib import asynccontextmanager
 
 import pytest
+from aiohttp import web
 
+from tidepool.broker.tasks import first_of, until
 from tidepool.model.errors import TidepoolError
 from tidepool.model.host_messages import Beat
-from tidepool.model.site_messages import FromCampus, Roster, SiteHello, ToSite, Witness
-from tidepool.net.channel import connect
-from tidepool.net.http import client_session
+from tidepool.model.site_messages import FromCampus, FromSite, Roster, SiteHello, ToSite, Witness
+from tidepool.net.channel import SMALL_FRAME_BYTES, accept, connect
+from tidepool.net.http import client_session, serve
 from tidepool.net.identity import Role, tls_name
-from tidepool.net.tls import client_context
+from tidepool.net.tls import client_context, server_context
+from tidepool.site import server
 
 SITE = "campus1-site"
 HELLO = SiteHello("127.0.0.1:1", None)
@@ -77,3 +80,26 @@ async def test_only_a_current_controller_is_let_in(pool):
         with pytest.raises(TidepoolError, match="status 403"):
             async with dial(pool, name):
                 pass
+
+
+async def test_a_controller_gets_through_to_a_leader_that_is_slow_to_let_it_in(pool, monkeypatch):
+    """Here the test takes the broker's place."""
+    monkeypatch.setattr(server, "SITE_SILENCE_SECONDS", 0.05)
+    pool.pool.kill("broker1")
+    broker, attempts, hellos = pool.folder("broker1"), [], []
+
+    async def let_in_late(request):
+        attempts.append(request)
+        if len(attempts) > 1:
+            await until(lambda: hellos)
+            raise web.HTTPServiceUnavailable
+        await until(lambda: len(attempts) > 2)
+        async with accept(request, FromSite, SMALL_FRAME_BYTES) as channel:
+            hellos.extend(await channel.receive_batch())
+        return channel.response
+
+    app = web.Application()
+    app.router.add_get("/site", let_in_late)
+    async with serve(app, broker.listen, server_context(broker.credentials)), asyncio.timeout(30):
+        await first_of(server.run(pool.folder(SITE)), until(lambda: hellos))
+    assert isinstance(hellos[0], SiteHello)

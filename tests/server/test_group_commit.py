@@ -9,7 +9,7 @@ from tidepool.broker.core import BrokerCore
 from tidepool.broker.leadership import Leadership
 from tidepool.broker.ledger.interface import TermLost
 from tidepool.broker.notary import Notary
-from tidepool.broker.tasks import until
+from tidepool.broker.tasks import first_of, until
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.spec import JobSpec
 from tidepool.model.views import SubmitRequest, UserRequest
@@ -174,3 +174,20 @@ async def test_a_watcher_of_a_task_is_woken_by_a_change_to_its_array():
         watcher = await begin(leadership.watch(task, is_over, bool, 3600))
         await leadership.call(lambda core: core.control.cancel("ann", array))
         assert await watcher is True
+
+
+async def test_a_call_that_comes_just_before_a_term_is_answered_in_it():
+    leadership, ledger = Leadership(build, NoNotes()), GatedLedger()
+    answer = await begin(leadership.call_when_leading(listed))
+    assert not answer.done()
+    await first_of(leadership.run(ledger), until(answer.done))
+    assert answer.result() == []
+
+
+async def test_a_follower_refuses_a_call_in_the_end(monkeypatch):
+    monkeypatch.setattr("tidepool.broker.leadership.LINGER_SECONDS", 0.01)
+    async with leading() as (leadership, _):
+        pass
+    with pytest.raises(TidepoolError) as error:
+        await leadership.call_when_leading(listed)
+    assert error.value.code is Code.UNAVAILABLE

@@ -4,12 +4,13 @@ import asyncio
 import random
 import sqlite3
 from contextlib import asynccontextmanager, closing, suppress
+from functools import partial
 
 import aiohttp
 import pytest
 
 from tidepool.broker.ledger.etcd import EtcdLedger
-from tidepool.broker.ledger.gateway import Gateway, Unanswered, put
+from tidepool.broker.ledger.gateway import Gateway, Unanswered, open_gateway, put
 from tidepool.broker.ledger.interface import TermLost, read_all, split_writes
 from tidepool.broker.ledger.sqlite import PAGE_RECORDS, SqliteLedger
 from tidepool.broker.replication.cluster import Cluster
@@ -31,13 +32,15 @@ from tidepool.net.http import client_session
 from tidepool.net.tls import client_context
 from tidepool.node.create import found_pool
 
+SECRET = b"s" * 32
+
 
 def free_address():
     return new_plan(regular_fleet(1, 0)).nodes()[0].settings.listen
 
 
 @asynccontextmanager
-async def one_member(path, address=None, secret=b"s" * 32, **settings):
+async def one_member(path, address=None, secret=SECRET, **settings):
     address = address or free_address()
     credentials = make_credentials(path / "keys", secret, address.partition(":")[0])
     place = {"NAME": "one", "INITIAL_CLUSTER": f"one={peer_url(address)}", **listening(address, address)}
@@ -54,8 +57,8 @@ async def one_member(path, address=None, secret=b"s" * 32, **settings):
         yield cluster
 
 
-def ledger_on(gateway, address="me:1"):
-    return EtcdLedger(gateway, address, lambda _: None)
+def ledger_on(gateway, address="me:1", open_another=None):
+    return EtcdLedger(gateway, open_another, address, lambda _: None)
 
 
 @asynccontextmanager
@@ -66,8 +69,11 @@ async def open_sqlite(path):
 
 @asynccontextmanager
 async def open_etcd(path):
-    async with one_member(path) as cluster:
-        yield ledger_on(cluster.gateway)
+    address = free_address()
+    tls = client_context(make_credentials(path / "more-keys", SECRET, address.partition(":")[0]))
+    open_another = partial(open_gateway, tls, None, lambda: [client_endpoint(address)])
+    async with one_member(path, address) as cluster:
+        yield ledger_on(cluster.gateway, open_another=open_another)
 
 
 both = pytest.mark.parametrize("open_ledger", [open_sqlite, open_etcd])

@@ -25,6 +25,7 @@ RETAKE_SECONDS = 0.2
 CHECK_SECONDS = 0.25
 TAIL_SECONDS = 1.5
 TRIM_SECONDS = 5.0
+LINGER_SECONDS = 1.0  # within the patience of a controller's dial and of a vault's question
 
 log = logging.getLogger(__name__)
 
@@ -35,6 +36,7 @@ class Leadership:
         self._build_core = build_core
         self._notes = notes
         self._reign: Reign | None = None
+        self._began = asyncio.Event()  # set while there is a reign
 
     @property
     def leading(self) -> bool:
@@ -48,6 +50,19 @@ class Leadership:
         if self._reign is None:
             raise TidepoolError(Code.UNAVAILABLE, "This broker does not lead at present. Try again.")
         return self._reign
+
+    async def coming_reign(self) -> Reign:
+        """As `reign`, but it waits a moment for one to begin.
+
+        Those who are refused at once ask again at once, and so take the time that a new leader needs to load.
+        """
+        if self._reign is None:
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._began.wait(), LINGER_SECONDS)
+        return self.reign()
+
+    async def call_when_leading(self, use: Callable[[BrokerCore], T]) -> T:
+        return await (await self.coming_reign()).call(use)
 
     async def call(self, use: Callable[[BrokerCore], T]) -> T:
         """Run `use` on the core, and return once all that it wrote or read is durable and confirmed.
@@ -96,11 +111,13 @@ class Leadership:
         if self._notes.wants_recovery():
             await _recover(term)
             self._notes.clear_recovery()
+        log.info("Reading the ledger for term %s", term.id)
         records = await read_all(term)
         reign = Reign(await asyncio.to_thread(self._build_core, records, term.id), term)
         log.info("Leading in term %s, with %d records", term.id, len(records))
         del records
         self._reign = reign
+        self._began.set()
         try:
             await first_of(
                 reign.run(),
@@ -111,6 +128,7 @@ class Leadership:
             )
         finally:
             self._reign = None
+            self._began.clear()
 
 
 async def _recover(term: Term) -> None:

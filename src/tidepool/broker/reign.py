@@ -19,6 +19,7 @@ from tidepool.net.channel import Channel
 T = TypeVar("T")
 
 TICK_SECONDS = 0.2
+LAG_SECONDS = 0.3  # a tick this late means that a handshake and a commit may take seconds
 MAX_WAITING_CALLS = 20_000
 
 
@@ -64,7 +65,10 @@ class Reign:
     async def keep_time(self) -> NoReturn:
         while True:
             self.apply(lambda core: core.tick())
+            due = time.monotonic() + TICK_SECONDS
             await asyncio.sleep(TICK_SECONDS)
+            if time.monotonic() > due + LAG_SECONDS:
+                self.apply(lambda core: core.note_lag())
 
     def apply(self, use: Callable[[BrokerCore], T]) -> T:
         """What it returns is not yet durable, and must not leave this process."""

@@ -19,7 +19,7 @@ from tidepool.broker.enrolment import enrolment_routes, renew_own, seed_new_pool
 from tidepool.broker.forwarding import Forwarder
 from tidepool.broker.leadership import Leadership
 from tidepool.broker.ledger.etcd import EtcdLedger
-from tidepool.broker.ledger.gateway import Gateway
+from tidepool.broker.ledger.gateway import Gateway, open_gateway
 from tidepool.broker.ledger.interface import Record
 from tidepool.broker.ledger.sqlite import SqliteLedger
 from tidepool.broker.notary import Notary
@@ -68,7 +68,7 @@ class Broker:
             directory=folder.data / "vault",
             name=folder.name,
             notary=self._notary,
-            call=self._leadership.call,
+            call=self._leadership.call_when_leading,
             brokers=self._peers.brokers,
             replicated=lambda: self._peers.roster.replicated,
             session=session,
@@ -153,10 +153,14 @@ class Broker:
         credentials = make_credentials(
             self._storage.directory / "keys", self._folder.pool_keys().secret, host
         )
-        async with client_session(client_context(credentials), self._folder.source_ip) as session:
+        tls, source_ip = client_context(credentials), self._folder.source_ip
+        async with client_session(tls, source_ip) as session:
             keeper = Keeper(self._folder, self._storage, self._peers, credentials, session)
             ledger = EtcdLedger(
-                Gateway(session, self._endpoints), self._folder.address, self._forwarder.follow
+                Gateway(session, self._endpoints),
+                partial(open_gateway, tls, source_ip, self._endpoints),
+                self._folder.address,
+                self._forwarder.follow,
             )
             await first_of(keeper.run(), self._lead_while_enrolled(ledger))
 

@@ -24,7 +24,7 @@ from tidepool.model.site_messages import (
 )
 from tidepool.net.channel import LARGE_FRAME_BYTES, Channel, accept
 from tidepool.net.http import require_member
-from tidepool.net.identity import Role
+from tidepool.net.identity import Identity, Role
 
 PATH = "/site"
 
@@ -33,12 +33,11 @@ log = logging.getLogger(__name__)
 
 async def serve_site(leadership: Leadership, request: web.Request) -> web.StreamResponse:
     peer = require_member(request, Role.SITE)
-    name, reign = peer.name, leadership.reign()
-    await reign.call(lambda core: core.sites.recognise(name, peer.campus))
-    await reign.call(lambda core: core.members.require(name, Role.SITE))
+    reign = await leadership.coming_reign()
+    await reign.call(partial(_admit, peer))
     async with accept(request, FromSite, LARGE_FRAME_BYTES) as channel:
         await _Link(reign, channel).run()
-    log.info("Controller %s is gone: %s", name, channel.reason)
+    log.info("Controller %s is gone: %s", peer.name, channel.reason)
     return channel.response
 
 
@@ -93,6 +92,12 @@ class _Link:
         if stamp and stamp != self._shown and self._id is not None and not self._reign.halted:
             self._shown = stamp
             self._channel.send(Witness(stamp))
+
+
+def _admit(peer: Identity, core: BrokerCore) -> None:
+    core.sites.recognise(peer.name, peer.campus)
+    core.require_running()
+    core.members.require(peer.name, Role.SITE)
 
 
 def _disconnect(link: LinkId, core: BrokerCore) -> None:

@@ -42,6 +42,7 @@ ABANDON_SECONDS = 600.0  # a host that lost power leaves its socket open for eve
 PROBE_SECONDS = 3.0
 REPROBE_SECONDS = 30.0
 REDIAL_SECONDS = 0.2
+DIAL_SECONDS = 10.0  # a busy leader is slow to let us in, and a new attempt would start from nothing
 ASK_SECONDS = 1.0
 REPORTS_A_TURN = 100  # of the loop, so that a wave of work delays no beat
 REPORTS_AHEAD = 64  # that one host may have waiting
@@ -218,23 +219,25 @@ class Controller:
         """Every broker is tried at once, so that a paused one delays nothing. Only the leader accepts."""
         while address in self.known.addresses:
             await self._leaderless.wait()
-            try:
-                async with connect(
-                    self._session,
-                    address,
-                    "/site",
-                    tls_name(Role.BROKER),
-                    ToSite,
-                    timeout=SITE_SILENCE_SECONDS,
-                ) as channel:
-                    if self._leader is None:
-                        await self._follow(channel)
-            except TidepoolError as error:
-                if error.code is not Code.UNAVAILABLE:
-                    log.error("%s: %s", address, error)
-                    await asyncio.sleep(REPROBE_SECONDS)
-            await asyncio.sleep(REDIAL_SECONDS)
+            attempt = self._tasks.create_task(self._attempt(address))
+            # One that is slow stays open beside the next, as its packets may have been lost instead.
+            await asyncio.wait([attempt], timeout=SITE_SILENCE_SECONDS)
+            await asyncio.sleep(attempt.result() if attempt.done() else 0)
         self._dialling.remove(address)
+
+    async def _attempt(self, address: Address) -> float:
+        """Follows that broker for as long as it leads. Returns how long to wait before the next attempt."""
+        try:
+            async with connect(
+                self._session, address, "/site", tls_name(Role.BROKER), ToSite, timeout=DIAL_SECONDS
+            ) as channel:
+                if self._leader is None:
+                    await self._follow(channel)
+        except TidepoolError as error:
+            if error.code is not Code.UNAVAILABLE:
+                log.error("%s: %s", address, error)
+                return REPROBE_SECONDS
+        return REDIAL_SECONDS
 
     async def _follow(self, channel: Channel[ToSite, Any]) -> None:
         self._leader, self._beats_unheard = channel, 0

@@ -104,6 +104,10 @@ class BrokerCore:
         self._clock.now = now
         self._clock.wall = wall
 
+    def note_lag(self) -> None:
+        """The shell is behind with its work, so a controller's absence may be our own fault."""
+        self._postings.note_lag()
+
     def tick(self) -> None:
         if not self.halted:
             self._postings.review()

@@ -67,6 +67,7 @@ class Postings:
         self.connected: dict[str, Controller] = {}
         self._awaited: set[str] = set()  # controllers that keep their campuses until `_patient_until`
         self._patient_until = 0.0
+        self._awaited_since = 0.0
         self._reviewed_at = clock.now
         self._woke_at = -inf
 
@@ -74,6 +75,7 @@ class Postings:
         if not self.connected:
             # After a broker's start or an outage all the controllers come back, and one has to be first.
             self._awaited = {appointment.controller for appointment in self.appointments.values()}
+            self._awaited_since = self._clock.now
             self._patient_until = self._clock.now + self._settings.controller_grace_seconds
         self._awaited.discard(controller.name)
         self.connected[controller.name] = controller
@@ -85,8 +87,15 @@ class Postings:
         # After our own pause they all leave, one by one, and each would be given the others' campuses.
         if self._clock.now < (until := self._woke_at + self._settings.controller_grace_seconds):
             self._awaited.add(name)
+            self._awaited_since = self._clock.now
             self._patient_until = max(self._patient_until, until)
         self.review(announce=True)
+
+    def note_lag(self) -> None:
+        """Counts as a pause, and gives those who are awaited more time to get through to us."""
+        now = self._woke_at = self._clock.now
+        limit = self._awaited_since + self._settings.lagging_grace_seconds
+        self._patient_until = min(now + self._settings.controller_grace_seconds, limit)
 
     def review(self, announce: bool = False) -> None:
         """Brings appointments and routes into line with who is connected."""

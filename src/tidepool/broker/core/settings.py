@@ -10,6 +10,7 @@ class Settings:
     max_queued: int = DEFAULT_MAX_QUEUED  # held jobs count too
     default_quota: int = DEFAULT_QUOTA_BYTES
     controller_grace_seconds: float = 2.0  # for the other controllers, once the first has connected
+    lagging_grace_seconds: float = 10.0  # the longest that our own lag draws that out
     homecoming_seconds: float = 30.0  # before a campus returns to its own controller
     standby_from_hosts: int = 256  # a smaller campus can shake hands again within a second
     restore_grace_seconds: float = 3.0  # for a waiting restore to take an opening

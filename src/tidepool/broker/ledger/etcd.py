@@ -14,6 +14,7 @@ import secrets
 import time
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from contextlib import contextmanager
+from math import inf
 from typing import NoReturn
 
 from tidepool.broker.ledger.gateway import (
@@ -27,6 +28,7 @@ from tidepool.broker.ledger.gateway import (
     put,
     unchanged_since,
 )
+from tidepool.broker.ledger.heartbeat import Heartbeat, OpenGateway
 from tidepool.broker.ledger.interface import Record, TermLost, Writes
 from tidepool.model.formats import Format
 from tidepool.model.ids import Address
@@ -36,11 +38,12 @@ OPEN = b"cluster/open"  # holds the format's version; absent until the ledger is
 HOLDER = b"term/holder"  # "TERM ADDRESS"
 WRITTEN = b"term/written"  # "TERM COUNT", which lets a repeated write find that it was applied
 
-BEAT_SECONDS = 0.2
 SILENCE_SECONDS = 1.5
 POLL_SECONDS = 0.1
-STEADY_POLLS = 7  # prompt answers in a row, so that the leader had a working ledger to beat in
+STEADY_SECONDS = 0.7  # of prompt answers in a row, so that the leader had a working ledger to beat in
 PROMPT_SECONDS = 0.5
+
+_SUPERSEDED = "another term has begun"
 
 
 def record_steps(writes: Writes) -> list[Body]:
@@ -68,30 +71,38 @@ async def seal(gateway: Gateway, raft_term: int = 0) -> int:
 
 
 class EtcdLedger:
-    def __init__(self, gateway: Gateway, address: Address, on_leader: Callable[[Address], None]) -> None:
+    def __init__(
+        self,
+        gateway: Gateway,
+        open_another: OpenGateway,
+        address: Address,
+        on_leader: Callable[[Address], None],
+    ) -> None:
         self._gateway = gateway
+        self._open_another = open_another
         self._address = address
         self._on_leader = on_leader
         self._vacant_at: int | None = None  # so that of two who saw one vacancy, only one takes it
 
     async def vacancy(self) -> None:
-        seen, changed_at, polled_at, steady = -1, 0.0, 0.0, 0
+        seen, changed_at, polled_at, steady_since = -1, 0.0, -inf, 0.0
         while True:
             try:
                 revision, holder = await self._holder()
             except (Unanswered, TermLost):
-                steady = 0
+                polled_at = -inf
             else:
                 now = time.monotonic()
                 if holder is None or holder == self._address:
                     self._vacant_at = revision
                     return
                 if revision != seen:
-                    seen, changed_at, steady = revision, now, 0
+                    seen, changed_at = revision, now
                     self._on_leader(holder)
-                steady = steady + 1 if now - polled_at < POLL_SECONDS + PROMPT_SECONDS else 0
+                if now - polled_at > POLL_SECONDS + PROMPT_SECONDS:
+                    steady_since = now
                 polled_at = now
-                if steady >= STEADY_POLLS and now - changed_at > SILENCE_SECONDS:
+                if now - steady_since > STEADY_SECONDS and now - changed_at > SILENCE_SECONDS:
                     self._vacant_at = revision
                     return
             await asyncio.sleep(POLL_SECONDS)
@@ -101,7 +112,7 @@ class EtcdLedger:
         with _lost_if_unanswered():
             if revision is None:
                 revision, _ = await self._holder()
-            term = EtcdTerm(self._gateway, self._address)
+            term = EtcdTerm(self._gateway, self._open_another, self._address)
             await term.begin(revision)
         return term
 
@@ -117,15 +128,17 @@ class EtcdLedger:
 
 
 class EtcdTerm:
-    def __init__(self, gateway: Gateway, address: Address) -> None:
+    def __init__(self, gateway: Gateway, open_another: OpenGateway, address: Address) -> None:
         self.id = secrets.token_hex(8)
         self._gateway = gateway
+        self._open_another = open_another
         self._holder = f"{self.id} {address}".encode()
         self._count = 0
         self._raft_term = 0
 
     async def begin(self, vacant_at: int) -> None:
-        await self._advance(unchanged_since(HOLDER, vacant_at), [put(HOLDER, self._holder)])
+        claim = [put(HOLDER, self._holder)]
+        await self._advance(unchanged_since(HOLDER, vacant_at), claim, "the term was not vacant after all")
         await self.settle()
 
     async def write(self, writes: Writes) -> None:
@@ -133,7 +146,7 @@ class EtcdTerm:
             await self.settle()
 
     async def stage(self, writes: Writes) -> bool:
-        outcome = await self._advance(has_value(WRITTEN, self._mark()), record_steps(writes))
+        outcome = await self._advance(has_value(WRITTEN, self._mark()), record_steps(writes), _SUPERSEDED)
         if outcome.header.raft_term == self._raft_term:
             return False
         await self.settle()  # after an election, one entry is no seal
@@ -144,16 +157,17 @@ class EtcdTerm:
             self._raft_term = await seal(self._gateway, self._raft_term)
 
     async def confirm(self) -> None:
+        await self._confirm_through(self._gateway)
+
+    async def _confirm_through(self, gateway: Gateway) -> None:
         """It writes, because only a write surely needs a quorum.
 
         A member answers a bare comparison from its own copy, and etcd's reads can be stale after a pause.
         """
         with _lost_if_unanswered():
-            outcome = await self._gateway.transact(
-                [has_value(HOLDER, self._holder)], [put(HOLDER, self._holder)]
-            )
+            outcome = await gateway.transact([has_value(HOLDER, self._holder)], [put(HOLDER, self._holder)])
         if not outcome.succeeded:
-            raise TermLost("another term has begun")
+            raise TermLost(_SUPERSEDED)
 
     async def pages(self) -> AsyncIterator[list[Record]]:
         with _lost_if_unanswered():
@@ -162,18 +176,16 @@ class EtcdTerm:
         await self.confirm()
 
     async def hold(self) -> NoReturn:
-        while True:
-            await self.confirm()
-            await asyncio.sleep(BEAT_SECONDS)
+        await Heartbeat(self._open_another, self._confirm_through).run()
 
-    async def _advance(self, guard: Body, steps: Sequence[Body]) -> Outcome:
+    async def _advance(self, guard: Body, steps: Sequence[Body], if_refused: str) -> Outcome:
         self._count += 1
         with _lost_if_unanswered():
             outcome = await self._gateway.transact(
                 [guard], [put(WRITTEN, self._mark()), *steps], otherwise=[get(WRITTEN)]
             )
         if not outcome.succeeded and not self._was_applied(outcome):
-            raise TermLost("another term has begun")
+            raise TermLost(if_refused)
         return outcome
 
     def _was_applied(self, refused: Outcome) -> bool:

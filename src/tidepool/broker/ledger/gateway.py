@@ -1,8 +1,10 @@
 """A thin client for etcd's JSON gateway: bytes are base64, integers are strings and zeros are omitted."""
 
 import asyncio
+import ssl
 import time
 from collections.abc import AsyncIterator, Callable, Sequence
+from contextlib import asynccontextmanager
 from typing import Any, TypeAlias, TypeVar
 
 import aiohttp
@@ -10,6 +12,7 @@ import msgspec
 from msgspec import Struct
 
 from tidepool.model.ids import Address
+from tidepool.net.http import client_session
 
 T = TypeVar("T")
 Body: TypeAlias = dict[str, Any]
@@ -170,3 +173,12 @@ class Gateway:
         if response.status != 200:
             return Unanswered(f"etcd at {endpoint} said {reply[:200].decode(errors='replace')}")
         return msgspec.json.decode(reply, type=answer, strict=False)
+
+
+@asynccontextmanager
+async def open_gateway(
+    tls: ssl.SSLContext, source_ip: str | None, endpoints: Callable[[], Sequence[Address]]
+) -> AsyncIterator[Gateway]:
+    """With connections of its own, on the loop that enters it."""
+    async with client_session(tls, source_ip) as session:
+        yield Gateway(session, endpoints)

@@ -48,7 +48,7 @@ class Vault:
         session: aiohttp.ClientSession,
         replicated: Callable[[], bool] = lambda: True,
     ) -> None:
-        """`call` is `Leadership.call`. `brokers` gives every current broker by name, this one included.
+        """`call` reaches this broker's core. `brokers` gives every current broker by name, this one too.
 
         `replicated` says whether the ledger is spread over them, or still on this broker alone.
         """
