@@ -3,8 +3,6 @@
 Hand it events, each with the time, and then call `drain` for what to do. Call `drain` at `next_wake` too.
 """
 
-from collections.abc import Iterator
-from dataclasses import dataclass
 from random import Random
 from typing import NamedTuple, TypeAlias
 
@@ -35,7 +33,8 @@ from tidepool.policy.liveness import CHECK_SECONDS, Liveness
 from tidepool.policy.tuning import Tuning
 from tidepool.site.campus import CampusCore
 from tidepool.site.fleet import Host
-from tidepool.site.waiting_room import Connection, WaitingRoom
+from tidepool.site.session import CONNECTED_AGAIN, LOST_WRITES, REVOKED, Connection, Session
+from tidepool.site.waiting_room import WaitingRoom, most_needed_first
 
 MANY_HOSTS = 1500  # later hosts ask for fewer answers to their beats, which are much of our work
 ORPHAN_SECONDS = 10.0  # without a broker for this long, another controller may have been given our campuses
@@ -43,16 +42,6 @@ CROWD_HOSTS = 20  # connecting between two checks; a healthy host may be waiting
 CLONE = (
     "Another running agent has this host's name and key. If this machine was cloned from an image, "
     "delete its node folder and run `tidepool host join` with a new name."
-)
-REVOKED = TurnAway(
-    "This host was revoked. To lend it again, run `tidepool host join` with a new name.",
-    needs_person=True,
-    revoked=True,
-)
-CONNECTED_AGAIN = TurnAway("This host has connected again.")
-LOST_WRITES = (
-    "If this lasts, the pool's ledger has lost writes: run `tidepool broker recover` on a broker. "
-    "Nothing need be done on this host."
 )
 
 
@@ -71,20 +60,6 @@ class Probe(NamedTuple):
 
 
 Effect: TypeAlias = ToConnection | Probe | FromCampus
-
-
-@dataclass(slots=True)
-class Session:
-    """A host's latest connection. It outlives the connection, until the host makes another."""
-
-    connection: Connection
-    campus: CampusCore
-    host: Host
-    address: Address
-    heard_at: float
-    is_open: bool = True
-    was_dialled: bool = False
-    contested_at: float | None = None  # when another run first came under the same name
 
 
 class ControllerCore:
@@ -143,16 +118,7 @@ class ControllerCore:
         ):
             return
         if assign := next((item for item in message.items if isinstance(item, Assign)), None):
-            known = self._campuses[name].desk.fleet.hosts if name in self._campuses else {}
-            if not known.keys() <= {info.name for info in assign.hosts}:
-                self._give_up(name)  # the ledger has lost enrolments, and those hosts must ask again
-            self._generations[name] = message.generation
-            self._appointed[name] = message.generation, message.stamp
-            if name not in self._campuses:
-                self._campuses[name] = CampusCore(name, self._tuning, self._random, now)
-            if self._shown:
-                self._campuses[name].witness(self._shown)
-            self._room.call(name, _most_needed_first(assign))
+            self._take_campus(message, assign, now)
         if self._generations.get(name) != message.generation:
             return
         self._stamp = _later(self._stamp, message.stamp)
@@ -298,6 +264,19 @@ class ControllerCore:
             for connection, session in self._open.items():
                 self._effects.append(ToConnection(connection, self._welcome(session.host.lab.campus)))
 
+    def _take_campus(self, message: ToCampus, assign: Assign, now: float) -> None:
+        name = message.campus
+        known = self._campuses[name].desk.fleet.hosts if name in self._campuses else {}
+        if not known.keys() <= {info.name for info in assign.hosts}:
+            self._give_up(name)  # the ledger has lost enrolments, and those hosts must ask again
+        self._generations[name] = message.generation
+        self._appointed[name] = message.generation, message.stamp
+        if name not in self._campuses:
+            self._campuses[name] = CampusCore(name, self._tuning, self._random, now)
+        if self._shown:
+            self._campuses[name].witness(self._shown)
+        self._room.call(name, most_needed_first(assign))
+
     def _may_serve(self, campus: CampusName) -> bool:
         return any(
             p.campus == campus and (p.yours or p.standby == self._address) for p in self._roster.postings
@@ -352,15 +331,6 @@ def _told_to_hosts(
 ) -> tuple[tuple[Address, ...], tuple[Address, ...], dict[CampusName, Address]]:
     standbys = {each.campus: each.standby for each in roster.postings if each.yours and each.standby}
     return roster.controllers, roster.brokers, standbys
-
-
-def _most_needed_first(assign: Assign) -> Iterator[HostName]:
-    """A job can save as soon as its runner and its holders are back."""
-    for news in assign.jobs:
-        if news.record.runner:
-            yield news.record.runner.host
-        yield from news.record.holders
-    yield from (info.name for info in assign.hosts)
 
 
 def _later(known: Stamp | None, other: Stamp | None) -> Stamp | None:

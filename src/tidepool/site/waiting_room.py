@@ -1,12 +1,11 @@
 """The idle connections of hosts whose campus this controller stands by for, and calling them in."""
 
 from collections import defaultdict, deque
-from collections.abc import Hashable, Iterable
-from typing import TypeAlias
+from collections.abc import Iterable, Iterator
 
 from tidepool.model.ids import CampusName, HostName
-
-Connection: TypeAlias = Hashable  # whatever the shell uses to tell connections apart
+from tidepool.model.site_messages import Assign
+from tidepool.site.session import Connection
 
 MOST_UNANSWERED = 200  # so that hellos come no faster than they are read, and delay no beat
 
@@ -65,3 +64,12 @@ class WaitingRoom:
     def stop_waiting_for_answers(self) -> None:
         """Hosts that are switched off must not hold up the rest."""
         self._unanswered.clear()
+
+
+def most_needed_first(assign: Assign) -> Iterator[HostName]:
+    """A job can save as soon as its runner and its holders are back."""
+    for news in assign.jobs:
+        if news.record.runner:
+            yield news.record.runner.host
+        yield from news.record.holders
+    yield from (info.name for info in assign.hosts)
