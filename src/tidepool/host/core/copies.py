@@ -52,6 +52,10 @@ class Copies:
         if self.transfers.pop(transfer_id, None):
             self._effects.append(CancelTransfer(self._job, transfer_id))
 
+    def cancel_all(self) -> None:
+        for transfer_id in list(self.transfers):
+            self.cancel(transfer_id)
+
     def verify(self, now: float) -> None:
         self._effects.extend(VerifyCopy(self._job, checkpoint) for checkpoint in self.kept)
         self.verified_at = now if self.kept else inf
@@ -69,8 +73,7 @@ class Copies:
                 self.drop(checkpoint)
 
     def clear(self) -> None:
-        for transfer_id in list(self.transfers):
-            self.cancel(transfer_id)
+        self.cancel_all()
         for checkpoint in list(self.kept):
             self.drop(checkpoint)
 

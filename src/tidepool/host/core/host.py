@@ -5,7 +5,6 @@ the core does not even know whether a controller is listening.
 """
 
 from collections.abc import Iterable
-from math import inf
 from typing import assert_never
 
 from tidepool.host.core import events
@@ -13,6 +12,7 @@ from tidepool.host.core.capacity import Capacity, is_worth_telling
 from tidepool.host.core.effects import Effect, MakeCandidate, ReceiveCopy, SendCopy, SetRate
 from tidepool.host.core.events import Copy, Event, JobEvent
 from tidepool.host.core.instance import Instance, can_start
+from tidepool.host.core.scrubs import Scrubs
 from tidepool.host.core.share import Share
 from tidepool.host.core.standbys import Standbys
 from tidepool.host.core.wear import Wear
@@ -35,8 +35,6 @@ from tidepool.model.host_messages import (
 from tidepool.model.ids import HostName, JobId, RunId, Ticket
 from tidepool.model.job import Cause, Checkpoint, Outcome, Stamp
 
-SCRUB_EVERY_SECONDS = 6 * 3600.0
-SCRUB_PAUSE_SECONDS = 60.0  # between two jobs' copies, or while the host is busy
 RECLAIMED = "its owner has reclaimed the host"
 SHUTTING_DOWN = "the host's agent is shutting down"
 
@@ -64,10 +62,10 @@ class HostCore:
         self._shares: dict[JobId, Share] = {}
         self._capacity = Capacity(offer)
         self._standbys = Standbys(self._shares, self._capacity, self._effects)
+        self._scrubs = Scrubs(self._shares)
         self._wear = Wear(offer.daily_writes)
         self._sequence = self._tickets = 0
         self._not_lending = self._unfit = ""
-        self._scrub_at = inf
         for job, copy in copies:
             share = self._share(job)
             self._keep(share, copy, now)
@@ -78,7 +76,7 @@ class HostCore:
     @property
     def next_wake(self) -> float:
         """When `Wake` is next wanted; infinity if never."""
-        moment = self._scrub_at
+        moment = self._scrubs.wake_at
         for instance in self._capacity.instances.values():
             moment = min(moment, instance.wake_at)
         return moment
@@ -128,8 +126,7 @@ class HostCore:
         match event:
             case events.Wake():
                 touched = self._with_instances()
-                if now >= self._scrub_at:
-                    self._scrub(now)
+                self._scrubs.advance(now, lending=not self._not_lending)
             case events.Lending() | events.Shutdown():
                 touched = self._with_instances()
                 self._change_lending(event, now)
@@ -281,7 +278,7 @@ class HostCore:
         share.must_report = True
         if share.record:
             share.copies.prune(share.record)
-        self._scrub_at = min(self._scrub_at, now + SCRUB_EVERY_SECONDS)
+        self._scrubs.copy_added(now)
 
     def _lose_copy(self, share: Share, checkpoint: Checkpoint, now: float) -> None:
         if checkpoint not in share.copies.kept:
@@ -299,27 +296,14 @@ class HostCore:
         elif self._not_lending != SHUTTING_DOWN:
             self._not_lending = "" if event.lending else event.reason or RECLAIMED
             if not event.serving:
-                self._cancel_transfers()
+                for share in self._shares.values():
+                    share.copies.cancel_all()
         if not self._not_lending:
             return
         for instance in self._capacity.instances.values():
             # A reclaim signals nothing, so an end from before it is real, and its upload may go on.
             if instance.phase is not Phase.FINISHING or self._not_lending == SHUTTING_DOWN:
                 instance.abandon(Outcome(Cause.LOST, detail=self._not_lending), now)
-
-    def _cancel_transfers(self) -> None:
-        for share in self._shares.values():
-            for transfer in list(share.copies.transfers):
-                share.copies.cancel(transfer)
-
-    def _scrub(self, now: float) -> None:
-        shares = self._shares.values()
-        oldest = min((share.copies for share in shares), key=lambda copies: copies.verified_at, default=None)
-        self._scrub_at = oldest.verified_at + SCRUB_EVERY_SECONDS if oldest else inf
-        if oldest and now >= self._scrub_at:
-            if not (self._not_lending or any(share.copies.transfers for share in shares)):
-                oldest.verify(now)
-            self._scrub_at = now + SCRUB_PAUSE_SECONDS
 
     def _settle(self, touched: list[Share], now: float) -> None:
         """Do what has become possible, and report what has changed."""

@@ -196,7 +196,7 @@ class Instance:
         if self.phase is Phase.RUNNING:
             self._run(record, now)
         if self.phase is Phase.FINISHING and self.is_runner:
-            self._drain(record, copies, now)
+            self._hand_in(record, copies, now)
 
     def _start(self, now: float) -> None:
         self._started_at = self._last_safe_point = now
@@ -228,7 +228,7 @@ class Instance:
         self._outcome = outcome
         self._stopped_at = now
 
-    def _drain(self, record: JobRecord, copies: Container[Checkpoint], now: float) -> None:
+    def _hand_in(self, record: JobRecord, copies: Container[Checkpoint], now: float) -> None:
         outcome = self._outcome
         assert outcome is not None
         if outcome.cause is Cause.EXITED and outcome.exit_code != 0 and record.failures < self._retries:
