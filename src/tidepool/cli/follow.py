@@ -14,7 +14,7 @@ from tidepool.cli.options import DURATION, complete_job, connect, json_option
 from tidepool.cli.progress import progress_bar
 from tidepool.cli.text import note, print_json
 from tidepool.client import Client, Code, JobState, JobView, Stream, TidepoolError
-from tidepool.client.client import Progress
+from tidepool.client.progress import Progress
 from tidepool.model.routes import OutputPart
 from tidepool.model.units import counted
 

@@ -4,7 +4,7 @@ import os
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
-from typing import Self, TypeAlias
+from typing import Self
 
 from msgspec import structs
 
@@ -12,6 +12,7 @@ from tidepool.client.admin import Admin
 from tidepool.client.calls import Caller, batches
 from tidepool.client.config import ClientConfig
 from tidepool.client.inputs import input_sources
+from tidepool.client.progress import Progress, ignore
 from tidepool.client.transport import FOREVER, PATIENCE_SECONDS, Transport
 from tidepool.model import routes
 from tidepool.model.errors import Code, TidepoolError
@@ -44,12 +45,6 @@ from tidepool.model.views import (
 
 POLL_SECONDS = 2.0  # short, because a paused broker looks just like one with no news
 
-Progress: TypeAlias = Callable[[int, int], None]  # bytes done, bytes in all
-
-
-def _ignore(*_: object) -> None:
-    pass
-
 
 class Client:
     """A connection to a pool, which threads may share. Every method raises `TidepoolError` if refused.
@@ -63,7 +58,7 @@ class Client:
         config: ClientConfig | Path | str | None = None,
         *,
         patience: float = PATIENCE_SECONDS,
-        on_outage: Callable[[str], None] = _ignore,
+        on_outage: Callable[[str], None] = ignore,
         as_user: UserName | None = None,
     ) -> None:
         self.config = config if isinstance(config, ClientConfig) else ClientConfig.load(config)
@@ -87,7 +82,7 @@ class Client:
         inputs: Sequence[Path | str] = (),
         software: Path | str | None = None,
         key: str | None = None,
-        progress: Progress = _ignore,
+        progress: Progress = ignore,
     ) -> JobId:
         """Upload the inputs and the folder of software (for a VM, its image), and submit.
 
@@ -121,13 +116,13 @@ class Client:
             outcomes += [_with_key(error, key)] * (len(requests) - len(outcomes))
         return outcomes
 
-    def upload(self, inputs: Sequence[Path | str], *, progress: Progress = _ignore) -> Bundle:
+    def upload(self, inputs: Sequence[Path | str], *, progress: Progress = ignore) -> Bundle:
         """Each path lands under its base name. `.` or a trailing slash means a folder's contents."""
         from tidepool.client.vault import upload_inputs
 
         return upload_inputs(self._transport, input_sources(inputs), progress)
 
-    def upload_folder(self, folder: Path | str, *, progress: Progress = _ignore) -> Bundle:
+    def upload_folder(self, folder: Path | str, *, progress: Progress = ignore) -> Bundle:
         if not os.path.isdir(folder):
             raise TidepoolError(Code.INVALID, f"Software comes as a folder, and {folder} is not one.")
         return self.upload([os.path.join(folder, "")], progress=progress)
@@ -235,7 +230,7 @@ class Client:
         directory: Path | str,
         *,
         overwrite: bool = False,
-        progress: Progress = _ignore,
+        progress: Progress = ignore,
     ) -> list[str]:
         """Download the results of one job that is over, and return their paths within `directory`.
 

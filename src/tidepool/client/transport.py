@@ -19,6 +19,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from tidepool.client.config import ClientConfig
+from tidepool.client.progress import ignore
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address
 from tidepool.model.problem import Problem
@@ -76,7 +77,7 @@ class Transport:
         config: ClientConfig,
         *,
         patience: float = PATIENCE_SECONDS,
-        on_outage: Callable[[str], None] = lambda message: None,
+        on_outage: Callable[[str], None] = ignore,
     ) -> None:
         self._brokers = list(config.brokers)  # the most promising first
         self._context = _trusting(config.ca)

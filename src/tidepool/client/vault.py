@@ -7,12 +7,12 @@ from collections import deque
 from collections.abc import Callable, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import TypeAlias
 
+from tidepool.client.progress import Progress, ignore
 from tidepool.client.transport import Transport
 from tidepool.files import wire
 from tidepool.files.blobs import BlobFolder
-from tidepool.files.bundle import read_index, read_manifest
+from tidepool.files.bundle import Manifest, read_index, read_manifest
 from tidepool.files.pack import pack_inputs
 from tidepool.files.unpack import survey, unpack
 from tidepool.model.errors import Code, TidepoolError
@@ -22,15 +22,9 @@ from tidepool.model.spec import Bundle
 WAIT_SECONDS = 3.0  # a broker may have to sync a blob, or get it from another
 QUICK_BYTES_A_SECOND = 2 << 20
 
-Progress: TypeAlias = Callable[[int, int], None]  # bytes done, and bytes in all
-
-
-def _silently(done: int, total: int) -> None:
-    pass
-
 
 def upload_inputs(
-    transport: Transport, sources: Iterable[tuple[str, Path]], progress: Progress = _silently
+    transport: Transport, sources: Iterable[tuple[str, Path]], progress: Progress = ignore
 ) -> Bundle:
     """Send whatever the vault lacks of these files, each under its name ("." for a directory's contents)."""
     packed = pack_inputs(sources)
@@ -53,7 +47,7 @@ def fetch_results(
     job: JobId,
     bundle: Bundle,
     directory: Path,
-    progress: Progress = _silently,
+    progress: Progress = ignore,
     *,
     overwrite: bool = False,
 ) -> list[str]:
@@ -63,25 +57,14 @@ def fetch_results(
     is set. Parts wait in a hidden folder there, which a broken fetch leaves for the next.
     """
     spool = BlobFolder(directory / f".tidepool-parts-{bundle.digest[:16]}")
-
-    def download(digest: Digest) -> bytes:
-        return transport.request("GET", f"/vault/jobs/{job}/results/{digest}", wait=WAIT_SECONDS).body
+    manifest, described = _describe(transport, job, bundle)
 
     def keep(digest: Digest) -> None:
-        spool.put(digest, download(digest))
-
-    described = _small_results(transport, job)
+        spool.put(digest, _download(transport, job, digest))
 
     def source(digest: Digest) -> bytes:
         return described.get(digest) or spool.get(digest)
 
-    def describe(digest: Digest) -> None:
-        described[digest] = described.get(digest) or download(digest)
-
-    describe(bundle.digest)
-    manifest = read_manifest(bundle, source)
-    for part in manifest.index:
-        describe(part.digest)
     try:
         directory.mkdir(parents=True, exist_ok=True)
         survey(read_index(bundle, source), directory, overwrite=overwrite)
@@ -97,6 +80,24 @@ def fetch_results(
         message = f"Cannot write the results in {directory}: {error.strerror}. Fix that and fetch again."
         raise TidepoolError(Code.INVALID, message) from error
     return [os.fsdecode(entry.path) for entry in entries]
+
+
+def _describe(transport: Transport, job: JobId, bundle: Bundle) -> tuple[Manifest, dict[Digest, bytes]]:
+    """The manifest, and in memory at least the blobs that say what the results hold."""
+    blobs = _small_results(transport, job)
+
+    def get(digest: Digest) -> bytes:
+        blobs[digest] = blobs.get(digest) or _download(transport, job, digest)
+        return blobs[digest]
+
+    manifest = read_manifest(bundle, get)
+    for part in manifest.index:
+        get(part.digest)
+    return manifest, blobs
+
+
+def _download(transport: Transport, job: JobId, digest: Digest) -> bytes:
+    return transport.request("GET", f"/vault/jobs/{job}/results/{digest}", wait=WAIT_SECONDS).body
 
 
 def _small_results(transport: Transport, job: JobId) -> dict[Digest, bytes]:
