@@ -22,8 +22,9 @@ from tests.checkpoint.copy_helpers import (
     write_at,
 )
 from tidepool.checkpoint import codec, messages, transfer
+from tidepool.checkpoint.entries import MAX_ENTRIES, Entry, Kind
 from tidepool.checkpoint.errors import BadCopy
-from tidepool.checkpoint.manifest import MAX_ENTRIES, Document, Entry, Kind, Manifest
+from tidepool.checkpoint.manifest import Document, Manifest
 from tidepool.checkpoint.restore import restore
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.checkpoint.version import Table

@@ -18,7 +18,7 @@ MAX_BROKEN = 8  # kept at once; the oldest goes first
 
 
 class Arrival:
-    def __init__(self, shelf: JobShelf, manifest: Manifest, alarms: int) -> None:
+    def __init__(self, shelf: JobShelf, manifest: Manifest, alarms: int, watch: spill.Watch) -> None:
         self.shelf = shelf
         self.manifest = manifest
         self.alarms = alarms  # the shelf's, from before any block was adopted
@@ -26,7 +26,7 @@ class Arrival:
         self.missing: Array = np.ones(len(manifest), bool)
         self.delta: DeltaWriter | None = None
         self.offer: Offer | None = None
-        self.draft = shelf.draft()
+        self.draft = shelf.draft(watch)
 
     def adopt(self, donor: Reader) -> None:
         """Shares every missing block that a verified version has, under whatever file name."""
@@ -59,7 +59,7 @@ class BrokenArrivals:
         self._close(lambda kept: kept.shelf.deleted or kept in self._kept[:-MAX_BROKEN])
 
     def resume(self, shelf: JobShelf, checkpoint: Checkpoint) -> Arrival | None:
-        self._close(lambda kept: kept.alarms != kept.shelf.alarms)
+        self._close(lambda kept: kept.alarms != kept.shelf.alarms or not kept.draft.watch.is_clear())
         with self._lock:
             for kept in self._kept:
                 if kept.shelf is shelf and kept.manifest.checkpoint == checkpoint:

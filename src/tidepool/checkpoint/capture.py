@@ -19,9 +19,9 @@ from tidepool.checkpoint import tree
 from tidepool.checkpoint.arrays import BLOCK, PAGE, np
 from tidepool.checkpoint.compare import CHUNK_PAGES, Blocks, Comparer, data_positions
 from tidepool.checkpoint.crew import TAG_TYPE, Sweep
+from tidepool.checkpoint.entries import MAX_BLOCKS, MAX_ENTRIES, MODE_BITS, Entry, Kind, NewEntries
 from tidepool.checkpoint.errors import NoRoom, TooLarge
 from tidepool.checkpoint.head_start import HeadStart
-from tidepool.checkpoint.manifest import MAX_BLOCKS, MAX_ENTRIES, MAX_FILE_BYTES, MODE_BITS, Entry, Kind
 from tidepool.checkpoint.sweeper import TAG_BYTES, Listed
 from tidepool.files.cursor import open_file
 
@@ -34,22 +34,23 @@ _KINDS = {
     stat.S_IFIFO: Kind.FIFO,
 }
 _ZEROS = bytes(PAGE)
+_JOIN_PARTS = 4096  # at a time, since each takes a kilobyte however few blocks it has
 
 
 class Scan:
     """One pass over a frozen directory."""
 
     def __init__(self, comparer: Comparer, early: HeadStart | None) -> None:
-        self.entries: list[Entry] = []
+        self.entries = NewEntries()
         self.blocks: list[Blocks] = []  # in no order
         self.draft = comparer.draft
         self.base = comparer.base
         self._comparer = comparer
         self._early = early
         self._sweep: Sweep | None = None
-        self._first_names: dict[tuple[int, int], int] = {}
+        self._first_names: dict[int, int] = {}  # by device and inode
         self._ancestors: list[int] = []  # in the base
-        self._block_count = 0
+        self._block_count = self._joined_parts = 0
         # Files of one block are gathered, and compared together.
         self._small_files: list[tuple[int, int, int]] = []  # entry, entry in the base, pages
         self._small_content = bytearray()
@@ -64,11 +65,9 @@ class Scan:
                 self._early.crew.close()
         with closing(tree.walk(directory, MAX_ENTRIES)) as walk:
             for depth, parent, name, status in walk:
-                entry, former = self._add_entry(depth, name, status)
-                if entry and entry.kind is Kind.SYMLINK:
-                    entry.target = os.readlink(name, dir_fd=parent)
-                elif entry and entry.size:
-                    self._read_file(parent, len(self.entries) - 1, former, status)
+                target = os.readlink(name, dir_fd=parent) if stat.S_ISLNK(status.st_mode) else b""
+                if (former := self._add_entry(depth, name, status, target)) is not None:
+                    self._read_file(parent, name, former, status.st_size)
         self._compare_small_files()
 
     def settle(self) -> None:
@@ -79,57 +78,54 @@ class Scan:
                 self._take_in(sweep, early)
 
     def _take_in(self, sweep: Sweep, early: HeadStart) -> None:
-        files: list[tuple[int, int, int, int]] = []  # entry, entry in the base, number in the copy, blocks
+        files = array("q")  # of each: its entry, its entry in the base, its number in the copy, its blocks
         positions, tags = array("I"), bytearray()
-        self._add_entry(0, b"", sweep.top)
-        for listed in sweep.entries():
-            entry, former = self._add_entry(len(listed.folder) + 1, os.fsencode(listed.name), listed)
-            if entry and entry.kind is Kind.SYMLINK:
-                entry.target = listed.content or b""
-            elif entry and entry.size:
-                identity, before = (listed.st_dev, listed.st_ino), len(positions)
-                if listed.content is None:
-                    positions.frombytes(sweep.large_files[identity].positions.tobytes())
-                    tags += sweep.large_files[identity].tags.tobytes()
-                else:
-                    positions.extend(range(len(listed.content) // TAG_BYTES))
-                    tags += listed.content
-                number = early.copied.get(identity, -1)
-                files.append((len(self.entries) - 1, former, number, len(positions) - before))
-        *columns, counts = np.array(files, np.int64).reshape(-1, 4).T
+        self._add_entry(0, b"", sweep.top, b"")
+        for depth, name, listed in sweep.entries():
+            target = listed.content if stat.S_ISLNK(listed.st_mode) else b""
+            if (former := self._add_entry(depth, name, listed, target or b"")) is None:
+                continue
+            identity, before = (listed.st_dev, listed.st_ino), len(positions)
+            if listed.content is None:
+                positions.frombytes(sweep.large_files[identity].positions.tobytes())
+                tags += sweep.large_files[identity].tags.tobytes()
+            else:
+                positions.extend(range(len(listed.content) // TAG_BYTES))
+                tags += listed.content
+            number = early.copied.get(identity, -1)
+            files.extend((len(self.entries) - 1, former, number, len(positions) - before))
+        *columns, counts = np.frombuffer(files, np.int64).reshape(-1, 4).T
         owners, formers, numbers = (np.repeat(column, counts) for column in columns)
         self.blocks.append(self._comparer.inherit(owners, formers, np.frombuffer(positions, "<u4")))
         early.resolve(self.blocks[-1], np.frombuffer(tags, TAG_TYPE), numbers)
 
     def _add_entry(
-        self, depth: int, name: bytes, status: os.stat_result | Listed
-    ) -> tuple[Entry | None, int]:
-        """Returns it, unless it is left out or a further name, and the base's entry that it descends from."""
+        self, depth: int, name: bytes, status: os.stat_result | Listed, target: bytes
+    ) -> int | None:
+        """If there is content to capture, returns the base's entry that it descends from, or -1."""
         kind = _KINDS.get(stat.S_IFMT(status.st_mode))
         if kind is None:
-            return None, -1
+            return None
         if kind is not Kind.DIRECTORY and status.st_nlink > 1:
-            first = self._first_names.setdefault((status.st_dev, status.st_ino), len(self.entries))
+            first = self._first_names.setdefault(status.st_dev << 64 | status.st_ino, len(self.entries))
             if first != len(self.entries):
                 self.entries.append(Entry(depth, name, Kind.HARD_LINK, same_as=first))
-                return None, -1
+                return None
         mtime_ns = max(-(2**63), min(status.st_mtime_ns, 2**63 - 1))
         size = status.st_size if kind is Kind.FILE else 0
-        self.entries.append(entry := Entry(depth, name, kind, status.st_mode & MODE_BITS, mtime_ns, size))
+        self.entries.append(Entry(depth, name, kind, status.st_mode & MODE_BITS, mtime_ns, size, 0, target))
         former = 0
         if self.base and depth:
             former = self.base.former_of(self.base.child(self._ancestors[depth - 1], name), size)
         if kind is Kind.DIRECTORY:
             self._ancestors[depth:] = [former]
-        return entry, former
+        return former if size else None
 
-    def _read_file(self, parent: int, index: int, former: int, status: os.stat_result) -> None:
-        descriptor = open_file(parent, self.entries[index].name, force=True)
+    def _read_file(self, parent: int, name: bytes, former: int, size: int) -> None:
+        descriptor = open_file(parent, name, force=True)
         try:
-            if status.st_size <= BLOCK:
-                self._gather_small_file(descriptor, index, former, status.st_size)
-            else:
-                self._compare_large_file(descriptor, index, former, status.st_size)
+            read = self._gather_small_file if size <= BLOCK else self._compare_large_file
+            read(descriptor, len(self.entries) - 1, former, size)
         finally:
             os.close(descriptor)
 
@@ -152,16 +148,20 @@ class Scan:
         self._small_files, self._small_content = [], bytearray()
         blocks = self._comparer.inherit(owners, formers, np.zeros(len(owners), "<u4"))
         self._comparer.update_from_pages(blocks, pages, page_counts)
-        self.blocks.append(blocks)
+        self._keep(blocks)
 
     def _compare_large_file(self, descriptor: int, index: int, former: int, size: int) -> None:
-        if size > MAX_FILE_BYTES:
-            raise TooLarge(f"A file of the job is longer than {MAX_FILE_BYTES >> 40} TiB. Make it shorter.")
         positions = data_positions(descriptor, size, MAX_BLOCKS + 1)
         self._count_blocks(len(positions))
         blocks = self._comparer.inherit_file(index, former, positions)
         self._comparer.update_from_file(blocks, descriptor, size, positions)
+        self._keep(blocks)
+
+    def _keep(self, blocks: Blocks) -> None:
         self.blocks.append(blocks)
+        if len(self.blocks) - self._joined_parts >= _JOIN_PARTS:
+            self.blocks[self._joined_parts :] = [Blocks.join(self.blocks[self._joined_parts :])]
+            self._joined_parts += 1
 
     def _count_blocks(self, more: int) -> None:
         self._block_count += more

@@ -14,8 +14,9 @@ import zstandard
 
 from tidepool.checkpoint import spill
 from tidepool.checkpoint.arrays import PAGE, Array, batches, np, to_flags, to_masks
+from tidepool.checkpoint.entries import MAX_MANIFEST_BYTES
 from tidepool.checkpoint.errors import BadCopy
-from tidepool.checkpoint.manifest import MAX_MANIFEST_BYTES, Manifest
+from tidepool.checkpoint.manifest import Manifest
 from tidepool.checkpoint.messages import MAX_FRAME_ROWS, Encoding, Frame, Offer, Outline, encode
 from tidepool.checkpoint.shifts import ShiftFinder
 from tidepool.checkpoint.version import Draft, Reader, Table

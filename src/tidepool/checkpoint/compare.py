@@ -9,6 +9,7 @@ from __future__ import annotations
 import errno
 import os
 import threading
+from array import array
 from bisect import bisect_left
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
@@ -28,6 +29,7 @@ from tidepool.checkpoint.arrays import (
     in_parallel,
     np,
 )
+from tidepool.checkpoint.entries import Kind
 from tidepool.checkpoint.manifest import place_keys
 from tidepool.checkpoint.version import Draft, Reader, Table, gets_new_home
 
@@ -47,21 +49,24 @@ class Base:
     def __init__(self, reader: Reader) -> None:
         self.reader = reader
         self.checkpoint = reader.manifest.checkpoint
-        self._children: dict[tuple[int, bytes], int] = {}
-        parents: list[int] = []
-        large = []
-        for index, entry in enumerate(reader.manifest.entries):
-            del parents[entry.depth :]
-            if parents:
-                self._children[parents[-1], entry.name] = entry.same_as or index
-            parents.append(index)
-            if entry.size > BLOCK:
-                large.append((entry.size, -entry.mtime_ns, index))
-        self._large = sorted(large)
         self.buffers: list[Array] = []
+        keys, indices, times = array("q"), array("q"), array("q")
+        parents = [-1]
+        for index, entry in enumerate(reader.manifest.entries):
+            keys.append(hash((parents[entry.depth], entry.name)))
+            indices.append(entry.same_as if entry.kind is Kind.HARD_LINK else index)
+            times.append(entry.mtime_ns)
+            parents[entry.depth + 1 :] = [index]
+        order, sizes = np.argsort(keys), reader.manifest.sizes
+        self._keys, self._indices = np.array(keys)[order].data, np.array(indices)[order].data
+        large = np.flatnonzero(sizes > BLOCK)
+        large = large[np.lexsort((~np.array(times)[large], sizes[large]))]  # by size, and the newest first
+        self._large, self._large_sizes = large.data, sizes[large].data
 
     def child(self, parent: int, name: bytes) -> int:
-        return self._children.get((parent, name), -1)
+        """Names are told apart by a hash, which at worst makes a wrong guess."""
+        at = bisect_left(self._keys, key := hash((parent, name)))
+        return self._indices[at] if parent >= 0 and at < len(self._keys) and self._keys[at] == key else -1
 
     def at(self, path: Iterable[bytes]) -> int:
         return reduce(self.child, path, 0)
@@ -70,9 +75,10 @@ class Base:
         """For a large file with a new name, it guesses the newest of that size. A wrong guess costs time."""
         if namesake >= 0 or size <= BLOCK:
             return namesake
-        at = bisect_left(self._large, (size,))
-        near = [*self._large[max(at - 1, 0) : at], *self._large[at : at + 1]]
-        return min(near, key=lambda file: abs(file[0] - size))[2] if near else -1
+        sizes = self._large_sizes
+        at = bisect_left(sizes, size)
+        near = range(max(at - 1, 0), min(at + 1, len(sizes)))
+        return self._large[min(near, key=lambda each: abs(sizes[each] - size))] if near else -1
 
     def preload(self) -> None:
         """Caches its pages, so that the pause waits neither for the disk nor for memory."""

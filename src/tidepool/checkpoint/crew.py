@@ -13,13 +13,14 @@ from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass
+from io import BytesIO
 from pathlib import Path
 from typing import Any
 
 from tidepool.checkpoint import spill, survey, sweeper
 from tidepool.checkpoint.arrays import BLOCK, Array, np
 from tidepool.checkpoint.compare import data_positions
-from tidepool.checkpoint.manifest import MAX_BLOCKS, MAX_FILE_BYTES
+from tidepool.checkpoint.entries import MAX_BLOCKS, MAX_FILE_BYTES
 from tidepool.checkpoint.survey import Names, Survey
 from tidepool.checkpoint.sweeper import TAG_BYTES, Identity, Listed
 from tidepool.checkpoint.version import Draft
@@ -47,20 +48,31 @@ class Sweep:
     large_files: dict[Identity, LargeFile]
     listings: list[bytes]
 
-    def entries(self) -> Iterator[Listed]:
-        """Parents first, and then by name."""
-        folders: defaultdict[Names, list[Listed]] = defaultdict(list)
-        for listing in self.listings:
-            for entry in map(Listed._make, marshal.loads(listing)):
-                folders[entry.folder].append(entry)
+    def entries(self) -> Iterator[tuple[int, bytes, Listed]]:
+        """The depth, name and facts of each: parents first, and then by name. It uses the listings up."""
+        folders: defaultdict[Names, list[bytes]] = defaultdict(list)
+        while self.listings:
+            _add_listing(self.listings.pop(), folders)
 
-        def below(folder: Names) -> Iterator[Listed]:
-            for entry in sorted(folders.pop(folder, ()), key=lambda entry: os.fsencode(entry.name)):
-                yield entry
-                if stat.S_ISDIR(entry.st_mode):
-                    yield from below((*folder, entry.name))
+        def below(folder: Names) -> Iterator[tuple[int, bytes, Listed]]:
+            pending = folders.pop(folder, [])
+            pending.sort(reverse=True)
+            while pending:
+                name, _, facts = pending.pop().partition(b"\0")
+                yield len(folder) + 1, name, (listed := Listed._make(marshal.loads(facts)))
+                if stat.S_ISDIR(listed.st_mode):
+                    yield from below((*folder, os.fsdecode(name)))
 
         return below(())
+
+
+def _add_listing(listing: bytes, folders: defaultdict[Names, list[bytes]]) -> None:
+    stream, entries = BytesIO(listing), []
+    while stream.tell() < len(listing):
+        if isinstance(value := marshal.load(stream), bytes):
+            entries.append(value)
+        else:
+            entries = folders[value]
 
 
 class _Member:

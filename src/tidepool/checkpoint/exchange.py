@@ -109,6 +109,7 @@ class Receiver:
 
     def want(self, offer: Offer) -> Want:
         """Raises `NoRoom` unless room for all that is wanted has been reserved."""
+        watch = spill.Watch()
         self._base = self._shelf.open_if_verified(offer.base)
         if offer.base and not self._base:
             raise NoCopy("The base of the delta is no longer here.")
@@ -118,7 +119,7 @@ class Receiver:
         if int(manifest.page_counts.sum()) * PAGE > self._max_state_bytes:
             raise NoRoom("The checkpoint is larger than its job's disk limit allows.")
         arrival = self._store.arrivals.resume(self._shelf, self._checkpoint)
-        arrival = self._arrival = arrival or Arrival(self._shelf, manifest, self._alarms)
+        arrival = self._arrival = arrival or Arrival(self._shelf, manifest, self._alarms, watch)
         self._adopt_known_blocks(arrival)
 
         size = arrival.missing_bytes()

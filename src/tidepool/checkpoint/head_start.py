@@ -16,8 +16,9 @@ from tidepool.checkpoint import spill, survey
 from tidepool.checkpoint.arrays import BLOCK, BLOCK_PAGES, PAGE, Array, batches, find, in_parallel, np
 from tidepool.checkpoint.compare import CHUNK_PAGES, Blocks, Comparer, are_zeros, data_positions
 from tidepool.checkpoint.crew import TAG_TYPE, Crew
+from tidepool.checkpoint.entries import MAX_BLOCKS, MAX_FILE_BYTES
 from tidepool.checkpoint.errors import BadCopy
-from tidepool.checkpoint.manifest import MAX_BLOCKS, MAX_FILE_BYTES, place_keys
+from tidepool.checkpoint.manifest import place_keys
 from tidepool.checkpoint.survey import Names, Survey
 from tidepool.checkpoint.sweeper import Identity, tagger
 from tidepool.model.limits import MAX_FILES
@@ -96,7 +97,7 @@ class HeadStart:
         manifest, table = self._comparer.base.reader.manifest, self._comparer.base.reader.table
         rows = _all_but(len(manifest), early.sources)
         rest = Blocks(np.full(len(rows), -1), manifest.positions[rows], rows, table.take(rows))
-        sizes = np.array([entry.size for entry in manifest.entries])[manifest.places[rows] >> 32]
+        sizes = manifest.sizes[manifest.places[rows] >> 32]
         rest_lengths = np.minimum(sizes - rest.positions.astype(np.int64) * BLOCK, BLOCK)
         return Blocks.join([early, rest]), spill.joined([lengths, rest_lengths])
 
@@ -162,7 +163,9 @@ class HeadStart:
         """Spares the disk what was copied early in vain."""
         homes, base = self._known.table.homes[unused], self._comparer.base
         inherited = base.reader.table.take(self._known.sources[unused]).homes if base else 0
-        self._comparer.draft.file.discard(homes[homes != inherited])
+        own = homes[homes != inherited]
+        self._comparer.draft.watch.check()  # or some might be the base's
+        self._comparer.draft.file.discard(own)
 
 
 def _all_but(count: int, rows: Array) -> Array:

@@ -7,54 +7,29 @@ peer, so `Manifest` accepts only one that describes a tree that stays inside its
 
 from __future__ import annotations
 
+from array import array
 from collections.abc import Iterable
-from enum import IntEnum
 from functools import cached_property
 from typing import Annotated
 
 import msgspec
 from blake3 import blake3
-from msgspec import Meta, Struct
+from msgspec import Meta, Raw, Struct
 
 from tidepool.checkpoint import spill
 from tidepool.checkpoint.arrays import BLOCK, BLOCK_PAGES, PAGE, Array, block_pages, find, np, to_flags
+from tidepool.checkpoint.entries import MAX_BLOCKS, Entries, Entry, Kind
 from tidepool.checkpoint.errors import BadCopy
 from tidepool.model.formats import Format
 from tidepool.model.ids import JobId
 from tidepool.model.job import Checkpoint
-from tidepool.model.limits import MAX_FILES
 
-MAX_ENTRIES = MAX_FILES + 1  # the directory itself is one
-MAX_BLOCKS = 2**20  # 64 GiB, not counting holes
-MAX_FILE_BYTES = 2**43  # holes included
 MAX_EXTRA_BYTES = 64 * 1024
-MAX_MANIFEST_BYTES = 64 * 2**20
-MODE_BITS = 0o1777  # never setuid or setgid
 
 # A block is named by the hash of its non-zero pages, and the mask that says which pages those are.
 DIGEST_BYTES = 32
 NAME_BYTES = DIGEST_BYTES + 2
 NAME_TYPE = f"S{NAME_BYTES}"
-
-
-class Kind(IntEnum):
-    DIRECTORY = 0
-    FILE = 1
-    SYMLINK = 2
-    FIFO = 3
-    HARD_LINK = 4
-
-
-class Entry(Struct, array_like=True, gc=False):
-    depth: Annotated[int, Meta(ge=0)]  # 0 for the directory itself, which has no name
-    name: Annotated[bytes, Meta(max_length=255)]
-    kind: Kind
-    mode: Annotated[int, Meta(ge=0, le=MODE_BITS)] = 0
-    mtime_ns: Annotated[int, Meta(ge=-(2**63), le=2**63 - 1)] = 0
-    size: Annotated[int, Meta(ge=0, le=MAX_FILE_BYTES)] = 0
-    rows: Annotated[int, Meta(ge=0, le=MAX_BLOCKS)] = 0  # how many of the blocks are this file's
-    target: Annotated[bytes, Meta(max_length=4095)] = b""  # of a symbolic link
-    same_as: Annotated[int, Meta(ge=0)] = 0  # the earlier entry that a hard link is another name for
 
 
 class Document(Struct, array_like=True):
@@ -63,7 +38,7 @@ class Document(Struct, array_like=True):
     epoch: int
     number: int
     extra: Annotated[bytes, Meta(max_length=MAX_EXTRA_BYTES)]
-    entries: Annotated[list[Entry], Meta(min_length=1, max_length=MAX_ENTRIES)]
+    entries: Raw
     positions: memoryview  # of each row, in blocks within its file
     names: memoryview  # of each row
 
@@ -83,27 +58,27 @@ class Manifest:
         _require(digest_of(spill.pieces(encoded)).hex() == checkpoint.root, "does not match the root hash")
         try:
             document = _decoder.decode(encoded)
+            _require(document.format == Format.COPY_STORE.version, "is of an unknown format")
+            self.entries = Entries.within(document.entries)
+            stops, self.sizes = _check_tree(self.entries)
         except (ValueError, RecursionError) as error:
             raise BadCopy(f"The manifest is malformed: {error}") from None
-        _require(document.format == Format.COPY_STORE.version, "is of an unknown format")
         named = (document.job, document.epoch, document.number)
         _require(named == (job, checkpoint.epoch, checkpoint.number), "is another checkpoint's")
-        _check_tree(document.entries)
-        rows = sum(entry.rows for entry in document.entries)
+        rows = int(stops[-1])
         sizes = (len(document.positions), len(document.names))
         _require(rows <= MAX_BLOCKS and sizes == (4 * rows, NAME_BYTES * rows), "miscounts its blocks")
 
         self.encoded = encoded
         self.checkpoint = checkpoint
         self.extra = document.extra
-        self.entries = document.entries
         self.positions = spill.joined([np.frombuffer(document.positions, "<u4")])
         self.names: Array = np.frombuffer(document.names, NAME_TYPE)
         self._name_bytes = document.names
         self._masks = spill.zeros(rows, "<u2")
         self.page_counts = spill.zeros(rows, np.int32)
         self.places = spill.zeros(rows, np.int64)
-        self._index_blocks()
+        self._index_blocks(stops)
 
     def __len__(self) -> int:
         return len(self.names)
@@ -143,9 +118,7 @@ class Manifest:
             keys[span] = _name_keys(self.names[span])
         return keys, spill.kept(np.argsort(keys))
 
-    def _index_blocks(self) -> None:
-        stops = np.cumsum([entry.rows for entry in self.entries])
-        sizes = np.array([entry.size for entry in self.entries])
+    def _index_blocks(self, stops: Array) -> None:
         for span in spill.spans(len(self)):
             owners = np.searchsorted(stops, np.arange(span.start, span.stop), side="right")
             masks, positions = _name_masks(self.names[span]), self.positions[span]
@@ -154,7 +127,7 @@ class Manifest:
             in_order = np.diff(self.places[max(span.start - 1, 0) : span.stop]) > 0
             _require(bool(in_order.all()), "lists blocks out of order")
             _require(bool(masks.all()), "lists an empty block")
-            pages_left = -((positions.astype(np.int64) * BLOCK - sizes[owners]) // PAGE)
+            pages_left = -((positions.astype(np.int64) * BLOCK - self.sizes[owners]) // PAGE)
             beyond = masks >> np.clip(pages_left, 0, BLOCK_PAGES)
             _require(not beyond.any(), "lists a page past the end of its file")
 
@@ -185,25 +158,33 @@ def hash_blocks(pages: Array, page_counts: Array) -> list[bytes]:
     return digests
 
 
-def _check_tree(entries: list[Entry]) -> None:
-    top = entries[0]
+def _check_tree(entries: Entries) -> tuple[Array, Array]:
+    """Returns the row at which each entry stops, and its size."""
+    rest = iter(entries)
+    top = next(rest)
     _require((top.depth, top.name, top.kind, top.rows) == (0, b"", Kind.DIRECTORY, 0), "has no top directory")
+    rows, sizes = array("q", [0]), array("q", [top.size])
     last_names = [b""]  # in each directory that is still open
-    for index in range(1, len(entries)):
-        entry = entries[index]
+    for index, entry in enumerate(rest, 1):
         name = entry.name
         _require(1 <= entry.depth <= len(last_names), "has an entry outside any directory")
         _require(name not in (b".", b"..") and b"/" not in name and b"\0" not in name, "has a bad name")
         _require(name > last_names[entry.depth - 1], "has names out of order")
         last_names[entry.depth - 1 :] = [name, b""] if entry.kind is Kind.DIRECTORY else [name]
-        if entry.kind is Kind.FILE:
-            continue
-        _require(entry.rows == 0, "gives content to something that is not a file")
-        if entry.kind is Kind.SYMLINK:
-            _require(bool(entry.target) and b"\0" not in entry.target, "has a bad symbolic link")
-        elif entry.kind is Kind.HARD_LINK:
-            linkable = (Kind.FILE, Kind.SYMLINK, Kind.FIFO)
-            _require(entry.same_as < index and entries[entry.same_as].kind in linkable, "has a bad hard link")
+        if entry.kind is not Kind.FILE:
+            _check_special(entry, index, entries)
+        rows.append(entry.rows)
+        sizes.append(entry.size)
+    return np.cumsum(rows), np.array(sizes)
+
+
+def _check_special(entry: Entry, index: int, entries: Entries) -> None:
+    _require(entry.rows == 0, "gives content to something that is not a file")
+    if entry.kind is Kind.SYMLINK:
+        _require(bool(entry.target) and b"\0" not in entry.target, "has a bad symbolic link")
+    elif entry.kind is Kind.HARD_LINK:
+        linkable = (Kind.FILE, Kind.SYMLINK, Kind.FIFO)
+        _require(entry.same_as < index and entries[entry.same_as].kind in linkable, "has a bad hard link")
 
 
 def _require(condition: bool, fault: str) -> None:

@@ -11,8 +11,8 @@ from typing import Annotated, TypeAlias
 import msgspec
 from msgspec import Meta, Struct
 
+from tidepool.checkpoint.entries import MAX_BLOCKS, MAX_MANIFEST_BYTES
 from tidepool.checkpoint.errors import BadCopy
-from tidepool.checkpoint.manifest import MAX_BLOCKS, MAX_MANIFEST_BYTES
 from tidepool.model.host_messages import TransferFault
 from tidepool.model.job import Checkpoint
 

@@ -15,8 +15,9 @@ from tidepool.checkpoint.arrays import (
     find,
     np,
 )
+from tidepool.checkpoint.entries import Kind
 from tidepool.checkpoint.heap import punch_hole, write_pages
-from tidepool.checkpoint.manifest import Kind, Manifest
+from tidepool.checkpoint.manifest import Manifest
 from tidepool.checkpoint.spill import spans
 
 LARGE_FILE_BYTES = 256 * 1024  # for a smaller one, making the file costs more than reading its content

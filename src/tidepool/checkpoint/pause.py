@@ -15,6 +15,7 @@ from tidepool.checkpoint.errors import BadCopy, NoRoom
 from tidepool.checkpoint.head_start import HeadStart, worth_sweeping
 from tidepool.checkpoint.room import full_disk_as_no_room
 from tidepool.checkpoint.shelf import JobShelf, Standing
+from tidepool.checkpoint.spill import Watch
 from tidepool.model.job import Checkpoint
 
 log = logging.getLogger(__name__)
@@ -29,14 +30,17 @@ class Capture:
         self._lock = threading.RLock()
         self._early: HeadStart | None = None
         self._scan: Scan | None = None
+        self._watch = Watch()
         with ExitStack() as cleanup:
             reader = shelf.open_if_verified(base)
             self._base = Base(cleanup.enter_context(reader)) if reader else None
-            self._comparer = Comparer(cleanup.enter_context(shelf.draft()), self._base)
+            self._comparer = Comparer(cleanup.enter_context(shelf.draft(self._watch)), self._base)
             self._cleanup = cleanup.pop_all()
 
     def suits(self, directory: Path | None, base: Checkpoint | None) -> bool:
         """Whether it has that base and the base is still good, or else a head start on a first capture."""
+        if not self._watch.is_clear():
+            return False
         if self._early and self._early.directory != directory:
             return False  # a former instance's, which is still being cleared away
         usable = base in self.shelf.listed(Standing.VERIFIED)
@@ -81,8 +85,8 @@ class Capture:
         if not (self.shelf.may_defer and (found := worth_sweeping(directory, in_pause))):
             return
         with ExitStack() as cleanup:
-            scratch = cleanup.enter_context(self.shelf.draft())
-            comparer = Comparer(cleanup.enter_context(self.shelf.draft()), self._base)
+            scratch = cleanup.enter_context(self.shelf.draft(self._watch))
+            comparer = Comparer(cleanup.enter_context(self.shelf.draft(self._watch)), self._base)
             try:
                 if not self._base:
                     comparer.draft.reserve(found.large_bytes + found.small_bytes)

@@ -8,11 +8,12 @@ import stat
 from collections.abc import Mapping
 from contextlib import ExitStack
 from functools import partial
+from itertools import islice
 from pathlib import Path
 
 from tidepool.checkpoint.arrays import PAGE, Array, in_parallel, np
+from tidepool.checkpoint.entries import Entry, Kind
 from tidepool.checkpoint.heap import write_all, write_pages
-from tidepool.checkpoint.manifest import Entry, Kind
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.checkpoint.version import READ_PAGES, Reader
 from tidepool.files.cursor import Cursor
@@ -47,7 +48,7 @@ class _Builder:
         with ExitStack() as stack:
             # An entry's first name may be too deep or too locked to link from, so it gets a handy one.
             links = _scratch_directory(directory, stack) if linked else -1
-            for index, entry in enumerate(entries[1:], 1):
+            for index, entry in islice(enumerate(entries), 1, None):
                 self._leave_until(open_directories, entry.depth)
                 parent = self._cursor.descriptor
                 if entry.kind is Kind.HARD_LINK:

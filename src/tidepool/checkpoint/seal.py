@@ -13,11 +13,11 @@ from tidepool.checkpoint.arrays import BLOCK_PAGES, PAGE, Array, batches, in_par
 from tidepool.checkpoint.capture import Scan
 from tidepool.checkpoint.compare import Blocks
 from tidepool.checkpoint.delta_file import DeltaWriter
+from tidepool.checkpoint.entries import require_fits
 from tidepool.checkpoint.errors import BadCopy, TooLarge
 from tidepool.checkpoint.manifest import (
     DIGEST_BYTES,
     MAX_EXTRA_BYTES,
-    MAX_MANIFEST_BYTES,
     NAME_BYTES,
     NAME_TYPE,
     Document,
@@ -29,6 +29,7 @@ from tidepool.checkpoint.manifest import (
 from tidepool.checkpoint.shelf import JobShelf
 from tidepool.checkpoint.version import READ_PAGES, Draft, Reader, gets_new_home
 from tidepool.model.formats import Format
+from tidepool.model.ids import JobId
 from tidepool.model.job import Checkpoint
 
 _SAMPLE_BLOCKS = 64
@@ -53,17 +54,10 @@ def seal(shelf: JobShelf, scan: Scan, epoch: int, number: int, extra: bytes) -> 
 def _seal(shelf: JobShelf, scan: Scan, epoch: int, number: int, extra: bytes) -> Sealed:
     draft, base = scan.draft, scan.base.reader if scan.base else None
     blocks = _without_zeros(scan.blocks)
-    counts = np.bincount(blocks.owners, minlength=len(scan.entries)).tolist()
-    for entry, rows in zip(scan.entries, counts, strict=True):
-        entry.rows = rows
-    columns = (column.view(np.uint8).data for column in (blocks.positions, _name_blocks(draft, base, blocks)))
-    encoded = _encode(
-        Document(Format.COPY_STORE.version, shelf.job, epoch, number, extra, scan.entries, *columns)
-    )
-    scan.entries.clear()
+    encoded = _encode(shelf.job, epoch, number, extra, scan, blocks)
     manifest = Manifest(encoded, shelf.job, Checkpoint(epoch, number, digest_of(spill.pieces(encoded)).hex()))
 
-    with Reader(draft.heap, shelf.measure, manifest, blocks.table) as new:
+    with Reader(draft.heap, shelf.measure, draft.watch, manifest, blocks.table) as new:
         size = delta_size = _estimate_size(new)
         if base:
             try:
@@ -77,10 +71,14 @@ def _seal(shelf: JobShelf, scan: Scan, epoch: int, number: int, extra: bytes) ->
     return Sealed(manifest.checkpoint, size, delta_size)
 
 
-def _encode(document: Document) -> memoryview:
-    encoded = msgspec.msgpack.encode(document)
-    if len(encoded) > MAX_MANIFEST_BYTES:
-        raise TooLarge("The names and links in the job's directory are too long in all. Pack or delete some.")
+def _encode(job: JobId, epoch: int, number: int, extra: bytes, scan: Scan, blocks: Blocks) -> memoryview:
+    entries = scan.entries.finish(np.bincount(blocks.owners, minlength=len(scan.entries)).tolist())
+    names = _name_blocks(scan.draft, scan.base.reader if scan.base else None, blocks)
+    columns = (column.view(np.uint8).data for column in (blocks.positions, names))
+    encoded = msgspec.msgpack.encode(
+        Document(Format.COPY_STORE.version, job, epoch, number, extra, entries, *columns)
+    )
+    require_fits(len(encoded))
     return spill.copied(encoded)
 
 

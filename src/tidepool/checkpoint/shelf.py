@@ -11,7 +11,7 @@ import re
 import shutil
 import threading
 from collections.abc import Iterator
-from contextlib import closing, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from enum import Enum
 from pathlib import Path
 
@@ -98,9 +98,9 @@ class JobShelf:
                 raise NoCopy(
                     f"This host has no good copy of checkpoint {checkpoint.number} of job {self.job}."
                 )
-            heap = self._load()
+            heap, watch = self._load(), spill.Watch()
             encoded, table = read_record(self._record_path(checkpoint))
-            return Reader(heap, self.measure, Manifest(encoded, self.job, checkpoint), table)
+            return Reader(heap, self.measure, watch, Manifest(encoded, self.job, checkpoint), table)
 
     def open_if_verified(self, checkpoint: Checkpoint | None) -> Reader | None:
         if checkpoint is not None and self._standings.get(checkpoint) is Standing.VERIFIED:
@@ -108,9 +108,9 @@ class JobShelf:
                 return self.open(checkpoint)
         return None
 
-    def draft(self) -> Draft:
+    def draft(self, watch: spill.Watch) -> Draft:
         with self._lock:
-            return Draft(self._load(), self.measure, self._room, Reservation(self.job))
+            return Draft(self._load(), self.measure, watch, self._room, Reservation(self.job))
 
     def commit(self, draft: Draft, manifest: Manifest, table: Table, alarms: int | None = None) -> None:
         """Lists a version. If it rests on pages that were not read back, pass `alarms` from before."""
@@ -123,8 +123,7 @@ class JobShelf:
                 raise NoCopy(f"A copy of job {self.job} that the new one builds on has gone bad.")
             if self._standings.get(checkpoint) is Standing.VERIFIED:
                 return
-            write_record(self._record_path(checkpoint), manifest.encoded, table)
-            self._replace_claim(checkpoint, heap.hold(table.slots))
+            self._record(heap, checkpoint, manifest.encoded, table, draft.watch)
             self._standings[checkpoint] = Standing.VERIFIED
             for bad in self.listed(Standing.SET_ASIDE):
                 if bad.number <= checkpoint.number:
@@ -209,28 +208,42 @@ class JobShelf:
             (self.directory / _PAGES).touch(0o600)
             durable.sync_directory(self.directory)
         if self._heap is None:
-            heap = Heap(self.directory / _PAGES)
+            heap, watch = Heap(self.directory / _PAGES), spill.Watch()
             for checkpoint in self._standings:
                 try:
                     self._claims[checkpoint] = heap.hold(read_record(self._record_path(checkpoint))[1].slots)
                 except BadCopy as error:
                     log.warning("Setting aside a copy of job %s: %s", self.job, error)
                     self._standings[checkpoint] = Standing.SET_ASIDE
+            watch.check()
             heap.sweep()
             self._heap = heap
         return self._heap
 
-    def _replace_claim(self, checkpoint: Checkpoint, claim: Claim) -> None:
-        former = self._claims.get(checkpoint)
-        self._claims[checkpoint] = claim
+    def _record(
+        self,
+        heap: Heap,
+        checkpoint: Checkpoint,
+        manifest: bytes | memoryview,
+        table: Table,
+        watch: spill.Watch,
+    ) -> None:
+        """Writes or replaces a version's record, and its claim."""
+        claim = heap.hold(table.slots)  # first, so that the record's check covers it
+        with ExitStack() as on_failure:
+            on_failure.callback(heap.release, claim)
+            write_record(self._record_path(checkpoint), manifest, table, watch)
+            on_failure.pop_all()
+        former, self._claims[checkpoint] = self._claims.get(checkpoint), claim
         if former:
-            self._load().release(former)
+            heap.release(former)
 
     def _fold(self, heap: Heap, vacated: Claim) -> None:
         """Copies loose pages into the homes that a dropped version left, so that reads stay sequential."""
         survivors = self.listed(Standing.VERIFIED)
         if not survivors:
             return
+        watch = spill.Watch()
         table = read_record(self._record_path(survivors[0]))[1]
         places = spill.zeros(max(highest(table.slots), (highest(table.homes) + 1) * BLOCK_PAGES) + 1, "<u4")
         with closing(heap.open()) as file:
@@ -245,8 +258,7 @@ class JobShelf:
             manifest, moved = read_record(self._record_path(checkpoint))
             _follow(moved.slots, places)
             heap.hold(moved.slots, self._claims[checkpoint])  # if the write fails, either record may stay
-            write_record(self._record_path(checkpoint), manifest, moved)
-            self._replace_claim(checkpoint, heap.hold(moved.slots))
+            self._record(heap, checkpoint, manifest, moved, watch)
 
 
 def _copy_home(table: Table, places: Array, heap: Heap, vacated: Claim, file: PageFile) -> int:

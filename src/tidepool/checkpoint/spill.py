@@ -2,10 +2,16 @@
 
 They are mapped, and `shed` hands their pages back to the kernel's cache, which loses nothing. So work on
 a whole table goes through `spans`, which sheds as it goes.
+
+If the kernel fails to write such a page back, it may later come back stale or as zeros. So whatever is
+worked out from tables takes effect only after the `check` of a `Watch` that is older than all of them.
 """
 
 from __future__ import annotations
 
+import ctypes
+import errno
+import logging
 import mmap
 import os
 import tempfile
@@ -14,14 +20,23 @@ import time
 from collections.abc import Iterator
 from math import prod
 from pathlib import Path
-from weakref import WeakSet
+from weakref import WeakSet, finalize
 
 from tidepool.checkpoint.arrays import Array, np
+
+log = logging.getLogger(__name__)
 
 LARGE_BYTES = 4 * 2**20  # which the slots of 4 GiB take
 SPAN_ROWS = 2**14
 SPAN_BYTES = 2**20
 _SHED_EVERY_SECONDS = 0.05
+_WAIT_BEFORE = 1  # SYNC_FILE_RANGE_WAIT_BEFORE
+_libc = ctypes.CDLL(None)
+
+
+def write_back_failed(descriptor: int) -> bool:
+    """Anywhere in the file, since the last call. The range lies past its end, so there is no waiting."""
+    return bool(_libc.sync_file_range(descriptor, ctypes.c_int64(2**62), ctypes.c_int64(1), _WAIT_BEFORE))
 
 
 class _Area:
@@ -30,16 +45,28 @@ class _Area:
     def __init__(self) -> None:
         self.directory: Path | None = None
         self.shed_at = 0.0
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()  # a collection may end a table at any moment
+        self._descriptors: set[int] = set()
+        self._failures = 0
         self._mappings: WeakSet[mmap.mmap] = WeakSet()
 
     def map(self, size: int) -> mmap.mmap:
         with tempfile.TemporaryFile(dir=self.directory) as file:
             os.posix_fallocate(file.fileno(), 0, size)  # or a full disk would kill us at a write
             mapping = mmap.mmap(file.fileno(), size)
+            descriptor = os.dup(file.fileno())
         with self._lock:
             self._mappings.add(mapping)
+            self._descriptors.add(descriptor)
+        finalize(mapping, self._end, descriptor)
         return mapping
+
+    def failures(self) -> int:
+        """How many write-backs have failed so far, of tables that have gone too."""
+        with self._lock:
+            for descriptor in self._descriptors.copy():
+                self._ask(descriptor)
+            return self._failures
 
     def shed(self) -> None:
         with self._lock:
@@ -47,9 +74,34 @@ class _Area:
             for mapping in self._mappings:
                 mapping.madvise(mmap.MADV_DONTNEED)
 
+    def _ask(self, descriptor: int) -> None:
+        if descriptor in self._descriptors and write_back_failed(descriptor):
+            log.warning("The disk has failed to write a temporary table in %s.", self.directory)
+            self._failures += 1
+
+    def _end(self, descriptor: int) -> None:
+        with self._lock:
+            self._ask(descriptor)
+            self._descriptors.remove(descriptor)
+        os.close(descriptor)
+
 
 _area = _Area()
 shed = _area.shed
+
+
+class Watch:
+    """Tells whether any table may have lost a page since it was made."""
+
+    def __init__(self) -> None:
+        self._failures_before = _area.failures()
+
+    def is_clear(self) -> bool:
+        return _area.failures() == self._failures_before
+
+    def check(self) -> None:
+        if not self.is_clear():
+            raise OSError(errno.EIO, "Input/output error: the disk has failed to write a temporary table")
 
 
 def use_directory(directory: Path) -> None:

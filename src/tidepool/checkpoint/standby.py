@@ -182,6 +182,7 @@ class Standbys:
             standby = self._standbys[job]
         with self._closed_on_failure(job, standby):
             standby.update(reader, lasting=True)
+            reader.watch.check()
             return True
         return False
 

@@ -160,6 +160,7 @@ class CopyStore:
             self.standbys.taken(job, reader) as ready,
         ):
             restore(reader, directory, ready)
+            reader.watch.check()
         if not ready:
             shelf.credit(checkpoint)
         return reader.manifest.extra

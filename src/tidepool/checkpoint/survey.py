@@ -90,11 +90,11 @@ class Survey:
 
 def survey(top: Path, max_entries: int) -> Survey:
     found = Survey()
-    for path, _, entries in folders(str(top), max_entries, still=False):
+    for path, folder, entries in folders(str(top), max_entries, still=False):
         found.entries += len(entries)
         for entry in entries:
             with suppress(FileNotFoundError):
-                status = entry.stat(follow_symlinks=False)
+                status = os.lstat(entry.name, dir_fd=folder)  # the entry would keep its own
                 if stat.S_ISREG(status.st_mode) and is_large(status, LARGE_FILE_BYTES):
                     found.large_files.append((*path, entry.name))
                     found.large_bytes += min(status.st_size, 512 * status.st_blocks)

@@ -26,15 +26,14 @@ from tidepool.checkpoint.survey import READ_FLAGS, Names, folders, is_large, ope
 
 TAG_BYTES = 16
 _MAX_MAPPINGS = 256  # each takes a descriptor
+_MAX_LISTINGS_BYTES = 64 * 2**20  # from all the sweepers, since the agent holds them together
 
 Identity = tuple[int, int]  # a device and an inode
 
 
 class Listed(NamedTuple):
-    """One entry of the directory. It travels as a plain tuple."""
+    """What a sweep finds of one entry. It travels as a plain tuple."""
 
-    folder: Names
-    name: str
     st_mode: int
     st_mtime_ns: int
     st_size: int
@@ -76,10 +75,16 @@ class _Sweeper:
     def list_share(
         self, turn: int, turns: int, large: int, max_entries: int
     ) -> tuple[list[Names], int, bytes]:
-        """Returns the large files, how many blocks the others have, and the `Listed` tuples, marshalled."""
-        listing, large_files, tag_bytes = [], [], 0
+        """Returns the large files, how many blocks the others have, and a listing.
+
+        That is one marshalled value after another: a folder's path, and then each of its entries as a
+        name, a zero byte and the marshalled `Listed`, so that they sort by name as they are.
+        """
+        listing, large_files, tag_bytes = bytearray(), [], 0
         for path, folder, entries in folders(self._top, max_entries, self._still):
-            for entry in [entry for entry in entries if entry.inode() % turns == turn]:
+            share = [entry for entry in entries if entry.inode() % turns == turn]
+            listing += marshal.dumps(path) if share else b""
+            for entry in share:
                 try:
                     if not entry.is_file(follow_symlinks=False):
                         it, content = _look_at(folder, entry)
@@ -94,8 +99,10 @@ class _Sweeper:
                         raise
                     continue
                 facts = it.st_mode, it.st_mtime_ns, it.st_size, it.st_nlink, it.st_dev, it.st_ino
-                listing.append((path, entry.name, *facts, content))
-        return large_files, tag_bytes // TAG_BYTES, marshal.dumps(listing)
+                listing += marshal.dumps(os.fsencode(entry.name) + b"\0" + marshal.dumps((*facts, content)))
+                if len(listing) * turns > _MAX_LISTINGS_BYTES:
+                    raise OSError("The directory's names and links are too long")
+        return large_files, tag_bytes // TAG_BYTES, bytes(listing)
 
     def tag_blocks(self, files: list[tuple[Names, bytes]]) -> list[bytes]:
         """For each large file, the tags of the blocks at those positions."""
@@ -156,7 +163,7 @@ class _Sweeper:
 
 def _look_at(folder: int, entry: os.DirEntry[str]) -> tuple[os.stat_result, bytes | None]:
     target = os.readlink(os.fsencode(entry.name), dir_fd=folder) if entry.is_symlink() else None
-    return entry.stat(follow_symlinks=False), target
+    return os.lstat(entry.name, dir_fd=folder), target
 
 
 def _read_block(file: int, size: int, at: int) -> bytes:

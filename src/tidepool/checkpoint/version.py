@@ -63,7 +63,7 @@ def record_bytes(manifest: Manifest) -> int:
     return len(manifest.encoded) + 4 * (BLOCK_PAGES + 1) * len(manifest) + 2 * PAGE
 
 
-def write_record(path: Path, manifest: bytes | memoryview, table: Table) -> None:
+def write_record(path: Path, manifest: bytes | memoryview, table: Table, watch: spill.Watch) -> None:
     def body() -> Iterator[memoryview]:
         yield memoryview(_ARRAY_OF_THREE)
         for part in (
@@ -72,6 +72,7 @@ def write_record(path: Path, manifest: bytes | memoryview, table: Table) -> None
         ):
             yield memoryview(_BYTES + len(part).to_bytes(4))
             yield from spill.pieces(part)
+        watch.check()  # before the file gets its name
 
     durable.write_file(path, chain([memoryview(digest_of(body()))], body()))
 
@@ -101,8 +102,9 @@ def read_whole(path: Path) -> memoryview:
 class Lease:
     """A claim on the heap and a way to reach its pages. Closing it twice is harmless."""
 
-    def __init__(self, heap: Heap, closed: Callable[[], None]) -> None:
+    def __init__(self, heap: Heap, closed: Callable[[], None], watch: spill.Watch) -> None:
         self.heap = heap
+        self.watch = watch  # over every table that it rests on
         self.file = heap.open()
         self.claim = Claim()
         self.cleanup = ExitStack()
@@ -123,8 +125,10 @@ class Lease:
 class Reader(Lease):
     """Pins a version: it stays readable, whatever is dropped or folded meanwhile."""
 
-    def __init__(self, heap: Heap, closed: Callable[[], None], manifest: Manifest, table: Table) -> None:
-        super().__init__(heap, closed)
+    def __init__(
+        self, heap: Heap, closed: Callable[[], None], watch: spill.Watch, manifest: Manifest, table: Table
+    ) -> None:
+        super().__init__(heap, closed, watch)
         self.manifest = manifest
         self.table = table
         heap.hold(table.slots, self.claim)
@@ -147,8 +151,10 @@ class Reader(Lease):
 class Draft(Lease):
     """Writes the pages of a version that has no record yet. Several threads may `store` at once."""
 
-    def __init__(self, heap: Heap, closed: Callable[[], None], room: Room, reservation: Reservation) -> None:
-        super().__init__(heap, closed)
+    def __init__(
+        self, heap: Heap, closed: Callable[[], None], watch: spill.Watch, room: Room, reservation: Reservation
+    ) -> None:
+        super().__init__(heap, closed, watch)
         self._room = room
         self._reservation = reservation
         self._lock = threading.Lock()

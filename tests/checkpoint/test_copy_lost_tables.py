@@ -1,0 +1,152 @@
+"""A failed write-back turns part of a mapped table into zeros. That may fail a step, but not falsify it."""
+
+import os
+import random
+import shutil
+import sys
+import weakref
+from collections import defaultdict
+from contextlib import nullcontext, suppress
+
+import pytest
+
+from tests.checkpoint.copy_helpers import JOB, PAGE, attempt, describe, new_store, noise, restored, write_at
+from tidepool.checkpoint import head_start, spill, survey
+from tidepool.checkpoint.tree import remove_tree
+
+BLOCK = 16 * PAGE
+# There are over a thousand pairs of a kind and a stage, so a run takes a sample.
+TRIALS = int(os.environ.get("TIDEPOOL_TEST_SEEDS", 25)) // 4
+
+
+def stage():
+    """Where the store's code is, outside `spill`: the two innermost lines, and the outermost."""
+    frame, lines = sys._getframe(), []
+    while frame := frame.f_back:
+        module = frame.f_globals["__name__"]
+        if module.startswith("tidepool.checkpoint.") and module != spill.__name__:
+            lines.append(f"{module.rpartition('.')[2]}:{frame.f_lineno}")
+    return (*lines[:2], *lines[-1:])
+
+
+class Disk:
+    """A table's kind is the stage that made it. A loss may come when any is made or shed."""
+
+    def __init__(self, monkeypatch):
+        self.chances = defaultdict(set)
+        self.plan, self.rng, self.losses = None, random.Random(0), 0
+        self._tables, self._failed, self._map = [], set(), spill._area.map
+        monkeypatch.setattr(spill, "LARGE_BYTES", 1)
+        monkeypatch.setattr(spill, "SPAN_ROWS", 5)
+        monkeypatch.setattr(spill._area, "map", self.map)
+        monkeypatch.setattr(spill, "shed", self.chance)
+        monkeypatch.setattr(spill, "_SHED_EVERY_SECONDS", -1)
+        monkeypatch.setattr(spill, "write_back_failed", self.report)
+
+    def map(self, size):
+        self.chance()
+        before = set(spill._area._descriptors)
+        mapping = self._map(size)
+        self._tables.append((stage()[:2], weakref.ref(mapping), spill._area._descriptors - before))
+        return mapping
+
+    def chance(self):
+        now = stage()
+        self._tables = [table for table in self._tables if table[1]() is not None]
+        for kind, reference, descriptors in self._tables:
+            self.chances[kind].add(now)
+            if (kind, now) == self.plan and (mapping := reference()) is not None:
+                self.plan = None
+                self._lose(mapping, descriptors, self.rng.choice([0, len(mapping) // 2]))
+
+    def lose_all(self):
+        for _, reference, descriptors in self._tables:
+            if (mapping := reference()) is not None:
+                self._lose(mapping, descriptors, 0)
+
+    def _lose(self, mapping, descriptors, start):
+        mapping[start:] = bytes(len(mapping) - start)
+        self._failed |= descriptors
+        self.losses += 1
+
+    def report(self, descriptor):
+        """Once, as the kernel does."""
+        failed = descriptor in self._failed
+        self._failed.discard(descriptor)
+        return failed
+
+
+def live_through(top, disk, strict):
+    """Two saves, pushes and standbys, a fold, a restart and restores. Whatever succeeds must be exact."""
+    work, truths, base = top / "work", {}, None
+    work.mkdir(parents=True)
+    (work / "state").write_bytes(noise(6 * BLOCK + 100))
+    (work / "small").write_bytes(noise(5000, 1))
+    runner, holder = new_store(top / "runner"), new_store(top / "holder")
+    may_fail = nullcontext() if strict else suppress(Exception)
+
+    def restore_all(store, failing):
+        for checkpoint in store.versions(JOB) + store.unverified(JOB):
+            found = None
+            with failing:
+                found = describe(restored(store, checkpoint, top))
+            assert found in (None, truths[checkpoint.number])
+
+    for number in (1, 2):
+        with may_fail:
+            runner.warm(JOB, base, work)
+        for page in (3, 70, *range(16, 32)):
+            write_at(work / "state", page * PAGE, noise(PAGE, 100 * number + page))
+        truths[number] = describe(work)
+        with may_fail:
+            base = runner.seal(runner.capture(JOB, work, base), 1, number).checkpoint
+            attempt(runner, holder, base)
+            holder.keep_standby(JOB, base)
+    for checkpoint in holder.versions(JOB)[:-1]:
+        with may_fail:
+            holder.drop(JOB, checkpoint)
+    restore_all(holder, may_fail)
+    restarted = new_store(shutil.copytree(top / "holder", top / "restarted"))
+    restore_all(restarted, may_fail)
+
+    disk.plan = None  # what is still vouched for must be whole
+    for store in (runner, holder, restarted):
+        restore_all(store, nullcontext())
+    assert not strict or len(runner.versions(JOB)) == 2 * len(holder.versions(JOB)) == 2
+    remove_tree(top)
+
+
+@pytest.mark.parametrize("swept", [False, True])
+def test_a_table_that_loses_pages_never_makes_a_wrong_save_or_restore(tmp_path, monkeypatch, swept):
+    if swept:
+        monkeypatch.setattr(survey, "LARGE_FILE_BYTES", BLOCK)
+        monkeypatch.setattr(head_start, "MIN_BYTES", BLOCK)
+    disk = Disk(monkeypatch)
+    live_through(tmp_path / "top", disk, strict=True)
+    plans = sorted((kind, when) for kind, stages in disk.chances.items() for when in stages)
+    for plan in disk.rng.sample(plans, min(TRIALS // 3 if swept else TRIALS, len(plans))):
+        print(disk.losses, "losses of", len(plans), "in", len(disk.chances), "kinds; next", plan)
+        disk.plan = plan
+        live_through(tmp_path / "top", disk, strict=False)
+    assert disk.losses
+
+
+def test_a_save_whose_table_lost_pages_fails_and_the_next_is_exact(tmp_path, monkeypatch, runner, work):
+    disk = Disk(monkeypatch)
+    (work / "state").write_bytes(noise(6 * BLOCK))
+    capture = runner.capture(JOB, work, None)
+    disk.lose_all()
+    with pytest.raises(OSError, match="temporary table"):
+        runner.seal(capture, 1, 1)
+    assert runner.versions(JOB) == ()
+    checkpoint = runner.seal(runner.capture(JOB, work, None), 1, 2).checkpoint
+    assert describe(restored(runner, checkpoint, tmp_path)) == describe(work)
+
+
+def test_the_kernel_reports_no_failure_for_a_sound_table(runner):
+    watch = spill.Watch()
+    table = spill.zeros(spill.LARGE_BYTES, "u1")
+    table[:] = 1
+    spill.shed()
+    assert watch.is_clear()
+    assert table.all()
