@@ -53,28 +53,7 @@ class Chooser:
 
         if holders := [host for host in sources if will_do(host)]:
             return min(holders, key=cost)
-        near = {source.lab for source in sources}
-
-        def lab_cost(lab: Lab) -> tuple[bool, float, float]:
-            wait = max(lab.link.inward.backlog_seconds, 0 if lab in near else 1) if sources else 0
-            busy = lab.slots - lab.free_slots
-            return self.closing(lab), wait // 20, self._noisy((busy + 1) / lab.link.outward.budget)
-
-        def journey(lab: Lab) -> float:
-            """Seconds for a copy to reach that lab's campus. One that cannot set out soon stays here."""
-            if not sources or any(lab.uplink is other.uplink for other in near):
-                return 0.0
-            links = (sources[0].lab.uplink.outward, lab.uplink.inward)
-            if any(link.backlog_seconds > desk.tuning.move_backlog_seconds for link in links):
-                return inf
-            return max((link.owed_bytes + job.size) / link.budget for link in links)
-
-        labs = sorted((lab for lab in desk.fleet.home_labs if lab.free), key=lab_cost)
-        far = [lab for lab in desk.fleet.other_labs if patience and lab.free and journey(lab) < patience]
-        far.sort(
-            key=lambda lab: (self.closing(lab), journey(lab), self._noisy(1 - lab.free_slots / lab.slots))
-        )
-        draws = (self._draw(list(lab.free), will_do) for lab in chain(labs, far))
+        draws = (self._draw(list(lab.free), will_do) for lab in self._labs_to_run(job, sources, patience))
         return _first_not_slow(job, (min(drawn, key=cost) for drawn in draws if drawn))
 
     def distance(self, lab: Lab, runner: Host | None) -> int:
@@ -96,7 +75,6 @@ class Chooser:
         """A host for one more copy, in a lab that has none of the others."""
         desk = self._desk
         taken = {host.lab for host in beside}
-        kin = [host.lab for host in (*beside, *([runner] if runner else []))]
 
         def will_do(host: Host) -> bool:
             has_slot = not with_slot or host.has_slot_for(job.spec, job.record.needs)
@@ -109,25 +87,12 @@ class Chooser:
         def cost(host: Host) -> float:
             return self._holder_cost(job, host, runner)
 
-        def lab_cost(lab: Lab) -> tuple[int, bool, bool, float]:
-            link, uplink = lab.link.inward, lab.uplink.inward
-            load = (link.weight + job.weight + 1) / link.budget * (1 + link.backlog_seconds / 60)
-            load += lab.link.outward.pressure / 2  # one of the two holders relays
-            if lab.campus != desk.fleet.campus:
-                load += (uplink.weight + job.weight + 1) / uplink.budget
-            # A second copy on the campus that has the first spares both uplinks.
-            apart = all(lab.uplink is not host.lab.uplink for host in beside)
-            together = max((desk.timetable.shared_outages(lab.name, other.name) for other in kin), default=0)
-            load *= desk.timetable.riskiness(lab.name, len(lab.hosts), desk.now + desk.wall_offset)
-            crowding = 1.0 if lab.free else 1.5
-            return self.distance(lab, runner), apart, together > 1, self._noisy(load * crowding)
-
         returned = [host for host in desk.present.get(job.id, ()) if host.has_base(job.id)]
         for labs in self._tiers(job, runner, taken, nearer_than):
             for test in (can_resume, will_do) if job.spec.flavour else (will_do,):
                 if known := [host for host in returned if host.lab in labs and test(host)]:
                     return max(known, key=lambda host: max(c.number for c in host.holdings[job.id].copies))
-                for lab in sorted(labs, key=lab_cost):
+                for lab in sorted(labs, key=lambda lab: self._holding_lab_cost(job, lab, runner, beside)):
                     if drawn := self._draw(lab.hosts, test):
                         return min(drawn, key=cost)
         return None
@@ -145,6 +110,31 @@ class Chooser:
     def is_fit_neighbour(self, job: Job, host: Host, of: Host) -> bool:
         return not host.is_limited and self._takes_copy(job, host, of)
 
+    def _labs_to_run(self, job: Job, sources: Sequence[Host], patience: float) -> list[Lab]:
+        """Those with a free slot, best first: this campus's, then those that a copy can reach in time."""
+        desk, near = self._desk, {source.lab for source in sources}
+
+        def home_cost(lab: Lab) -> tuple[bool, float, float]:
+            wait = max(lab.link.inward.backlog_seconds, 0 if lab in near else 1) if sources else 0
+            busy = lab.slots - lab.free_slots
+            return self.closing(lab), wait // 20, self._noisy((busy + 1) / lab.link.outward.budget)
+
+        def journey(lab: Lab) -> float:
+            """Seconds for a copy to reach that lab's campus. One that cannot set out soon stays here."""
+            if not sources or any(lab.uplink is other.uplink for other in near):
+                return 0.0
+            links = (sources[0].lab.uplink.outward, lab.uplink.inward)
+            if any(link.backlog_seconds > desk.tuning.move_backlog_seconds for link in links):
+                return inf
+            return max((link.owed_bytes + job.size) / link.budget for link in links)
+
+        def far_cost(lab: Lab) -> tuple[bool, float, float]:
+            return self.closing(lab), journey(lab), self._noisy(1 - lab.free_slots / lab.slots)
+
+        home = [lab for lab in desk.fleet.home_labs if lab.free]
+        far = [lab for lab in desk.fleet.other_labs if patience and lab.free and journey(lab) < patience]
+        return sorted(home, key=home_cost) + sorted(far, key=far_cost)
+
     def _takes_copy(self, job: Job, host: Host, runner: Host | None) -> bool:
         return (
             host.takes_more
@@ -153,6 +143,23 @@ class Chooser:
             and not job.shuns(host, self._desk.now)
             and (host.has_base(job.id) or min(host.unbooked.free.disk, host.writes_left) >= job.size)
         )
+
+    def _holding_lab_cost(
+        self, job: Job, lab: Lab, runner: Host | None, beside: Sequence[Host]
+    ) -> tuple[int, bool, bool, float]:
+        desk = self._desk
+        kin = [host.lab for host in (*beside, *([runner] if runner else []))]
+        link, uplink = lab.link.inward, lab.uplink.inward
+        load = (link.weight + job.weight + 1) / link.budget * (1 + link.backlog_seconds / 60)
+        load += lab.link.outward.pressure / 2  # one of the two holders relays
+        if lab.campus != desk.fleet.campus:
+            load += (uplink.weight + job.weight + 1) / uplink.budget
+        # A second copy on the campus that has the first spares both uplinks.
+        apart = all(lab.uplink is not host.lab.uplink for host in beside)
+        together = max((desk.timetable.shared_outages(lab.name, other.name) for other in kin), default=0)
+        load *= desk.timetable.riskiness(lab.name, len(lab.hosts), desk.now + desk.wall_offset)
+        crowding = 1.0 if lab.free else 1.5
+        return self.distance(lab, runner), apart, together > 1, self._noisy(load * crowding)
 
     def _holder_cost(self, job: Job, host: Host, runner: Host | None) -> float:
         # Jobs that fail together need different holders, or their restores queue for one slot.
