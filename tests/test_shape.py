@@ -74,6 +74,12 @@ def test_the_table_names_every_package_once():
     assert sorted(named) == sorted({package_of(module) for module in MODULES if module != "tidepool"})
 
 
+def test_every_file_that_the_page_names_exists():
+    named = re.findall(r"`([\w/]+\.py)`", (ROOT / "docs" / "architecture.md").read_text())
+    assert named
+    assert [name for name in named if not ((SOURCE / name).exists() or (ROOT / name).exists())] == []
+
+
 def test_imports_run_down_the_table():
     depths = {package: depth for depth, row in enumerate(rows_of_the_table()) for package in row}
     wrong = [
