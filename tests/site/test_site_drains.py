@@ -75,3 +75,17 @@ def test_a_move_is_completed_though_the_job_captures_again_while_its_new_host_is
     drain(pool, pool.runner(job).node)
     until_empty(pool)
     pool.until_saved(job)
+
+
+def test_a_drained_host_is_not_named_again_when_another_holder_takes_the_job_over():
+    pool = Pool(grid("north", 4, 1))
+    job = pool.saved_job(checkpoint_every=600.0)
+    drained = pool.holders(job)[0]
+    drain(pool, drained.node)
+    until_empty(pool)
+    lost = pool.runner(job)
+    lost.kill()
+    named = []
+    pool.run_until(lambda: named.extend(pool.holders(job)), 5, step=0.002)
+    assert pool.runner(job) is not lost
+    assert drained not in named

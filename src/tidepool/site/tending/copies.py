@@ -93,6 +93,8 @@ class Copies:
     ) -> None:
         desk, record = self._desk, job.record
         running = record.runner.host if record.runner else None
+        # A drained host may have been called empty. If its copy is needed, it is still found.
+        sources = [host for host in sources if not host.drained or host.name in record.holders] or sources
         holders = [host for host in sources if host.name != running]
         staying = [host for host in _counted(job, holders, runner) if not host.drained]
         if spans_two_labs(staying):
