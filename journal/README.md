@@ -9,13 +9,20 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | Shape | [shape](shape.md) | A broker, a controller for each campus, and hosts that report states |
 | | [what-counts-as-saved](what-counts-as-saved.md) | Two holders, output with its checkpoint, and when a copy may go |
 | | [identity](identity.md) | Certificates and enrolment |
+| | [looking-after](looking-after.md) | Renewal, drains, backups and upgrades |
 | Broker | [broker-core](broker-core.md), [fair-share](fair-share.md) | The state machine, and whose job starts next |
 | | [ledger](ledger.md), [old-disks](old-disks.md) | SQLite and etcd, and members that return with an old or empty disk |
 | | [vault](vault.md) | Inputs, output and results |
 | | [client](client.md), [web-page](web-page.md) | The API, the commands and the page |
+| | [check](check.md) | Whether a job resumes, before it is submitted |
 | Host | [host-agent](host-agent.md), [sandbox](sandbox.md), [virtual-machines](virtual-machines.md) | Running a job |
+| | [owners](owners.md) | Lending only while idle, and owners' limits |
 | | [delta-format](delta-format.md), [copy-store](copy-store.md), [pause](pause.md) | Capturing, sending and keeping a checkpoint |
-| Speed | [lost-time](lost-time.md), [two-levels](two-levels.md), [baselines](baselines.md) | The scheduling policies, and their rivals |
+| | [save-latency](save-latency.md), [standbys](standbys.md) | Quicker saves, and restores that are ready beforehand |
+| Speed | [lost-time](lost-time.md), [baselines](baselines.md) | The scheduling policies, and their rivals |
+| | [two-levels](two-levels.md), [class-changes](class-changes.md) | Copies within a lab: drafts, and neighbours before a rush |
 | | [control-plane-scale](control-plane-scale.md) | 20,000 hosts and a million jobs |
 | Evidence | [fault-simulation](fault-simulation.md), [history-checker](history-checker.md) | How the promises are tested, and what that found |
 | | [scenario-runner](scenario-runner.md), [simulator-against-real-runs](simulator-against-real-runs.md) | Real drills, and whether the simulator predicts them |
+| | [simulator-speed](simulator-speed.md), [the-hour](the-hour.md) | A simulated week; 4,000 real agents |
+| | [dependencies](dependencies.md) | What etcd, SQLite, aiohttp and bubblewrap really promise |
