@@ -28,7 +28,7 @@ from drills.bench.patterns import MIB, PATTERNS
 from tidepool import process_tree
 from tidepool.checkpoint import transfer
 from tidepool.checkpoint.store import CopyStore
-from tidepool.host import footprint
+from tidepool.host.lending import footprint
 from tidepool.model.job import Checkpoint
 
 __all__ = ["JOB", "MIB", "push"]

@@ -23,7 +23,7 @@ from drills.bench.datapath import JOB, push
 from drills.bench.gauges import resident_mib
 from tidepool.checkpoint.arrays import BLOCK, PAGE
 from tidepool.checkpoint.store import CopyStore
-from tidepool.host import footprint
+from tidepool.host.lending import footprint
 from tidepool.model.job import Checkpoint
 
 CHANGED_SHARE = 0.2  # of the blocks

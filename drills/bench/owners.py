@@ -21,8 +21,8 @@ from drills.bench.gauges import connect, local_pool, pid_of, require, resident_m
 from drills.bench.patient import Patient
 from tidepool import process_tree
 from tidepool.client import Client
-from tidepool.host import owner, status
 from tidepool.host.core.wear import WORN
+from tidepool.host.lending import owner, status
 from tidepool.local.plan import Node, regular_fleet
 from tidepool.local.pool import LocalPool
 from tidepool.model.job import JobState

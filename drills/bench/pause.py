@@ -26,13 +26,13 @@ from typing import Any, TypeVar, cast
 
 from drills.bench.datapath import JOB, MIB, push
 from tidepool.checkpoint.store import CopyStore
-from tidepool.host import footprint
 from tidepool.host.core import effects, events
 from tidepool.host.inputs import Inputs
+from tidepool.host.instance.worker import Worker
+from tidepool.host.instance.workplace import Services, Workplace
+from tidepool.host.lending import footprint
 from tidepool.host.runtime.process import ProcessRuntime
 from tidepool.host.shelf import HostShelf
-from tidepool.host.worker import Worker
-from tidepool.host.workplace import Services, Workplace
 from tidepool.model.host_messages import Prepare
 from tidepool.model.job import Checkpoint, JobRecord, JobState, Output
 from tidepool.model.spec import JobSpec

@@ -25,7 +25,7 @@ from drills.bench.gauges import connect, require
 from drills.jobs import standard
 from drills.real.answers import unbroken
 from tidepool.client import Client
-from tidepool.host import owner
+from tidepool.host.lending import owner
 from tidepool.local.bring_up import bring_up
 from tidepool.local.plan import new_plan, regular_fleet
 from tidepool.local.pool import LocalPool

@@ -34,8 +34,8 @@ from drills.bench.gauges import (
 from drills.bench.patient import Patient, seconds_lost, starts_in
 from tidepool import process_tree
 from tidepool.client import Client
-from tidepool.host import owner
-from tidepool.host.footprint import TRIM_EVERY_SECONDS
+from tidepool.host.lending import owner
+from tidepool.host.lending.footprint import TRIM_EVERY_SECONDS
 from tidepool.local import processes
 from tidepool.local.plan import regular_fleet
 from tidepool.local.pool import LocalPool

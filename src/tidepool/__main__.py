@@ -5,7 +5,7 @@ import stat
 import sys
 from contextlib import suppress
 
-from tidepool.host import wish
+from tidepool.host.lending import wish
 
 
 def main() -> None:

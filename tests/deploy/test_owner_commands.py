@@ -7,8 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from tidepool.client import Client
-from tidepool.host import wish
 from tidepool.host.core.idleness import OUT_OF_HOURS
+from tidepool.host.lending import wish
 from tidepool.model.fleet import HostState
 from tidepool.node.create import write_settings
 from tidepool.node.folder import Folder

@@ -14,8 +14,9 @@ from tidepool.checkpoint.store import Capture
 from tidepool.config.node_file import HostSettings, NodeFile
 from tidepool.files.bundle import read_manifest
 from tidepool.files.results import pack_results
-from tidepool.host import owner, peers, server
+from tidepool.host import peers, server
 from tidepool.host.inputs import Inputs
+from tidepool.host.lending import owner
 from tidepool.host.memory import Known
 from tidepool.host.runtime.process import ProcessRuntime
 from tidepool.host.vault import VaultClient

@@ -11,9 +11,9 @@ import pytest
 from tests.host.test_host_core import ELSEWHERE, FIRST, SECOND, SUCCESS, Script, saved, transfer
 from tidepool.config.node_file import HostSettings, NodeFile
 from tidepool.config.reader import parse_toml
-from tidepool.host import throttle, writes
 from tidepool.host.core import events
 from tidepool.host.core.wear import WORN, Diary
+from tidepool.host.lending import throttle, writes
 from tidepool.model.errors import TidepoolError
 from tidepool.model.host_messages import Due, Phase, TransferFault
 from tidepool.model.job import Cause, Outcome
@@ -123,7 +123,7 @@ def test_a_limit_that_could_lend_nothing_is_refused(text):
 def test_libraries_that_were_paged_out_take_less_memory_and_still_work():
     script = """
         from tidepool import process_tree
-        from tidepool.host import footprint
+        from tidepool.host.lending import footprint
         def resident():
             return int(process_tree.read_fields("/proc/self/status")["RssFile"].split()[0])
         needed = footprint.library_mappings()

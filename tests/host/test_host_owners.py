@@ -10,11 +10,11 @@ import pytest
 from tidepool.config.node_file import HostSettings, NodeFile
 from tidepool.config.reader import parse_toml
 from tidepool.config.timetable import Timetable
-from tidepool.host import lending
 from tidepool.host.core import idleness
 from tidepool.host.core.events import Lending
 from tidepool.host.core.idleness import Idleness, Look
-from tidepool.host.senses import Senses
+from tidepool.host.lending import lending
+from tidepool.host.lending.senses import Senses
 from tidepool.model.errors import TidepoolError
 
 

@@ -6,9 +6,10 @@ import threading
 import aiohttp
 import pytest
 
-from tidepool.host import owner, pipe
+from tidepool.host import pipe
+from tidepool.host.instance.output import Spool
+from tidepool.host.lending import owner
 from tidepool.host.memory import Memory
-from tidepool.host.output import Spool
 from tidepool.host.tasks import in_thread
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.host_messages import MAX_TAIL_BYTES, Welcome

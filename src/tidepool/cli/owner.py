@@ -102,7 +102,7 @@ def host_run(directory: Path) -> None:
 @directory_argument
 def host_reclaim(directory: Path) -> None:
     """Take the machine back: its jobs go elsewhere, until `lend`."""
-    from tidepool.host import owner
+    from tidepool.host.lending import owner
 
     with writing_in(directory):
         is_running = owner.reclaim(Folder.load(directory, Role.HOST).path)
@@ -115,7 +115,7 @@ def host_reclaim(directory: Path) -> None:
 @directory_argument
 def host_lend(directory: Path) -> None:
     """Undo `reclaim`: the machine takes jobs again whenever it is idle."""
-    from tidepool.host import owner
+    from tidepool.host.lending import owner
 
     with writing_in(directory):
         is_running = owner.lend(Folder.load(directory, Role.HOST).path)
@@ -126,7 +126,7 @@ def host_lend(directory: Path) -> None:
 @directory_argument
 def host_status(directory: Path) -> None:
     """Show what is lent, and why or why not."""
-    from tidepool.host import owner, status
+    from tidepool.host.lending import owner, status
 
     folder = Folder.load(directory, Role.HOST)
     lent = folder.host
@@ -154,7 +154,7 @@ def host_status(directory: Path) -> None:
 @click.option("--yes", is_flag=True, help="Do not ask first.")
 def host_leave(directory: Path, yes: bool) -> None:
     """Delete the host's folder, with its keys and copies, and its service. Stop any other agent first."""
-    from tidepool.host.leaving import leave
+    from tidepool.host.lending.leaving import leave
     from tidepool.node import service
 
     folder = Folder.load(directory, Role.HOST)

@@ -15,17 +15,17 @@ from msgspec.structs import replace
 from tidepool.checkpoint.store import CopyStore
 from tidepool.host.core import HostCore, effects, events
 from tidepool.host.inputs import INPUTS_PATH, Inputs
+from tidepool.host.instance.worker import Worker
+from tidepool.host.instance.workplace import Services, Workplace
+from tidepool.host.lending.status import Status
+from tidepool.host.lending.throttle import Throttle
 from tidepool.host.link import Link
 from tidepool.host.memory import Memory
 from tidepool.host.peers import COPY_PATH, HostPeers
 from tidepool.host.runtime.interface import Runtime
 from tidepool.host.shelf import HostShelf
-from tidepool.host.status import Status
 from tidepool.host.tasks import in_thread
-from tidepool.host.throttle import Throttle
 from tidepool.host.vault import VaultClient
-from tidepool.host.worker import Worker
-from tidepool.host.workplace import Services, Workplace
 from tidepool.model.errors import TidepoolError
 from tidepool.model.host_messages import (
     AskTail,

@@ -18,9 +18,9 @@ from tidepool.files.blobs import MAX_BLOB_BYTES, BlobFolder
 from tidepool.files.bundle import Entry, read_index
 from tidepool.files.unpack import unpack
 from tidepool.host.insisting import insist
+from tidepool.host.lending.throttle import Throttle
 from tidepool.host.runtime.bubblewrap import give_to_jobs
 from tidepool.host.tasks import Spawn, in_thread
-from tidepool.host.throttle import Throttle
 from tidepool.host.vault import VaultClient
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import Peer

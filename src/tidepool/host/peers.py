@@ -16,10 +16,10 @@ from tidepool.checkpoint import transfer
 from tidepool.checkpoint.errors import TransferError
 from tidepool.checkpoint.exchange import Bounds
 from tidepool.host.core.events import TransferEnded
+from tidepool.host.lending.throttle import Throttle
 from tidepool.host.pipe import STALL_SECONDS, Pacer, Socket, open_pipe
 from tidepool.host.shelf import HostShelf
 from tidepool.host.tasks import Spawn, Tell
-from tidepool.host.throttle import Throttle
 from tidepool.model.fleet import Peer
 from tidepool.model.formats import Format
 from tidepool.model.host_messages import Transfer, TransferFault

@@ -9,7 +9,7 @@ from typing import TypeAlias
 import aiohttp
 from aiohttp import web
 
-from tidepool.host.throttle import Throttle
+from tidepool.host.lending.throttle import Throttle
 
 STALL_SECONDS = 10.0
 _KEEP_ALIVE_SECONDS = STALL_SECONDS / 4  # a peer that is syncing a large copy has nothing else to say

@@ -17,18 +17,18 @@ from aiohttp import web
 
 from tidepool.checkpoint.store import CopyStore
 from tidepool.checkpoint.tree import remove_tree
-from tidepool.host import footprint, owner, status
 from tidepool.host.agent import Agent
 from tidepool.host.core import HostCore, events
-from tidepool.host.lending import Lender
+from tidepool.host.lending import footprint, owner, status
+from tidepool.host.lending.lending import Lender
+from tidepool.host.lending.senses import Senses
+from tidepool.host.lending.writes import WriteMeter
 from tidepool.host.memory import Memory
 from tidepool.host.runtime import cgroups
 from tidepool.host.runtime.choice import Runtimes
 from tidepool.host.runtime.interface import Runtime
-from tidepool.host.senses import Senses
 from tidepool.host.shelf import verify_what_is_left
 from tidepool.host.tasks import in_thread
-from tidepool.host.writes import WriteMeter
 from tidepool.model.errors import TidepoolError
 from tidepool.net.http import client_session, serve
 from tidepool.node.folder import Folder

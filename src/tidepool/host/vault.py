@@ -15,8 +15,8 @@ from tidepool.files import segments, wire
 from tidepool.files.blobs import MAX_BLOB_BYTES, BlobFolder, DamagedBlob
 from tidepool.files.bundle import read_manifest
 from tidepool.files.pack import Packed
+from tidepool.host.lending.throttle import Throttle
 from tidepool.host.pipe import Pacer
-from tidepool.host.throttle import Throttle
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address, Digest, JobId
 from tidepool.model.job import Head, Output, ResultsReceipt, SegmentReceipt, Stream

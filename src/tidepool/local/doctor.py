@@ -13,7 +13,7 @@ from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 
 from tidepool.broker.replication.process import NEEDS_ETCD, etcd_version
-from tidepool.host import status
+from tidepool.host.lending import status
 from tidepool.host.memory import Known, Memory
 from tidepool.host.runtime import cgroups
 from tidepool.host.runtime.folders import walk

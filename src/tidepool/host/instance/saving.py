@@ -9,9 +9,9 @@ from tidepool.checkpoint import store
 from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom
 from tidepool.checkpoint.head_start import worth_sweeping
 from tidepool.host.core import effects, events
+from tidepool.host.instance.workplace import Workplace
 from tidepool.host.runtime.interface import OutputPositions, Sandbox
 from tidepool.host.tasks import in_thread, uninterrupted
-from tidepool.host.workplace import Workplace
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job import Checkpoint, Output, Proposal, SegmentReceipt
 

@@ -10,7 +10,7 @@ from tidepool.config.node_file import HostSettings
 from tidepool.config.timetable import Timetable
 from tidepool.host.core import events
 from tidepool.host.core.idleness import UNMEASURED, Idleness, Look
-from tidepool.host.senses import Senses
+from tidepool.host.lending.senses import Senses
 from tidepool.host.tasks import Tell, in_thread
 
 log = logging.getLogger(__name__)

@@ -11,11 +11,11 @@ from tidepool.checkpoint.compare import warm_up
 from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.core import effects, events
-from tidepool.host.ending import upload_end
+from tidepool.host.instance.ending import upload_end
+from tidepool.host.instance.saving import Save, is_worth_passing, restore
+from tidepool.host.instance.workplace import Workplace
 from tidepool.host.runtime.interface import Sandbox
-from tidepool.host.saving import Save, is_worth_passing, restore
 from tidepool.host.tasks import in_thread, uninterrupted
-from tidepool.host.workplace import Workplace
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job import Cause, Checkpoint, Outcome
 

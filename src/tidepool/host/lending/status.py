@@ -7,7 +7,7 @@ from pathlib import Path
 
 import msgspec
 
-from tidepool.host import wish
+from tidepool.host.lending import wish
 from tidepool.model.errors import Code, TidepoolError
 
 log = logging.getLogger(__name__)

@@ -7,8 +7,8 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from tidepool.durable import sync_directory
-from tidepool.host import wish
-from tidepool.host.wish import DOORBELL, RECLAIMED
+from tidepool.host.lending import wish
+from tidepool.host.lending.wish import DOORBELL, RECLAIMED
 
 
 def reclaim(directory: Path) -> bool:

@@ -8,8 +8,8 @@ from tidepool.files.pack import Packed
 from tidepool.files.results import pack_results
 from tidepool.host.core import effects, events
 from tidepool.host.insisting import insist
+from tidepool.host.instance.workplace import Workplace
 from tidepool.host.tasks import in_thread
-from tidepool.host.workplace import Workplace
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job import Cause, Ending, Outcome, Output, ResultsReceipt
 

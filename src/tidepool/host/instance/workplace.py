@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from tidepool.host.inputs import Inputs
-from tidepool.host.output import Spool
+from tidepool.host.instance.output import Spool
 from tidepool.host.pipe import Pacer
 from tidepool.host.runtime.interface import Launch, Runtime
 from tidepool.host.shelf import HostShelf

@@ -4,8 +4,8 @@ from contextlib import suppress
 from pathlib import Path
 
 from tidepool.checkpoint.tree import remove_tree
-from tidepool.host import wish
-from tidepool.host.status import STATUS_FILE
+from tidepool.host.lending import wish
+from tidepool.host.lending.status import STATUS_FILE
 from tidepool.node.folder import Folder, Layout
 from tidepool.node.running import locked
 

@@ -1,0 +1,1 @@
+"""What a host's owner asks for and is owed: reclaims, limits, idleness, and leaving."""
