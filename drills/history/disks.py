@@ -9,6 +9,7 @@ import struct
 import time
 from collections.abc import Iterator
 from contextlib import suppress
+from itertools import groupby
 from pathlib import Path
 from typing import Any
 
@@ -28,7 +29,7 @@ class Damage(Exception):
 
 
 def survey(host: str, folder: Path, job: str | None = None) -> Survey:
-    """The host may be running. A job is read again until its records are the same before and after."""
+    """The host may be running. Damage counts only if the job's records are the same before and after."""
     sent, store = time.time(), folder / "data" / "copies"
     copies = [copy for each in sorted(store.glob(f"jobs/{job or '*'}")) for copy in _settled_copies(each)]
     return Survey(
@@ -38,9 +39,10 @@ def survey(host: str, folder: Path, job: str | None = None) -> Survey:
 
 def _settled_copies(folder: Path) -> list[Copy]:
     while True:
-        records = _records(folder)
+        if (records := _records(folder)) != _records(folder):
+            continue
         copies = [_read_copy(folder, name, record) for name, record in records.items()]
-        if records == _records(folder):
+        if not any(copy.problem for copy in copies) or records == _records(folder):
             return copies
 
 
@@ -77,10 +79,17 @@ def _verified_first_pages(file: Path, names: bytes, slots: bytes) -> Iterator[by
         for row, ((digest, mask), places) in enumerate(rows):
             if mask != sum(1 << page for page, slot in enumerate(places) if slot):
                 raise Damage(f"block {row} has other pages than its mask says")
-            content = b"".join(os.pread(pages.fileno(), PAGE, slot * PAGE) for slot in places if slot)
+            content = b"".join(os.pread(pages.fileno(), size, offset) for offset, size in _extents(places))
             if blake3(content).digest() != digest:
                 raise Damage(f"block {row} fails its hash")
             yield content[:PAGE]
+
+
+def _extents(places: tuple[int, ...]) -> Iterator[tuple[int, int]]:
+    """Neighbouring slots are read together, or a large copy changes faster than it can be read."""
+    for _, run in groupby(enumerate(filter(None, places)), lambda pair: pair[1] - pair[0]):
+        slots = [slot for _, slot in run]
+        yield slots[0] * PAGE, len(slots) * PAGE
 
 
 def _chain(entries: list[list[Any]], first_pages: list[bytes]) -> str | None:
