@@ -16,7 +16,7 @@ async def beating():
     async def beat(_):
         beats.release()
 
-    running = asyncio.create_task(heartbeat.Heartbeat(nullcontext, beat).run())
+    running = asyncio.create_task(heartbeat.keep_beating(nullcontext, beat))
     await until(lambda: beats.acquire(blocking=False))
     try:
         yield beats

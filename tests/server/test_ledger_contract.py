@@ -32,23 +32,20 @@ from tidepool.net.http import client_session
 from tidepool.net.tls import client_context
 from tidepool.node.create import found_pool
 
-SECRET = b"s" * 32
-
 
 def free_address():
     return new_plan(regular_fleet(1, 0)).nodes()[0].settings.listen
 
 
 @asynccontextmanager
-async def one_member(path, address=None, secret=SECRET, **settings):
+async def one_member(path, address=None, secret=b"s" * 32, **settings):
     address = address or free_address()
     credentials = make_credentials(path / "keys", secret, address.partition(":")[0])
     place = {"NAME": "one", "INITIAL_CLUSTER": f"one={peer_url(address)}", **listening(address, address)}
-    async with (
-        client_session(client_context(credentials)) as session,
-        running_etcd(Storage(path).etcd, credentials, place | settings),
-    ):
-        cluster = Cluster(Gateway(session, lambda: [client_endpoint(address)]))
+    open_one = partial(open_gateway, client_context(credentials), None, lambda: [client_endpoint(address)])
+    async with open_one() as gateway, running_etcd(Storage(path).etcd, credentials, place | settings):
+        cluster = Cluster(gateway)
+        cluster.open_another = open_one
         while True:
             with suppress(Unanswered):
                 await cluster.found(Found(address, 1, {address: "one"}), [])
@@ -57,8 +54,8 @@ async def one_member(path, address=None, secret=SECRET, **settings):
         yield cluster
 
 
-def ledger_on(gateway, address="me:1", open_another=None):
-    return EtcdLedger(gateway, open_another, address, lambda _: None)
+def ledger_on(cluster, address="me:1", through=None):
+    return EtcdLedger(through or cluster.gateway, cluster.open_another, address, lambda _: None)
 
 
 @asynccontextmanager
@@ -69,11 +66,8 @@ async def open_sqlite(path):
 
 @asynccontextmanager
 async def open_etcd(path):
-    address = free_address()
-    tls = client_context(make_credentials(path / "more-keys", SECRET, address.partition(":")[0]))
-    open_another = partial(open_gateway, tls, None, lambda: [client_endpoint(address)])
-    async with one_member(path, address) as cluster:
-        yield ledger_on(cluster.gateway, open_another=open_another)
+    async with one_member(path) as cluster:
+        yield ledger_on(cluster)
 
 
 both = pytest.mark.parametrize("open_ledger", [open_sqlite, open_etcd])
@@ -164,7 +158,6 @@ class LosesFirstAnswers:
     """Sends every transaction twice, as a hedged request may, and can send them all again later."""
 
     def __init__(self, gateway):
-        self.pages = gateway.pages
         self.sent = []
         self._gateway = gateway
 
@@ -177,7 +170,7 @@ class LosesFirstAnswers:
 async def test_a_write_that_is_repeated_or_arrives_late_is_applied_once(tmp_path):
     async with one_member(tmp_path) as cluster:
         lossy = LosesFirstAnswers(cluster.gateway)
-        term = await ledger_on(lossy).take()
+        term = await ledger_on(cluster, through=lossy).take()
         await term.write({"key": b"old"})
         await term.write({"key": b"new"})
         for arguments, options in reversed(lossy.sent):
@@ -187,7 +180,7 @@ async def test_a_write_that_is_repeated_or_arrives_late_is_applied_once(tmp_path
 
 async def test_of_two_that_saw_one_vacancy_only_the_first_takes_it(tmp_path):
     async with one_member(tmp_path) as cluster:
-        first, second = ledger_on(cluster.gateway, "first:1"), ledger_on(cluster.gateway, "second:1")
+        first, second = ledger_on(cluster, "first:1"), ledger_on(cluster, "second:1")
         await first.vacancy()
         await second.vacancy()
         term = await first.take()
@@ -201,7 +194,7 @@ async def test_a_member_that_never_answers_is_passed_over(tmp_path):
     paused = await asyncio.start_server(lambda _, writer: held.append(writer), "127.0.0.1", 0)
     async with one_member(tmp_path, address) as cluster:
         endpoints = [f"127.0.0.1:{paused.sockets[0].getsockname()[1]}", client_endpoint(address)]
-        term = await ledger_on(Gateway(cluster.gateway._session, lambda: endpoints)).take()
+        term = await ledger_on(cluster, through=Gateway(cluster.gateway._session, lambda: endpoints)).take()
         await term.confirm()
     assert held
     for writer in held:
@@ -211,7 +204,7 @@ async def test_a_member_that_never_answers_is_passed_over(tmp_path):
 
 async def test_a_killed_members_disk_shows_its_last_write_unaided(tmp_path):
     async with one_member(tmp_path) as cluster:
-        term = await ledger_on(cluster.gateway).take()
+        term = await ledger_on(cluster).take()
         for number in range(20):
             await term.write({"last": b"%d" % number})
     salvage = await Storage(tmp_path).salvage({})
@@ -239,7 +232,7 @@ async def test_a_member_without_a_quorum_confirms_no_term(tmp_path, monkeypatch)
 
     left = asyncio.create_task(leave())
     async with staying as cluster:
-        term = await ledger_on(cluster.gateway).take()
+        term = await ledger_on(cluster).take()
         await term.confirm()
         may_leave.set()
         await left
@@ -261,7 +254,7 @@ async def test_both_disks_of_a_majority_show_the_last_write_unaided(tmp_path, se
             await asyncio.Event().wait()
 
     async def write():
-        term = await ledger_on((await first).gateway).take()
+        term = await ledger_on(await first).take()
         for number in range(20):
             await (term.stage if sealed_by_next else term.write)({"last": b"%d" % number})
         if sealed_by_next:
@@ -299,6 +292,6 @@ async def test_a_ledger_that_reached_its_quota_takes_writes_again(tmp_path):
             while True:
                 await cluster.gateway.ask_once("kv/txn", write, object)
         await Upkeep(cluster, peers=None).tend_space()
-        term = await ledger_on(cluster.gateway).take()
+        term = await ledger_on(cluster).take()
         await term.write({"key": b"fits"})
         assert await read_all(term) == [("key", b"fits")]

@@ -17,6 +17,7 @@ from contextlib import contextmanager
 from math import inf
 from typing import NoReturn
 
+from tidepool.broker.ledger.aside import OpenGateway, aside
 from tidepool.broker.ledger.gateway import (
     Body,
     Gateway,
@@ -28,7 +29,7 @@ from tidepool.broker.ledger.gateway import (
     put,
     unchanged_since,
 )
-from tidepool.broker.ledger.heartbeat import Heartbeat, OpenGateway
+from tidepool.broker.ledger.heartbeat import keep_beating
 from tidepool.broker.ledger.interface import Record, TermLost, Writes
 from tidepool.model.formats import Format
 from tidepool.model.ids import Address
@@ -170,13 +171,17 @@ class EtcdTerm:
             raise TermLost(_SUPERSEDED)
 
     async def pages(self) -> AsyncIterator[list[Record]]:
+        for page in await aside(self._open_another, self._read_through):
+            yield page
+
+    async def _read_through(self, gateway: Gateway) -> list[list[Record]]:
         with _lost_if_unanswered():
-            async for page in record_pages(self._gateway):
-                yield page
-        await self.confirm()
+            pages = [page async for page in record_pages(gateway)]
+        await self._confirm_through(gateway)
+        return pages
 
     async def hold(self) -> NoReturn:
-        await Heartbeat(self._open_another, self._confirm_through).run()
+        await keep_beating(self._open_another, self._confirm_through)
 
     async def _advance(self, guard: Body, steps: Sequence[Body], if_refused: str) -> Outcome:
         self._count += 1
