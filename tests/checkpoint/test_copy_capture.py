@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from tests.checkpoint.copy_helpers import JOB, MIB, PAGE, describe, new_store, noise, restored, save, write_at
-from tidepool.checkpoint import capture
+from tidepool.checkpoint import capture, entries, spill
 from tidepool.checkpoint.errors import TooLarge
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.model.errors import TidepoolError
@@ -206,3 +206,12 @@ def test_an_idle_store_does_not_import_numpy(runner, work, tmp_path):
         f"assert store.unverified({JOB!r}) and store.used() and 'numpy' not in sys.modules"
     )
     subprocess.run([sys.executable, "-c", program, tmp_path / "runner"], check=True)
+
+
+def test_names_and_links_that_no_manifest_could_hold_are_refused_as_they_are_found(runner, work, monkeypatch):
+    monkeypatch.setattr(spill, "LARGE_BYTES", 8000)
+    monkeypatch.setattr(entries, "MAX_MANIFEST_BYTES", 20_000)
+    for number in range(10):
+        (work / str(number)).symlink_to("x" * 4000)
+    with pytest.raises(TooLarge, match="too long in all"):
+        runner.capture(JOB, work, None)

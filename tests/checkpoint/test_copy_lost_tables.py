@@ -1,10 +1,13 @@
 """A failed write-back turns part of a mapped table into zeros. That may fail a step, but not falsify it."""
 
+import gc
 import os
 import random
+import re
 import shutil
 import sys
 import weakref
+import zlib
 from collections import defaultdict
 from contextlib import nullcontext, suppress
 
@@ -15,8 +18,9 @@ from tidepool.checkpoint import head_start, spill, survey
 from tidepool.checkpoint.tree import remove_tree
 
 BLOCK = 16 * PAGE
-# There are over a thousand pairs of a kind and a stage, so a run takes a sample.
-TRIALS = int(os.environ.get("TIDEPOOL_TEST_SEEDS", 25)) // 4
+SEEDS = int(os.environ.get("TIDEPOOL_TEST_SEEDS", 25))
+SHARES = 40  # of the thousand and more pairs of a kind and a stage; 1,000 seeds try them all
+SWEEPING = re.compile("head_start|crew|capture|compare")
 
 
 def stage():
@@ -76,6 +80,12 @@ class Disk:
         return failed
 
 
+@pytest.fixture
+def disk(monkeypatch):
+    yield Disk(monkeypatch)
+    gc.collect()  # errors' tracebacks hold tables, and so descriptors
+
+
 def live_through(top, disk, strict):
     """Two saves, pushes and standbys, a fold, a restart and restores. Whatever succeeds must be exact."""
     work, truths, base = top / "work", {}, None
@@ -117,22 +127,23 @@ def live_through(top, disk, strict):
 
 
 @pytest.mark.parametrize("swept", [False, True])
-def test_a_table_that_loses_pages_never_makes_a_wrong_save_or_restore(tmp_path, monkeypatch, swept):
+@pytest.mark.parametrize("share", range(SHARES)[: max(SEEDS // 25, 1)])
+def test_a_lost_page_never_makes_a_wrong_save_or_restore(tmp_path, monkeypatch, disk, swept, share):
     if swept:
         monkeypatch.setattr(survey, "LARGE_FILE_BYTES", BLOCK)
         monkeypatch.setattr(head_start, "MIN_BYTES", BLOCK)
-    disk = Disk(monkeypatch)
     live_through(tmp_path / "top", disk, strict=True)
     plans = sorted((kind, when) for kind, stages in disk.chances.items() for when in stages)
-    for plan in disk.rng.sample(plans, min(TRIALS // 3 if swept else TRIALS, len(plans))):
-        print(disk.losses, "losses of", len(plans), "in", len(disk.chances), "kinds; next", plan)
+    plans = [plan for plan in plans if not swept or SWEEPING.search(str(plan))]
+    plans = [plan for plan in plans if zlib.crc32(str(plan).encode()) % SHARES == share]
+    for plan in plans[: max(SEEDS // (12 if swept else 4), 1)]:
+        print("After", disk.losses, "losses:", plan)
         disk.plan = plan
         live_through(tmp_path / "top", disk, strict=False)
     assert disk.losses
 
 
-def test_a_save_whose_table_lost_pages_fails_and_the_next_is_exact(tmp_path, monkeypatch, runner, work):
-    disk = Disk(monkeypatch)
+def test_a_save_whose_table_lost_pages_fails_and_the_next_is_exact(tmp_path, disk, runner, work):
     (work / "state").write_bytes(noise(6 * BLOCK))
     capture = runner.capture(JOB, work, None)
     disk.lose_all()

@@ -3,7 +3,8 @@
 from __future__ import annotations
 
 from array import array
-from collections.abc import Iterable, Iterator
+from collections import deque
+from collections.abc import Iterator
 from enum import IntEnum
 from itertools import accumulate, pairwise
 from typing import Annotated
@@ -11,6 +12,7 @@ from typing import Annotated
 from msgspec import Meta, Raw, Struct, msgpack
 
 from tidepool.checkpoint import spill
+from tidepool.checkpoint.arrays import Array, np
 from tidepool.checkpoint.errors import TooLarge
 from tidepool.model.limits import MAX_FILES
 
@@ -54,7 +56,7 @@ def require_fits(manifest_bytes: int) -> None:
 class Entries:
     """Reading one that is malformed raises `ValueError`."""
 
-    def __init__(self, encoded: memoryview | bytearray, edges: array[int]) -> None:
+    def __init__(self, encoded: memoryview, edges: array[int]) -> None:
         self._encoded = encoded
         self._edges = edges
 
@@ -76,28 +78,41 @@ class Entries:
                 yield _decode(self._encoded[start:stop])
 
 
-class NewEntries(Entries):
+class NewEntries:
     """Those of a capture, which are found before their blocks have been counted."""
 
-    _encoded: bytearray
-
     def __init__(self) -> None:
-        super().__init__(bytearray(), array("I", [0]))
+        self._full: deque[Entries] = deque()
+        self._encoded, self._edges = bytearray(), array("I", [0])
+        self._count = self._full_bytes = 0
+
+    def __len__(self) -> int:
+        return self._count
 
     def append(self, entry: Entry) -> None:
         if entry.size > MAX_FILE_BYTES:
             raise TooLarge(f"A file of the job is longer than {MAX_FILE_BYTES >> 40} TiB. Make it shorter.")
         _encode_into(entry, self._encoded, -1)
-        require_fits(len(self._encoded))
         self._edges.append(len(self._encoded))
+        self._count += 1
+        if len(self._encoded) >= spill.LARGE_BYTES:
+            self._put_away()
 
-    def finish(self, rows: Iterable[int]) -> Raw:
-        """Gives them up as a msgpack array, with so many rows each."""
-        empty = msgpack.encode([None] * len(self))
-        encoded = bytearray(empty[: -len(self)])  # which leaves the array's header
-        for entry, count in zip(self, rows, strict=True):
-            entry.rows = count
-            _encode_into(entry, encoded, -1)
-        self._encoded.clear()
-        del self._edges[1:]
-        return Raw(spill.copied(memoryview(encoded)))
+    def finish(self, rows: Iterator[int]) -> list[Array]:
+        """Gives them up as the pieces of a msgpack array, with so many rows each."""
+        self._put_away()
+        header = msgpack.encode([None] * len(self))[: -len(self)]
+        parts = [np.frombuffer(header, np.uint8)]
+        while self._full:
+            encoded = bytearray()
+            for entry in self._full.popleft():
+                entry.rows = next(rows)
+                _encode_into(entry, encoded, -1)
+            parts.append(spill.kept(np.frombuffer(encoded, np.uint8)))
+        return parts
+
+    def _put_away(self) -> None:
+        self._full_bytes += len(self._encoded)
+        require_fits(self._full_bytes)
+        self._full.append(Entries(spill.copied(memoryview(self._encoded)), self._edges))
+        self._encoded, self._edges = bytearray(), array("I", [0])

@@ -106,7 +106,8 @@ class Capture:
         with self._lock, full_disk_as_no_room(), ExitStack() as on_failure:
             on_failure.callback(self.close)
             try:
-                yield
+                with self._watch.explaining():
+                    yield
             except BadCopy as error:
                 if self._base:
                     self.shelf.set_aside(self._base.checkpoint, error)

@@ -20,7 +20,6 @@ from tidepool.checkpoint.manifest import (
     MAX_EXTRA_BYTES,
     NAME_BYTES,
     NAME_TYPE,
-    Document,
     Manifest,
     digest_of,
     hash_blocks,
@@ -46,7 +45,7 @@ class Sealed:
 def seal(shelf: JobShelf, scan: Scan, epoch: int, number: int, extra: bytes) -> Sealed:
     if len(extra) > MAX_EXTRA_BYTES:
         raise TooLarge(f"A checkpoint's extra may have at most {MAX_EXTRA_BYTES:,} bytes.")
-    with ThreadPoolExecutor(1, "write-behind") as helper:
+    with scan.draft.watch.explaining(), ThreadPoolExecutor(1, "write-behind") as helper:
         helper.submit(scan.draft.file.start_writing)  # the disk works while we hash
         return _seal(shelf, scan, epoch, number, extra)
 
@@ -72,14 +71,18 @@ def _seal(shelf: JobShelf, scan: Scan, epoch: int, number: int, extra: bytes) ->
 
 
 def _encode(job: JobId, epoch: int, number: int, extra: bytes, scan: Scan, blocks: Blocks) -> memoryview:
-    entries = scan.entries.finish(np.bincount(blocks.owners, minlength=len(scan.entries)).tolist())
+    entries = scan.entries.finish(iter(np.bincount(blocks.owners, minlength=len(scan.entries)).tolist()))
     names = _name_blocks(scan.draft, scan.base.reader if scan.base else None, blocks)
-    columns = (column.view(np.uint8).data for column in (blocks.positions, names))
-    encoded = msgspec.msgpack.encode(
-        Document(Format.COPY_STORE.version, job, epoch, number, extra, entries, *columns)
-    )
+    fields = (Format.COPY_STORE.version, job, epoch, number, extra)
+    head = _packed((*fields, None, None, None))[:-3]  # a `Document` up to its last three fields
+    columns = (spill.kept(_packed(column.view(np.uint8).data)) for column in (blocks.positions, names))
+    encoded = spill.joined([head, *entries, *columns]).data
     require_fits(len(encoded))
-    return spill.copied(encoded)
+    return encoded
+
+
+def _packed(value: object) -> Array:
+    return np.frombuffer(msgspec.msgpack.encode(value), np.uint8)
 
 
 def _without_zeros(parts: list[Blocks]) -> Blocks:

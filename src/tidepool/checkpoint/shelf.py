@@ -148,7 +148,8 @@ class JobShelf:
     def guarding(self, checkpoint: Checkpoint) -> Iterator[None]:
         """Sets the version aside if reading it raises `BadCopy`."""
         try:
-            yield
+            with spill.Watch().explaining():
+                yield
         except BadCopy as error:
             self.set_aside(checkpoint, error)
             raise

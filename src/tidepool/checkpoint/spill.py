@@ -18,6 +18,7 @@ import tempfile
 import threading
 import time
 from collections.abc import Iterator
+from contextlib import contextmanager
 from math import prod
 from pathlib import Path
 from weakref import WeakSet, finalize
@@ -102,6 +103,15 @@ class Watch:
     def check(self) -> None:
         if not self.is_clear():
             raise OSError(errno.EIO, "Input/output error: the disk has failed to write a temporary table")
+
+    @contextmanager
+    def explaining(self) -> Iterator[None]:
+        """A lost page may cause any error, even one that would have a good copy taken for bad."""
+        try:
+            yield
+        except Exception:
+            self.check()
+            raise
 
 
 def use_directory(directory: Path) -> None:

@@ -75,7 +75,7 @@ class _Sweeper:
     def list_share(
         self, turn: int, turns: int, large: int, max_entries: int
     ) -> tuple[list[Names], int, bytes]:
-        """Returns the large files, how many blocks the others have, and a listing.
+        """Returns the large files, how many blocks the others have, and if the job is still a listing.
 
         That is one marshalled value after another: a folder's path, and then each of its entries as a
         name, a zero byte and the marshalled `Listed`, so that they sort by name as they are.
@@ -102,7 +102,7 @@ class _Sweeper:
                 listing += marshal.dumps(os.fsencode(entry.name) + b"\0" + marshal.dumps((*facts, content)))
                 if len(listing) * turns > _MAX_LISTINGS_BYTES:
                     raise OSError("The directory's names and links are too long")
-        return large_files, tag_bytes // TAG_BYTES, bytes(listing)
+        return large_files, tag_bytes // TAG_BYTES, bytes(listing) if self._still else b""
 
     def tag_blocks(self, files: list[tuple[Names, bytes]]) -> list[bytes]:
         """For each large file, the tags of the blocks at those positions."""
