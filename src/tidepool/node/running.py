@@ -1,6 +1,7 @@
 """What every node's process needs around its role: a lock on its folder, a log, a loop and a way to stop."""
 
 import asyncio
+import ctypes
 import fcntl
 import gc
 import logging
@@ -69,6 +70,8 @@ def _collect_now_and_then() -> None:
     """A closed connection is few objects in a cycle, with 256 KiB of buffer. Counting objects misses that."""
     began = time.thread_time()
     gc.collect()
+    # Each TLS read takes 256 KiB and keeps a few bytes of it, which leaves ever more holes in the heap.
+    ctypes.CDLL(None).malloc_trim(0)
     pause = max(COLLECT_SECONDS, (time.thread_time() - began) / COLLECT_SHARE)
     asyncio.get_running_loop().call_later(pause, _collect_now_and_then)
 
