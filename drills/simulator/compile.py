@@ -10,7 +10,7 @@ import click
 
 CHECKOUT = Path(__file__).parents[2]
 HOT = (
-    "tidepool/site/*.py",
+    "tidepool/site/**/*.py",
     "tidepool/policy/*.py",
     "tidepool/host/core/*.py",
     *(f"tidepool/broker/core/{name}.py" for name in ("changes", "jobs", "outbox", "sites")),
