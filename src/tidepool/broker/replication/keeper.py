@@ -59,10 +59,9 @@ class Keeper:
         while True:
             try:
                 await self._step()
-            except (MemberStopped, Unanswered, TimeoutError) as error:
-                self._peers.say(
-                    f"This broker's member of the ledger will start again: {str(error) or 'it was slow'}"
-                )
+            except* (MemberStopped, Unanswered, TimeoutError) as errors:
+                reason = str(errors.exceptions[0]) or "it was slow"
+                self._peers.say(f"This broker's member of the ledger will start again: {reason}")
             await asyncio.sleep(STEP_SECONDS)
 
     async def _step(self) -> None:
@@ -182,8 +181,6 @@ class Keeper:
             ):
                 tasks.create_task(Watch(self._me, self._own, self._peers, self._notes).run(members))
                 yield
-        except* (MemberStopped, Unanswered, TimeoutError) as errors:
-            raise errors.exceptions[0] from None
         finally:
             self._stand(Standing())
 
