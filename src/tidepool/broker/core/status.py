@@ -1,5 +1,7 @@
 """A job's or an array's status, as its owner sees it."""
 
+from math import ceil
+
 from msgspec.structs import replace
 
 from tidepool.broker.core.directory import Demand, Directory
@@ -101,7 +103,7 @@ class Viewer:
         at_risk = max(0.0, self._clock.wall - safe_at)
         if record.saved:
             return replace(view, at_risk_seconds=at_risk)
-        warning = f"nothing is saved, so {format_duration(round(at_risk))} of work is at risk"
+        warning = f"nothing is saved, so {format_duration(ceil(at_risk))} of work is at risk"
         if sum(len(campus.labs) for campus in self._directory.campuses.values()) < 2:
             warning += ": a checkpoint needs holders in two labs, and the pool has only one"
         return replace(view, at_risk_seconds=at_risk, warning=warning, reason=view.reason or warning)
