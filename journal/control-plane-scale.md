@@ -69,6 +69,31 @@ went from 10,687 hellos and 8.1 s, with half the standby connections lost to tha
 The price is a second connection for every host, and so about twice the controllers' memory. The chaos pools model the kept
 connection but are too small for standbys, which have tests of their own and the emulated runs.
 
+## A crowded broker's slow turns
+With 4,000 real agents, a frozen leader's controllers were back only after 5.5 s. Later, with no fault, a follower deposed the busy
+leader, and a healthy controller lost its campus. A survivor had logged "another term has begun", so we guessed that the first
+claimant was pre-empted while it loaded. We now read it as the loser of the one comparison, which costs nothing and has its own words.
+
+Putting 300 questions a second to three local brokers reproduced nothing: 2.4 s before the changes below, and 2.5 after the first
+of them. Adding a fixed delay to each turn of the brokers' loops reproduced both. A request to etcd takes five or six turns.
+
+| Leader paused, 14,000 records, 30 ms a turn, five trials | Loading | Controller back |
+|---|---|---|
+| Before | 1.5 to 2.3 s | 4.9 to 6.6 s |
+| Prompt reads counted in time, not seven of them; a follower holds a dial or a question for 1 s; one commit admits a controller | 1.4 to 1.6 s | 4.5 to 4.9 s |
+| With a larger read buffer (taken out) | 1.3 to 1.5 s | 4.0 to 5.2 s |
+| With the ledger read on a thread of its own | 0.6 to 0.9 s | 3.7 to 4.9 s |
+
+| The leader's turns slowed for 25 s, three campuses | 0.3 s a turn | 0.6 s | 0.9 s |
+|---|---|---|---|
+| Before | 8 new terms | 7 | |
+| Beats that do not wait for the last one's answer (taken out) | None | 6 | |
+| Beats on a thread of their own, while the loop has turned within 3 s | | None | None, but the controllers left |
+
+The price is that a leader whose loop hangs is replaced 3 s later. A controller now leaves a slow dial open for 10 s beside the next,
+and a leader whose ticks are late waits up to 10 s for a controller before it moves the campus, even for a dead one.
+None of this has been run with thousands of real agents, and the leader's CPU and memory are as they were.
+
 ## Thousands of starts at once
 Giving a campus of 7,000 hosts 3,500 one-moment jobs, on a loaded machine, stopped all starts after the first 500. The controller was at
 99%, making attempts and discarding them. We guessed that answers waited unread while their timers rang, so campuses now act only

@@ -23,7 +23,7 @@ The gRPC clients are faster on batches, but neither does TLS. So we wrote a thin
 - *Follow etcd's own leader* needs no heartbeat, but cannot see a broker that hangs while its member lives.
 - *A compared term* was chosen. Each write compares the term and a count, so a repeat finds that it was applied and a late
   copy does nothing. The leader rewrites a key five times a second, as a hint only. A follower takes over after 1.5 s
-  without a change, and only after seven prompt reads in a row, so neither an election nor its own pause looks like a death.
+  without a change, and only after 0.7 s of prompt reads in a row, so neither an election nor its own pause looks like a death.
 
 With no deadline, a write sent just after its member was paused hung for 7 s. One short deadline would starve a slow disk.
 So the client asks the next member after 0.25 s and leaves the first attempt open, which the count makes safe.
