@@ -53,8 +53,12 @@ class Chooser:
 
         if holders := [host for host in sources if will_do(host)]:
             return min(holders, key=cost)
-        draws = (self._draw(list(lab.free), will_do) for lab in self._labs_to_run(job, sources, patience))
-        return _first_not_slow(job, (min(drawn, key=cost) for drawn in draws if drawn))
+
+        def best_in(lab: Lab) -> Host | None:
+            return min(self._draw(list(lab.free), will_do), key=cost, default=None)
+
+        # Not a generator expression: the compiled simulator would run one to its end, and draw in every lab.
+        return _first_not_slow(job, filter(None, map(best_in, self._labs_to_run(job, sources, patience))))
 
     def distance(self, lab: Lab, runner: Host | None) -> int:
         """How poor a place for a copy the lab is."""
