@@ -54,12 +54,13 @@ def unsaved_work_is_shown_at_risk(run: Evidence) -> Iterator[str]:
     for job, lines in run.lines.items():
         starts = {each["epoch"]: each["started_at"] for each in run.instances.get(job, ())}
         steps = {line.offset: float(line.facts["time"]) for line in lines if line.facts["kind"] == "step"}
+        last_step = max(steps.values(), default=math.inf)  # status may be late to hear of the end
         for status in run.statuses.get(job, ()):
             view = status.view
             if view["state"] == "running" and view["epoch"] in starts:
                 went_on = steps.get(heads_of(view)[0][0], math.inf)
                 saved = min(view["saved_at"] or 0, went_on + STALL_SECONDS)  # a failover may go uncounted
-                unsaved = status.sent - max(saved, starts[view["epoch"]])
+                unsaved = min(status.sent, last_step) - max(saved, starts[view["epoch"]])
                 if view["at_risk_seconds"] < unsaved - _CLOCKS_DIFFER_SECONDS:
                     yield (
                         f"job {job} had run unsaved for {unsaved:.1f} s or more at {run.when(status.sent)}, "

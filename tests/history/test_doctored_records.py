@@ -210,7 +210,7 @@ FORGERIES = {
     saved.a_number_names_one_checkpoint: [{"other": status(8, 2, output=((9, "other"), (0, "")))}],
     saved.unsaved_work_is_shown_at_risk: [
         {"reset by a draft": status(15, 2, saved_at=5.5, at_risk_seconds=1)},
-        {"counted from a late save": status(29, 3, epoch=2, saved_at=28.9)},
+        {"counted from a late save": status(19, 1, saved_at=18.9)},
     ],
     saved.every_copy_verifies: [on_disk(copy(1), DAMAGED)],
     saved.holders_have_their_copies: [
@@ -314,6 +314,7 @@ INNOCENT = {
     "a drain, a backup and a renewal": UPKEEP,
     "a draft that is saved and then resumed from": called("promises-rescues") | rescue(saved_at=20.2),
     "a restore beside a standby": called("promises-standbys") | standby_on("d1"),
+    "nothing more at risk after the last step": {"late": status(29, 3, 2, saved_at=22.5, at_risk_seconds=0)},
     "a wiped holder": on_disk() | {"wipe": fault(2.1, Action.WIPE, "b1")},
     "a holder that becomes the runner": {
         "restored": status(22, 2, epoch=2, saved_at=5.5, holders=[{"host": "d1"}, {"host": "c1"}])
