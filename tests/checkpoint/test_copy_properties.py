@@ -16,7 +16,7 @@ from tests.checkpoint.copy_helpers import (
     restored,
     write_at,
 )
-from tidepool.checkpoint import codec, patching, shelf, spill
+from tidepool.checkpoint import capture, codec, patching, shelf, spill
 from tidepool.checkpoint.heap import punch_hole
 
 SEEDS = int(os.environ.get("TIDEPOOL_TEST_SEEDS", 25))
@@ -24,6 +24,7 @@ AS_IF_LARGE = [
     (spill, "LARGE_BYTES", 512),
     (spill, "SPAN_BYTES", 1000),
     (spill, "SPAN_ROWS", 23),
+    (capture, "_JOIN_PARTS", 2),
     (shelf, "_FOLD_ROWS", 3),
     (codec, "_MAX_DICTIONARY_BYTES", 1500),
 ]

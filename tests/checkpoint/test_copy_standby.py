@@ -164,3 +164,12 @@ def test_a_state_of_small_files_gets_no_standby(runner, work):
     for name in "abc":
         (work / name).write_bytes(noise(20 * PAGE))
     assert not runner.keep_standby(JOB, save(runner, work, 1))
+
+
+def test_too_many_large_files_get_no_standby_and_restore_exactly(runner, work, tmp_path, monkeypatch):
+    monkeypatch.setattr("tidepool.checkpoint.standby.MAX_FILES", 1)
+    (work / "one").write_bytes(noise(MIB))
+    assert runner.keep_standby(JOB, save(runner, work, 1))
+    (work / "two").write_bytes(noise(MIB, 1))
+    assert not runner.keep_standby(JOB, second := save(runner, work, 2))
+    assert describe(restored(runner, second, tmp_path)) == describe(work)

@@ -17,6 +17,7 @@ from dataclasses import dataclass
 from itertools import count
 from pathlib import Path
 
+from tidepool.checkpoint import patching
 from tidepool.checkpoint.arrays import (
     BLOCK_PAGES,
     PAGE,
@@ -35,6 +36,7 @@ from tidepool.model.job import Checkpoint
 
 log = logging.getLogger(__name__)
 
+MAX_FILES = 16_384  # each costs the agent about 2 KiB of memory
 _STEP_BLOCKS = 16
 _MANIFEST = "manifest"
 
@@ -72,6 +74,8 @@ class Standby:
         manifest = reader.manifest
         if manifest.checkpoint == self._checkpoint:
             return
+        if np.count_nonzero(manifest.sizes >= patching.LARGE_FILE_BYTES) > MAX_FILES:
+            raise Spoilt("the state has too many large files")
         files = large_files(manifest)
         if lasting:
             self._reserve(manifest, files)
