@@ -6,8 +6,10 @@ import shutil
 
 import pytest
 
+from tests.vault.conftest import TOKENS
+from tidepool.broker.vault import authority
 from tidepool.broker.vault.peers import REQUESTS_PER_LANE, cancel_all
-from tidepool.broker.vault.questions import Fates
+from tidepool.broker.vault.questions import Authenticate, Fates
 from tidepool.broker.vault.replicas import Replicas
 from tidepool.broker.vault.shelf import VaultShelf
 from tidepool.broker.vault.upkeep import scrub
@@ -248,3 +250,32 @@ async def test_requests_that_are_given_up_keep_their_connections(three):
         three.awake["b2"].set()
         await peer.post("run", None, str)
     assert len(connections) == REQUESTS_PER_LANE
+
+
+async def test_a_crowd_of_questions_waits_its_turn_and_is_answered(three):
+    follower, question = three.running["b2"].authority, Authenticate(TOKENS["ada"])
+    await follower.ask(question)
+    asking, most, answer = 0, 0, three.running["b1"].authority.answer
+
+    async def slowly(question):
+        nonlocal asking, most
+        asking += 1
+        most = max(most, asking)
+        await asyncio.sleep(0.01)
+        asking -= 1
+        return await answer(question)
+
+    three.running["b1"].authority.answer = slowly
+    await asyncio.gather(*(follower.ask(question) for _ in range(10 * authority.QUESTIONS_AT_ONCE)))
+    assert 1 < most <= authority.QUESTIONS_AT_ONCE
+
+
+async def test_with_no_leader_the_whole_crowd_is_sent_elsewhere_after_one_try(three, monkeypatch):
+    monkeypatch.setattr(authority, "ASK_SECONDS", 0.1)
+    three.leader, follower, tries = None, three.running["b2"].authority, []
+    ask_any = follower._ask_any
+    monkeypatch.setattr(follower, "_ask_any", lambda question: tries.append(question) or ask_any(question))
+    crowd = [follower.ask(Authenticate("")) for _ in range(100)]
+    refusals = await asyncio.gather(*crowd, return_exceptions=True)
+    assert {refusal.code for refusal in refusals} == {Code.UNAVAILABLE}
+    assert len(tries) == authority.QUESTIONS_AT_ONCE

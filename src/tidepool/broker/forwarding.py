@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable
+from contextlib import nullcontext
 
 import aiohttp
 from aiohttp import web
@@ -14,6 +15,7 @@ from tidepool.net.identity import Role, tls_name
 
 FORWARDED = "Tidepool-Forwarded"
 FORWARD_SECONDS = 45.0  # beyond the longest poll
+FORWARDS_AT_ONCE = 48  # each needs a connection, and a new one costs the leader a handshake
 _ONE_HOP_HEADERS = frozenset(
     {"connection", "content-length", "date", "expect", "host", "keep-alive", "server", "transfer-encoding"}
 )
@@ -26,6 +28,7 @@ class Forwarder:
         self._session = session
         self._excuse = excuse
         self._leader: Address | None = None
+        self._turns = asyncio.Semaphore(FORWARDS_AT_ONCE)
         self._deadlines: set[asyncio.Timeout] = set()
 
     def follow(self, leader: Address) -> None:
@@ -45,7 +48,8 @@ class Forwarder:
             async with asyncio.timeout(FORWARD_SECONDS) as deadline:
                 self._deadlines.add(deadline)
                 try:
-                    return await self._send(request, {**headers, FORWARDED: "1"}, body)
+                    async with nullcontext() if _may_wait(request) else self._turns:
+                        return await self._send(request, {**headers, FORWARDED: "1"}, body)
                 finally:
                     self._deadlines.remove(deadline)
         except (OSError, aiohttp.ClientError):
@@ -68,6 +72,11 @@ class Forwarder:
         return TidepoolError(
             Code.UNAVAILABLE, self._excuse() or "The brokers are choosing a leader. Try again."
         )
+
+
+def _may_wait(request: web.Request) -> bool:
+    """A long poll is idle, and would keep its turn from the rest."""
+    return request.query.get("wait", "0") not in ("0", "0.0")
 
 
 def _travels(header: str) -> bool:

@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections.abc import Awaitable, Callable
 from functools import partial
+from math import inf
 from typing import TypeAlias
 
 from msgspec.structs import replace
@@ -17,6 +18,7 @@ from tidepool.model.problem import Problem
 ASK_SECONDS = 2.0  # then the asker does better to try another broker
 HEAD_START_SECONDS = 0.1
 ASK_AGAIN_SECONDS = 0.2
+QUESTIONS_AT_ONCE = 24
 TRUST_SECONDS = 0.5  # since the leader last answered anyone; until then it is busy, and not gone
 
 Call: TypeAlias = Callable[[Callable[[BrokerCore], Answer]], Awaitable[Answer]]
@@ -29,6 +31,8 @@ class Authority:
         self._replicated = replicated
         self._leader = peers.me
         self._trusted_until = 0.0
+        self._turns = asyncio.Semaphore(QUESTIONS_AT_ONCE)
+        self._found_none_at = -inf
 
     async def answer(self, question: Question) -> Answer:
         """From this broker's own core. UNAVAILABLE if it does not lead."""
@@ -41,16 +45,16 @@ class Authority:
         return replace(answer, brokers=self._voters())
 
     async def ask(self, question: Question) -> Answer:
-        """Every broker is asked until one answers, so a new leader is found as soon as it leads."""
-        ways = {peer.name: partial(peer.post, "ask", question, Answer) for peer in self._peers.current()}
-        ways[self._peers.me] = partial(self.answer, question)
-        names = sorted(ways, key=lambda name: name != self._leader)
-        try:
-            async with asyncio.timeout(ASK_SECONDS):
-                attempts = (partial(self._keep_asking, name, ways[name]) for name in names)
-                answer = await first_success(attempts, HEAD_START_SECONDS)
-        except TimeoutError:
-            raise TidepoolError(Code.UNAVAILABLE, "No leading broker is in reach. Try again.") from None
+        """Questions wait their turn, with no deadline while the leader is answering others.
+
+        Every upload and download begins with one. So a crowd waits here at no cost, where it would otherwise
+        slow the leader until all its requests timed out and were made again.
+        """
+        came_at = time.monotonic()
+        async with self._turns:
+            if self._found_none_at > came_at:
+                raise _no_leader()
+            answer = await self._ask_any(question)
         if answer.refusal:
             raise TidepoolError(answer.refusal.code, answer.refusal.message)
         self._peers.named_by_leader = answer.brokers
@@ -60,6 +64,20 @@ class Authority:
         answer = await self.ask(question)
         assert answer.grant is not None
         return answer.grant, answer.brokers
+
+    async def _ask_any(self, question: Question) -> Answer:
+        """Every broker is asked until one answers, so a new leader is found as soon as it leads."""
+        ways = {peer.name: partial(peer.post, "ask", question, Answer) for peer in self._peers.current()}
+        ways[self._peers.me] = partial(self.answer, question)
+        names = sorted(ways, key=lambda name: name != self._leader)
+        try:
+            async with asyncio.timeout(ASK_SECONDS):
+                attempts = (partial(self._keep_asking, name, ways[name]) for name in names)
+                return await first_success(attempts, HEAD_START_SECONDS)
+        except TimeoutError:
+            if time.monotonic() > self._trusted_until:
+                self._found_none_at = time.monotonic()
+            raise _no_leader() from None
 
     def _voters(self) -> Brokers:
         """While the ledger is on the leader alone, waiting for a second broker would only add outages."""
@@ -77,3 +95,7 @@ class Authority:
             else:
                 self._leader, self._trusted_until = name, time.monotonic() + TRUST_SECONDS
                 return answer
+
+
+def _no_leader() -> TidepoolError:
+    return TidepoolError(Code.UNAVAILABLE, "No leading broker is in reach. Try again.")
