@@ -196,8 +196,10 @@ class VaultClient:
 
     async def _until_another_is_livelier(self, address: Address) -> Address:
         """A deadline cannot tell a paused broker from a slow link, but a ping to each broker can."""
+        wait = PING_AFTER_SECONDS
         while True:
-            await asyncio.sleep(PING_AFTER_SECONDS * self._slack)
+            await asyncio.sleep(max(wait, PING_AFTER_SECONDS * self._slack))
+            wait = min(2 * wait, PING_AFTER_SECONDS * MOST_SLACK)  # a crowd may be waiting its turn there
             if not await self._answers(address) and (other := await self._first_to_answer_besides(address)):
                 return other
 
