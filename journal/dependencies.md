@@ -73,6 +73,13 @@ Every option that we pass was read against the manual of 0.12 and bubblewrap's o
 | Started by root it keeps its capabilities, whatever the manual says (#287) | Root is dropped first, and so are they. |
 | `--remount-ro` covers one mount point | That is what leaves `/work`, `/tmp` and `/dev/shm` writable. |
 
+## Debian 12's Python
+
+The tests ran on Python 3.11.7. Run on a bare Debian 12, which has 3.11.2, one fault test failed because a broker had exited. That
+version wraps whatever an `except*` block raises in a new group, so the error that should have restarted the etcd member passed the
+plain `except` that waited for it. The group is now caught where it is handled, and not raised again. Only a run on 3.11.2 shows
+such a fault.
+
 ## Caveats
 
 | Caveat | Verdict |
