@@ -22,6 +22,7 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     write_behind_bytes: int = 32 << 20  # that a receiver may have yet to write when the last frame comes
     start_floor: float = 0.08
     start_from_standby: float = 0.10
+    check_standby_per_gb: float = 0.3  # from the page cache
     standby_per_gb_of_state: float = 0.3
     standby_per_gb_changed: float = 1.5
     agent_start: float = 1.0
@@ -54,6 +55,9 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
 
     def restore(self, state: float, disk_rate: float) -> float:
         return self.start_floor + state / disk_rate
+
+    def check_standby(self, state: float) -> float:
+        return self.start_from_standby + self.check_standby_per_gb * state / GB
 
     def build_standby(self, state: float, disk_rate: float) -> float:
         return 2 * state / disk_rate  # read and written

@@ -195,9 +195,8 @@ class Desktop:
         self.runs[run.ticket] = around.runs[run.ticket] = run
         inputs = order.spec.inputs
         if run.job in self._standbys:
-            self._later(
-                around.costs.start_from_standby + self._update_standby(run.job, origin), self._prepared, run
-            )
+            checking = around.costs.check_standby(account.task.state)
+            self._later(checking + self._update_standby(run.job, origin), self._prepared, run)
             del self._standbys[run.job]
         elif saved or inputs is None:
             size = account.task.state if saved else 0
