@@ -58,6 +58,25 @@ Only tables of 4 MiB or more are mapped, so ordinary jobs never are. zstd needs 
 sent without one. [docs/data-path.md](../docs/data-path.md#memory) has the figures. A wrong guess: that tmpfs would be a quick place to measure
 this. A mapped hole there is a real page, and a sparse 64 GiB took 72 GB.
 
+### Very many files
+249,000 files took 400 MiB, all of it objects: an entry for each file in the base and again in the capture, a dictionary of the base's
+names, and the sweepers' listings, unmarshalled all at once. Entries now stay as msgpack and are decoded as they are used, the base's names
+are a sorted array of hashes, and listings sort as bytes. That gave 201 MiB. It was a wrong guess that this was enough: with names of 190 bytes
+a seal took 311, until a capture's entries were spilled too and the manifest was joined from pieces. Root hashes are the same as before.
+
+### A table that loses a page
+We took a lost page to end in a hash mismatch. A test that zeroes each kind of table at each stage showed otherwise: a capture's
+zeroed slots read as holes, and are then hashed as such, so the save was wrong and verified.
+
+| Option | Against it |
+|---|---|
+| A checksum for each page of a table | Tables are changed in place, by numpy, in dozens of places. |
+| Syncing each table | It writes what is mostly deleted within seconds, and waits for the disk in a pause. |
+| Refusing all work after one failure | The host would vouch for copies that it could not deliver. |
+| **Asking the kernel for failed write-backs before anything takes effect** | It trusts the disk to report them. |
+
+On a loop device that had run out of room the report came, even after the table had gone. Reading such a table ended the process with SIGBUS.
+
 ## What is left
 - This pause missed its aim for large states. [pause.md](pause.md) tells how it was shortened.
 - 50,000 small files pause a job for about a second, because each one is opened and read. Trusting times would be quick, and wrong
