@@ -3,10 +3,9 @@
 **Problem.** The figures for a week at full size are simulated, so they are worth only as much as the simulator's
 predictions of runs that can also be made for real. The aim was to be within 20%, or 0.1 points of lost time.
 
-**Outcome.** The power-off drill is predicted within 20%, its lost time only just. The baseline drill's lost time is missed
-by 30%. The simulator is too hopeful in both, and no cost was changed to close the gap.
-[A later look](#what-it-left-out) found what it left out. Given a run's own measured costs it is 5% below one run and 23% above
-another, and it has not yet been shown to predict a run on an idle machine.
+**Outcome.** [With costs measured in another run](#predictions-with-costs-from-another-run), it predicts the lost time of `baseline`,
+`power-off-short` (only just) and `stampede` within 20%. It misses `storm` by half, or 1.9 points. That is one run of each.
+It has no model of CPU, so it is far too hopeful about a machine that is short of it. The sections are in the order of the work.
 
 ## The real runs
 The first working scheduler (425a140, "old") and 313aabd ("new") ran alternately, three times each, with seed 844978 and
@@ -125,6 +124,53 @@ With the first run's costs its lost time is 14.6%, against a real 16.7%. Those r
 The three costs are 0 unless set, as they belong to a program and its machine. At the 0.1 ms that an idle machine takes, four unwanted safe
 points a second would add 0.04 points to the reference pool's lost time, under any policy that saves. If each of its saves delayed a job by
 0.08 s more than its agent sees, its pauses would cost about two thirds more.
+
+## Predictions with costs from another run
+All at 15a69b8, with fresh seeds and capped links, on a virtual machine with 32 AMD EPYC cores that ran nothing else.
+
+**A failed idea.** To fit three runs of each drill into the time, we first ran four at once: about 1,100 agents. Each pool came up
+on half of the cores, so as to leave the others' jobs some idle CPU (`drills/series.py` at 17ff0c0, since removed). We had guessed 6 cores
+a drill. Alone, `storm` averages 8 and `power-off-short` 10, mostly in the agents. Together they averaged 22, with long stretches of none idle.
+A save then delayed a job by 0.6 s or more, against 0.03 to 0.19 s alone, and our time limit stopped three runs before their last jobs ended.
+
+| Run | Seed | No idle CPU, s | Lost time | Simulated | Saves | Restores | Running again: median, worst, s | Busiest link |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `baseline`, alone | 247678 | 0 | 4.71% | 5.33% | 490 | 16 | 2.7, 4.3 | 91% |
+| `storm`, alone | 76421 | 3 | 3.70% | 1.82% | 1,670 | 9 | 2.9, 3.2 | 89% |
+| `power-off-short`, alone | 886390 | 14 | 17.88% | 14.39% | 2,368 | 102 | 48.6, 125 | 90% |
+| `stampede`, crowded | 976166 | 108 | 38.83% | 32.93% | 1,802 | 200 | 39.9, 137 | 88% |
+| `baseline`, crowded | 605738 | 26 | 11.61% | 5.42% | 488 | 15 | 3.3, 5.6 | 91% |
+| `storm`, crowded | 684481 | 57 | 13.47% | 1.91% | 1,767 | 7 | 4.0, 7.9 | 89% |
+| `power-off-short`, crowded | 782440 | 48 | 31.50% | 14.47% | 1,607 | 104 | 72.1, 136 | 89% |
+| `power-off-short`, crowded, stopped | 749247 | 47 | 25.01%* | | 2,384 | 96 | 58.6, 108 | 90% |
+| `baseline`, crowded, stopped | 281500 | 10 | * | | 303 | | | 90% |
+| `storm`, crowded, stopped | 17617 | 18 | * | | 1,564 | | | 88% |
+
+\* Unfinished jobs count as wholly lost, and in the last two nearly all were. The times are for the fault that moved most jobs.
+
+Every answer was right in the seven runs that finished. In all ten, none was stranded, and no job left a host that was under no fault.
+
+| Mean seconds, alone | `baseline` | `storm` | `power-off-short` |
+|---|--:|--:|--:|
+| `program_start` | 0.124 | 0.157 | 0.269 |
+| `unwanted_safe_point` | 0.00065 | 0.00091 | 0.00092 |
+| A save by the job's clock; less about 0.013 it is `unseen_pause` | 0.044 | 0.030 | 0.187 |
+| A first start, which is not an input | 0.26 | 1.30 | 4.19 |
+| From the last step until the client saw the end, likewise | 0.27 | 3.72 | 0.30 |
+
+`baseline` was simulated with the costs of `storm`, and the others with those of `baseline`, once each.
+In `storm`, 160 jobs start together and end together, which took 5.0 s a job against a simulated 2.6. That is 1.0 of the missing 1.9 points.
+We did not find why its ends are slow, nor the rest of the gap.
+
+**Paused hosts.** Run alone, `storm` took 4 jobs from paused hosts and `baseline` 3. Each ran again on trial within 6 s, and took over
+8 to 22 s into the pause of 40 s. That is the rule: whichever is further ahead keeps the job.
+The crowded runs took 11 more, one of them just as its host woke.
+
+**Why `stampede` loses a third.** Its six peers sit behind two lab links of 14 MB/s. In the simulator those are full from the start, 32 of the 206 jobs have
+no save yet when the power goes, and redone work is 26 of the 33 points. Then 170 copies of 15 MB need 90 s to get out again.
+
+**The one stranding of 313aabd** is still unexplained. It did not recur in 302 real restores of that drill, nor in 80 simulated runs
+of its first 200 s, half of them with that run's faults. `python -m drills.incidents DIR` now tells what befell each host that a stranded job waits for.
 
 ## Earlier single runs, on a busy machine
 Every answer was right in all of them.

@@ -21,19 +21,11 @@ OUTAGE_SECONDS = 2.0
 @click.argument("folder", type=click.Path(exists=True, file_okay=False, path_type=Path))
 def main(folder: Path) -> None:
     """Print each cost in seconds, over the jobs of the record in FOLDER."""
-    for name, values in sorted(_by_name(read_record(folder)).items()):
-        click.echo(f"{name:22} mean {fmean(values):.5f}  median {median(values):.5f}  of {len(values)}")
-
-
-def mean_costs(events: list[Event]) -> dict[str, float]:
-    return {name: fmean(values) for name, values in _by_name(events).items()}
-
-
-def _by_name(events: list[Event]) -> dict[str, list[float]]:
     costs: defaultdict[str, list[float]] = defaultdict(list)
-    for name, seconds in _costs(events):
+    for name, seconds in _costs(read_record(folder)):
         costs[name].append(seconds)
-    return costs
+    for name, values in sorted(costs.items()):
+        click.echo(f"{name:22} mean {fmean(values):.5f}  median {median(values):.5f}  of {len(values)}")
 
 
 def _costs(events: list[Event]) -> Iterator[tuple[str, float]]:
