@@ -99,6 +99,28 @@ no scenario paused a controller with no other fault in force. After each fix, th
 The stall check leaves out a job that ends before its next save. In `servers` 101 and `silent` 103 at c5a8af1 there were eight such
 cases, and each job had ended within 3.9 s of the fault.
 
+### The third round
+
+A third tester read the manual of 0.2.0, and added five scenarios and six checks. One run at a time, on a machine that simulations kept
+full. P1 to P4 held in all.
+
+| Scenario | Seed | Product | Load | Faults | Jobs | Restores | Claims | Save, s | Result |
+|---|--:|---|--:|--:|--:|--:|--:|--:|---|
+| drafts | 201 | 5e81044 | 42 | 64 | 14 | 43 | 80 | | **At risk**, finding 9; and finding 10 |
+| mayhem | 202 | 5e81044 | 57 | 70 | 48 | 37 | 2,202 | 45.0 | **At risk**, finding 9 |
+| upkeep | 204 | 92dd425 | 66 | 61 | 55 | 44 | 3,070 | 17.1 | **No backup**: the witness ran the command on the wrong machine |
+| rescues | 205 | 256ccef | 45 | 39 | 18 | 15 | 544 | 26.9 | Held, with 100 gaps and 2 rescues |
+| upkeep | 204 | 256ccef | 38 | 61 | 57 | 45 | 3,167 | 20.6 | **A drained holder**, finding 11 |
+| standbys | 206 | 256ccef | 44 | 23 | 4 | 15 | 99 | 7.4 | **No standby seen in time**, finding 12 |
+| deposed | 207 | 256ccef | 41 | 7 | 50 | 0 | 2,523 | 4.6 | Held |
+| standbys | 206 | eeb062d | 40 | 23 | 4 | 18 | 530 | 7.0 | Held, with 16 restores beside a standby |
+| large-campus | 208 | eeb062d | 55 | 3 | 108 | 0 | 6,054 | 3.4 | **At risk**, wrongly: finding 13 |
+| servers | 203 | eeb062d | 29 | 10 | 62 | 0 | 3,530 | 3.2 | Held |
+| deposed | 207 | e820cf2, as a control | 24 | 7 | 51 | 0 | 2,564 | 13.9 | **At risk**; no stale read, finding 14 |
+| last-copy | 209 | eaa4b0d | 27 | 6 | 5 | 1 | 669 | | Held; one job rightly held |
+| cut-off | 210 | eaa4b0d | 27 | 3 | 44 | 0 | 2,461 | 8.2 | Held |
+| hosts | 211 | eaa4b0d | 44 | 65 | 29 | 44 | 1,447 | | Held |
+
 ## Findings
 
 1. After a leader went silent, two or three jobs in ten saved 2 to 3 s later than the rest, once at 5.04 s. A host that a follower
@@ -120,6 +142,21 @@ cases, and each job had ended within 3.9 s of the fault.
 8. In the simulation, a job was never saved again, and its status said so. It had captured with no base, so its transfer was sized as a whole
    32 MiB copy. The only possible holder in one lab had 16 MiB spare, and refused on that size, though it had an older copy to share blocks with.
    Since 71002dd a host that has a copy of the job lets its store judge.
+9. `status` counted the work at risk from a save's commit. On thin links it showed 0.1 s where a kill would have lost 32 s. It now
+   counts from the safe point.
+10. `drafts` hardly makes drafts: its links are so thin that first copies and repairs fill them, and it had 42 saves, 2 gaps and no rescue.
+    Hence the check that a run met its feature, and `rescues`, with smaller states and more jobs to a link. `drafts` is unchanged.
+11. 20 ms after `drain --wait` had called a lab empty, a restore named one of its hosts as a third holder again, for the copy that was
+    still on its disk. It happened in 1 of 30 drains, and f22ccbb fixed it.
+12. The checker's fault. It read a copy again whenever the job's records had changed meanwhile, and with 150 MB copies fell 100 s behind.
+    A copy that verifies needs no second reading, so only damage is now read again.
+13. The checker's fault. Other work stalled the disk for 45 s, and the ledger went through three terms. Three jobs ended meanwhile, were
+    still shown as running, and the check took that time for work. It now stops at a job's last line, and still fails runs 201 and 202.
+    No job was interrupted. The kill of the leader found none, so this run has three faults of four.
+14. 0.1.0 could answer a stale read from a deposed leader, and `deposed` was written to show that. It did not, in seven cuts. The guess is that a
+    leader under load always has a write waiting, behind which its reads wait too. So the fix rests on `server/test_ledger_contract`.
+    Before its first run, `deposed` was left out of the 5 s, which is promised for a death or a pause.
+15. Open, and harmless: when a client hangs up early, a broker may log uvloop's traceback "the handler is closed".
 
 ## Every promise, and what covers it
 
