@@ -119,7 +119,7 @@ full. P1 to P4 held in all.
 | deposed | 207 | e820cf2, as a control | 24 | 7 | 51 | 0 | 2,564 | 13.9 | **At risk**; no stale read, finding 14 |
 | last-copy | 209 | eaa4b0d | 27 | 6 | 5 | 1 | 669 | | Held; one job rightly held |
 | cut-off | 210 | eaa4b0d | 27 | 3 | 44 | 0 | 2,461 | 8.2 | Held |
-| hosts | 211 | eaa4b0d | 44 | 65 | 29 | 44 | 1,447 | | Held |
+| hosts | 211 | eaa4b0d | 44 | 65 | 29 | 44 | 1,447 | | Held, through a stall of the disk like that of finding 13 |
 
 ## Findings
 
