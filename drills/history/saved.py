@@ -13,16 +13,21 @@ _CLOCKS_DIFFER_SECONDS = 0.5
 
 
 def two_labs_hold_each_save(run: Evidence) -> Iterator[str]:
-    """A later epoch may run on a holder, and a wiped holder may be struck off. Nothing else is an excuse."""
+    """A later epoch may run on a holder, and a wiped holder may be struck off. A former runner may become
+    a holder, once the checkpoint has been shown as saved without it. Nothing else is an excuse."""
     for job, statuses in run.statuses.items():
         instances = {each["epoch"]: each for each in run.instances.get(job, ())}
+        soundly_saved = set()
         for status in filter(_has_a_save, statuses):
             view, holders = status.view, _holders(status)
+            may_count_runner = view["host"] is None and view["saved_checkpoint"] in soundly_saved
             instance = instances.get(view["epoch"])
-            if instance and view["saved_checkpoint"] > instance["resumed_from"]:
+            if instance and view["saved_checkpoint"] > instance["resumed_from"] and not may_count_runner:
                 holders -= {instance["host"]}
             labs = {run.nodes[host].lab for host in holders}
-            if len(labs) < 2 and not _may_have_lost_a_copy(run, status, statuses):
+            if len(labs) >= 2:
+                soundly_saved.add(view["saved_checkpoint"])
+            elif not _may_have_lost_a_copy(run, status, statuses):
                 yield (
                     f"job {job} shows checkpoint {view['saved_checkpoint']} at {run.when(status.at)}, "
                     f"held away from its runner only by {sorted(holders)}"

@@ -201,11 +201,26 @@ UPKEEP = (
     | backed_up({"1": b"".join(LINES[:3])})
     | certificates("b2")  # which never restarted
 )
+RUNNER_AS_HOLDER = status(
+    20.5, 2, saved_at=5.5, state="restoring", host=None, holders=[{"host": "a1"}, {"host": "b1"}]
+)
 LATE_SAVE = {"second save": status(9, 2)}
 DAMAGED = Copy("1", 1, "block 0 fails its hash")
 HELD = {"answer": None, "end": status(30, 3, epoch=2, state="held", reason="Every copy is gone.")}
 FORGERIES = {
-    saved.two_labs_hold_each_save: [held_by("b1"), held_by("b1", "b2"), held_by("a1", "b1"), held_by()],
+    saved.two_labs_hold_each_save: [
+        held_by("b1"),
+        held_by("b1", "b2"),
+        held_by("a1", "b1"),
+        held_by(),
+        {"second save": RUNNER_AS_HOLDER},
+        {"later": status(20.5, 2, saved_at=5.5, holders=RUNNER_AS_HOLDER.view["holders"])},
+        {
+            "later": structs.replace(
+                RUNNER_AS_HOLDER, view=RUNNER_AS_HOLDER.view | {"holders": [{"host": "a1"}]}
+            )
+        },
+    ],
     saved.status_never_goes_back: [{"stale": status(8, 1)}, {"stale": status(25, 3, epoch=1)}],
     saved.a_number_names_one_checkpoint: [{"other": status(8, 2, output=((9, "other"), (0, "")))}],
     saved.unsaved_work_is_shown_at_risk: [
@@ -315,6 +330,7 @@ INNOCENT = {
     "a draft that is saved and then resumed from": called("promises-rescues") | rescue(saved_at=20.2),
     "a restore beside a standby": called("promises-standbys") | standby_on("d1"),
     "nothing more at risk after the last step": {"late": status(29, 3, 2, saved_at=22.5, at_risk_seconds=0)},
+    "a former runner that becomes a holder": {"later": RUNNER_AS_HOLDER},
     "a wiped holder": on_disk() | {"wipe": fault(2.1, Action.WIPE, "b1")},
     "a holder that becomes the runner": {
         "restored": status(22, 2, epoch=2, saved_at=5.5, holders=[{"host": "d1"}, {"host": "c1"}])
