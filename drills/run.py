@@ -34,6 +34,7 @@ def main(
 ) -> None:
     """Run a scenario, and print its figures. Exits 0 only if every answer was right."""
     logging.basicConfig(level=logging.INFO, format="%(message)s")
+    problem = None
     try:
         setting = Setting(
             name=file.stem,
@@ -47,7 +48,9 @@ def main(
         logging.info("Seed %d. The record goes to %s.", setting.seed, setting.folder)
         run_drill(setting)
     except* (TidepoolError, DrillError) as errors:
-        raise click.ClickException(_first_message(errors)) from None
+        problem = _first_message(errors)  # Python 3.11.2 would wrap what is raised here in a group
+    if problem:
+        raise click.ClickException(problem)
     events = read_record(setting.folder)
     figures = figures_of(events)
     (setting.folder / "figures.json").write_bytes(msgspec.json.format(msgspec.json.encode(figures)))
