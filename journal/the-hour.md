@@ -19,8 +19,8 @@ ration even them, to gaps of 4 s with no fault at all, so the check of the slowe
 ## Sizing
 
 203 agents and 126 jobs on four machines, at 13b665b, took 0.015 of a core and 50 MB for each agent, jobs included, and 200 MB of disk for
-each job. So 4,000 agents got 188 cores, not the 400 that had been guessed; they were 39% busy. The leader was at a fifth of a core, nearly
-all of it taken for the witness, which hid what came next. That run failed the 5 s too: one sentinel took 6.7 s after the leader's freeze.
+each job. So 4,000 agents got 188 cores, not the 400 that had been guessed; they were 39% busy. The leader was at a fifth of a core, which
+was put down to the witness. That run failed the 5 s too: one sentinel took 6.7 s after the leader's freeze.
 
 ## Power loss
 
@@ -54,8 +54,8 @@ Then the jobs began to end, at 8 a second, and for nine minutes the brokers were
 `finishing`, five ended in the worst minute, and running jobs fell to 171, since the client's next submissions queued behind its fetches.
 The leader's threads were reading output: a half-hour job has about 65 segments, each opened twice, and the client reads stdout twice.
 Once the leader took over 2 s to answer, the others refused uploads and hosts moved from broker to broker. Its lease waited in the same
-queue, so it was deposed nine times, and controllers lost their campuses. It recovered by itself. It began again at minute 58, when only
-the sentinels were ending, with 3,000 segments each: three more elections.
+queue, so it was deposed ten times, and controllers lost their campuses. It recovered by itself. It began again at minute 58, when only
+the sentinels were ending, with 3,000 segments each: two more elections. The first had come at minute 15, as the storm's 400 jobs ended on two brokers.
 
 The run was stopped at minute 60, to leave the machines for the fixes. The 2,007 unfinished jobs have statuses and surveys, but no history or
 output, so their restores are counted from sampled statuses. The leader's real power cut came 24 s after its freeze, by a slip of the operator.
