@@ -186,3 +186,10 @@ def test_status_says_how_much_work_is_at_risk(pool):
     pool.save(job)
     pool.wait(5)
     assert (pool.status(job).warning, pool.status(job).at_risk_seconds) == ("", 5)
+
+
+def test_only_the_tasks_that_have_records_are_gone_through(pool):
+    array = pool.submit(array=1_000_000)
+    started = pool.open("north", 2)
+    pool.core.control.cancel("ada", array)
+    assert [record.id for record in pool.core.reports.recorded_tasks("ada", array)] == started

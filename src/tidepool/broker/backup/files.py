@@ -19,7 +19,7 @@ from tidepool.broker.vault.replicas import Replicas
 from tidepool.broker.vault.shelf import VaultShelf
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address, JobId
-from tidepool.model.job import JobState, Output
+from tidepool.model.job import JobRecord, Output
 from tidepool.model.limits import MAX_PAGE
 from tidepool.model.spec import Bundle
 from tidepool.model.views import JobPage, JobView
@@ -42,23 +42,21 @@ class Inventory:
         self.needs = [
             Need(VaultShelf.of_job(job.user, job.id), job.output, job.results)
             for job in self._jobs()
-            if job.output_bytes or job.results
+            if job.output != Output() or job.results
         ]
         for name, inputs in Snapshot(records).rows(Table.INPUTS, Inputs):
             if inputs.whole:
                 shelf = VaultShelf.of_inputs(name.partition("/")[0], inputs.bundle.digest, inputs.number)
                 self.needs.append(Need(shelf, Output(), inputs.bundle))
 
-    def _jobs(self) -> Iterator[JobView]:
-        """Except the queued jobs of arrays, which may be millions and have committed nothing."""
+    def _jobs(self) -> Iterator[JobView | JobRecord]:
         reports = self.core.reports
         for user in self.core.accounts.names():
             for job in _paged(partial(reports.jobs, user)):
                 if job.counts is None:
                     yield job
-                for state in job.counts or ():
-                    if state is not JobState.QUEUED:
-                        yield from _paged(partial(reports.tasks, user, job.id, state=state))
+                else:
+                    yield from reports.recorded_tasks(user, job.id)
 
 
 def _paged(read: Callable[..., JobPage]) -> Iterator[JobView]:

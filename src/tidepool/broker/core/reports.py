@@ -4,7 +4,7 @@ import bisect
 import heapq
 import re
 from collections import Counter
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 from typing import TypeVar
 
@@ -123,6 +123,11 @@ class Reports:
     ) -> JobPage:
         """An array's jobs in order, or just the job if it is not an array."""
         return JobPage(*self._page_of_tasks(user, array, state, after, limit, self._viewer().job))
+
+    def recorded_tasks(self, user: UserName, array: JobId) -> Iterator[JobRecord]:
+        """Without the rest, which may be millions and have never started."""
+        family, _ = self._jobs.owned(user, array)
+        return filter(None, (self._jobs.record(family, task) for task in sorted(family.records)))
 
     def histories(
         self, user: UserName, array: JobId, *, state: JobState | None, after: JobId | None, limit: int
