@@ -100,10 +100,9 @@ class Network:
             return [*self._wires.between(source, None)[:2], self._servers[target][1]]
         if source not in self._servers:
             return self._wires.between(source, target)
-        inward = self._wires.between(None, target)
-        if source == self._campus_of[target]:
-            return [self._servers[source][0], *inward[:2]]
-        return [self._servers[source][0], self._named[f"{source} out"], *inward]
+        campus, inward = self._campus_of[target], self._wires.between(None, target)[:2]
+        uplinks = [] if source == campus else [self._named[f"{source} out"], self._named[f"{campus} in"]]
+        return [self._servers[source][0], *uplinks, *inward]
 
 
 def fair_shares(routes: Indices, wanted: Floats, room: Floats) -> Floats:
