@@ -96,6 +96,22 @@ The reserve shortens one job's wait by lengthening others' by more, and every jo
 - *Ordinary engineering would lose twice as much.* Tuned hard and given our pause, two of the [baselines](baselines.md) come within a
   tenth of a point of this design. What it keeps over them is that it needs no server, and that a save is always in two labs.
 
+## Where it ended
+The reference week, on a fresh seed, lost 0.36%: pauses 0.11, redone work 0.13, starts and ends 0.04, the hosts' own pauses 0.035, and
+0.035 for detection, slots, fetching and preparing together. [The manual](../docs/simulator.md#results) has every row.
+
+| Missed target | Designs tried | Why it stays missed |
+|---|---|---|
+| Half the best baseline (0.59 of it) | A shorter pause; standbys; a quicker seal; drafts | The baselines are given each gain in the pause and the seal. Sweeping the whole directory did not shorten the steady pause. |
+| Links never over budget | Forgetting cached inputs at a restart; pacing results that wait; brokers on a link of their own | The last works, but it is advice and not a fix. The broker's end of an uplink has no owner among the controllers. |
+| Running again in 10 s after a power-off | Holders with free slots, spread over a lab's jobs; trials; standbys | Standbys brought the median under churn from 18 s to 3 s, and we expected the same here. It did not move. |
+| None stranded | Holders in two other labs; avoiding labs that fail together; neighbours | Only with three labs at once, which is harsher than the target's one. Two shared outages are needed to learn from. |
+
+**Where we left the first plan.** The broker was to keep heavy writers off a campus that saves across its uplink. It cannot know one until
+the job has saved twice, so such a campus is used last, and its controller moves a job that proves heavy to a holder abroad. That holder
+has the copy, so the move needs no further bytes to pay for. Saves rank by size and age, which stands in for work at risk per byte.
+A lab's losses by hour of the week are learnt, but the reference pool's classes are drawn at random, so no run here shows a gain from that.
+
 ## What is left
 The floor with this pause is about 0.25%: the pauses, the work between them, and the hosts' own pauses. Three designs went at the rest.
 [Standbys](standbys.md) took reading the copy out of most restores. A cheaper seal, with verifying during the push, took a heavy save
