@@ -121,6 +121,40 @@ full. P1 to P4 held in all.
 | cut-off | 210 | eaa4b0d | 27 | 3 | 44 | 0 | 2,461 | 8.2 | Held |
 | hosts | 211 | eaa4b0d | 44 | 65 | 29 | 44 | 1,447 | | Held, through a stall of the disk like that of finding 13 |
 
+After the last fixes, every scenario ran again, six at a time: seeds from 301 are fresh, and the others had failed before.
+
+| Scenario | Seed | Product | Load | Faults | Jobs | Restores | Claims | Save, s | Result |
+|---|--:|---|--:|--:|--:|--:|--:|--:|---|
+| upkeep | 304 | 9634432 | 95 | 60 | 46 | 37 | 2,482 | 17.8 | **No backup**, finding 16 |
+| drafts | 201 | 9634432 | 95 | 64 | 13 | 35 | 109 | | **A P1 check failed**, wrongly: finding 17 |
+| drafts | 303 | 9634432 | 95 | 64 | 17 | 36 | 117 | | Held |
+| large-campus | 301 | 9634432 | 93 | 4 | 115 | 0 | 7,388 | 3.5 | Held |
+| large-campus | 208 | 9634432 | 92 | 4 | 120 | 0 | 7,563 | 3.4 | Held |
+| rescues | 302 | 9634432 | 88 | 40 | 16 | 18 | 530 | 28.0 | Held |
+| mayhem | 305 | 9634432 | 65 | 70 | 49 | 34 | 2,514 | 20.4 | Held |
+| upkeep | 204 | 9634432 | 65 | 60 | 55 | 40 | 2,973 | 20.9 | Held |
+| mayhem | 202 | 9634432 | 64 | 70 | 50 | 28 | 2,402 | 28.8 | Held |
+| standbys | 306 | 9634432 | 60 | 23 | 4 | 19 | 536 | 27.6 | Held |
+| standbys | 206 | 9634432 | 58 | 23 | 4 | 18 | 540 | 10.4 | Held |
+| hosts | 307 | 9634432 | 54 | 64 | 39 | 60 | 2,533 | | Held |
+| deposed | 310 | 9634432 | 45 | 7 | 45 | 0 | 2,574 | 13.5 | Held |
+| cut-off | 311 | 9634432 | 44 | 3 | 44 | 0 | 2,288 | 8.5 | Held |
+| silent | 309 | 9634432 | 43 | 11 | 59 | 0 | 3,475 | 3.7 | Held |
+| servers | 308 | 9634432 | 43 | 10 | 62 | 0 | 3,582 | 3.2 | Held |
+| servers | 1 | 9634432 | 40 | 10 | 59 | 0 | 3,635 | 3.3 | Held |
+| power | 315 | 9634432 | 41 | 0 | 86 | 0 | 5,658 | | Held; on one machine, so with no cut |
+| blackout | 312 | 9634432 | 38 | 2 | 32 | 0 | 1,467 | 3.5 | Held |
+| silent | 103 | 9634432 | 38 | 11 | 59 | 0 | 3,650 | 3.6 | Held |
+| deposed | 207 | 9634432 | 37 | 7 | 51 | 0 | 2,668 | 13.6 | Held |
+| servers | 101 | 9634432 | 37 | 10 | 59 | 0 | 3,623 | 3.0 | Held |
+| one-broker | 313 | 9634432 | 37 | 17 | 35 | 0 | 1,991 | 1.6 | Held |
+| last-copy | 314 | 9634432 | 27 | 6 | 5 | 1 | 674 | | Held; one job rightly held |
+| upkeep | 304 | f49053f | 19 | 63 | 54 | 41 | 2,977 | 19.9 | Held |
+| servers | 316 | f49053f | 19 | 10 | 60 | 0 | 3,681 | 3.3 | Held |
+
+At 9634432 the simulation passed seeds 810000 to 812999, and 22434. `drills.upgrade --old e820cf2` passed beside the first six runs, with 47 jobs.
+After each stop, every long job had saved again in 4.0 to 5.8 s.
+
 ## Findings
 
 1. After a leader went silent, two or three jobs in ten saved 2 to 3 s later than the rest, once at 5.04 s. A host that a follower
@@ -157,6 +191,12 @@ full. P1 to P4 held in all.
     leader under load always has a write waiting, behind which its reads wait too. So the fix rests on `server/test_ledger_contract`.
     Before its first run, `deposed` was left out of the 5 s, which is promised for a death or a pause.
 15. Open, and harmless: when a client hangs up early, a broker may log uvloop's traceback "the handler is closed".
+16. Taking, verifying and restoring a backup each cost 5 s for every million jobs in arrays, even cancelled ones, and the witness adds a million
+    every 10 s. Alone, two such arrays took a backup from 0.7 s to 11 s. The witness's 30 s stayed as it was, and f49053f fixed the backup.
+17. The checker's fault. A checkpoint was saved in two labs, its runner was reclaimed, and that host later replaced a paused holder, with a copy
+    that verified. The check still took it for the runner. A former runner now counts, but only once the checkpoint has been shown as saved
+    without it. A second reader judged that as strict, and the same record passes.
+18. Open: after 2 of 21 cuts of a leader from the other brokers alone, a job's next save took 13.5 s, as it did twice in 0.1.0. Nothing promises better.
 
 ## Every promise, and what covers it
 
