@@ -11,6 +11,7 @@ from tidepool.broker.vault import authority
 from tidepool.broker.vault.peers import REQUESTS_PER_LANE, cancel_all
 from tidepool.broker.vault.questions import Authenticate, Fates
 from tidepool.broker.vault.replicas import Replicas
+from tidepool.broker.vault.service import OUTPUT_READS
 from tidepool.broker.vault.shelf import VaultShelf
 from tidepool.broker.vault.upkeep import scrub
 from tidepool.client.vault import fetch_results, upload_inputs
@@ -279,3 +280,12 @@ async def test_with_no_leader_the_whole_crowd_is_sent_elsewhere_after_one_try(th
     refusals = await asyncio.gather(*crowd, return_exceptions=True)
     assert {refusal.code for refusal in refusals} == {Code.UNAVAILABLE}
     assert len(tries) == authority.QUESTIONS_AT_ONCE
+
+
+async def test_readers_of_output_beyond_the_limit_are_refused_at_once_and_served_later(three):
+    job = three.run_job()
+    [receipt] = await three.print(three.host(via=["b1"]), job, b"hello")
+    reads = [three.read("b1", job, receipt.after) for _ in range(OUTPUT_READS + 1)]
+    *served, refused = await asyncio.gather(*reads, return_exceptions=True)
+    assert (set(served), refused.code) == ({b"hello"}, Code.OVERLOADED)
+    assert await three.read("b1", job, receipt.after) == b"hello"

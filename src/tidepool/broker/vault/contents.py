@@ -1,6 +1,5 @@
 """Making sense of a shelf's blobs: chains of output, and the parts of bundles."""
 
-import asyncio
 from bisect import bisect_left, bisect_right
 from collections import OrderedDict
 from collections.abc import AsyncGenerator, Iterable
@@ -20,7 +19,6 @@ CACHED_MANIFESTS = 32
 CACHED_CHAINS = 16
 LONG_CHAIN = 64  # shorter walks are not worth remembering
 READ_AHEAD_BYTES = 1 << 20
-CHAIN_READERS = 2  # threads that open file after file keep the interpreter's lock from the event loop
 SEGMENTS_A_TURN = 256  # so that no reader waits long behind a long stream
 
 _length = attrgetter("length")
@@ -29,7 +27,6 @@ _length = attrgetter("length")
 class Contents:
     def __init__(self, replicas: Replicas) -> None:
         self._replicas = replicas
-        self._readers = asyncio.Semaphore(CHAIN_READERS)
         self._parts: OrderedDict[tuple[VaultShelf, Digest], tuple[int, dict[Digest, int]]] = OrderedDict()
         self._chains: OrderedDict[tuple[VaultShelf, Head], list[Head]] = OrderedDict()
 
@@ -51,8 +48,7 @@ class Contents:
         while at < len(heads) - 1:
             end = max(at + 2, bisect_right(heads, heads[at].length + READ_AHEAD_BYTES, key=_length))
             end = min(end, at + 1 + SEGMENTS_A_TURN)
-            async with self._readers:
-                contents = await self._replicas.off_loop(_read_while_here, folder, heads[at + 1 : end])
+            contents = await self._replicas.along_chain(_read_while_here, folder, heads[at + 1 : end])
             if not contents:
                 digest = heads[at + 1].digest
                 blob = await self._replicas.read(shelf, digest)
@@ -84,8 +80,7 @@ class Contents:
         """The heads from the last one at or before `offset`, up to `head`."""
         heads, walk_back = [head], self._replicas.disk.walk_back
         while heads[-1].length > offset:
-            async with self._readers:
-                walked = await self._replicas.off_loop(walk_back, shelf, heads[-1], offset, SEGMENTS_A_TURN)
+            walked = await self._replicas.along_chain(walk_back, shelf, heads[-1], offset, SEGMENTS_A_TURN)
             heads += walked
             if heads[-1].length > offset and len(walked) < SEGMENTS_A_TURN:
                 blob = await self._replicas.read(shelf, heads[-1].digest)

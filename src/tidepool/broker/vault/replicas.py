@@ -23,6 +23,7 @@ from tidepool.model.ids import Digest
 from tidepool.model.job import Head
 
 DISK_THREADS = 16
+CHAIN_THREADS = 2  # more, each opening file after file, would keep the interpreter's lock from the loop
 SENDS_PER_PEER = 16
 FETCHES_AT_ONCE = 16
 BACKLOG_BYTES = 256 << 20  # waiting for one peer; past this it is left to catch up later
@@ -47,6 +48,7 @@ class Replicas:
         self.peers = peers
         self._missed = missed
         self._threads = ThreadPoolExecutor(DISK_THREADS, "vault")  # its own, so the ledger never waits on it
+        self._chain_threads = ThreadPoolExecutor(CHAIN_THREADS, "chains")
         self._writes: set[asyncio.Task[Any]] = set()
         self._backlog: Counter[str] = Counter()
         self._lanes: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(SENDS_PER_PEER))
@@ -58,15 +60,21 @@ class Replicas:
         self._closed = True
         await cancel_all(self._writes)
         await self.peers.lines.close()
-        await asyncio.to_thread(self._threads.shutdown, cancel_futures=True)
+        for threads in (self._threads, self._chain_threads):
+            await asyncio.to_thread(threads.shutdown, cancel_futures=True)
 
     async def off_loop(self, work: Callable[P, T], *args: P.args, **kwargs: P.kwargs) -> T:
+        return await self._run(self._threads, partial(work, *args, **kwargs))
+
+    async def along_chain(self, work: Callable[P, T], *args: P.args, **kwargs: P.kwargs) -> T:
+        """For reading many small segments, which writes must not wait behind."""
+        return await self._run(self._chain_threads, partial(work, *args, **kwargs))
+
+    async def _run(self, threads: ThreadPoolExecutor, work: Callable[[], T]) -> T:
         if self._closed:  # the port closes later
             raise TidepoolError(Code.UNAVAILABLE, "This broker is stopping.")
         try:
-            return await asyncio.get_running_loop().run_in_executor(
-                self._threads, partial(work, *args, **kwargs)
-            )
+            return await asyncio.get_running_loop().run_in_executor(threads, work)
         except OSError as error:
             log.error("The vault's disk failed: %s", error)
             raise TidepoolError(Code.UNAVAILABLE, f"A broker's disk failed: {error.strerror}.") from error

@@ -28,6 +28,7 @@ from tidepool.model.job import Head, SegmentReceipt, Stream
 from tidepool.model.spec import Bundle
 
 SMALL_BUNDLE_BYTES = 256 << 10  # results up to this size travel in one answer
+OUTPUT_READS = 128  # at once. In a longer queue, readers would give up before their turn, and come again.
 CATCH_UP_SECONDS = 1.0
 COLLECT_SECONDS = 15.0
 COLLECT_REST_FACTOR = 20
@@ -57,6 +58,7 @@ class Vault:
         self.authority = Authority(call, self.peers, replicated)
         self.catch_up = CatchUp(name)
         self.replicas = Replicas(Disk(directory), self.peers, self.catch_up.missed)
+        self._output_reads = 0
         self._contents = Contents(self.replicas)
         self.collector = Collector(self.replicas, self._contents, self.authority)
 
@@ -73,9 +75,18 @@ class Vault:
         """The brokers that are not known to have all that this one has."""
         return sorted(peer.name for peer in self.peers.current() if not self.catch_up.is_level(peer.name))
 
-    def read_output(self, user: UserName, job: JobId, head: Head, offset: int) -> AsyncGenerator[bytes, None]:
+    async def read_output(
+        self, user: UserName, job: JobId, head: Head, offset: int
+    ) -> AsyncGenerator[bytes, None]:
         """The verified bytes from `offset` to `head`, which must be a committed head of that user's job."""
-        return self._contents.output(VaultShelf.of_job(user, job), head, offset)
+        if self._output_reads >= OUTPUT_READS:
+            raise TidepoolError(Code.OVERLOADED, "Too much output is being read at once. Try again shortly.")
+        self._output_reads += 1
+        try:
+            async for piece in self._contents.output(VaultShelf.of_job(user, job), head, offset):
+                yield piece
+        finally:
+            self._output_reads -= 1
 
     async def read_bundle_blob(self, grant: Grant, digest: Digest) -> bytes:
         """Only the granted bundle is served, and never what a stale instance left on the same shelf."""
