@@ -127,3 +127,22 @@ had every write in its log. That is bounded by a count of writes, which are larg
   1.3, 0.7 and 4.9 s. `fetch` then still made four requests a job, and the broker spent 2.4 s of its 2.9 on them. Small results
   now come in one answer, and skip the synced spool. Timing 56 calls found `history ARRAY` the worst by far, at 2.0 s for 1,680
   jobs, so histories come a page at a time.
+
+## Beside the baseline, on a busy machine
+`python -m drills.bench.waits` at 6c2872b and at the tag [`baseline`](baseline.md), taking turns three times at a load of 59 to 73. Only `history` and `fetch` differ by more
+than the noise.
+
+| Measure | `baseline` | 6c2872b |
+|---|---|---|
+| Submissions a second from one client, 1 broker | 173, 174, 188 | 207, 189, 226 |
+| The same, 3 brokers | 74, 70, 92 | 57, 91, 68 |
+| From 48 clients, 1 broker | 1,128, 2,842, 3,943 | 2,474, 3,496, 3,296 |
+| The same, 3 brokers | 1,252, 1,012, 1,179 | 1,071, 1,549, 1,583 |
+| `submit --array 100000` | 0.16, 0.21, 0.15 s | 0.18, 0.13, 0.16 s |
+| `status` with 1,000,000 queued | 0.16, 0.18, 0.13 s | 0.20, 0.15, 0.15 s |
+| `sweep`: `logs` of an array of 300 | 0.7, 1.0, 0.5 s | 1.1, 0.8, 0.8 s |
+| Its `history` | 0.54, 0.56, 0.41 s | 0.20, 0.28, 0.17 s |
+| Its `fetch` | 3.6, 4.3, 3.4 s | 1.3, 1.3, 1.3 s |
+
+[Quiet runs](../docs/performance.md#beside-the-baseline-real) of a later commit replaced these. They found a lone client of one broker
+slower than the baseline, and the whole commands slower at both commits than here.
