@@ -172,6 +172,22 @@ no save yet when the power goes, and redone work is 26 of the 33 points. Then 17
 **The one stranding of 313aabd** is still unexplained. It did not recur in 302 real restores of that drill, nor in 80 simulated runs
 of its first 200 s, half of them with that run's faults. `python -m drills.incidents DIR` now tells what befell each host that a stranded job waits for.
 
+## Two drills again, each alone
+At 71f5bd8, with fresh seeds and capped links, one after the other on a virtual machine with 32 AMD EPYC cores that ran nothing else.
+Neither seed was simulated, and `power-off-short` was not repeated.
+
+| Run | Seed | No idle CPU, s | Lost time | The median job's; the worst | Saves | Restores | Running again: median, worst, s | Busiest link |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `stampede` | 416741 | 14 | 32.95% | 32.67%; 54.39% | 3,745 | 200 | 43.5, 128 | 89% |
+| `storm` | 954595 | 3 | 3.74% | 3.64%; 25.18% | 1,655 | 9 | 3.0, 3.2 | 89% |
+
+Every answer was right, none was stranded, and no job left a host that was under no fault. `storm` took 3 jobs from paused hosts,
+each running again within 3.5 s, and its uplinks carried 1.5 MB a kept job hour. Its lost time is that of 15a69b8.
+
+`stampede` saved twice as often as in its crowded run and lost 6 points less, but its restores took about as long. The commit, the seed and
+the load all differ, so the gain cannot be put down to any one. Its jobs spent 8,983 s in all being restored from a checkpoint,
+725 s from their inputs, and 7,971 s on trial while their old host was silent.
+
 ## Earlier single runs, on a busy machine
 Every answer was right in all of them.
 
