@@ -245,3 +245,9 @@ Other names are under `tests/`. Figures of speed and size are measured, not prom
 | jobs | The sandbox; limits on memory and disk; exit 85; an outside SIGTERM | `runtime/`, `acceptance/test_boundaries`, `drills.programs` |
 | vms | The same promises for a guest | `vm/`, `drills.bench.vms`. Not History, and never under KVM. |
 | deploy | Users see only their own; a host speaks only for itself; revocation | `api/`, `acceptance/test_boundaries`, `deploy/test_real_deployment` |
+
+## After the last fix
+
+At 9ad1b80, which changed how brokers read committed output, `servers` 901, `mayhem` 902 and `upkeep` 903 ran once each, side by side
+and beside the test suite, at loads of 6 to 62 on 32 cores, with uncapped links. Every check held over 141 faults, 168 finished jobs,
+82 restores, 9,793 reads of output and 9,200 holders' claims; after a lone fault, the slowest submission took 3.0 s and the slowest save 4.4 s.
