@@ -65,3 +65,18 @@ output, so their restores are counted from sampled statuses. The leader's real p
 | `status` understated the work at risk, 60,572 times | Real. It counted from the commit and not from the safe point. The check and the fix (7cd7268) both came while the hour ran. |
 | One job lost its epoch "with no fault" on its host | Its host was among the 420 killed. The broker's clock put the loss 11 ms before the killer's put the kill. |
 | Eleven sentinels "saw" a checkpoint that their history lacks | Their output was read after the stop, and their histories were not. |
+
+## The short run: the pool holds, and readers starve
+
+By 56e2890 the leader's lease no longer waited behind the crowd, questions to it were bounded, and two threads at most read output (10f1d76). `hour-short`
+has the same faults, seed and client, and the same rate of ends, with jobs of 16 to 20 minutes. There was no needless election, the leader's
+successor led after 2.2 s and not 4.5, and all 4,418 jobs succeeded. Two things failed.
+
+- **Reads of output stopped for good at minute 17.** More arrived than two threads serve, their clients gave up and asked again, and the abandoned
+  reads stayed in the queue. The leader grew to 3.3 GB, and `status` took 5 s. Minutes after the client had gone, no read was served. They
+  flowed as soon as the leader was killed. So bounding the readers saved the pool, and moved the collapse to the users.
+- **A controller ended by itself,** 4 s after the cut-off campus came back. aiohttp answers a ping inside `receive`, which raises
+  `ConnectionResetError` if the connection is closing, and `Channel.receive_batch` let that pass as a bug. Another controller took its campus.
+
+The report counts one restore with no fault on its runner: that epoch was granted 90 ms after its host had been killed. Two of the three
+strandings came in the stampede. For jobs that were not read in time, "running again" ends at the start that their history gives.
