@@ -77,6 +77,7 @@ successor led after 2.2 s and not 4.5, and all 4,418 jobs succeeded. Two things 
   flowed as soon as the leader was killed. So bounding the readers saved the pool, and moved the collapse to the users.
 - **A controller ended by itself,** 4 s after the cut-off campus came back. aiohttp answers a ping inside `receive`, which raises
   `ConnectionResetError` if the connection is closing, and `Channel.receive_batch` let that pass as a bug. Another controller took its campus.
+  It now ends only that channel.
 
 The report counts one restore with no fault on its runner: that epoch was granted 90 ms after its host had been killed. Two of the three
 strandings came in the stampede. For jobs that were not read in time, "running again" ends at the start that their history gives.

@@ -196,3 +196,15 @@ async def test_only_a_member_in_the_right_role_is_let_in(members, tmp_path):
                     with pytest.raises(TidepoolError):
                         async with dial(session, address):
                             pass
+
+
+async def test_a_ping_that_cannot_be_answered_only_ends_the_channel(members, monkeypatch):
+    async def closing(*_):
+        raise aiohttp.ClientConnectionResetError("Cannot write to closing transport")
+
+    monkeypatch.setattr(web.WebSocketResponse, "pong", closing)
+    async with members.serving(echo) as (address, ended), members.session() as session:
+        options = {"server_hostname": tls_name(Role.SITE), "headers": {WIRE_HEADER: "1"}}
+        async with session.ws_connect(f"https://{address}/", **options) as socket:
+            await socket.ping()
+            assert (await asyncio.wait_for(ended.get(), 20)).reason == "the connection was lost"

@@ -107,7 +107,11 @@ class Channel(Generic[In, Out]):
     async def receive_batch(self) -> list[In]:
         """The messages of the next frame; empty once the channel has ended."""
         while not self.closed:
-            frame = await self._socket.receive()
+            try:
+                frame = await self._socket.receive()
+            except ConnectionError:  # it answers pings, and so may write to a connection that is closing
+                self.abort("the connection was lost")
+                break
             if frame.type is aiohttp.WSMsgType.BINARY:
                 try:
                     batch: list[In] = self._decoder.decode(frame.data)
