@@ -251,3 +251,8 @@ Other names are under `tests/`. Figures of speed and size are measured, not prom
 At 9ad1b80, which changed how brokers read committed output, `servers` 901, `mayhem` 902 and `upkeep` 903 ran once each, side by side
 and beside the test suite, at loads of 6 to 62 on 32 cores, with uncapped links. Every check held over 141 faults, 168 finished jobs,
 82 restores, 9,793 reads of output and 9,200 holders' claims; after a lone fault, the slowest submission took 3.0 s and the slowest save 4.4 s.
+
+At 2a4c634, which ends only the channel when a ping cannot be answered, `servers` 911 and `mayhem` 912 ran once each, side by side,
+at loads of 1 to 21 on 32 cores, with uncapped links; `upkeep` was not repeated. Every check held over 80 faults, 110 finished jobs,
+34 restores, 6,640 reads of output and 6,326 holders' claims; after a lone fault, the slowest submission took 3.0 s (3.1 s by the drill's
+own measure) and the slowest save 3.6 s. Neither run aims at the unanswered ping itself.
