@@ -13,10 +13,11 @@ from pathlib import Path
 
 import msgspec
 
-from drills.bench.gauges import connect, require
-from drills.bench.imitation import LabOrder, Sighting, imitate
+from drills.bench.gauges import connect, require, wait_until
+from drills.bench.imitation import ImitatedHost, LabOrder, Sighting, imitate
 from tidepool.config.fleet_file import CampusEntry, Fleet, LabEntry
 from tidepool.local.pool import LocalPool
+from tidepool.model.ids import JobId
 from tidepool.model.views import JoinGrant, Role
 
 CAMPUS_SHARES = {"anchor": 1400, "beacon": 1000, "cove": 750, "dune": 500, "eddy": 270, "ferry": 80}
@@ -61,12 +62,13 @@ class Crowd:
         self._imitators = imitators
         self.size = sum(sum(labs.values()) for labs in campuses.values())
         self.doomed_hosts = sum(labs.get(DOOMED_LAB, 0) for labs in campuses.values())
+        self._pool = pool
         self._folder = pool.path
         self._orders = _order_labs(pool, campuses)
         self._processes: list[BaseProcess] = []
 
     @contextmanager
-    def running(self) -> Iterator[None]:
+    def running(self, kind: type[ImitatedHost] = ImitatedHost) -> Iterator[None]:
         _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
         doomed = [lab for lab in self._orders if lab.name == DOOMED_LAB]
@@ -74,7 +76,7 @@ class Crowd:
         count = min(self._imitators, len(others))
         try:
             for index, labs in enumerate([doomed, *(others[start::count] for start in range(count))]):
-                arguments = (labs, self._folder / f"crowd{index}", self._log(index))
+                arguments = (kind, labs, self._folder / f"crowd{index}", self._log(index))
                 self._log(index).touch()
                 process = multiprocessing.get_context("spawn").Process(target=imitate, args=arguments)
                 process.start()
@@ -89,6 +91,17 @@ class Crowd:
     def pids(self) -> list[int]:
         require(all(process.is_alive() for process in self._processes), "the imitated hosts are all running")
         return [process.pid for process in self._processes if process.pid]
+
+    def wait_until_ready(self) -> None:
+        def all_ready() -> bool:
+            ready = sum(campus.hosts.get("ready", 0) for campus in client.pool().campuses)
+            return bool(self.pids) and ready == self.size
+
+        with connect(self._pool) as client:
+            wait_until("every host", all_ready, every=0.25)
+
+    def jobs_with(self, kind: str, since: float = 0.0) -> set[JobId]:
+        return {each.job for each in self.sightings(kind, since)}
 
     @contextmanager
     def doomed_lab_silent(self) -> Iterator[None]:

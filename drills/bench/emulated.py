@@ -7,12 +7,11 @@ With too few cores the imitated hosts wait for each other's handshakes, and so r
 Every start and save that a host saw is checked at the end.
 """
 
-import argparse
 import os
 import random
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from itertools import islice
@@ -28,6 +27,7 @@ from drills.bench.gauges import (
     pid_of,
     require,
     resident_mib,
+    server_processes,
     show,
     spread,
     submit_singly,
@@ -37,7 +37,7 @@ from drills.bench.gauges import (
     wait_until,
 )
 from drills.bench.imitation import BRIEF, WAITING, Sighting
-from tidepool import process_tree
+from drills.bench.trials import parse_trials, parser_of
 from tidepool.broker.leadership import TRIM_SECONDS
 from tidepool.local.pool import LocalPool
 from tidepool.model.host_messages import STANDBY_SPREAD_SECONDS
@@ -64,7 +64,7 @@ class Bench:
         self._arrays: dict[str, JobId] = {}  # each user's running jobs
 
     def fill(self, queued: int, singles: int) -> None:
-        seconds, _ = timed(self._wait_for_hosts)
+        seconds, _ = timed(self.crowd.wait_until_ready)
         show(f"{self.crowd.size:,} hosts enrolled and ready", f"{seconds:.1f} s")
         for user in self.users:
             self.admin.admin.set_user(user)
@@ -80,17 +80,16 @@ class Bench:
                     self._arrays[user] = client.submit(
                         JobSpec(("work",), array=count, checkpoint_every=interval)
                     )
-        wait_until("every start", lambda: len(self._jobs_with("start")) == self.running, every=1)
+        wait_until("every start", lambda: len(self.crowd.jobs_with("start")) == self.running, every=1)
         show(f"{self.running:,} jobs started", f"{self.crowd.sightings('start')[-1].at - began:.1f} s")
-        wait_until("every first save", lambda: len(self._jobs_with("save")) >= self.running - 1, every=1)
+        wait_until("every first save", lambda: len(self.crowd.jobs_with("save")) >= self.running - 1, every=1)
         require(self.admin.pool().jobs.get(JobState.QUEUED, 0) == queued, "the rest are queued")
         self._come_to_rest()  # first saves come in one wave, and later ones steadily
 
     def steady(self) -> None:
-        leader, began = leader_of(self.pool), time.time()
+        began = time.time()
         servers = {node.name: pid_of(self.pool, node) for node in self.pool.with_role(Role.SITE)}
-        servers["leader"] = pid_of(self.pool, leader)
-        servers.update(zip(["its etcd"], process_tree.children(servers["leader"]), strict=False))
+        servers |= self._leader_processes()
         used = cores_used([*servers.values(), *self.crowd.pids], STEADY_SECONDS)
         each = (
             f"{name.removesuffix('-site')} {cores:.1%} {resident_mib(pid):.0f}"
@@ -128,14 +127,13 @@ class Bench:
             waits = [self._first_start(job, began).at - began for job in sorted(hit)]
             time.sleep(SETTLE_SECONDS)
         show(f"{self.crowd.doomed_hosts} hosts silent to running again", spread(waits))
-        self._wait_for_hosts()
-        require(self._jobs_with("start", began) == hit, "only the silent hosts' jobs started again")
+        self.crowd.wait_until_ready()
+        require(self.crowd.jobs_with("start", began) == hit, "only the silent hosts' jobs started again")
 
     def month(self) -> None:
         """As many jobs finish as would in a month, if each ran for 16 hours. The rush itself takes memory."""
-        count, leader = self.running * 30 * 24 // 16, pid_of(self.pool, leader_of(self.pool))
-        servers = {"leader": leader, "controller": pid_of(self.pool, self.pool.with_role(Role.SITE)[0])}
-        servers.update(zip(["etcd"], process_tree.children(leader), strict=False))
+        count, servers = self.running * 30 * 24 // 16, self._leader_processes()
+        servers["controller"] = pid_of(self.pool, self.pool.with_role(Role.SITE)[0])
         for half in ("first", "second"):
             before = {name: resident_mib(pid, "RssAnon") for name, pid in servers.items()}
             seconds, _ = timed(lambda: self._finish(count // 20))
@@ -192,6 +190,10 @@ class Bench:
             require(len({holder.lab for holder in view.holders}) >= 2, f"{view.id} is saved in two labs")
         show("Checked", f"{len(starts):,} starts and {len(saves):,} saves")
 
+    def _leader_processes(self) -> dict[str, int]:
+        family = server_processes(self.pool, leader_of(self.pool))
+        return {f"leader's {name}": pid for name, pid in family.items()}
+
     def _come_to_rest(self) -> None:
         """Hosts take up to this long to connect to a standby."""
         time.sleep(STANDBY_SPREAD_SECONDS)
@@ -221,7 +223,7 @@ class Bench:
 
         figures = [f"saves {wait_until('a save', first_save, every=1).at - since:.1f} s"]
         time.sleep(SETTLE_SECONDS)
-        self._wait_for_hosts()
+        self.crowd.wait_until_ready()
         greetings = self.crowd.sightings("hello", since)
         back = [f"{len(greetings):,} hellos, the last at {each.at - since:.1f} s" for each in greetings[-1:]]
         return [*figures, *back]
@@ -242,16 +244,6 @@ class Bench:
             with connect(self.pool, user) as client:
                 yield from client.tasks(array)
 
-    def _wait_for_hosts(self) -> None:
-        def all_ready() -> bool:
-            ready = sum(campus.hosts.get("ready", 0) for campus in self.admin.pool().campuses)
-            return bool(self.crowd.pids) and ready == self.crowd.size
-
-        wait_until("every host", all_ready, every=0.25)
-
-    def _jobs_with(self, kind: str, since: float = 0.0) -> set[JobId]:
-        return {each.job for each in self.crowd.sightings(kind, since)}
-
     def _first_start(self, job: JobId, since: float) -> Sighting:
         def look() -> Sighting | None:
             return next((each for each in self.crowd.sightings("start", since) if each.job == job), None)
@@ -259,34 +251,28 @@ class Bench:
         return wait_until(f"{job} to start", look, every=0.25)
 
 
-TRIALS: dict[str, Callable[[Bench], None]] = {
-    trial.__name__: trial
-    for trial in (
-        Bench.steady,
-        Bench.answers,
-        Bench.silence,
-        Bench.month,
-        Bench.calls,
-        Bench.leader,
-        Bench.outage,
-        Bench.controller,
-        Bench.homecoming,
-    )
-}
+TRIALS = (
+    Bench.steady,
+    Bench.answers,
+    Bench.silence,
+    Bench.month,
+    Bench.calls,
+    Bench.leader,
+    Bench.outage,
+    Bench.controller,
+    Bench.homecoming,
+)
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("trials", nargs="*", metavar="TRIAL", help=f"{', '.join(TRIALS)}; by default all")
+    parser = parser_of(__doc__)
     parser.add_argument("--hosts", type=int, default=4000)
     parser.add_argument("--queued", type=int, default=1_000_000)
     parser.add_argument("--singles", type=int, default=0, help="of those, how many are not in arrays")
     parser.add_argument("--brokers", type=int, default=3)
     parser.add_argument("--imitators", type=int, default=os.cpu_count(), help="processes for the hosts")
     parser.add_argument("--campuses", type=int, help="run only this many of the six, biggest first")
-    options = parser.parse_args()
-    if unknown := set(options.trials) - set(TRIALS):
-        parser.error(f"there is no trial called {min(unknown)}")
+    options = parse_trials(parser, TRIALS)
     if options.queued % USERS or options.singles > options.queued:
         parser.error(f"--queued must be a multiple of {USERS}, and no less than --singles")
     campuses = dict(islice(labs_of(options.hosts).items(), options.campuses))
@@ -295,8 +281,8 @@ def main() -> None:
         with crowd.running():
             bench = Bench(pool, crowd)
             bench.fill(options.queued, options.singles)
-            for name in options.trials or TRIALS:
-                TRIALS[name](bench)
+            for trial in options.trials:
+                trial(bench)
             bench.check()
 
 

@@ -75,6 +75,16 @@ def pid_of(pool: LocalPool, node: Node) -> int:
     return process.pid
 
 
+def server_processes(pool: LocalPool, node: Node) -> dict[str, int]:
+    """The server's own process as "main", and a broker's children as "etcd" and "vault"."""
+    main = pid_of(pool, node)
+    names = {
+        pid: process_tree.read_fields(f"/proc/{pid}/status")["Name"].strip()
+        for pid in process_tree.children(main)
+    }
+    return {"main": main} | {"etcd" if name == "etcd" else "vault": pid for pid, name in names.items()}
+
+
 def require(holds: object, claim: str) -> None:
     if not holds:
         raise WrongAnswer(f"it is not true that {claim}")

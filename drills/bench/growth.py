@@ -9,7 +9,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from drills.bench.gauges import cpu_seconds, require
+from drills.bench.gauges import cpu_seconds, require, server_processes
 from tidepool import process_tree
 from tidepool.local.launcher import LOG_FILE
 from tidepool.local.pool import LocalPool
@@ -58,6 +58,11 @@ def sample(pool: LocalPool, mortal: list[str], minute: float, tally: Tally) -> S
                 use = _use_of(process.pid, pool.folder(node))
                 groups["restarted agents" if is_mortal else _GROUPS[node.role]][node.name] = use
                 cpu += cpu_seconds(process.pid)
+        if node.role is Role.BROKER:
+            for name, pid in server_processes(pool, node).items():
+                if name != "main":
+                    groups[f"{name} processes"][node.name] = _use_of(pid, None)
+                    cpu += cpu_seconds(pid)
     return Sample(minute, os.getloadavg()[0], cpu, tally, groups)
 
 
@@ -105,12 +110,13 @@ def _halves(series: list[float]) -> str:
     return f"{before:10.3f}{after:10.3f}{after - before:+10.3f}"
 
 
-def _use_of(pid: int, folder: Path) -> Use:
+def _use_of(pid: int, folder: Path | None) -> Use:
+    """A broker's children have no folder of their own."""
     memory = process_tree.read_fields(f"/proc/{pid}/smaps_rollup")
     pss, heap = (int(memory[name].split()[0]) / 1024 for name in ("Pss", "Anonymous"))
     files, threads = (len(os.listdir(f"/proc/{pid}/{name}")) for name in ("fd", "task"))
-    sizes = _sizes_under(folder)
-    log = sizes.pop(str(folder / LOG_FILE))
+    sizes = _sizes_under(folder) if folder else {}
+    log = sizes.pop(str(folder / LOG_FILE)) if folder else 0
     return Use(pss, heap, files, threads, sum(sizes.values()) / MIB, len(sizes), log / MIB)
 
 

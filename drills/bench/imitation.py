@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack, closing
 from math import inf
 from pathlib import Path
-from typing import BinaryIO, Literal, TypeAlias
+from typing import BinaryIO, Literal, NamedTuple, TypeAlias
 
 import aiohttp
 import msgspec
@@ -43,7 +43,7 @@ from tidepool.model.host_messages import (
     Welcome,
 )
 from tidepool.model.ids import Address, HostName, JobId, LabName, Ticket
-from tidepool.model.job import Cause, Checkpoint, Ending, Outcome, Output, Proposal
+from tidepool.model.job import Cause, Checkpoint, Ending, Outcome, Output, Proposal, SegmentReceipt
 from tidepool.model.spec import GIB, JobSpec, Resources
 from tidepool.net.doorway import MAX_WAITING
 from tidepool.net.http import client_session
@@ -60,7 +60,7 @@ BRIEF = ("brief",)  # the command of a job that succeeds at once
 WAITING = JobSpec(("true",), labels=(RARE_LABEL,))
 ENROLMENTS_AT_ONCE = 4
 
-Kind: TypeAlias = Literal["hello", "start", "save"]
+Kind: TypeAlias = Literal["hello", "start", "save", "past", "inputs", "output", "results"]
 
 
 class LabOrder(Struct, frozen=True):
@@ -73,7 +73,7 @@ class LabOrder(Struct, frozen=True):
 
 
 class Sighting(Struct, frozen=True, array_like=True):
-    """One line of a process's log: a host connected, started an instance, or heard that its save counted."""
+    """One line of a process's log: a host connected, started an instance, saved, or used the vault."""
 
     kind: Kind
     at: float  # Unix time
@@ -81,23 +81,29 @@ class Sighting(Struct, frozen=True, array_like=True):
     job: JobId
     epoch: int
     checkpoint: int
+    seconds: float  # that the vault took
+
+
+class Outfit(NamedTuple):
+    core: HostCore
+    port: int
+    http: aiohttp.ClientSession
+    credentials: Credentials
+    ip: str
+    memory: Memory
+    brokers: Sequence[Address]
+    folder: Path  # its process's
+    log: BinaryIO
+    tasks: asyncio.TaskGroup
 
 
 class ImitatedHost:
-    def __init__(
-        self,
-        core: HostCore,
-        port: int,
-        http: aiohttp.ClientSession,
-        memory: Memory,
-        brokers: Sequence[Address],
-        log: BinaryIO,
-    ) -> None:
-        self.link = Link(http, memory, brokers, self)
-        self._core = core
-        self._port = port
-        self._memory = memory
-        self._log = log
+    def __init__(self, outfit: Outfit) -> None:
+        self.link = Link(outfit.http, outfit.memory, outfit.brokers, self)
+        self._core = outfit.core
+        self._port = outfit.port
+        self._memory = outfit.memory
+        self._log = outfit.log
         self._later = asyncio.get_running_loop().call_later
         self._candidates: dict[Ticket, Prepare] = {}
         self._copies: set[tuple[JobId, Checkpoint]] = set()
@@ -153,7 +159,7 @@ class ImitatedHost:
             case effects.SetDue(job, ticket):
                 self._later(STEP_SECONDS, self._tell, events.SafePoint(job, ticket))
             case effects.Capture():
-                self._later(PAUSE_SECONDS + SEAL_SECONDS, self._capture, effect)
+                self._later(PAUSE_SECONDS + SEAL_SECONDS, self._capture, effect, Output(), ())
             case effects.SendCopy(order) | effects.ReceiveCopy(order):
                 has_base = isinstance(effect, effects.SendCopy) or self._has_copy_of(order.job)
                 size = DELTA_BYTES if has_base and order.checkpoint.number > 1 else STATE_BYTES
@@ -174,10 +180,12 @@ class ImitatedHost:
     def _has_copy_of(self, job: JobId) -> bool:
         return any(kept == job for kept, _ in self._copies)
 
-    def _capture(self, order: effects.Capture) -> None:
+    def _capture(self, order: effects.Capture, output: Output, receipts: tuple[SegmentReceipt, ...]) -> None:
         checkpoint = self._proposed = Checkpoint(order.epoch, order.number, secrets.token_hex(32))
         changed = DELTA_BYTES if order.base else STATE_BYTES
-        proposal = Proposal(checkpoint, Output(), (), STATE_BYTES, changed, PAUSE_SECONDS, order.ran_seconds)
+        proposal = Proposal(
+            checkpoint, output, receipts, STATE_BYTES, changed, PAUSE_SECONDS, order.ran_seconds, order.end
+        )
         self._tell(
             events.Captured(order.job, order.ticket, proposal, self._keep(order.job, checkpoint, changed))
         )
@@ -191,19 +199,19 @@ class ImitatedHost:
         self._copies.add((job, checkpoint))
         return events.Copy(checkpoint, STATE_BYTES, added)
 
-    def _note(self, kind: Kind, job: JobId, epoch: int, checkpoint: int) -> None:
-        sighting = Sighting(kind, time.time(), self._core.name, job, epoch, checkpoint)
+    def _note(self, kind: Kind, job: JobId, epoch: int, checkpoint: int, seconds: float = 0.0) -> None:
+        sighting = Sighting(kind, time.time(), self._core.name, job, epoch, checkpoint, seconds)
         self._log.write(msgspec.json.encode(sighting) + b"\n")
 
 
-def imitate(labs: Sequence[LabOrder], folder: Path, log: Path) -> None:
+def imitate(kind: type[ImitatedHost], labs: Sequence[LabOrder], folder: Path, log: Path) -> None:
     """Enrols the labs' hosts, and runs them until this process is killed."""
     gc.disable()  # one pass over thousands of hosts would delay all their beats at once
     folder.mkdir()
     logging.basicConfig(filename=folder / "hosts.log")
     enrolled = [(lab, _enrol(lab, folder)) for lab in labs]
     with log.open("ab", buffering=0) as file:
-        uvloop.run(_run(enrolled, folder, file))
+        uvloop.run(_run(kind, enrolled, folder, file))
 
 
 def _enrol(lab: LabOrder, folder: Path) -> dict[HostName, Credentials]:
@@ -223,9 +231,14 @@ def _enrol(lab: LabOrder, folder: Path) -> dict[HostName, Credentials]:
         return dict(zip(names, threads.map(enrol, names), strict=True))
 
 
-async def _run(labs: list[tuple[LabOrder, dict[HostName, Credentials]]], folder: Path, log: BinaryIO) -> None:
+async def _run(
+    kind: type[ImitatedHost],
+    labs: list[tuple[LabOrder, dict[HostName, Credentials]]],
+    folder: Path,
+    log: BinaryIO,
+) -> None:
     loop, hosts = asyncio.get_running_loop(), []
-    async with AsyncExitStack() as stack:
+    async with AsyncExitStack() as stack, asyncio.TaskGroup() as group:
         for lab, members in labs:
             listener = await loop.create_server(asyncio.Protocol, lab.ip, 0, backlog=MAX_WAITING)
             port, brokers = listener.sockets[0].getsockname()[1], JoinToken.decode(lab.token).brokers
@@ -237,8 +250,8 @@ async def _run(labs: list[tuple[LabOrder, dict[HostName, Credentials]]], folder:
                 http = await stack.enter_async_context(client_session(client_context(credentials), lab.ip))
                 memory = Memory(folder / name)
                 memory.accept(Welcome(0, (lab.controller,), brokers))
-                hosts.append(ImitatedHost(core, port, http, memory, brokers, log))
-        async with asyncio.TaskGroup() as group:
-            for host in hosts:
-                group.create_task(host.link.keep_connected())
-                await asyncio.sleep(0)
+                outfit = Outfit(core, port, http, credentials, lab.ip, memory, brokers, folder, log, group)
+                hosts.append(kind(outfit))
+        for host in hosts:
+            group.create_task(host.link.keep_connected())
+            await asyncio.sleep(0)

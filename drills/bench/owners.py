@@ -5,12 +5,11 @@
 Each trial starts a pool of its own, and fails if a promise is broken or an answer is wrong.
 """
 
-import argparse
 import os
 import subprocess
 import sys
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from functools import partial
 from typing import Any
@@ -19,6 +18,7 @@ from msgspec.structs import replace
 
 from drills.bench.gauges import connect, local_pool, pid_of, require, resident_mib, show, spread, wait_until
 from drills.bench.patient import Patient
+from drills.bench.trials import run_trials
 from tidepool import process_tree
 from tidepool.client import Client
 from tidepool.host.core.wear import WORN
@@ -196,20 +196,5 @@ def _limited_pool(labs: int, **settings: Any) -> Iterator[tuple[LocalPool, Clien
         yield pool, client
 
 
-TRIALS: dict[str, Callable[[], None]] = {
-    trial.__name__: trial for trial in (reclaim, writes, network, serving)
-}
-
-
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("trials", nargs="*", metavar="TRIAL", help=f"{', '.join(TRIALS)}; by default all")
-    chosen = parser.parse_args().trials
-    if unknown := set(chosen) - set(TRIALS):
-        parser.error(f"there is no trial called {min(unknown)}")
-    for name in chosen or TRIALS:
-        TRIALS[name]()
-
-
 if __name__ == "__main__":
-    main()
+    run_trials(__doc__, (reclaim, writes, network, serving))

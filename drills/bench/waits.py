@@ -5,14 +5,12 @@
 Each trial starts a pool of its own, and fails if any answer is wrong.
 """
 
-import argparse
 import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from functools import partial
 
 from drills.bench import queues
 from drills.bench.gauges import (
@@ -22,21 +20,17 @@ from drills.bench.gauges import (
     leader_of,
     local_pool,
     longest_gap,
-    pid_of,
     require,
     resident_mib,
     show,
     spread,
     trickle,
     wait_for_brokers,
-    wait_until,
 )
 from drills.bench.patient import Patient, seconds_lost, starts_in
-from tidepool import process_tree
+from drills.bench.trials import run_trials
 from tidepool.client import Client
-from tidepool.host.lending import owner
 from tidepool.host.lending.footprint import TRIM_EVERY_SECONDS
-from tidepool.local import processes
 from tidepool.local.plan import regular_fleet
 from tidepool.local.pool import LocalPool
 from tidepool.model.job import JobState
@@ -48,7 +42,6 @@ PAUSE_SECONDS = 40.0
 SAVE_EVERY_SECONDS = 2.0
 SETTLE_SECONDS = 7.0  # a new controller counts no silence at first
 CLOCK = JobSpec(("date", "+%s.%N"))
-HOG = JobSpec(("python3", "-c", "x = b'x' * 2**30\nprint(flush=True)\nwhile True: pass"))
 
 
 @contextmanager
@@ -172,48 +165,6 @@ def _busy(pool: LocalPool, client: Client) -> Iterator[list[list[float]]]:
         patient.finish()
 
 
-def reclaim() -> None:
-    with local_pool(regular_fleet(1, 1, 1)) as pool, connect(pool) as client, ThreadPoolExecutor() as threads:
-        (host,) = pool.with_role(Role.HOST)
-        folder, job = pool.folder(host), client.submit(HOG)
-        command = [TIDEPOOL, "host", "reclaim", str(folder)]
-        ways: dict[str, Callable[[], object]] = {
-            "The owner's wish": lambda: owner.reclaim(folder),
-            "`host reclaim`": lambda: subprocess.run(command, capture_output=True, check=True),
-        }
-        for title, way in ways.items():
-            stopped, gone = [], []
-            for _ in range(REPEATS):
-                hog = wait_until("the job", lambda: _hog_under(pid_of(pool, host)))
-                began, reclaiming = time.monotonic(), threads.submit(way)
-                wait_until("the job to be killed", partial(_is_ending, hog), every=0.002)
-                stopped.append(time.monotonic() - began)
-                require(not processes.wait_until_gone([hog], 30), "the job has gone")
-                gone.append(time.monotonic() - began)
-                reclaiming.result()
-                owner.lend(folder)
-            show(f"{title} to the job killed", spread(stopped))
-            show(f"{title} to its 1 GiB freed", spread(gone))
-        require(client.status(job).retries_used == 0, "a reclaim is not the job's failure")
-
-
-def _hog_under(agent: int) -> processes.Process | None:
-    found = filter(None, map(processes.Process.find, process_tree.tree(agent)[1:]))
-    return next((process for process in found if _has_memory(process)), None)
-
-
-def _is_ending(hog: processes.Process) -> bool:
-    """A killed process lets go of its address space first, and is gone once that has been freed."""
-    return not _has_memory(hog)
-
-
-def _has_memory(process: processes.Process) -> bool:
-    try:
-        return resident_mib(process.pid) >= 1024
-    except (KeyError, OSError):
-        return False
-
-
 def idle() -> None:
     """The agent is started as on a desktop, since a local pool's nodes share their memory."""
     with local_pool(regular_fleet(1, 3, 1)) as pool, connect(pool) as client:
@@ -242,21 +193,5 @@ def _show_idle(title: str, pid: int) -> None:
     )
 
 
-TRIALS: dict[str, Callable[[], None]] = {
-    trial.__name__: trial
-    for trial in (start, kill, silence, pause, outage, failover, reclaim, idle, *queues.TRIALS)
-}
-
-
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("trials", nargs="*", metavar="TRIAL", help=f"{', '.join(TRIALS)}; by default all")
-    chosen = parser.parse_args().trials
-    if unknown := set(chosen) - set(TRIALS):
-        parser.error(f"there is no trial called {min(unknown)}")
-    for name in chosen or TRIALS:
-        TRIALS[name]()
-
-
 if __name__ == "__main__":
-    main()
+    run_trials(__doc__, (start, kill, silence, pause, outage, failover, idle, *queues.TRIALS))

@@ -1,0 +1,157 @@
+"""Measures three real brokers under the vault's traffic: output, inputs, results and their readers.
+
+    python -m drills.bench.traffic [--saves 90] [--ends 8] [--polls 200] [--times 1] [--seconds 45]
+
+The defaults are the peak of the hour with 4,000 real agents. Hosts are imitated. Each job that ends has
+first uploaded `--segments` of output; a user then checks it, and submits another with new inputs.
+"""
+
+import argparse
+import multiprocessing
+import time
+from collections import defaultdict
+from concurrent.futures import ProcessPoolExecutor
+
+from msgspec.structs import replace
+
+from drills.bench import audience
+from drills.bench.crowd import Crowd, empty_fleet, labs_of
+from drills.bench.gauges import (
+    connect,
+    cores_used,
+    leader_of,
+    local_pool,
+    require,
+    resident_mib,
+    server_processes,
+    show,
+    spread,
+    timed,
+    wait_until,
+)
+from drills.bench.printing import ENDLESS, SIGNAL_FILE, PrintingHost, ending_command
+from drills.bench.trials import parser_of
+from tidepool import durable
+from tidepool.local.launcher import LOG_FILE
+from tidepool.local.pool import LocalPool
+from tidepool.model.ids import JobId
+from tidepool.model.spec import JobSpec
+from tidepool.model.views import Role
+
+HOSTS_A_JOB = 1.25
+USER_PROCESSES = 4
+LEAD_SECONDS = 4.0  # for the users' processes to start, and the hosts to see the signal
+WARM_UP_SECONDS = 900.0
+
+
+class Bench:
+    def __init__(self, pool: LocalPool, crowd: Crowd, options: argparse.Namespace) -> None:
+        self._pool = pool
+        self._crowd = crowd
+        self._options = options
+        self._spec = JobSpec(ENDLESS, checkpoint_every=options.jobs / options.saves)
+        self._ends: list[tuple[float, JobId]] = []
+        self._jobs: list[JobId] = []
+
+    def warm_up(self) -> None:
+        options, crowd = self._options, self._crowd
+        crowd.wait_until_ready()
+        moments = [index / options.ends for index in range(int(options.ends * options.seconds))]
+        specs = [replace(self._spec, command=ending_command(options.segments, each)) for each in moments]
+        specs += [self._spec] * (options.jobs - len(specs))
+        with connect(self._pool) as client:
+            self._jobs = [each for each in client.submit_many(specs) if isinstance(each, str)]
+        require(len(self._jobs) == len(specs), "every job was admitted")
+        self._ends = list(zip(moments, self._jobs, strict=False))
+        seconds, _ = timed(lambda: self._wait_for("past", len(moments)))
+        show("Warming up", f"{len(moments) * options.segments / seconds:,.0f} more segments a second")
+        self._wait_for("save", len(specs))
+
+    def measure(self) -> None:
+        options, start = self._options, time.time() + LEAD_SECONDS
+        ends = [(start + moment, job) for moment, job in self._ends]
+        polls, client_file = options.polls / USER_PROCESSES, self._pool.client_file
+        parts = [
+            audience.Part(client_file, start, options.seconds, polls, self._jobs, share, self._spec)
+            for share in (ends[index::USER_PROCESSES] for index in range(USER_PROCESSES))
+        ]
+        terms, waits = self._terms(), defaultdict[str, list[float]](list)
+        with ProcessPoolExecutor(USER_PROCESSES, multiprocessing.get_context("spawn")) as processes:
+            answers = processes.map(audience.attend, parts)
+            durable.write_file(self._pool.path / SIGNAL_FILE, str(start).encode())
+            time.sleep(max(0.0, start - time.time()))
+            self._show_servers()
+            for answer in answers:
+                for name, seconds in answer.items():
+                    waits[name] += seconds
+        gave_up = len(waits.pop(audience.GAVE_UP, []))
+        for kind in ("output", "results", "inputs"):
+            waits[f"host's {kind}"] = [each.seconds for each in self._crowd.sightings(kind, start)]
+        for name, seconds in waits.items():
+            show(name.capitalize(), spread(seconds) if seconds else "none")
+        saved, ended = (self._rate(kind, start) for kind in ("save", "results"))
+        polled = len(waits["status"]) / options.seconds
+        show("A second", f"{saved:.0f} saves, {ended:.1f} ends, {polled:.0f} polls")
+        elections = f"{self._terms() - terms} elections ({terms - 1} in warming up)"
+        restarts = sum(each.epoch > 1 for each in self._crowd.sightings("start", start))
+        show("Trouble", f"{elections}, {restarts} restarts, {gave_up} users gave up")
+
+    def _show_servers(self) -> None:
+        leader = leader_of(self._pool)
+        followers = [broker for broker in self._pool.with_role(Role.BROKER) if broker != leader]
+        biggest = self._pool.with_role(Role.SITE)[0]
+        nodes = {
+            "Leader": leader,
+            "Follower 1": followers[0],
+            "Follower 2": followers[1],
+            "Controller": biggest,
+        }
+        families = {title: server_processes(self._pool, node) for title, node in nodes.items()}
+        pids = [pid for family in families.values() for pid in family.values()] + self._crowd.pids
+        used = dict(zip(pids, cores_used(pids, self._options.seconds), strict=True))
+        for title, family in families.items():
+            each = (f"{name} {used[pid]:.0%} {resident_mib(pid):.0f} MiB" for name, pid in family.items())
+            show(title, ", ".join(each))
+        show("Busiest imitator", f"{max(used[pid] for pid in self._crowd.pids):.0%}")
+
+    def _wait_for(self, kind: str, jobs: int) -> None:
+        def seen() -> bool:
+            return bool(self._crowd.pids) and len(self._crowd.jobs_with(kind)) >= jobs
+
+        wait_until(f"every job's {kind}", seen, every=1, seconds=WARM_UP_SECONDS)
+
+    def _rate(self, kind: str, start: float) -> float:
+        seconds: float = self._options.seconds
+        return sum(each.at < start + seconds for each in self._crowd.sightings(kind, start)) / seconds
+
+    def _terms(self) -> int:
+        logs = (self._pool.folder(broker) / LOG_FILE for broker in self._pool.with_role(Role.BROKER))
+        return sum(log.read_text().count("Leading in term") for log in logs)
+
+
+def main() -> None:
+    parser = parser_of(__doc__)
+    parser.add_argument("--jobs", type=int, default=2000, help="running at any time")
+    parser.add_argument("--saves", type=float, default=90, help="a second")
+    parser.add_argument("--ends", type=float, default=8, help="a second")
+    parser.add_argument("--polls", type=float, default=200, help="a second")
+    parser.add_argument("--times", type=float, default=1, help="multiplies those three rates")
+    parser.add_argument("--segments", type=int, default=65, help="of output, behind each job that ends")
+    parser.add_argument("--seconds", type=float, default=45)
+    parser.add_argument("--imitators", type=int, default=6, help="processes for the hosts")
+    options = parser.parse_args()
+    for rate in ("saves", "ends", "polls"):
+        setattr(options, rate, getattr(options, rate) * options.times)
+    if options.ends * options.seconds > options.jobs:
+        parser.error("more jobs would end than there are: raise --jobs, or lower --seconds")
+    campuses = labs_of(int(options.jobs * HOSTS_A_JOB))
+    with local_pool(empty_fleet(campuses), brokers=3) as pool:
+        crowd = Crowd(pool, campuses, options.imitators)
+        with crowd.running(PrintingHost):
+            bench = Bench(pool, crowd, options)
+            bench.warm_up()
+            bench.measure()
+
+
+if __name__ == "__main__":
+    main()
