@@ -22,10 +22,18 @@ def usage(share: Share) -> Usage:
     servers: dict[str, Spent] = {}
     for node in share.with_role(Role.BROKER, Role.SITE):
         if process := share.process(node):
-            pids = zip((node.name, f"{node.name}-ledger"), process_tree.tree(process.pid), strict=False)
-            servers |= {name: spent for name, pid in pids if (spent := _spent_by(pid))}
+            servers |= spent_by_server(node.name, process.pid)
     in_use = _bytes(memory["MemTotal"]) - _bytes(memory["MemAvailable"])
     return Usage(ticks[3] + ticks[4], sum(ticks), in_use, shutil.disk_usage(share.path).used, servers)
+
+
+def spent_by_server(name: str, pid: int) -> dict[str, Spent]:
+    """A broker's children are its ledger member and its vault, in the order in which they last started."""
+    pids = {name: pid}
+    for child in process_tree.children(pid):
+        program = process_tree.read_fields(f"/proc/{child}/status").get("Name")
+        pids.setdefault(f"{name}-ledger" if program == "etcd" else f"{name}-vault", child)
+    return {part: spent for part, each in pids.items() if (spent := _spent_by(each))}
 
 
 def _spent_by(pid: int) -> Spent | None:

@@ -35,7 +35,7 @@ class Usage(Entry, frozen=True):
     total: int
     memory: int  # in use by everything on it, without what the kernel could take back
     disk: int
-    servers: dict[str, Spent]  # a broker's ledger member is NAME-ledger
+    servers: dict[str, Spent]  # a broker's children are NAME-ledger and NAME-vault
 
 
 Note: TypeAlias = Imposed | Crossed | Usage | Survey | Crash
@@ -46,7 +46,9 @@ class Notebook:
 
     def __init__(self, folder: Path, address: str) -> None:
         folder.mkdir(parents=True, exist_ok=True)
-        self._file = (folder / f"{address}.jsonl").open("ab", buffering=0)
+        path = folder / f"{address}.jsonl"
+        self._file = path.open("ab", buffering=0)
+        self.earlier = _read(path)  # written before a power cut
 
     def write(self, note: Note) -> None:
         self._file.write(msgspec.json.encode(note) + b"\n")
@@ -57,5 +59,8 @@ class Notebook:
 
 def read_notes(folder: Path) -> dict[str, list[Note]]:
     """By address."""
-    decoder = msgspec.json.Decoder(Note)
-    return {file.stem: decoder.decode_lines(file.read_bytes()) for file in sorted(folder.glob("*.jsonl"))}
+    return {file.stem: _read(file) for file in sorted(folder.glob("*.jsonl"))}
+
+
+def _read(file: Path) -> list[Note]:
+    return msgspec.json.Decoder(Note).decode_lines(file.read_bytes())

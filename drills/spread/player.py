@@ -45,6 +45,8 @@ class Player:
         self._numbers = {outage: number for number, outage in enumerate(outages)}
         self._edges = trace.timeline(outages)[::-1]
         self._outages = trace.Outages()
+        self._hit_earlier = {note.outage: note.nodes for note in notes.earlier if isinstance(note, Imposed)}
+        self._born = time.time()
         self._unsettled = set(self._nodes)  # not yet known to be as their faults call for
         self._starting: dict[str, Future[None]] = {}
         self._down_since: dict[str, float] = {}  # of those that have lost their processes, or are to
@@ -79,8 +81,13 @@ class Player:
             self._unsettled.update(nodes)
             if begins and outage.action in {*_ENDING, Action.POWER_OFF}:
                 self._down_since = dict.fromkeys(nodes, self._start + at) | self._down_since
+            elif not begins and self._start + at < self._born:  # they have run since
+                for name in (name for name in nodes if not self._outages.on(name)):
+                    self._down_since.pop(name, None)
 
     def _victims(self, outage: trace.Outage) -> tuple[str, ...]:
+        if hit := self._hit_earlier.get(self._numbers[outage]):  # a leader that was cut down leads no more
+            return hit
         if outage.cause == Group.LEADER:
             brokers = self._share.with_role(Role.BROKER)
             return tuple(node.name for node in brokers if self._share.broker_state(node).leader)

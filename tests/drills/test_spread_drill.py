@@ -1,6 +1,7 @@
 """A run on many machines, with two loopback addresses standing in for them."""
 
 import random
+import shutil
 import subprocess
 import sys
 import time
@@ -16,6 +17,7 @@ from drills.history.testimony import Survey
 from drills.real.api import DrillError
 from drills.record import Begin, End, Fault, Lent, Links, Recorder, only, read_record
 from drills.scenario import read_scenario
+from drills.spread.gauges import spent_by_server
 from drills.spread.kit import Kit, Layout, Machines
 from drills.spread.merge import merge
 from drills.spread.notes import Crossed, Imposed
@@ -81,6 +83,16 @@ def test_the_machines_parts_of_a_fault_become_one_whatever_a_restart_repeats(sce
     ]
     assert [each.slots for each in only(Lent, events)] == [4, 1, 4]
     assert [each.bytes["north"] for each in only(Links, events)] == [(11, 22), (21, 22)]
+
+
+def test_a_brokers_children_are_told_apart_whichever_started_first(tmp_path):
+    (tmp_path / "etcd").symlink_to(shutil.which("cat"))
+    script = f"exec 3<&0; cat <&3 & {tmp_path}/etcd <&3 & wait"
+    with subprocess.Popen(["sh", "-c", script], stdin=subprocess.PIPE) as broker:
+        deadline = time.monotonic() + 30
+        while len(spent := spent_by_server("b", broker.pid)) < 3 and time.monotonic() < deadline:
+            time.sleep(0.01)
+    assert list(spent) == ["b", "b-vault", "b-ledger"]
 
 
 def test_the_hour_has_the_reference_pool_and_room_for_two_waves_of_jobs():
