@@ -20,9 +20,11 @@ def direct():
         if runner:
             for link in job.route:
                 link.weight -= job.weight
+                link.savers -= 1
             job.route = [link for target in job.targets for link in targets.path(runner, target)]
             for link in job.route:
                 link.weight += job.weight
+                link.savers += 1
 
     copies._is_first_hop = lambda sources, runner: False
     targets.Targets.weigh = weigh_direct

@@ -72,3 +72,21 @@ def test_no_link_passes_its_budget_and_every_transfer_gets_its_turn(seed):
         for link in links:
             assert link.granted == sum(flow.rate for flow in flows if link in flow.links) <= link.budget
     assert not flows and not any(link.granted or link.owed_bytes for link in links)
+
+
+@pytest.mark.parametrize("worth", [Worth.RESTORE, Worth.SAVE])
+def test_a_slight_save_waits_for_nothing_on_a_crowded_link(worth):
+    rationing, link = Rationing(), Link("lab", 25 * MB)
+    for _ in range(50):
+        rationing.hasten(started(rationing, link, 32 * MB, worth))
+    for _ in range(10):
+        slight = started(rationing, link, 16_000, Worth.SAVE)
+        assert slight.size / slight.rate <= 0.25
+    assert link.granted <= link.budget
+
+
+def test_a_crawling_save_gets_the_link_once_a_restore_waits_for_it():
+    rationing, link = Rationing(), Link("lab", 100 * MB)
+    heavy, awaited = (started(rationing, link, size * MB, Worth.SAVE) for size in (9000, 500))
+    rationing.promote(awaited)
+    assert (round(awaited.rate / MB), round(heavy.rate / MB)) == (98, 2)

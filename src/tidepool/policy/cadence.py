@@ -12,6 +12,7 @@ from tidepool.policy.links import Link
 from tidepool.policy.tuning import Tuning
 
 LEAST_USE = 0.2  # so that a link that was idle notices a rise in its load
+MODEST_SHARE = 0.25  # of an equal share of a link
 
 
 def weight_of(delta_bytes: int) -> float:
@@ -29,3 +30,8 @@ def use_of_allowance(affordable: float, interval: float) -> float:
 
 def affordable_interval(weight: float, tightest: Link, tuning: Tuning) -> float:
     return weight * tightest.pressure / tuning.link_fill
+
+
+def is_modest(rate: float, route: list[Link]) -> bool:
+    """Whether its links could give every job that many bytes a second, and hardly notice."""
+    return all(rate * link.savers <= link.budget * MODEST_SHARE for link in route)

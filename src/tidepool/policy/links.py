@@ -10,7 +10,7 @@ PAYLOAD_SHARE = 0.9  # the rest of a shared link's budget is for headers, acknow
 
 
 class Link:
-    __slots__ = ("budget", "granted", "name", "owed_bytes", "weight")
+    __slots__ = ("budget", "granted", "name", "owed_bytes", "savers", "weight")
 
     def __init__(self, name: str, budget: float) -> None:
         self.name = name
@@ -18,6 +18,7 @@ class Link:
         self.granted = 0  # bytes a second, to transfers under way
         self.owed_bytes = 0  # of transfers waiting or under way
         self.weight = 0.0  # of the jobs whose saves cross it; see cadence.py
+        self.savers = 0  # how many those are
 
     @property
     def spare(self) -> float:

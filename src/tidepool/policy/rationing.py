@@ -8,6 +8,7 @@ Each change of a rate costs a message, so rates change only when that saves seco
 import heapq
 from enum import IntEnum
 from itertools import count
+from math import inf
 from typing import Generic, TypeVar
 
 from tidepool.policy.links import Link
@@ -25,6 +26,9 @@ OVERTAKING_RATIO = 10  # a transfer makes way for one that is this much smaller
 OVERDUE_FACTOR = 5  # times as long as it would take alone; then others make way for it, so none starves
 OVERDUE_FLOOR_SECONDS = 10.0
 LEAST_RATE = 1 << 20
+# A slight transfer is one that this share of its path carries in this long. Even restores make way for it.
+SLIGHT_SHARE = 0.03
+SLIGHT_SECONDS = 0.25
 
 Cargo = TypeVar("Cargo")
 
@@ -41,6 +45,7 @@ class Flow(Generic[Cargo]):
         "cargo",
         "closed",
         "fixed",
+        "is_slight",
         "links",
         "overdue",
         "overdue_at",
@@ -58,8 +63,9 @@ class Flow(Generic[Cargo]):
         line_rate = min(link.budget for link in links)
         self.top_rate = min(line_rate, max(size / BRIEF_SECONDS, LEAST_RATE))
         self.prompt_rate = max(size / PROMPT_SECONDS, 1.0)
+        self.is_slight = size <= line_rate * SLIGHT_SHARE * SLIGHT_SECONDS
         # Small ones go first, which saves the most work for each byte, but age wins in the end.
-        self.rank = (worth, since + 2 * size / line_rate)
+        self.rank = (worth, -inf if self.is_slight else since + 2 * size / line_rate)
         self.fixed = False  # its rate was agreed with another controller, and cannot change
         self.overdue_at = since + OVERDUE_FLOOR_SECONDS + OVERDUE_FACTOR * size / line_rate
         self.overdue = False
@@ -68,9 +74,13 @@ class Flow(Generic[Cargo]):
 
     def can_give(self, other: "Flow[Cargo]") -> int:
         """The rate that it must give up to that one, if asked."""
-        if self is other or self.fixed or self.rank[0] is Worth.RESTORE:
+        if self is other or self.fixed:
             return 0
-        if other.rank[0] is Worth.RESTORE:
+        if other.is_slight and not self.is_slight:
+            kept = TRICKLE_SHARE / 2  # one that trickles already still has some to give
+        elif self.rank[0] is Worth.RESTORE:
+            return 0
+        elif other.rank[0] is Worth.RESTORE:
             kept = TRICKLE_SHARE
         elif other.size * OVERTAKING_RATIO < self.size:
             kept = OVERTAKEN_SHARE
@@ -129,12 +139,13 @@ class Rationing(Generic[Cargo]):
         flow.overdue = True
         if not flow.rate:
             self._start(flow)  # its place in a queue lapses if it starts
-        elif not flow.fixed:
-            room = (link.spare + self._yieldable(link, flow) for link in flow.links)
-            if (gain := int(min(flow.top_rate * LEAST_SHARE - flow.rate, *room))) > 0:
-                for link in flow.links:
-                    self._make_way(link, gain, flow)
-                self._set_rate(flow, flow.rate + gain)
+        else:
+            self._take_up_to(flow, flow.top_rate * LEAST_SHARE)
+
+    def promote(self, flow: Flow[Cargo]) -> None:
+        """A restore has come to wait for a transfer that is under way."""
+        flow.rank = (Worth.RESTORE, flow.rank[1])
+        self._take_up_to(flow, flow.top_rate)
 
     def grant(self) -> list[Flow[Cargo]]:
         """The flows whose rate has been set or changed since the last call."""
@@ -171,6 +182,8 @@ class Rationing(Generic[Cargo]):
         # Overtaking at full speed would stop a large transfer dead, and leave its other links idle.
         least = min(flow.top_rate * LEAST_SHARE, flow.prompt_rate)
         forced = flow.top_rate if flow.rank[0] is Worth.RESTORE else least
+        if flow.is_slight:
+            forced = max(least, flow.size / SLIGHT_SECONDS)
         rate, tightest = flow.top_rate, flow.links[0]
         for link in flow.links:
             room = link.spare
@@ -185,6 +198,13 @@ class Rationing(Generic[Cargo]):
                 self._make_way(link, rate, flow)
         self._set_rate(flow, max(1, int(rate)))
         return None
+
+    def _take_up_to(self, flow: Flow[Cargo], rate: float) -> None:
+        room = (link.spare + self._yieldable(link, flow) for link in flow.links)
+        if not flow.fixed and (gain := int(min(rate - flow.rate, *room))) > 0:
+            for link in flow.links:
+                self._make_way(link, gain, flow)
+            self._set_rate(flow, flow.rate + gain)
 
     def _speed_up(self, flow: Flow[Cargo]) -> None:
         if flow.fixed or not flow.rate or flow.rate + 1 > flow.prompt_rate:

@@ -62,7 +62,10 @@ class Transfers:
         """See that a transfer to the target is under way. False if none of the sources can reach it."""
         desk = self._desk
         if under_way := self.of(job).get(target):
-            if under_way.ordered_at is not None or under_way.flow.rank[0] <= worth:
+            is_promoted = under_way.flow.rank[0] > worth
+            if is_promoted and under_way.ordered_at is not None and worth is Worth.RESTORE:
+                self.rationing.promote(under_way.flow)
+            if under_way.ordered_at is not None or not is_promoted:
                 return True
             self.cancel(under_way)
         sources = [source for source in sources if source.address or target.address]

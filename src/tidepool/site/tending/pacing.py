@@ -4,7 +4,7 @@ from math import ceil
 
 from tidepool.model.host_messages import Due
 from tidepool.model.job import Placement
-from tidepool.policy.cadence import affordable_interval, wanted_interval, weight_of
+from tidepool.policy.cadence import affordable_interval, is_modest, wanted_interval, weight_of
 from tidepool.site.desk import Desk
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
@@ -24,7 +24,10 @@ def set_interval(job: Job, runner: Host, desk: Desk) -> None:
     job.interval = wanted_interval(job.pause_seconds, hazard, asked, tuning)
     if job.route:
         tightest = max(job.route, key=lambda link: link.pressure)
-        job.affordable = affordable = affordable_interval(weight_of(job.delta_size), tightest, tuning)
+        affordable = affordable_interval(weight_of(job.delta_size), tightest, tuning)
+        if asked and asked < affordable and is_modest(job.delta_size / asked, job.route):
+            affordable = asked
+        job.affordable = affordable
         job.draft_interval = _draft_interval(job, runner, desk)
         if affordable > job.interval:
             job.interval, job.slowed_by = affordable, tightest

@@ -11,6 +11,8 @@ from tidepool.site.tending.moves import leave_at
 from tidepool.site.transfers import Transfers
 
 HOLDERS = 2
+CHEAP_COPY_SECONDS = 0.2  # such a holder is replaced even by a controller that doubts itself,
+FAILOVER_SECONDS = 1.5  # once most hosts have had time to find that
 
 
 class Targets:
@@ -43,6 +45,7 @@ class Targets:
         """Enter the job's saves on the links that they will cross."""
         for link in job.route:
             link.weight = max(0.0, link.weight - job.weight)
+            link.savers -= 1
         route = [host.wear for host in (runner, *job.targets) if host and host.wear]
         sender = runner
         for target in job.targets:
@@ -51,9 +54,12 @@ class Targets:
                 route += path(sender, target)
                 sender = target
         job.route, job.route_from = route, runner
-        job.weight = weight_of(job.delta_size) * use_of_allowance(job.affordable, job.interval)
+        # A first copy that weighed nothing would make its holders' labs look idle, and draw every other.
+        size = job.delta_size if job.record.saved else job.size
+        job.weight = weight_of(size) * use_of_allowance(job.affordable, job.interval)
         for link in route:
             link.weight += job.weight
+            link.savers += 1
 
     def forget(self, job: Job) -> None:
         self._set(job, [], None)
@@ -97,7 +103,11 @@ class Targets:
         # Waiting for a silent holder is worth about what a first copy to another would cost.
         patience = min(2 * job.size / host.links[0].inward.budget, desk.tuning.holder_patience_seconds)
         # After a whole campus restarts, hosts come back as they finish checking their copies.
-        until = max(host.since + patience, desk.doubts.back_at + 2 * patience, desk.doubts.settled_at)
+        until = max(host.since + patience, desk.doubts.back_at + 2 * patience)
+        if patience < CHEAP_COPY_SECONDS:
+            until = max(until, min(desk.doubts.settled_at, host.since + FAILOVER_SECONDS))
+        else:
+            until = max(until, desk.doubts.settled_at)
         if desk.now >= until:
             return False
         desk.wake(job, until)
