@@ -8,6 +8,7 @@ from pathlib import Path
 from tidepool.model.formats import Format
 
 TEMPORARY_PREFIX = ".writing-"  # what a crash leaves behind; safe to delete at start-up
+_FORMAT_MARKER = "format"
 
 
 def sync_directory(path: Path) -> None:
@@ -42,9 +43,14 @@ def write_file(path: Path, content: bytes | Iterator[memoryview], mode: int = 0o
 
 def open_versioned_directory(path: Path, kind: Format) -> None:
     """Makes it if it is new. One of another version is refused, untouched."""
-    marker = path / "format"
+    marker = path / _FORMAT_MARKER
     if marker.exists():
         kind.require(marker.read_text(errors="replace"))
     else:
         make_directory(path)
-        write_file(marker, b"%d\n" % kind.version)
+        mark_version(path, kind)
+
+
+def mark_version(path: Path, kind: Format) -> None:
+    """Call it before writing what an older version of the format lacks."""
+    write_file(path / _FORMAT_MARKER, b"%d\n" % kind.version)

@@ -1,8 +1,11 @@
 """Real vaults on loopback with real TLS, in one process, around one real core that any of them may lead."""
 
 import asyncio
+import re
 import shutil
 from contextlib import AsyncExitStack, closing
+from pathlib import Path
+from typing import NamedTuple
 
 import pytest
 from aiohttp import web
@@ -10,10 +13,13 @@ from aiohttp import web
 from tidepool.broker.api.errors import errors_as_json
 from tidepool.broker.core import BrokerCore, Settings
 from tidepool.broker.notary import Notary
+from tidepool.broker.vault.authority import Oracle, voters
+from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.routes import routes
 from tidepool.broker.vault.service import Vault
 from tidepool.client.config import ClientConfig
 from tidepool.client.transport import Transport
+from tidepool.files import blobs
 from tidepool.host.vault import VaultClient
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import HostInfo, HostState, Offer, Room
@@ -21,6 +27,7 @@ from tidepool.model.job import Cause, Ending, Head, Outcome, Output, Stream
 from tidepool.model.site_messages import Change, Claim, Directory, End, FromCampus, Load, SiteHello, ToCampus
 from tidepool.model.spec import GIB, JobSpec, Resources
 from tidepool.model.views import Member, Role, SubmitRequest, UserRequest
+from tidepool.net.calls import Here
 from tidepool.net.http import client_session, serve
 from tidepool.net.identity import Identity
 from tidepool.net.tls import Credentials, client_context, server_context
@@ -29,6 +36,23 @@ from tidepool.node.authority import Authority, new_authority, new_key, public_ke
 CAMPUS = "north"
 HOSTS = ("h1", "h2")
 TOKENS = {"ada": "a" * 43, "bob": "b" * 43}
+
+
+class Packed(NamedTuple):
+    pack: Path
+    offset: int
+    length: int
+
+    def read_bytes(self):
+        return self.pack.read_bytes()[self.offset : self.offset + self.length]
+
+    def write_bytes(self, content):
+        with self.pack.open("r+b") as file:
+            file.seek(self.offset)
+            file.write(content)
+
+    def unlink(self):
+        self._replace(offset=self.offset - 12).write_bytes(bytes(12 + self.length))
 
 
 class Vaults:
@@ -130,19 +154,17 @@ class Vaults:
             self.puts += request.method == "PUT" and "/peer/" not in request.path
             return await handler(request)
 
-        vault = self.running[name] = Vault(
-            directory=self.path / name,
-            name=name,
-            notary=self.notary,
-            call=call,
-            brokers=lambda: self.rosters.get(name, self.members),
-            replicated=lambda: len(self.members) >= 3,
-            session=self.session(Role.BROKER, name),
-        )
+        def brokers():
+            return self.rosters.get(name, self.members)
+
+        oracle = Here(Oracle(call, lambda: voters(name, brokers(), len(self.members) >= 3)))
+        session = self.session(Role.BROKER, name)
+        vault = self.running[name] = Vault(Disk(self.path / name), name, self.notary, oracle, session)
+        vault.peers.brokers = brokers
         self.awake[name] = asyncio.Event()
         self.awake[name].set()
         app = web.Application(middlewares=[errors_as_json, unless_paused])
-        app.add_routes(routes(vault))
+        app.add_routes(routes(Here(vault), brokers))
         stack = self._stacks[name] = AsyncExitStack()
         stack.push_async_callback(vault.replicas.close)
         tls = server_context(self.credentials(Role.BROKER, name), members_only=False)
@@ -161,8 +183,12 @@ class Vaults:
         while True:
             for vault in self.running.values():
                 await vault.catch_up.round(vault.replicas)
-            if not any(name in self.running for vault in self.running.values() for name in vault.lagging()):
+            if not any(name in self.running for broker in self.running for name in self.lagging(broker)):
                 return
+
+    def lagging(self, broker):
+        vault = self.running[broker]
+        return sorted(peer.name for peer in vault.peers.current() if not vault.catch_up.is_level(peer.name))
 
     async def collect(self):
         for vault in self.running.values():
@@ -190,7 +216,13 @@ class Vaults:
         return b"".join([piece async for piece in self.running[broker].read_output("ada", job, head, offset)])
 
     def blobs(self, broker):
-        return {file.name: file for file in (self.path / broker).glob("users/*/*/*/" + "[0-9a-f]" * 64)}
+        """Read straight from the disk. One in a pack acts like a file of its own."""
+        found = {file.name: file for file in (self.path / broker).glob("users/*/*/*/" + "[0-9a-f]" * 64)}
+        for pack in (self.path / broker).glob("users/*/*/*/pack"):
+            for frame in re.finditer(rb"\xf7TPb(....)....", pack.read_bytes(), re.DOTALL):
+                packed = Packed(pack, frame.end(), int.from_bytes(frame[1], "little"))
+                found[blobs.name_of(packed.read_bytes()[: blobs.HEADER_BYTES])] = packed
+        return found
 
     async def close(self):
         for name in list(self.running):

@@ -110,7 +110,7 @@ async def test_scrubbing_repairs_what_nobody_reads(three):
     good = file.read_bytes()
     rot(file)
     await scrub(three.running["b2"].replicas, rest_factor=0)
-    assert file.read_bytes() == good
+    assert three.blobs("b2")[receipt.after.digest].read_bytes() == good
 
 
 async def test_loss_of_every_copy_is_an_error_and_not_short_output(one):
@@ -138,7 +138,7 @@ async def test_a_pool_grows_to_three_and_replaces_its_first_broker(one, tmp_path
     await one.print(one.host(), job, b"early")
     everything = set(one.blobs("b1"))
     await one.start("b2", "b3")
-    assert one.running["b1"].lagging() == ["b2", "b3"]
+    assert one.lagging("b1") == ["b2", "b3"]
     await one.catch_up()
     await one.stop("b1", wipe=True)
     del one.members["b1"]
@@ -153,7 +153,7 @@ async def test_a_write_that_a_running_broker_missed_is_made_up(three, through):
     disk = three.running["b3"].replicas.disk
     disk.reserve = 1 << 60
     [receipt] = await three.print(three.host(via=[through]), three.run_job(), b"late")
-    while not three.running["b1"].lagging():
+    while not three.lagging("b1"):
         await three.running["b1"].catch_up.round(three.running["b1"].replicas)
     disk.reserve = 0
     await three.catch_up()

@@ -253,7 +253,7 @@ async def test_a_shelf_that_the_ledger_never_heard_of_is_kept(one):
 
 
 def test_an_unknown_format_is_refused_with_nothing_touched(tmp_path):
-    (tmp_path / "format").write_text("2\n")
+    (tmp_path / "format").write_text("3\n")
     with refused(Code.UNKNOWN_FORMAT):
         Disk(tmp_path)
     assert [file.name for file in tmp_path.iterdir()] == ["format"]
@@ -270,5 +270,5 @@ async def test_a_segment_and_every_directory_above_it_are_synced_before_its_rece
     (one.path / "b1/users/ada/jobs" / job).mkdir(parents=True)  # as a crash may leave it: made, not synced
     monkeypatch.setattr(os, "fsync", note)
     [receipt] = await one.print(one.host(), job, b"precious")
-    file = one.blobs("b1")[receipt.after.digest]
+    file = one.blobs("b1")[receipt.after.digest].pack
     assert {path.stat().st_ino for path in (file, *file.parents[:4])} <= synced

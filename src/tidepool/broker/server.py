@@ -1,4 +1,4 @@
-"""The broker's process: one HTTPS port, the vault, and whichever ledger the size of the pool calls for."""
+"""The broker's process: one HTTPS port, a child for the vault, and the ledger that suits the pool."""
 
 import asyncio
 import logging
@@ -28,8 +28,9 @@ from tidepool.broker.replication.keeper import Keeper
 from tidepool.broker.replication.process import NEEDS_ETCD, client_endpoint, has_etcd, make_credentials
 from tidepool.broker.replication.storage import Storage
 from tidepool.broker.tasks import first_of, until
+from tidepool.broker.vault.authority import Oracle, voters
+from tidepool.broker.vault.process import VaultProcess
 from tidepool.broker.vault.routes import routes as vault_routes
-from tidepool.broker.vault.service import Vault
 from tidepool.broker.web.routes import page_routes
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address
@@ -40,6 +41,7 @@ from tidepool.net.identity import Role
 from tidepool.net.tls import client_context
 from tidepool.node.folder import Folder
 from tidepool.node.renewal import NodeTls
+from tidepool.node.running import Work
 
 ANNOUNCE_SECONDS = 0.1
 LISTEN_FIRST_SECONDS = 0.5
@@ -47,14 +49,21 @@ LISTEN_FIRST_SECONDS = 0.5
 log = logging.getLogger(__name__)
 
 
-async def run(folder: Folder) -> None:
-    tls = NodeTls(folder)
-    async with client_session(tls.client, folder.source_ip) as session:
-        await Broker(folder, session).run(tls)
+def run(folder: Folder) -> Work:
+    return _run_with(folder, VaultProcess(folder))
+
+
+async def _run_with(folder: Folder, vault: VaultProcess) -> None:
+    try:
+        tls = NodeTls(folder)
+        async with client_session(tls.client, folder.source_ip) as session:
+            await Broker(folder, session, vault).run(tls)
+    finally:
+        vault.end()
 
 
 class Broker:
-    def __init__(self, folder: Folder, session: aiohttp.ClientSession) -> None:
+    def __init__(self, folder: Folder, session: aiohttp.ClientSession, vault: VaultProcess) -> None:
         self._folder = folder
         self._retired = folder.pool_keys().retired
         self._notary = Notary(folder.pool_keys().secret)
@@ -64,31 +73,25 @@ class Broker:
         self._storage = Storage(folder.data)
         self._leadership = Leadership(self._build_core, Notes(folder))
         self._forwarder = Forwarder(folder.address, session, lambda: self._peers.standing.waiting)
-        self._vault = Vault(
-            directory=folder.data / "vault",
-            name=folder.name,
-            notary=self._notary,
-            call=self._leadership.call_when_leading,
-            brokers=self._peers.brokers,
-            replicated=lambda: self._peers.roster.replicated,
-            session=session,
-        )
+        self._vault = vault
 
     async def run(self, tls: NodeTls) -> None:
-        async with serve(self._application(), self._folder.listen, tls.server):
+        async with serve(self._application(), self._folder.listen, tls.server, self._vault.handover):
             await first_of(
                 self._keep_ledger(),
                 self._keep_in_step(),
                 self._peers.run(),
-                self._vault.run(),
+                self._vault.run(
+                    Oracle(self._leadership.call_when_leading, self._voters), self._peers.brokers
+                ),
                 tls.keep_renewed_by(partial(renew_own, self._folder, lambda: self._peers.enrolled)),
             )
 
     def _application(self) -> web.Application:
         app = web.Application(middlewares=[errors_as_json, self._pass_to_leader])
-        app.add_routes(api_routes(self._leadership, self._vault))
+        app.add_routes(api_routes(self._leadership, self._vault.reach))
         app.add_routes(enrolment_routes(self._leadership, self._folder, self._peers.brokers))
-        app.add_routes(vault_routes(self._vault))
+        app.add_routes(vault_routes(self._vault.reach, self._peers.brokers))
         app.add_routes(metrics.routes(self._leadership, self._broker_health))
         app.add_routes(page_routes())
         app.router.add_get(HEALTH_PATH, self._status)
@@ -116,13 +119,20 @@ class Broker:
         in_place = standing.voting if self._peers.roster.replicated else bool(self._peers.roster.brokers)
         problem = self._leadership.halted or self._peers.wrong_address or standing.waiting
         role = "leading" if leading else "following" if led else "looking for a leader"
-        ready, lagging = led and in_place and not problem, tuple(self._vault.lagging())
+        ready, lagging = led and in_place and not problem, self._lagging()
         return json_response(BrokerHealth(self._folder.name, leading, ready, problem or role, lagging))
 
     def _broker_health(self) -> metrics.Brokers:
         heard = {self._folder.address, *self._peers.reports}
         in_touch = {name: address in heard for name, address in self._peers.brokers().items()}
-        return metrics.Brokers(self._folder.name, in_touch, self._vault.lagging())
+        return metrics.Brokers(self._folder.name, in_touch, self._lagging())
+
+    def _lagging(self) -> tuple[str, ...]:
+        """The brokers whose vaults are not known to have all that this one's has."""
+        return tuple(sorted(self._peers.brokers().keys() - self._vault.level - {self._folder.name}))
+
+    def _voters(self) -> dict[str, Address]:
+        return voters(self._folder.name, self._peers.brokers(), self._peers.roster.replicated)
 
     def _build_core(self, records: list[Record], term: str) -> BrokerCore:
         chosen = self._folder.broker

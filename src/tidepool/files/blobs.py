@@ -52,19 +52,23 @@ def largest_blob(content_bytes: int) -> int:
 MAX_BLOB_BYTES = largest_blob(MAX_CONTENT_BYTES)
 
 
+def name_of(header: bytes) -> Digest:
+    return blake3(header).hexdigest()
+
+
 def digest_of(content: bytes, before: Head = _NO_HEAD) -> Digest:
-    return blake3(_header_of(content, before)).hexdigest()
+    return name_of(_header_of(content, before))
 
 
 def encode(content: bytes, before: Head = _NO_HEAD) -> tuple[Digest, bytes]:
     header = _header_of(content, before)
-    return blake3(header).hexdigest(), header + zstandard.compress(content, COMPRESSION_LEVEL)
+    return name_of(header), header + zstandard.compress(content, COMPRESSION_LEVEL)
 
 
 def read_header(digest: Digest, blob: bytes) -> Header:
     """Verify and parse the header. The first HEADER_BYTES of the blob are enough."""
     header = blob[:HEADER_BYTES]
-    if len(header) < HEADER_BYTES or blake3(header).hexdigest() != digest:
+    if len(header) < HEADER_BYTES or name_of(header) != digest:
         raise DamagedBlob(digest)
     size, content_hash, length, previous = _HEADER.unpack(header)
     if size > MAX_CONTENT_BYTES:

@@ -58,6 +58,7 @@ class Agent:
         work: Path,
         brokers: tuple[Address, ...],
         http: aiohttp.ClientSession,
+        to_vault: aiohttp.ClientSession,
         group: asyncio.TaskGroup,
     ) -> None:
         self.port = 0
@@ -67,7 +68,7 @@ class Agent:
         self._memory = memory
         self._group = group
         throttle = Throttle(core.offer.network_rate)
-        vault = VaultClient(http, self.link.brokers, throttle=throttle)
+        vault = VaultClient(to_vault, self.link.brokers, throttle=throttle)
         self._inputs = Inputs(work / "inputs", http, vault, self.spawn, throttle)
         self._peers = HostPeers(http, self.shelf, self.spawn, self.tell, throttle)
         self._services = Services(work, runtime, self.shelf, self._inputs, vault, self.spawn, self.tell)

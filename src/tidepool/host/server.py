@@ -57,9 +57,9 @@ async def run(folder: Folder) -> None:
     problem = await _probe(runtime, work)
 
     tls = NodeTls(folder)
-    http = client_session(tls.client, folder.source_ip)
-    async with http, asyncio.TaskGroup() as group:
-        agent = Agent(core, store, runtime, memory, work, folder.brokers, http, group)
+    http, to_vault = (client_session(each, folder.source_ip) for each in (tls.client, tls.client_of_vault))
+    async with http, to_vault, asyncio.TaskGroup() as group:
+        agent = Agent(core, store, runtime, memory, work, folder.brokers, http, to_vault, group)
         agent.tell(events.Probed(problem))
         agent.tell(events.Written(meter.last_day))
         agent.spawn(meter.keep_counting(agent.tell))

@@ -7,21 +7,23 @@ from tidepool.model.errors import Code, TidepoolError
 
 class Format(Enum):
     LEDGER = ("ledger", 1)
-    VAULT = ("vault", 1)
+    VAULT = ("vault", 2, 1)
     BUNDLE = ("bundle", 1)
     COPY_STORE = ("copy store", 1)
     BACKUP = ("backup", 1)
     WIRE = ("wire", 1)
 
-    def __init__(self, label: str, version: int) -> None:
+    def __init__(self, label: str, version: int, oldest: int | None = None) -> None:
         self.label = label
         self.version = version
+        self.readable = [str(each) for each in range(oldest or version, version + 1)]
 
     def require(self, found: object) -> None:
         """Call this before touching anything else of the format."""
-        if str(found).strip() != str(self.version):
+        if str(found).strip() not in self.readable:
             raise TidepoolError(
                 Code.UNKNOWN_FORMAT,
                 f"The {self.label} format is version {str(found).strip()[:20]}, and this Tidepool knows only "
-                f"version {self.version}. Nothing was changed. Run a Tidepool that knows that version.",
+                f"version {' and '.join(self.readable)}. Nothing was changed. "
+                "Run a Tidepool that knows that version.",
             )

@@ -13,7 +13,9 @@ import ssl
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
-from typing import NoReturn
+from typing import NoReturn, Protocol
+
+from tidepool.net import handover
 
 MAX_WAITING = 4096
 _HANDSHAKES_A_TURN = 4
@@ -23,17 +25,48 @@ _ACCEPT_AGAIN_SECONDS = 0.5
 log = logging.getLogger(__name__)
 
 
+class Entrance(Protocol):
+    def fileno(self) -> int:
+        """Readable when someone has arrived."""
+
+    def arrivals(self, most: int) -> list[socket.socket]:
+        """Never waits."""
+
+
+class Listener:
+    def __init__(self, listener: socket.socket, sender: handover.Sender | None = None) -> None:
+        self._listener = listener
+        self._sender = sender
+        listener.setblocking(False)
+        if sender:
+            sender.attach(listener)
+
+    def fileno(self) -> int:
+        return self._listener.fileno()
+
+    def arrivals(self, most: int) -> list[socket.socket]:
+        found: list[socket.socket] = []
+        try:
+            while len(found) < most:
+                found.append(self._listener.accept()[0])
+        except (BlockingIOError, ConnectionAbortedError):
+            pass
+        except OSError:
+            if not found:
+                raise
+        return self._sender.sift(found) if self._sender else found
+
+
 class Doorway:
     def __init__(
-        self, listener: socket.socket, tls: ssl.SSLContext, make_protocol: Callable[[], asyncio.Protocol]
+        self, entrance: Entrance, tls: ssl.SSLContext, make_protocol: Callable[[], asyncio.Protocol]
     ) -> None:
-        self._listener = listener
+        self._entrance = entrance
         self._tls = tls
         self._make_protocol = make_protocol
         self._waiting: deque[socket.socket] = deque()
 
     async def run(self) -> NoReturn:
-        self._listener.setblocking(False)
         try:
             async with asyncio.TaskGroup() as handshakes:
                 while True:
@@ -47,15 +80,12 @@ class Doorway:
 
     async def _accept_arrivals(self) -> None:
         """Waits for one only if none is waiting."""
+        if not self._waiting:
+            await _readable(self._entrance.fileno())
         try:
-            if not self._waiting:
-                self._waiting.append((await asyncio.get_running_loop().sock_accept(self._listener))[0])
-            for _ in range(MAX_WAITING):
-                self._waiting.append(self._listener.accept()[0])
-                if len(self._waiting) > MAX_WAITING:
-                    self._waiting.popleft().close()
-        except (BlockingIOError, ConnectionAbortedError):
-            pass
+            self._waiting.extend(self._entrance.arrivals(MAX_WAITING))
+            while len(self._waiting) > MAX_WAITING:
+                self._waiting.popleft().close()
         except OSError as error:  # out of descriptors, most likely
             if not self._waiting:
                 log.warning("Cannot accept a connection: %s", error)
@@ -69,6 +99,15 @@ class Doorway:
             await asyncio.get_running_loop().connect_accepted_socket(
                 self._make_protocol, connection, ssl=self._tls, ssl_handshake_timeout=_HANDSHAKE_SECONDS
             )
+
+
+async def _readable(descriptor: int) -> None:
+    loop, ready = asyncio.get_running_loop(), asyncio.Event()
+    loop.add_reader(descriptor, ready.set)
+    try:
+        await ready.wait()
+    finally:
+        loop.remove_reader(descriptor)
 
 
 def _has_left(connection: socket.socket) -> bool:

@@ -15,8 +15,9 @@ from aiohttp import web
 
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address
+from tidepool.net import handover
 from tidepool.net.addresses import split_address
-from tidepool.net.doorway import MAX_WAITING, Doorway
+from tidepool.net.doorway import MAX_WAITING, Doorway, Entrance, Listener
 from tidepool.net.identity import Identity, Role, identity_in
 
 KEEP_ALIVE_SECONDS = 600.0  # longer than between a job's saves, or each would cost a handshake
@@ -27,23 +28,35 @@ _BEARER = re.compile(r"(?i:bearer) +([!-~]{1,200})")
 
 
 @asynccontextmanager
-async def serve(app: web.Application, listen: Address, tls: ssl.SSLContext) -> AsyncIterator[int]:
+async def serve(
+    app: web.Application, listen: Address, tls: ssl.SSLContext, sender: handover.Sender | None = None
+) -> AsyncIterator[int]:
     """Serves `app` until the block ends. Yields the port, which the system picks if `listen` has port 0."""
+    with _listener(listen) as listener:
+        async with serve_entrance(app, Listener(listener, sender), tls, listener.close):
+            yield listener.getsockname()[1]
+
+
+@asynccontextmanager
+async def serve_entrance(
+    app: web.Application, entrance: Entrance, tls: ssl.SSLContext, shut: Callable[[], None] = lambda: None
+) -> AsyncIterator[None]:
+    """At the end, `shut` is called before the open connections are closed, so that none dials again."""
     runner = web.AppRunner(app, access_log=None, shutdown_timeout=_SHUTDOWN_SECONDS, auto_decompress=False)
     await runner.setup()
     assert runner.server is not None
     try:
-        with _listener(listen) as listener:
-            doorway = asyncio.create_task(Doorway(listener, tls, runner.server).run())
-            doorway.add_done_callback(_stop_owner_on_failure())
-            try:
-                yield listener.getsockname()[1]
-            finally:
-                doorway.cancel()
-                await asyncio.wait([doorway])
-                if not doorway.cancelled():
-                    doorway.result()
+        doorway = asyncio.create_task(Doorway(entrance, tls, runner.server).run())
+        doorway.add_done_callback(_stop_owner_on_failure())
+        try:
+            yield
+        finally:
+            doorway.cancel()
+            await asyncio.wait([doorway])
+            if not doorway.cancelled():
+                doorway.result()
     finally:
+        shut()
         await runner.cleanup()
 
 

@@ -5,6 +5,8 @@ from pathlib import Path
 
 from msgspec import Struct
 
+VAULT_MARK = "tidepool-vault"
+
 
 class Credentials(Struct, frozen=True):
     """PEM files."""
@@ -24,6 +26,13 @@ def server_context(credentials: Credentials, *, members_only: bool = True) -> ss
 
 def client_context(credentials: Credentials) -> ssl.SSLContext:
     return _member_context(ssl.PROTOCOL_TLS_CLIENT, credentials)
+
+
+def vault_context(credentials: Credentials) -> ssl.SSLContext:
+    """For a member that will ask only for `/vault` routes. A broker hands it to its vault's process."""
+    context = client_context(credentials)
+    context.set_alpn_protocols([VAULT_MARK, "http/1.1"])
+    return context
 
 
 def visitor_context(authority_pem: str) -> ssl.SSLContext:

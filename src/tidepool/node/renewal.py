@@ -21,12 +21,13 @@ from tidepool.model.ids import Address
 from tidepool.net.brokers import exchange
 from tidepool.net.http import client_session
 from tidepool.net.identity import Role, tls_name
-from tidepool.net.tls import client_context, server_context, visitor_context
+from tidepool.net.tls import client_context, server_context, vault_context, visitor_context
 from tidepool.node.enrolment import EXPIRY_LABEL, LIFETIME, RENEW_PATH, Renewal
 from tidepool.node.folder import Folder
 
 RENEW_WITHIN = LIFETIME * 3 / 4  # so a node may be off, or its clock wrong, for nine months
 LOOK_SECONDS = 3600.0
+FOLLOW_SECONDS = 1.0
 FIRST_RETRY_SECONDS = 1.0
 LAST_RETRY_SECONDS = 300.0
 _ANSWER_SECONDS = 10.0
@@ -42,12 +43,14 @@ def expiry_of(certificate: str) -> float | None:
 
 
 class NodeTls:
-    """The node's two TLS contexts."""
+    """The node's TLS contexts."""
 
     def __init__(self, folder: Folder) -> None:
         self._folder = folder
         self._files = folder.credentials
+        self._loaded = self._files.certificate.read_text()
         self.client = client_context(self._files)
+        self.client_of_vault = vault_context(self._files)
         self.server = server_context(self._files, members_only=folder.identity.role is not Role.BROKER)
 
     async def keep_renewed(self, brokers: Callable[[], Sequence[Address]]) -> NoReturn:
@@ -68,6 +71,18 @@ class NodeTls:
                 retry = FIRST_RETRY_SECONDS
                 await asyncio.sleep(LOOK_SECONDS)
 
+    async def follow_renewals(self) -> NoReturn:
+        """For a node's second process."""
+        while True:
+            await asyncio.sleep(FOLLOW_SECONDS)
+            if (present := await asyncio.to_thread(self._files.certificate.read_text)) != self._loaded:
+                self._load(present)
+
+    def _load(self, certificate: str) -> None:
+        self._loaded = certificate
+        for context in (self.client, self.client_of_vault, self.server):
+            context.load_cert_chain(self._files.certificate, self._files.key)
+
     async def _renew_if_due(self, renew: Callable[[str], Awaitable[str]]) -> None:
         present = await asyncio.to_thread(self._files.certificate.read_text)
         until = expiry_of(present) or time.time()
@@ -77,8 +92,7 @@ class NodeTls:
         if (expiry_of(renewed) or 0) <= until:
             raise TidepoolError(Code.INVALID, "The new one would expire sooner. Check the brokers' clocks.")
         await asyncio.to_thread(write_file, self._files.certificate, renewed.encode(), 0o644)
-        for context in (self.client, self.server):
-            context.load_cert_chain(self._files.certificate, self._files.key)
+        self._load(renewed)
         log.info("Renewed this node's certificate. %s", renewed.partition("\n")[0])
 
     async def _ask(self, learnt: Callable[[], Sequence[Address]], present: str) -> str:

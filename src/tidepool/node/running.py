@@ -5,10 +5,12 @@ import ctypes
 import fcntl
 import gc
 import logging
+import os
 import resource
 import signal
+import socket
 import time
-from collections.abc import Callable, Coroutine, Iterator
+from collections.abc import Callable, Coroutine, Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, TypeAlias
@@ -21,12 +23,14 @@ from tidepool.net.identity import Role
 from tidepool.node.folder import Folder, Layout, writing_in
 from tidepool.node.logs import start_logging
 
-Entry: TypeAlias = Callable[[Folder], Coroutine[Any, Any, None]]
+Work: TypeAlias = Coroutine[Any, Any, None]
+Entry: TypeAlias = Callable[[Folder], Work]  # called before there is a loop, so it may fork
 
 # With Python's 700, the timers of thousands of connections live long enough to bring on full collections.
 SERVER_GC_OBJECTS = 50_000
 COLLECT_SECONDS = 60.0
 COLLECT_SHARE = 0.0005  # of a core, which spaces out the collections of a large server
+_PR_SET_PDEATHSIG = 1
 
 log = logging.getLogger(__name__)
 
@@ -41,8 +45,32 @@ def run_node(folder: Folder, entry: Entry) -> None:
     with locked(folder.path):
         make_directory(folder.data)
         log.info("Starting %s %s on %s", folder.identity.role, folder.name, folder.listen)
-        uvloop.run(_until_signalled(folder, entry))
+        uvloop.run(_until_signalled(folder, entry(folder)))
         log.info("Stopped")
+
+
+def run_in_child(work: Callable[[], Work], without: Iterable[socket.socket]) -> int:
+    """Forks a server's second process, which shares the folder's lock and ends with it. Returns its pid."""
+    parent = os.getpid()
+    if pid := os.fork():
+        return pid
+
+    async def tended() -> None:
+        _tend_loop(is_server=True)
+        await work()
+
+    try:
+        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+        for number in (signal.SIGTERM, signal.SIGINT):  # a terminal's reaches both, and the parent decides
+            signal.signal(number, signal.SIG_IGN)
+        for line in without:
+            line.close()
+        if os.getppid() == parent:
+            uvloop.run(tended())
+    except BaseException:
+        log.exception("The node's second process failed")
+    finally:
+        os._exit(1)
 
 
 @contextmanager
@@ -76,11 +104,15 @@ def _collect_now_and_then() -> None:
     asyncio.get_running_loop().call_later(pause, _collect_now_and_then)
 
 
-async def _until_signalled(folder: Folder, entry: Entry) -> None:
+def _tend_loop(*, is_server: bool) -> None:
     asyncio.get_running_loop().set_exception_handler(_log_unless_only_a_lost_peer)
-    if folder.identity.role is not Role.HOST:  # an agent trims itself more often
+    if is_server:  # an agent trims itself more often
         asyncio.get_running_loop().call_later(COLLECT_SECONDS, _collect_now_and_then)
-    node = asyncio.create_task(entry(folder))
+
+
+async def _until_signalled(folder: Folder, work: Work) -> None:
+    _tend_loop(is_server=folder.identity.role is not Role.HOST)
+    node = asyncio.create_task(work)
 
     def stop() -> None:
         if not node.cancelling():  # a second signal must not interrupt the clean-up

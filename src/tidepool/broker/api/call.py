@@ -8,6 +8,7 @@ from tidepool.broker.core import BrokerCore
 from tidepool.broker.leadership import Leadership
 from tidepool.broker.vault.service import Vault
 from tidepool.model.ids import UserName
+from tidepool.net.calls import Reach
 
 T = TypeVar("T")
 Use: TypeAlias = Callable[[BrokerCore, UserName], T]
@@ -18,7 +19,7 @@ class Call:
     """The token is checked in the same step that uses the core, so a revoked one changes nothing."""
 
     leadership: Leadership
-    vault: Vault
+    vault: Reach[Vault]
     token: str
     needs_admin: bool
     as_user: UserName | None

@@ -1,11 +1,11 @@
 """What each route does. The rules are the core's."""
 
 from collections.abc import Awaitable, Callable
-from contextlib import aclosing
 from typing import Any, TypeAlias
 
 from tidepool.broker.api.call import Call
 from tidepool.broker.core import BrokerCore
+from tidepool.broker.vault.service import Vault
 from tidepool.model import routes
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JobId, UserName
@@ -30,8 +30,6 @@ from tidepool.model.routes import (
 )
 from tidepool.model.upkeep import Drains
 from tidepool.model.views import JobView, Role, UserRequest, UserView
-
-OUTPUT_PART_BYTES = 1 << 20  # reading stops at the first segment that reaches this
 
 Handler: TypeAlias = Callable[[Call, Q], Awaitable[A]]
 HANDLERS: dict[Route[Any, Any], Handler[Any, Any]] = {}
@@ -60,14 +58,10 @@ async def _output(call: Call, query: OutputQuery) -> OutputPart:
         lambda seen: seen[0].is_over or seen[0].output.head(query.stream).length > query.offset,
         query.wait,
     )
-    head, data = view.output.head(query.stream), bytearray()
+    head, data = view.output.head(query.stream), b""
     if query.offset < head.length:
-        async with aclosing(call.vault.read_output(view.user, view.id, head, query.offset)) as pieces:
-            async for piece in pieces:
-                data += piece
-                if len(data) >= OUTPUT_PART_BYTES:
-                    break
-    return OutputPart(bytes(data), head.length, view.is_over, era)
+        data = await call.vault(Vault.output_part, view.user, view.id, head, query.offset)
+    return OutputPart(data, head.length, view.is_over, era)
 
 
 async def _tail(call: Call, query: TailQuery) -> LiveTail:

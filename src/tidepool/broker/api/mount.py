@@ -13,10 +13,11 @@ from tidepool.broker.api.throttle import Throttle
 from tidepool.broker.leadership import Leadership
 from tidepool.broker.vault.service import Vault
 from tidepool.model.routes import ROUTES, Route
+from tidepool.net.calls import Reach
 from tidepool.net.http import bearer_token, json_response
 
 
-def api_routes(leadership: Leadership, vault: Vault) -> list[web.RouteDef]:
+def api_routes(leadership: Leadership, vault: Reach[Vault]) -> list[web.RouteDef]:
     """The application must have the `errors_as_json` middleware."""
     throttle = Throttle()
     description = describe_api()

@@ -11,9 +11,10 @@ from msgspec.structs import replace
 
 from tidepool.broker.core import BrokerCore
 from tidepool.broker.vault.peers import VaultPeers, first_success
-from tidepool.broker.vault.questions import Answer, Brokers, Grant, Question
+from tidepool.broker.vault.questions import Answer, Brokers, Question
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.problem import Problem
+from tidepool.net.calls import Reach
 
 ASK_SECONDS = 2.0  # then the asker does better to try another broker
 HEAD_START_SECONDS = 0.1
@@ -24,18 +25,16 @@ TRUST_SECONDS = 0.5  # since the leader last answered anyone; until then it is b
 Call: TypeAlias = Callable[[Callable[[BrokerCore], Answer]], Awaitable[Answer]]
 
 
-class Authority:
-    def __init__(self, call: Call, peers: VaultPeers, replicated: Callable[[], bool]) -> None:
+class Oracle:
+    """This broker's own core, as a vault sees it. It stays in the broker's process."""
+
+    def __init__(self, call: Call, voters: Callable[[], Brokers]) -> None:
+        """A write needs a majority of `voters`."""
         self._call = call
-        self._peers = peers
-        self._replicated = replicated
-        self._leader = peers.me
-        self._trusted_until = 0.0
-        self._turns = asyncio.Semaphore(QUESTIONS_AT_ONCE)
-        self._found_none_at = -inf
+        self._voters = voters
 
     async def answer(self, question: Question) -> Answer:
-        """From this broker's own core. UNAVAILABLE if it does not lead."""
+        """UNAVAILABLE if this broker does not lead."""
         try:
             answer = await self._call(question.put_to)
         except TidepoolError as error:
@@ -43,6 +42,24 @@ class Authority:
                 raise
             return Answer(refusal=Problem(error.code, error.message))
         return replace(answer, brokers=self._voters())
+
+
+def voters(me: str, brokers: Brokers, replicated: bool) -> Brokers:
+    """While the ledger is on the leader alone, waiting for a second broker would only add outages."""
+    return dict(brokers) if replicated or me not in brokers else {me: brokers[me]}
+
+
+class Authority:
+    def __init__(self, oracle: Reach[Oracle], peers: VaultPeers) -> None:
+        self._oracle = oracle
+        self._peers = peers
+        self._leader = peers.me
+        self._trusted_until = 0.0
+        self._turns = asyncio.Semaphore(QUESTIONS_AT_ONCE)
+        self._found_none_at = -inf
+
+    async def answer(self, question: Question) -> Answer:
+        return await self._oracle(Oracle.answer, question)
 
     async def ask(self, question: Question) -> Answer:
         """Questions wait their turn, with no deadline while the leader is answering others.
@@ -60,11 +77,6 @@ class Authority:
         self._peers.named_by_leader = answer.brokers
         return answer
 
-    async def grant(self, question: Question) -> tuple[Grant, Brokers]:
-        answer = await self.ask(question)
-        assert answer.grant is not None
-        return answer.grant, answer.brokers
-
     async def _ask_any(self, question: Question) -> Answer:
         """Every broker is asked until one answers, so a new leader is found as soon as it leads."""
         ways = {peer.name: partial(peer.post, "ask", question, Answer) for peer in self._peers.current()}
@@ -78,11 +90,6 @@ class Authority:
             if time.monotonic() > self._trusted_until:
                 self._found_none_at = time.monotonic()
             raise _no_leader() from None
-
-    def _voters(self) -> Brokers:
-        """While the ledger is on the leader alone, waiting for a second broker would only add outages."""
-        brokers, me = self._peers.brokers(), self._peers.me
-        return dict(brokers) if self._replicated() or me not in brokers else {me: brokers[me]}
 
     async def _keep_asking(self, name: str, way: Callable[[], Awaitable[Answer]]) -> Answer:
         while True:

@@ -8,6 +8,7 @@ import asyncio
 import logging
 import random
 import secrets
+import time
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 
@@ -18,7 +19,8 @@ from tidepool.broker.vault.shelf import VaultShelf
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Digest
 
-ROUNDS_BETWEEN_FULL_COMPARISONS = 600
+FULL_COMPARISON_SECONDS = 600.0
+FULL_COMPARISON_REST_FACTOR = 50  # or a month of finished jobs would keep a vault comparing
 MAX_NOTED_SHELVES = 100_000
 DIGESTS_IN_A_LISTING = 2_000
 PUSHES_AT_ONCE = 4
@@ -29,7 +31,7 @@ log = logging.getLogger(__name__)
 @dataclass
 class _Standing:
     compared_run: str = ""  # the run of that broker with which everything was last compared
-    rounds_since: int = 0
+    compare_at: float = 0.0
     missed: set[VaultShelf] = field(default_factory=set)
     level: bool = False
 
@@ -63,12 +65,13 @@ class CatchUp:
         try:
             run = await peer.post("run", None, str)
             missed, standing.missed = standing.missed, missed
-            standing.rounds_since += 1
-            if run != standing.compared_run or standing.rounds_since >= ROUNDS_BETWEEN_FULL_COMPARISONS:
+            began = time.monotonic()
+            if run != standing.compared_run or began >= standing.compare_at:
                 standing.level &= run == standing.compared_run
                 shelves = await replicas.off_loop(_shuffled_shelves, replicas.disk)
                 await _push(replicas, peer, shelves)
-                standing.compared_run, standing.rounds_since = run, 0
+                rest = max(FULL_COMPARISON_SECONDS, (time.monotonic() - began) * FULL_COMPARISON_REST_FACTOR)
+                standing.compared_run, standing.compare_at = run, began + rest
             elif missed:
                 await _push(replicas, peer, missed)
         except TidepoolError as error:

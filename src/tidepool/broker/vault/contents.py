@@ -2,15 +2,13 @@
 
 from bisect import bisect_left, bisect_right
 from collections import OrderedDict
-from collections.abc import AsyncGenerator, Iterable
+from collections.abc import AsyncGenerator
 from operator import attrgetter
 
 from tidepool.broker.vault.replicas import Replicas
 from tidepool.broker.vault.shelf import VaultShelf
 from tidepool.files import blobs, segments
-from tidepool.files.blobs import BlobFolder
 from tidepool.files.bundle import parse_manifest
-from tidepool.model.errors import TidepoolError
 from tidepool.model.ids import Digest
 from tidepool.model.job import Head, Output
 from tidepool.model.spec import Bundle
@@ -44,15 +42,15 @@ class Contents:
 
     async def output(self, shelf: VaultShelf, head: Head, offset: int) -> AsyncGenerator[bytes, None]:
         heads = await self._chain(shelf, head, offset)
-        folder, at = self._replicas.disk.folder(shelf), 0
+        at = 0
         while at < len(heads) - 1:
             end = max(at + 2, bisect_right(heads, heads[at].length + READ_AHEAD_BYTES, key=_length))
             end = min(end, at + 1 + SEGMENTS_A_TURN)
-            contents = await self._replicas.along_chain(_read_while_here, folder, heads[at + 1 : end])
+            digests = [link.digest for link in heads[at + 1 : end]]
+            contents = await self._replicas.along_chain(self._replicas.disk.contents, shelf, digests)
             if not contents:
-                digest = heads[at + 1].digest
-                blob = await self._replicas.read(shelf, digest)
-                contents = [await self._replicas.off_loop(blobs.decode, digest, blob)]
+                blob = await self._replicas.read(shelf, digests[0])
+                contents = [await self._replicas.off_loop(blobs.decode, digests[0], blob)]
             yield b"".join(contents)[max(0, offset - heads[at].length) :]
             at += len(contents)
 
@@ -87,13 +85,3 @@ class Contents:
                 await self._replicas.fetch_ahead(shelf, heads[-1], offset)
                 heads.append(segments.head_before(heads[-1], blob))
         return heads[::-1]
-
-
-def _read_while_here(folder: BlobFolder, heads: Iterable[Head]) -> list[bytes]:
-    contents = []
-    for head in heads:
-        try:
-            contents.append(blobs.decode(head.digest, folder.get(head.digest)))
-        except (TidepoolError, OSError):
-            break
-    return contents

@@ -3,14 +3,18 @@
 import functools
 import os
 import shutil
+import threading
 from collections.abc import Collection, Iterable, Iterator
 from contextlib import suppress
 from math import inf
 from pathlib import Path
+from weakref import WeakValueDictionary
 
 from tidepool import durable
+from tidepool.broker.vault import pack
+from tidepool.broker.vault.pack import Pack
 from tidepool.broker.vault.shelf import Section, VaultShelf
-from tidepool.files import segments
+from tidepool.files import blobs, segments
 from tidepool.files.blobs import DAMAGED_SUFFIX, BlobFolder, is_digest
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
@@ -20,7 +24,8 @@ from tidepool.model.job import Head
 RESERVE_BYTES = 4 << 30  # left free for the ledger
 RESERVE_SHARE = 0.05  # or this much of a small disk
 UPLOADS_TO_BORROW_FROM = 8
-SETTLED_SHELVES = 4096
+SETTLED_SHELVES = 32_768
+INDEXED_PACKS = 128
 
 
 class Disk:
@@ -32,9 +37,26 @@ class Disk:
             reserve = min(RESERVE_BYTES, int(shutil.disk_usage(directory).total * RESERVE_SHARE))
         self.reserve = reserve
         self._settle = functools.lru_cache(SETTLED_SHELVES)(self._sync_parents)
+        # Not at once, so that merely reading an older vault, such as a backup's, leaves it as it is.
+        self._mark_version = functools.cache(functools.partial(durable.mark_version, directory, Format.VAULT))
+        self._packs: WeakValueDictionary[VaultShelf, Pack] = WeakValueDictionary()
+        self._packs_lock = threading.Lock()
+        self._indexed = functools.lru_cache(INDEXED_PACKS)(self._pack)  # for reading
 
-    def folder(self, shelf: VaultShelf) -> BlobFolder:
-        return BlobFolder(self._users / str(shelf))
+    def get(self, shelf: VaultShelf, digest: Digest) -> bytes:
+        """The verified blob. A damaged one is not found, and counts as lacking from then on."""
+        packed = self._indexed(shelf).read([digest])
+        return packed[digest][0] if packed else self._folder(shelf).get(digest)
+
+    def contents(self, shelf: VaultShelf, digests: Collection[Digest]) -> list[bytes]:
+        """Each blob's verified content, until one is not here."""
+        packed, folder, found = self._indexed(shelf).read(digests), self._folder(shelf), list[bytes]()
+        with suppress(TidepoolError, OSError):
+            for digest in digests:
+                found.append(
+                    packed[digest][1] if digest in packed else blobs.decode(digest, folder.get(digest))
+                )
+        return found
 
     def put(self, shelf: VaultShelf, digest: Digest, blob: bytes) -> None:
         """Verifies the blob, and returns once it would survive a power cut."""
@@ -42,7 +64,14 @@ class Disk:
             raise TidepoolError(
                 Code.UNAVAILABLE, "A broker's disk is full. Remove finished jobs, or give it more space."
             )
-        self.folder(shelf).put(digest, blob)
+        folder = self._folder(shelf)
+        if shelf.section is Section.JOBS and len(blob) <= pack.LARGEST_BLOB_BYTES:
+            blobs.decode(digest, blob)
+            self._mark_version()
+            durable.make_directory(folder.path)
+            self._pack(shelf).append(blob)
+        else:
+            folder.put(digest, blob)
         self._settle(shelf)
 
     def lacking(self, shelf: VaultShelf, digests: Iterable[Digest]) -> list[Digest]:
@@ -56,16 +85,17 @@ class Disk:
             self._borrow(shelf, set(lacking))
             lacking = self.lacking(shelf, lacking)
         if len(lacking) < len(digests):
-            durable.sync_directory(self.folder(shelf).path)
+            self._pack(shelf).sync()
+            durable.sync_directory(self._folder(shelf).path)
             self._settle(shelf)
         return lacking
 
     def walk_back(self, shelf: VaultShelf, head: Head, length: int, most: float = inf) -> list[Head]:
         """The heads before `head`, down to one no longer than `length`, or until a segment is not here."""
-        folder, heads = self.folder(shelf), list[Head]()
+        packed, folder, heads = self._indexed(shelf).header_finder(), self._folder(shelf), list[Head]()
         with suppress(TidepoolError):
             while head.length > length and len(heads) < most:
-                head = segments.head_before(head, folder.header(head.digest))
+                head = segments.head_before(head, packed(head.digest) or folder.header(head.digest))
                 heads.append(head)
         return heads
 
@@ -75,19 +105,43 @@ class Disk:
                 yield from self._shelves_in(user, section)
 
     def digests(self, shelf: VaultShelf) -> list[Digest]:
-        return [name for name in _names(self.folder(shelf).path) if is_digest(name)]
+        return list(dict.fromkeys([*self._pack(shelf).digests(), *self.unpacked(shelf)]))
+
+    def extent(self, shelf: VaultShelf) -> int:
+        """Changes when a blob is added, and costs far less than `digests`."""
+        path = self._folder(shelf).path
+        names = _names(path)
+        return len(names) + ((path / pack.NAME).stat().st_size if pack.NAME in names else 0)
+
+    def scrub_pack(self, shelf: VaultShelf) -> bool:
+        """True if it was damaged, and so may now lack something."""
+        return self._pack(shelf).scrub()
+
+    def unpacked(self, shelf: VaultShelf) -> list[Digest]:
+        return list(filter(is_digest, _names(self._folder(shelf).path)))
+
+    def has_unpacked(self, shelf: VaultShelf, digest: Digest) -> bool:
+        return self._folder(shelf).has(digest)
 
     def remove(self, shelf: VaultShelf) -> None:
-        shutil.rmtree(self.folder(shelf).path, ignore_errors=True)  # what is left goes in the next round
+        shutil.rmtree(self._folder(shelf).path, ignore_errors=True)  # what is left goes in the next round
 
     def trim(self, shelf: VaultShelf, keep: Collection[Digest]) -> None:
         """Delete all but those blobs, and any damaged copy of one that is still to be replaced."""
-        path = self.folder(shelf).path
-        names = set(_names(path))
-        for name in names:
+        path, present = self._folder(shelf).path, set(self.digests(shelf))
+        for name in _names(path):
             digest = name.partition(".")[0]
-            if digest not in keep or (name != digest and digest in names):
+            if name != pack.NAME and (digest not in keep or (name != digest and digest in present)):
                 (path / name).unlink(missing_ok=True)
+        if present.issuperset(keep):
+            self._pack(shelf).keep_only(keep)
+
+    def _folder(self, shelf: VaultShelf) -> BlobFolder:
+        return BlobFolder(self._users / str(shelf))
+
+    def _pack(self, shelf: VaultShelf) -> Pack:
+        with self._packs_lock:
+            return self._packs.setdefault(shelf, Pack(self._users / f"{shelf}/{pack.NAME}"))
 
     def _shelves_in(self, user: str, section: Section) -> Iterator[VaultShelf]:
         for name in _names(self._users / user / section):
@@ -97,18 +151,19 @@ class Disk:
     def _borrow(self, shelf: VaultShelf, wanted: set[Digest]) -> None:
         """Link parts from the user's latest uploads, so that changing one input does not send them all."""
         others = sorted(self._shelves_in(shelf.user, Section.INPUTS), key=lambda other: other.upload[1])
-        path = self.folder(shelf).path
+        path = self._folder(shelf).path
         # The other names of a part that was found damaged here lead to the same bytes.
         wanted -= {name.removesuffix(DAMAGED_SUFFIX) for name in _names(path)}
         for other in others[-UPLOADS_TO_BORROW_FROM:]:
             for digest in wanted.intersection(self.digests(other)):
                 durable.make_directory(path)
                 with suppress(FileNotFoundError, FileExistsError):
-                    os.link(self.folder(other).path / digest, path / digest)
+                    os.link(self._folder(other).path / digest, path / digest)
 
     def _sync_parents(self, shelf: VaultShelf) -> None:
-        """Another thread, or a run that crashed, may have made these directories and not yet synced them."""
-        for directory in self.folder(shelf).path.parents[:3]:
+        """Another thread, or a run that crashed, may have made these or the pack, and not synced them."""
+        path = self._folder(shelf).path
+        for directory in (path, *path.parents[:3]):
             durable.sync_directory(directory)
 
 

@@ -131,7 +131,7 @@ class Replicas:
     async def read(self, shelf: VaultShelf, digest: Digest) -> bytes:
         """The verified blob. If this broker's copy is missing or damaged, it is replaced on the way."""
         try:
-            return await self.off_loop(self.disk.folder(shelf).get, digest)
+            return await self.off_loop(self.disk.get, shelf, digest)
         except TidepoolError as error:
             return await self._recover(shelf, digest, error)
 
@@ -141,15 +141,23 @@ class Replicas:
         attempts = (partial(peer.post, "chain", question, list[Head]) for peer in self._likeliest_first())
         with suppress(TidepoolError):
             hints = await first_success(attempts, READ_HEAD_START_SECONDS)
-            wanted = [hint.digest for hint in hints if hint.length > length]
-            lacking = iter(await self.off_loop(self.disk.lacking, shelf, wanted))
+            await self._fetch_lacking(shelf, [hint.digest for hint in hints if hint.length > length])
 
-            async def fetch() -> None:
-                with suppress(TidepoolError):
-                    for digest in lacking:
-                        await self.read(shelf, digest)
+    async def refill(self, shelf: VaultShelf) -> None:
+        """Brings in what the others have on that shelf. One that is away pushes it when it next compares."""
+        for peer in self.peers.current():
+            with suppress(TidepoolError):
+                await self._fetch_lacking(shelf, await peer.post("list", shelf, list[Digest]))
 
-            await asyncio.gather(*(fetch() for _ in range(FETCHES_AT_ONCE)))
+    async def _fetch_lacking(self, shelf: VaultShelf, wanted: list[Digest]) -> None:
+        lacking = iter(await self.off_loop(self.disk.lacking, shelf, wanted))
+
+        async def fetch() -> None:
+            with suppress(TidepoolError):
+                for digest in lacking:
+                    await self.read(shelf, digest)
+
+        await asyncio.gather(*(fetch() for _ in range(FETCHES_AT_ONCE)))
 
     def _likeliest_first(self) -> list[Peer]:
         return sorted(self.peers.possible_holders(), key=lambda peer: peer.name != self._last_source)

@@ -1,12 +1,13 @@
-"""The vault over HTTPS, on every broker. Hosts and brokers are known by certificate, and users by token."""
+"""The vault over HTTPS, in both of a broker's processes. Members are known by certificate, users by token."""
 
 import asyncio
 import re
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable, Collection
 from contextlib import asynccontextmanager, nullcontext
 
 from aiohttp import web
 
+from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.peers import CHAIN_HINTS, Listing
 from tidepool.broker.vault.questions import (
     Authenticate,
@@ -23,9 +24,10 @@ from tidepool.broker.vault.shelf import Section, VaultShelf
 from tidepool.files import wire
 from tidepool.files.blobs import MAX_BLOB_BYTES
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.ids import JobId
+from tidepool.model.ids import Digest, JobId
 from tidepool.model.job import Head, Stream
 from tidepool.model.limits import check_job_id
+from tidepool.net.calls import Reach
 from tidepool.net.http import bearer_token, json_response, require_member
 from tidepool.net.identity import Role
 
@@ -40,8 +42,8 @@ _DIGEST = "{digest:[0-9a-f]{64}}"
 _BUNDLE = "{bundle:[0-9a-f]{64}}"
 
 
-def routes(vault: Vault) -> list[web.RouteDef]:
-    public, peer = _Public(vault), _Peer(vault)
+def routes(vault: Reach[Vault], brokers: Callable[[], Collection[str]]) -> list[web.RouteDef]:
+    public, peer = _Public(vault), _Peer(vault, brokers)
     job, blob = "/vault/jobs/{job}", f"/vault/peer/blobs/{{user}}/{{section}}/{{name}}/{_DIGEST}"
     return [
         web.get("/vault/ping", _ping),
@@ -58,6 +60,7 @@ def routes(vault: Vault) -> list[web.RouteDef]:
         web.post("/vault/peer/ask", peer.ask),
         web.post("/vault/peer/vouch", peer.vouch),
         web.post("/vault/peer/compare", peer.compare),
+        web.post("/vault/peer/list", peer.list_shelf),
         web.post("/vault/peer/chain", peer.chain),
         web.post("/vault/peer/run", peer.run),
     ]
@@ -70,31 +73,33 @@ async def _ping(request: web.Request) -> web.Response:
 class _Public:
     """Who asks is settled before a body is read."""
 
-    def __init__(self, vault: Vault) -> None:
+    def __init__(self, vault: Reach[Vault]) -> None:
         self._vault = vault
         self._uploads = asyncio.Semaphore(LARGE_UPLOADS)
         self._downloads = asyncio.Semaphore(DOWNLOADS)
 
     async def offer_inputs(self, request: web.Request) -> web.Response:
         token = bearer_token(request)
-        await self._vault.authority.ask(Authenticate(token))
+        await self._vault(Vault.ask, Authenticate(token))
         async with self._upload(request) as blob:
-            return json_response(await self._vault.offer_inputs(token, request.match_info["bundle"], blob))
+            return json_response(
+                await self._vault(Vault.offer_inputs, token, request.match_info["bundle"], blob)
+            )
 
     async def put_inputs_part(self, request: web.Request) -> web.Response:
         bundle, digest = request.match_info["bundle"], request.match_info["digest"]
-        grant, brokers = await self._vault.authority.grant(WriteInputs(bearer_token(request), bundle))
+        grant, brokers = await self._vault(Vault.grant, WriteInputs(bearer_token(request), bundle))
         async with self._upload(request) as blob:
-            await self._vault.put_part(grant.shelf, brokers, bundle, digest, blob)
+            await self._vault(Vault.put_part, grant.shelf, brokers, bundle, digest, blob)
         return json_response({})
 
     async def get_results(self, request: web.Request) -> web.StreamResponse:
         return await self._download(request, ReadResults(bearer_token(request), _job(request)))
 
     async def get_small_results(self, request: web.Request) -> web.Response:
-        grant, _ = await self._vault.authority.grant(ReadResults(bearer_token(request), _job(request)))
+        grant, _ = await self._vault(Vault.grant, ReadResults(bearer_token(request), _job(request)))
         async with self._downloads:
-            return json_response(await self._vault.read_small_bundle(grant))
+            return json_response(await self._vault(Vault.read_small_bundle, grant))
 
     async def get_inputs(self, request: web.Request) -> web.StreamResponse:
         host, bundle = require_member(request, Role.HOST).name, request.query.get("bundle", "")
@@ -105,25 +110,27 @@ class _Public:
         stream, digest = Stream(request.match_info["stream"]), request.match_info["digest"]
         other = _number(request, "other")
         async with self._upload(request) as blob:
-            return json_response(await self._vault.put_segment(grant, brokers, stream, digest, blob, other))
+            return json_response(
+                await self._vault(Vault.put_segment, grant, brokers, stream, digest, blob, other)
+            )
 
     async def offer_results(self, request: web.Request) -> web.Response:
         grant, brokers = await self._for_runner(request)
         digest, output = request.match_info["digest"], _number(request, "output")
         async with self._upload(request) as blob:
-            return json_response(await self._vault.offer_results(grant, brokers, digest, blob, output))
+            return json_response(await self._vault(Vault.offer_results, grant, brokers, digest, blob, output))
 
     async def put_results_part(self, request: web.Request) -> web.Response:
         grant, brokers = await self._for_runner(request)
         bundle, digest = request.match_info["bundle"], request.match_info["digest"]
         output = _number(request, "output")
         async with self._upload(request) as blob:
-            await self._vault.put_results_part(grant, brokers, bundle, digest, blob, output)
+            await self._vault(Vault.put_results_part, grant, brokers, bundle, digest, blob, output)
         return json_response({})
 
     async def _for_runner(self, request: web.Request) -> tuple[Grant, Brokers]:
         host = require_member(request, Role.HOST).name
-        return await self._vault.authority.grant(WriteForJob(host, _job(request), _number(request, "epoch")))
+        return await self._vault(Vault.grant, WriteForJob(host, _job(request), _number(request, "epoch")))
 
     @asynccontextmanager
     async def _upload(self, request: web.Request) -> AsyncIterator[bytes]:
@@ -131,9 +138,9 @@ class _Public:
             yield await _body(request)
 
     async def _download(self, request: web.Request, question: Question) -> web.StreamResponse:
-        grant, _ = await self._vault.authority.grant(question)
+        grant, _ = await self._vault(Vault.grant, question)
         async with self._downloads:
-            blob = await self._vault.read_bundle_blob(grant, request.match_info["digest"])
+            blob = await self._vault(Vault.read_bundle_blob, grant, request.match_info["digest"])
             response = web.StreamResponse(headers={"Content-Type": "application/octet-stream"})
             response.content_length = len(blob)
             try:
@@ -150,52 +157,65 @@ class _Public:
 class _Peer:
     """These touch only this broker's own disk and core, so no request goes round in a circle."""
 
-    def __init__(self, vault: Vault) -> None:
+    def __init__(self, vault: Reach[Vault], brokers: Callable[[], Collection[str]]) -> None:
         self._vault = vault
-        self._disk = vault.replicas.disk
-        self._off_loop = vault.replicas.off_loop
+        self._brokers = brokers
 
     async def get(self, request: web.Request) -> web.Response:
         self._admit(request)
-        folder = self._disk.folder(_shelf(request))
-        return web.Response(body=await self._off_loop(folder.get, request.match_info["digest"]))
+        return web.Response(
+            body=await self._vault(Vault.on_disk, Disk.get, _shelf(request), request.match_info["digest"])
+        )
 
     async def put(self, request: web.Request) -> web.Response:
         self._admit(request)
-        await self._off_loop(
-            self._disk.put, _shelf(request), request.match_info["digest"], await _body(request)
+        await self._vault(
+            Vault.on_disk, Disk.put, _shelf(request), request.match_info["digest"], await _body(request)
         )
         return json_response({})
 
     async def ask(self, request: web.Request) -> web.Response:
         self._admit(request)
         question: Question = wire.parse(await _body(request), Question)  # type: ignore[arg-type]
-        return json_response(await self._vault.authority.answer(question))
+        return json_response(await self._vault(Vault.answer, question))
 
     async def vouch(self, request: web.Request) -> web.Response:
         listing = await self._listing(request)
-        return json_response(await self._off_loop(lambda: [self._disk.vouch(*line) for line in listing]))
+        return json_response(await self._vault(Vault.on_disk, _for_each_line, Disk.vouch, listing))
 
     async def compare(self, request: web.Request) -> web.Response:
         listing = await self._listing(request)
-        return json_response(await self._off_loop(lambda: [self._disk.lacking(*line) for line in listing]))
+        return json_response(await self._vault(Vault.on_disk, _for_each_line, Disk.lacking, listing))
+
+    async def list_shelf(self, request: web.Request) -> web.Response:
+        self._admit(request)
+        shelf = wire.parse(await _body(request), VaultShelf)
+        return json_response(await self._vault(Vault.on_disk, Disk.digests, shelf))
 
     async def chain(self, request: web.Request) -> web.Response:
         self._admit(request)
         shelf, head, length = wire.parse(await _body(request), tuple[VaultShelf, Head, int])
-        return json_response(await self._off_loop(self._disk.walk_back, shelf, head, length, CHAIN_HINTS))
+        return json_response(
+            await self._vault(Vault.on_disk, Disk.walk_back, shelf, head, length, CHAIN_HINTS)
+        )
 
     async def run(self, request: web.Request) -> web.Response:
         self._admit(request)
-        return json_response(self._vault.catch_up.run_id)
+        return json_response(await self._vault(Vault.run_id))
 
     async def _listing(self, request: web.Request) -> Listing:
         self._admit(request)
-        return await self._off_loop(wire.parse, await _body(request), Listing)
+        return wire.parse(await _body(request), Listing)
 
     def _admit(self, request: web.Request) -> None:
-        if require_member(request, Role.BROKER).name not in self._vault.peers.brokers():
+        if require_member(request, Role.BROKER).name not in self._brokers():
             raise TidepoolError(Code.FORBIDDEN, "That broker is not a current one of this pool.")
+
+
+def _for_each_line(
+    disk: Disk, check: Callable[[Disk, VaultShelf, list[Digest]], list[Digest]], listing: Listing
+) -> list[list[Digest]]:
+    return [check(disk, *line) for line in listing]
 
 
 def _job(request: web.Request) -> JobId:

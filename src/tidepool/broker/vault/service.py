@@ -4,18 +4,19 @@ import asyncio
 import logging
 import time
 from collections.abc import AsyncGenerator, Awaitable, Callable, Mapping
+from contextlib import aclosing
 from functools import partial
-from pathlib import Path
+from typing import Concatenate, ParamSpec, TypeVar
 
 import aiohttp
 
 from tidepool.broker.notary import Notary
-from tidepool.broker.vault.authority import Authority, Call
+from tidepool.broker.vault.authority import Authority, Oracle
 from tidepool.broker.vault.catch_up import CatchUp
 from tidepool.broker.vault.contents import Contents
 from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.peers import VaultPeers
-from tidepool.broker.vault.questions import Brokers, FinishInputs, Grant, OpenInputs
+from tidepool.broker.vault.questions import Answer, Brokers, FinishInputs, Grant, OpenInputs, Question
 from tidepool.broker.vault.replicas import Replicas
 from tidepool.broker.vault.shelf import VaultShelf
 from tidepool.broker.vault.upkeep import Collector, scrub
@@ -26,38 +27,33 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address, Digest, JobId, UserName
 from tidepool.model.job import Head, SegmentReceipt, Stream
 from tidepool.model.spec import Bundle
+from tidepool.net.calls import Reach
 
 SMALL_BUNDLE_BYTES = 256 << 10  # results up to this size travel in one answer
+OUTPUT_PART_BYTES = 1 << 20  # reading stops at the first segment that reaches this
 OUTPUT_READS = 128  # at once. In a longer queue, readers would give up before their turn, and come again.
+QUICK_CHECK_BYTES = 64 << 10  # verified in less time than it takes to wake a thread
 CATCH_UP_SECONDS = 1.0
 COLLECT_SECONDS = 15.0
 COLLECT_REST_FACTOR = 20
 SCRUB_SECONDS = 60.0
+
+P = ParamSpec("P")
+T = TypeVar("T")
 
 log = logging.getLogger(__name__)
 
 
 class Vault:
     def __init__(
-        self,
-        *,
-        directory: Path,
-        name: str,
-        notary: Notary,
-        call: Call,
-        brokers: Callable[[], Mapping[str, Address]],
-        session: aiohttp.ClientSession,
-        replicated: Callable[[], bool] = lambda: True,
+        self, disk: Disk, name: str, notary: Notary, oracle: Reach[Oracle], session: aiohttp.ClientSession
     ) -> None:
-        """`call` reaches this broker's core. `brokers` gives every current broker by name, this one too.
-
-        `replicated` says whether the ledger is spread over them, or still on this broker alone.
-        """
         self._notary = notary
-        self.peers = VaultPeers(name, brokers, session)
-        self.authority = Authority(call, self.peers, replicated)
+        self._brokers: Mapping[str, Address] = {}
+        self.peers = VaultPeers(name, lambda: self._brokers, session)
+        self.authority = Authority(oracle, self.peers)
         self.catch_up = CatchUp(name)
-        self.replicas = Replicas(Disk(directory), self.peers, self.catch_up.missed)
+        self.replicas = Replicas(disk, self.peers, self.catch_up.missed)
         self._output_reads = 0
         self._contents = Contents(self.replicas)
         self.collector = Collector(self.replicas, self._contents, self.authority)
@@ -71,9 +67,41 @@ class Vault:
         finally:
             await self.replicas.close()
 
-    def lagging(self) -> list[str]:
-        """The brokers that are not known to have all that this one has."""
-        return sorted(peer.name for peer in self.peers.current() if not self.catch_up.is_level(peer.name))
+    async def learn_brokers(self, brokers: Mapping[str, Address]) -> frozenset[str]:
+        """Takes every current broker, this one too. Returns those known to have all that this one has."""
+        self._brokers = brokers
+        return frozenset(name for name in brokers if self.catch_up.is_level(name))
+
+    async def ask(self, question: Question) -> Answer:
+        """Of whichever broker leads."""
+        return await self.authority.ask(question)
+
+    async def grant(self, question: Question) -> tuple[Grant, Brokers]:
+        answer = await self.ask(question)
+        assert answer.grant is not None
+        return answer.grant, answer.brokers
+
+    async def answer(self, question: Question) -> Answer:
+        """From this broker's own core, for another's vault."""
+        return await self.authority.answer(question)
+
+    async def run_id(self) -> str:
+        return self.catch_up.run_id
+
+    async def on_disk(
+        self, work: Callable[Concatenate[Disk, P], T], /, *args: P.args, **kwargs: P.kwargs
+    ) -> T:
+        return await self.replicas.off_loop(work, self.replicas.disk, *args, **kwargs)
+
+    async def output_part(self, user: UserName, job: JobId, head: Head, offset: int) -> bytes:
+        """The first megabyte or so of `read_output`."""
+        part = bytearray()
+        async with aclosing(self.read_output(user, job, head, offset)) as pieces:
+            async for piece in pieces:
+                part += piece
+                if len(part) >= OUTPUT_PART_BYTES:
+                    break
+        return bytes(part)
 
     async def read_output(
         self, user: UserName, job: JobId, head: Head, offset: int
@@ -96,12 +124,12 @@ class Vault:
 
     async def read_small_bundle(self, grant: Grant) -> dict[Digest, bytes]:
         """The granted bundle's blobs, if it is small and all here. Otherwise none."""
-        bundle, folder = _bundle_of(grant), self.replicas.disk.folder(grant.shelf)
+        bundle, get = _bundle_of(grant), partial(self.replicas.disk.get, grant.shelf)
 
         def read() -> dict[Digest, bytes]:
-            manifest = folder.get(bundle.digest)
+            manifest = get(bundle.digest)
             parts = parse_manifest(bundle.digest, manifest).parts
-            return {bundle.digest: manifest} | {digest: folder.get(digest) for digest in parts}
+            return {bundle.digest: manifest} | {digest: get(digest) for digest in parts}
 
         try:
             return await self.replicas.off_loop(read) if bundle.size <= SMALL_BUNDLE_BYTES else {}
@@ -112,8 +140,11 @@ class Vault:
         self, grant: Grant, brokers: Brokers, stream: Stream, digest: Digest, blob: bytes, other_length: int
     ) -> SegmentReceipt:
         """Output may pass the quota by the job's disk limit: the save then commits it and holds the job."""
-        await self.replicas.off_loop(blobs.decode, digest, blob)
         before, after = segments.ends_of(digest, blob)
+        if after.length - before.length <= QUICK_CHECK_BYTES:
+            blobs.decode(digest, blob)
+        else:
+            await self.replicas.off_loop(blobs.decode, digest, blob)
         uncommitted = after.length + other_length - grant.committed
         _require_room("The job's output", uncommitted, grant.room + grant.disk)
         await self.replicas.write(grant.shelf, digest, blob, brokers)
@@ -137,10 +168,10 @@ class Vault:
 
     async def offer_inputs(self, token: str, digest: Digest, blob: bytes) -> Wanted:
         manifest = await self.replicas.off_loop(parse_manifest, digest, blob)
-        grant, brokers = await self.authority.grant(OpenInputs(token, Bundle(digest, manifest.size)))
+        grant, brokers = await self.grant(OpenInputs(token, Bundle(digest, manifest.size)))
         parts = await self._offer(grant.shelf, brokers, digest, blob, manifest)
         if not parts:
-            await self.authority.ask(FinishInputs(grant.shelf))
+            await self.ask(FinishInputs(grant.shelf))
         return Wanted(parts)
 
     async def put_part(

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import time
+from functools import partial
 
 from tidepool.broker.vault.authority import Authority
 from tidepool.broker.vault.contents import Contents
@@ -10,6 +11,7 @@ from tidepool.broker.vault.questions import Fate, Fates
 from tidepool.broker.vault.replicas import Replicas
 from tidepool.broker.vault.shelf import VaultShelf
 from tidepool.model.errors import TidepoolError
+from tidepool.model.ids import Digest
 
 SHELVES_IN_A_QUESTION = 500
 SCRUB_REST_FACTOR = 30  # it rests this many times as long as it worked, so a busy disk slows it
@@ -24,39 +26,59 @@ class Collector:
         self._replicas = replicas
         self._contents = contents
         self._authority = authority
-        self._trimmed: dict[VaultShelf, int] = {}  # to how many blobs
+        self._trimmed: dict[VaultShelf, int] = {}  # and the extent that each had then
 
     async def round(self) -> None:
         shelves = await self._replicas.off_loop(lambda: tuple(self._replicas.disk.shelves()))
         for start in range(0, len(shelves), SHELVES_IN_A_QUESTION):
             batch = shelves[start : start + SHELVES_IN_A_QUESTION]
             answer = await self._authority.ask(Fates(batch))
-            for shelf, fate in zip(batch, answer.fates, strict=True):
+            fates = dict(zip(batch, answer.fates, strict=True))
+            for shelf in await self._replicas.off_loop(self._due, fates):
                 try:
-                    await self._apply(shelf, fate)
+                    await self._apply(shelf, fates[shelf])
                 except TidepoolError as error:
                     log.warning("Keeping all of %s for now: %s", shelf, error)
+
+    def _due(self, fates: dict[VaultShelf, Fate]) -> list[VaultShelf]:
+        extent = self._replicas.disk.extent
+        return [
+            shelf
+            for shelf, fate in fates.items()
+            if fate.gone or (fate.final_output and extent(shelf) != self._trimmed.get(shelf))
+        ]
 
     async def _apply(self, shelf: VaultShelf, fate: Fate) -> None:
         disk, off_loop = self._replicas.disk, self._replicas.off_loop
         if fate.gone:
             self._trimmed.pop(shelf, None)
             await off_loop(disk.remove, shelf)
-        elif fate.final_output and len(await off_loop(disk.digests, shelf)) != self._trimmed.get(shelf):
+        elif fate.final_output:
             keep = await self._contents.referred_to(shelf, fate.final_output, fate.results)
+            before = await off_loop(disk.extent, shelf)
             await off_loop(disk.trim, shelf, keep)
-            self._trimmed[shelf] = len(keep)
+            self._trimmed[shelf] = before  # so if that changed it, or a late upload did, it is seen to again
 
 
 async def scrub(replicas: Replicas, rest_factor: float = SCRUB_REST_FACTOR) -> None:
     """Read every blob once. Reading verifies it, and replaces a damaged one from another broker."""
-    for shelf in await replicas.off_loop(lambda: tuple(replicas.disk.shelves())):
-        for digest in await replicas.off_loop(replicas.disk.digests, shelf):
+    disk, off_loop = replicas.disk, replicas.off_loop
+
+    async def check_pack(shelf: VaultShelf) -> None:
+        if await off_loop(disk.scrub_pack, shelf):
+            log.warning("Part of %s was damaged, or torn by a crash. Asking other brokers for it.", shelf)
+            await replicas.refill(shelf)
+
+    async def check_file(shelf: VaultShelf, digest: Digest) -> None:
+        if await off_loop(disk.has_unpacked, shelf, digest):
+            await replicas.read(shelf, digest)
+
+    for shelf in await off_loop(lambda: tuple(disk.shelves())):
+        files = (partial(check_file, shelf, digest) for digest in await off_loop(disk.unpacked, shelf))
+        for check in (partial(check_pack, shelf), *files):
             began = time.monotonic()
-            if not await replicas.off_loop(replicas.disk.folder(shelf).has, digest):
-                continue
             try:
-                await replicas.read(shelf, digest)
+                await check()
             except TidepoolError as error:
                 log.error("A damaged blob in %s could not be replaced: %s", shelf, error)
             await asyncio.sleep((time.monotonic() - began) * rest_factor)

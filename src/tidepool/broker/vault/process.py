@@ -1,0 +1,96 @@
+"""The vault runs in a child of the broker, so that no crowd of uploads or readers can slow the ledger's loop.
+
+    hosts, other vaults ==> the broker's port --(marked connections)--> the vault's process
+    users ================> the broker's process --(calls)------------> the vault's process
+                            the broker's core <--(questions)----------- the vault's process
+
+The two live and die together.
+"""
+
+import asyncio
+import os
+import signal
+import socket
+from collections.abc import Callable, Mapping
+from typing import NamedTuple, NoReturn
+
+from aiohttp import web
+
+from tidepool.broker.api.errors import errors_as_json
+from tidepool.broker.notary import Notary
+from tidepool.broker.tasks import first_of
+from tidepool.broker.vault.authority import Oracle
+from tidepool.broker.vault.disk import Disk
+from tidepool.broker.vault.routes import routes
+from tidepool.broker.vault.service import Vault
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import Address
+from tidepool.net import handover
+from tidepool.net.calls import Here, There, answer_calls
+from tidepool.net.http import client_session, serve_entrance
+from tidepool.net.tls import VAULT_MARK
+from tidepool.node.folder import Folder
+from tidepool.node.renewal import NodeTls
+from tidepool.node.running import run_in_child
+
+BEAT_SECONDS = 0.1
+# Counted in beats, not seconds, so that a pause of both processes condemns neither.
+DOUBTED_AFTER_BEATS = 10
+DEAD_AFTER_BEATS = 150
+
+
+class _Lines(NamedTuple):
+    connections: socket.socket
+    calls: socket.socket
+    questions: socket.socket
+
+
+class VaultProcess:
+    """The broker's end. Making it forks, so it must be made before any loop or thread."""
+
+    def __init__(self, folder: Folder) -> None:
+        disk = Disk(folder.data / "vault")
+        pairs = handover.line_for_connections(), socket.socketpair(), socket.socketpair()
+        self._lines, theirs = (_Lines(*ends) for ends in zip(*pairs, strict=True))
+        self._pid = run_in_child(lambda: _serve(folder, disk, theirs), without=self._lines)
+        for line in theirs:
+            line.close()
+        self.reach = There[Vault](self._lines.calls)
+        self.handover = handover.Sender(VAULT_MARK, self._lines.connections)
+        self.level: frozenset[str] = frozenset()  # the brokers known to have all that this vault has
+
+    async def run(self, oracle: Oracle, brokers: Callable[[], Mapping[str, Address]]) -> NoReturn:
+        await first_of(self.reach.run(), answer_calls(oracle, self._lines.questions), self._beat(brokers))
+        raise TidepoolError(Code.UNAVAILABLE, "The vault's process has stopped. Start this broker again.")
+
+    def end(self) -> None:
+        """Once this returns, nothing writes to the vault's disk. All that it acknowledged is synced."""
+        os.kill(self._pid, signal.SIGKILL)
+        os.waitpid(self._pid, 0)
+
+    async def _beat(self, brokers: Callable[[], Mapping[str, Address]]) -> None:
+        """Returns if the vault is stuck. Other vaults ask their questions through it, so it must not lead."""
+        while True:
+            beat = asyncio.create_task(self.reach(Vault.learn_brokers, brokers()))
+            try:
+                for beats in range(DEAD_AFTER_BEATS):
+                    await asyncio.sleep(BEAT_SECONDS)
+                    if beat.done():
+                        break
+                    if beats == DOUBTED_AFTER_BEATS:
+                        self.level = frozenset()
+                else:
+                    return
+                self.level = frozenset() if beat.exception() else beat.result()
+            finally:
+                beat.cancel()
+
+
+async def _serve(folder: Folder, disk: Disk, lines: _Lines) -> None:
+    tls, oracle = NodeTls(folder), There[Oracle](lines.questions)
+    async with client_session(tls.client_of_vault, folder.source_ip) as session:
+        vault = Vault(disk, folder.name, Notary(folder.pool_keys().secret), oracle, session)
+        app = web.Application(middlewares=[errors_as_json])
+        app.add_routes(routes(Here(vault), vault.peers.brokers))
+        async with serve_entrance(app, handover.Receiver(lines.connections), tls.server):
+            await first_of(oracle.run(), answer_calls(vault, lines.calls), vault.run(), tls.follow_renewals())
