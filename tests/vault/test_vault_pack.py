@@ -1,0 +1,94 @@
+"""The file that holds a job's small blobs, through crashes and rot."""
+
+import errno
+import os
+import random
+
+import pytest
+
+from tidepool.broker.vault import pack
+from tidepool.broker.vault.disk import Disk
+from tidepool.broker.vault.shelf import VaultShelf
+from tidepool.files import blobs
+from tidepool.files.blobs import BlobFolder
+
+SHELF = VaultShelf.of_job("ada", "1")
+BLOBS = dict(blobs.encode(random.Random(size).randbytes(size)) for size in (1, 40, 300))
+
+
+def filled(path):
+    disk = Disk(path, reserve=0)
+    for digest, blob in BLOBS.items():
+        disk.put(SHELF, digest, blob)
+    return disk, path / "users" / str(SHELF) / pack.NAME
+
+
+def readable(path):
+    disk = Disk(path, reserve=0)
+    return {digest: disk.get(SHELF, digest) for digest in disk.digests(SHELF)}
+
+
+def test_a_crash_at_any_byte_of_an_append_spoils_neither_earlier_blobs_nor_later(tmp_path, monkeypatch):
+    monkeypatch.setattr(os, "fsync", lambda _: None)
+    _, file = filled(tmp_path)
+    whole, (*earlier, torn), (later, blob) = file.read_bytes(), BLOBS, blobs.encode(b"after the crash")
+    for cut in range(1, len(BLOBS[torn]) + 12):
+        for zeros in (0, cut):  # the length may have reached the disk without the bytes
+            file.write_bytes(whole[:-cut] + bytes(zeros))
+            Disk(tmp_path, reserve=0).put(SHELF, later, blob)
+            assert readable(tmp_path) == {digest: BLOBS[digest] for digest in earlier} | {later: blob}
+
+
+def test_a_rotten_byte_anywhere_costs_exactly_one_blob(tmp_path):
+    _, file = filled(tmp_path)
+    whole = file.read_bytes()
+    for at in range(len(whole)):
+        file.write_bytes(whole[:at] + bytes([whole[at] ^ 1]) + whole[at + 1 :])
+        assert readable(tmp_path).items() < BLOBS.items()
+        assert len(readable(tmp_path)) == len(BLOBS) - 1
+
+
+@pytest.mark.parametrize("length", range(pack.LARGEST_BLOB_BYTES - 5, pack.LARGEST_BLOB_BYTES + 3))
+def test_a_long_stretch_of_damage_is_stepped_over(tmp_path, length):
+    _, file = filled(tmp_path)
+    file.write_bytes(bytes(length) + file.read_bytes())
+    assert readable(tmp_path) == BLOBS
+
+
+def test_a_blob_whose_sync_failed_is_not_vouched_for(tmp_path, monkeypatch):
+    def fail(_):
+        raise OSError(errno.EIO, "I/O error")
+
+    (disk, _), (digest, blob) = filled(tmp_path), blobs.encode(b"in the cache alone")
+    with monkeypatch.context() as patch, pytest.raises(OSError, match="I/O error"):
+        patch.setattr(os, "fsync", fail)
+        disk.put(SHELF, digest, blob)
+    assert disk.vouch(SHELF, [*BLOBS, digest]) == [digest]
+
+
+def test_scrubbing_sets_damage_aside_once_and_keeps_the_rest(tmp_path):
+    disk, file = filled(tmp_path)
+    assert disk.digests(SHELF) and not disk.scrub_pack(SHELF)
+    file.write_bytes(damaged := file.read_bytes()[:-1] + b"?")
+    assert disk.scrub_pack(SHELF) and not disk.scrub_pack(SHELF)
+    assert file.with_suffix(".damaged").read_bytes() == damaged
+    assert list(readable(tmp_path)) == list(BLOBS)[:-1]
+
+
+def test_trimming_drops_repeats_and_what_is_not_kept(tmp_path):
+    (disk, file), (first, *_) = filled(tmp_path), BLOBS
+    disk.put(SHELF, first, BLOBS[first])
+    disk.trim(SHELF, {first})
+    assert disk.get(SHELF, first) == BLOBS[first]
+    assert file.stat().st_size == 12 + len(BLOBS[first])
+
+
+def test_a_vault_of_version_1_is_read_untouched_and_marked_before_its_first_pack(tmp_path):
+    (tmp_path / "format").write_text("1\n")
+    old, blob = blobs.encode(b"a file of its own")
+    BlobFolder(tmp_path / "users" / str(SHELF)).put(old, blob)
+    assert readable(tmp_path) == {old: blob}
+    assert (tmp_path / "format").read_text() == "1\n"
+    filled(tmp_path)
+    assert readable(tmp_path) == {old: blob} | BLOBS
+    assert (tmp_path / "format").read_text() == "2\n"
