@@ -35,11 +35,11 @@ class GatedLedger:
         await self.open.wait()
         if self.lost:
             raise TermLost("another term has begun")
+        self._keep_staged()
 
     async def stage(self, writes):
         await self.confirm()
         self.writes += 1
-        self._keep_staged()
         self.staged = writes
         return False
 
@@ -135,6 +135,17 @@ async def test_a_write_is_answered_only_when_the_next_or_a_seal_has_made_it_dura
         ledger.open.set()
         await asyncio.gather(*answers)
         assert (ledger.writes, ledger.settles) == (before[0] + 2, before[1] + 1)
+
+
+async def test_a_read_that_follows_a_write_is_its_seal():
+    async with leading() as (leadership, ledger):
+        ledger.open.clear()
+        before = ledger.settles
+        written, read = await begin(leadership.call(submit)), await begin(leadership.call(listed))
+        ledger.open.set()
+        (job,) = await read
+        assert f"submission/{job}" in ledger.records
+        assert (await written, ledger.settles) == (job, before)
 
 
 async def test_a_staged_write_is_not_answered_if_the_term_is_lost_before_its_seal():

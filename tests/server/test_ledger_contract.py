@@ -10,7 +10,8 @@ import aiohttp
 import pytest
 
 from tidepool.broker.ledger.etcd import EtcdLedger
-from tidepool.broker.ledger.gateway import Gateway, Unanswered, open_gateway, put
+from tidepool.broker.ledger.gateway import Gateway, open_gateway, put
+from tidepool.broker.ledger.hedge import Unanswered
 from tidepool.broker.ledger.interface import TermLost, read_all, split_writes
 from tidepool.broker.ledger.sqlite import PAGE_RECORDS, SqliteLedger
 from tidepool.broker.replication.cluster import Cluster
@@ -241,8 +242,8 @@ async def test_a_member_without_a_quorum_confirms_no_term(tmp_path, monkeypatch)
             await term.confirm()
 
 
-@pytest.mark.parametrize("sealed_by_next", [False, True])
-async def test_both_disks_of_a_majority_show_the_last_write_unaided(tmp_path, sealed_by_next):
+@pytest.mark.parametrize("sealed_by", ["its seal", "the next write", "a confirmation"])
+async def test_both_disks_of_a_majority_show_the_last_write_unaided(tmp_path, sealed_by):
     """Without its seal, the write is on both disks, but neither knows that it was committed."""
     members = two_members(tmp_path)
     first = asyncio.Future()
@@ -256,9 +257,11 @@ async def test_both_disks_of_a_majority_show_the_last_write_unaided(tmp_path, se
     async def write():
         term = await ledger_on(await first).take()
         for number in range(20):
-            await (term.stage if sealed_by_next else term.write)({"last": b"%d" % number})
-        if sealed_by_next:
+            await (term.write if sealed_by == "its seal" else term.stage)({"last": b"%d" % number})
+        if sealed_by == "the next write":
             await term.stage({"absent": None})
+        if sealed_by == "a confirmation":
+            await term.confirm()
 
     await first_of(*map(run, members), write())
     for name in ("one", "two"):

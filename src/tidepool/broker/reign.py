@@ -134,11 +134,11 @@ class Reign:
             if is_durable:
                 self._release_staged()
             return
-        if self._staged:
-            await self._term.settle()
-            self._release_staged()
         if step.batches or step.waiters:
             await self._term.confirm()
+        elif self._staged:
+            await self._term.settle()
+        self._release_staged()
         self._release(step)
 
     def _release_staged(self) -> None:

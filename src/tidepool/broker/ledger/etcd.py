@@ -6,7 +6,7 @@ a few times a second, only so that the others can see that it lives.
 Each write is followed by a second one, its seal, before it counts. etcd acknowledges an entry once a majority
 has it, but a member learns that it was committed, durably, only with the next entry. After the seal, a
 majority of disks can each show the write unaided, which is what a cold start relies on. A busy leader's next
-write is the seal of its last.
+write or confirmation is the seal of its last.
 """
 
 import asyncio
@@ -22,7 +22,6 @@ from tidepool.broker.ledger.gateway import (
     Body,
     Gateway,
     Outcome,
-    Unanswered,
     delete,
     get,
     has_value,
@@ -30,6 +29,7 @@ from tidepool.broker.ledger.gateway import (
     unchanged_since,
 )
 from tidepool.broker.ledger.heartbeat import keep_beating
+from tidepool.broker.ledger.hedge import Unanswered
 from tidepool.broker.ledger.interface import Record, TermLost, Writes
 from tidepool.model.formats import Format
 from tidepool.model.ids import Address
@@ -148,19 +148,23 @@ class EtcdTerm:
 
     async def stage(self, writes: Writes) -> bool:
         outcome = await self._advance(has_value(WRITTEN, self._mark()), record_steps(writes), _SUPERSEDED)
-        if outcome.header.raft_term == self._raft_term:
-            return False
-        await self.settle()  # after an election, one entry is no seal
-        return True
+        return await self._settle_if_elected(outcome)
 
     async def settle(self) -> None:
         with _lost_if_unanswered():
             self._raft_term = await seal(self._gateway, self._raft_term)
 
     async def confirm(self) -> None:
-        await self._confirm_through(self._gateway)
+        await self._settle_if_elected(await self._confirm_through(self._gateway))
 
-    async def _confirm_through(self, gateway: Gateway) -> None:
+    async def _settle_if_elected(self, outcome: Outcome) -> bool:
+        """After an election in etcd, one entry is no seal."""
+        if outcome.header.raft_term == self._raft_term:
+            return False
+        await self.settle()
+        return True
+
+    async def _confirm_through(self, gateway: Gateway) -> Outcome:
         """It writes, because only a write surely needs a quorum.
 
         A member answers a bare comparison from its own copy, and etcd's reads can be stale after a pause.
@@ -169,6 +173,7 @@ class EtcdTerm:
             outcome = await gateway.transact([has_value(HOLDER, self._holder)], [put(HOLDER, self._holder)])
         if not outcome.succeeded:
             raise TermLost(_SUPERSEDED)
+        return outcome
 
     async def pages(self) -> AsyncIterator[list[Record]]:
         for page in await aside(self._open_another, self._read_through):

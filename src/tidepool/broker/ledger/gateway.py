@@ -1,8 +1,6 @@
 """A thin client for etcd's JSON gateway: bytes are base64, integers are strings and zeros are omitted."""
 
-import asyncio
 import ssl
-import time
 from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager
 from typing import Any, TypeAlias, TypeVar
@@ -11,6 +9,7 @@ import aiohttp
 import msgspec
 from msgspec import Struct
 
+from tidepool.broker.ledger.hedge import Unanswered, first_answer
 from tidepool.model.ids import Address
 from tidepool.net.http import client_session
 
@@ -19,14 +18,10 @@ Body: TypeAlias = dict[str, Any]
 
 PATIENCE_SECONDS = 3.0  # outlasts an election
 HEDGE_SECONDS = 0.25  # before the next member is asked as well
-RETRY_SECONDS = 0.03
 SLOWEST_BYTES_PER_SECOND = 2 << 20
 PAGE_BYTES = 4 << 20
 FEWEST_PAIRS, MOST_PAIRS = 100, 10_000  # to a page
-
-
-class Unanswered(Exception):
-    """etcd refused or was silent. A write may still be applied."""
+_NO_DEADLINE = aiohttp.ClientTimeout()
 
 
 class Header(Struct):
@@ -121,58 +116,36 @@ class Gateway:
             limit = max(FEWEST_PAIRS, min(limit * PAGE_BYTES // size, 10 * limit, MOST_PAIRS))
 
     async def ask(self, path: str, body: Body, answer: type[T], extra_seconds: float = 0.0) -> T:
-        """Ask one member after another until any answers.
-
-        A request that reaches a paused member hangs, and one on a slow disk must not be cut short, so
-        earlier attempts stay open while the next is made.
-        """
-        content = msgspec.json.encode(body)
+        """Of whichever member answers first. More than one may act on it."""
+        content, first = msgspec.json.encode(body), self._turn
         extra_seconds += len(content) / SLOWEST_BYTES_PER_SECOND
+
+        async def attempt(number: int) -> tuple[int, bytes]:
+            return first + number, await self._post(first + number, path, content, _NO_DEADLINE)
+
         hedge, patience = HEDGE_SECONDS + extra_seconds, PATIENCE_SECONDS + 10 * extra_seconds
-        attempts: dict[asyncio.Task[T | Unanswered], int] = {}
-        turn, problem = self._turn, Unanswered("no member of the ledger answered")
-        try:
-            while patience > 0 and (endpoints := self._endpoints()):
-                started = time.monotonic()
-                attempt = self._post(endpoints[turn % len(endpoints)], path, content, answer, patience)
-                attempts[asyncio.create_task(attempt)] = turn
-                turn += 1
-                done, _ = await asyncio.wait(attempts, timeout=hedge, return_when=asyncio.FIRST_COMPLETED)
-                for task in done:
-                    answered_turn, result = attempts.pop(task), task.result()
-                    if not isinstance(result, Unanswered):
-                        self._turn = answered_turn
-                        return result
-                    problem = result
-                await asyncio.sleep(RETRY_SECONDS)
-                # Time for which this process was itself paused says nothing about the members.
-                patience -= min(time.monotonic() - started, hedge + RETRY_SECONDS)
-            raise problem
-        finally:
-            for task in attempts:
-                task.cancel()
+        self._turn, reply = await first_answer(attempt, hedge, patience)
+        return msgspec.json.decode(reply, type=answer, strict=False)
 
     async def ask_once(self, path: str, body: Body, answer: type[T], seconds: float = 2.0) -> T:
         """For what must not be repeated blindly. It goes to the member that answered last."""
-        endpoints = self._endpoints()
-        endpoint = endpoints[self._turn % len(endpoints)]
-        result = await self._post(endpoint, path, msgspec.json.encode(body), answer, seconds)
-        if isinstance(result, Unanswered):
-            raise result
-        return result
+        reply = await self._post(self._turn, path, msgspec.json.encode(body), aiohttp.ClientTimeout(seconds))
+        return msgspec.json.decode(reply, type=answer, strict=False)
 
-    async def _post(
-        self, endpoint: Address, path: str, content: bytes, answer: type[T], seconds: float
-    ) -> T | Unanswered:
-        url, deadline = f"https://{endpoint}/v3/{path}", aiohttp.ClientTimeout(total=seconds)
+    async def _post(self, turn: int, path: str, content: bytes, deadline: aiohttp.ClientTimeout) -> bytes:
+        endpoints = self._endpoints()
+        if not endpoints:
+            raise Unanswered("no member of the ledger is known")
+        endpoint = endpoints[turn % len(endpoints)]
+        url = f"https://{endpoint}/v3/{path}"
         try:
             async with self._session.post(url, data=content, timeout=deadline) as response:
                 reply = await response.read()
         except (aiohttp.ClientError, OSError) as error:
-            return Unanswered(f"etcd at {endpoint} did not answer ({type(error).__name__})")
+            raise Unanswered(f"etcd at {endpoint} did not answer ({type(error).__name__})") from None
         if response.status != 200:
-            return Unanswered(f"etcd at {endpoint} said {reply[:200].decode(errors='replace')}")
-        return msgspec.json.decode(reply, type=answer, strict=False)
+            raise Unanswered(f"etcd at {endpoint} said {reply[:200].decode(errors='replace')}")
+        return reply
 
 
 @asynccontextmanager

@@ -13,7 +13,7 @@ BEAT_SECONDS = 0.2
 STUCK_SECONDS = 3.0
 
 
-async def keep_beating(open_gateway: OpenGateway, beat: Callable[[Gateway], Awaitable[None]]) -> NoReturn:
+async def keep_beating(open_gateway: OpenGateway, beat: Callable[[Gateway], Awaitable[object]]) -> NoReturn:
     """Beats from another thread, but only while this loop turns. Raises what a beat raises."""
     turned_at = time.monotonic()
 

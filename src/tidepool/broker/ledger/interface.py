@@ -30,7 +30,7 @@ class Term(Protocol):
         """Make durable what was staged. It does not confirm the term."""
 
     async def confirm(self) -> None:
-        """Return only if no later term had begun when this was called."""
+        """Return only if no later term had begun when this was called. It also does as `settle`."""
 
     def pages(self) -> AsyncIterator[list[Record]]:
         """Every record, in the order of the keys."""

@@ -16,6 +16,7 @@ from tidepool.model.formats import Format
 T = TypeVar("T")
 
 PAGE_RECORDS = 2_000
+_SUPERSEDED = "another term has begun"
 
 _SCHEMA = f"""
 BEGIN IMMEDIATE;
@@ -31,6 +32,7 @@ class SqliteLedger:
     def __init__(self, path: Path) -> None:
         make_directory(path.parent)
         self._path = path
+        self.latest_term = ""
         try:
             self._database = _open(path)
         except sqlite3.DatabaseError as error:
@@ -42,6 +44,7 @@ class SqliteLedger:
 
     async def take(self) -> "SqliteTerm":
         term = SqliteTerm(self)
+        self.latest_term = term.id
         await self.transact(lambda database: database.execute("UPDATE term SET id = ?", (term.id,)).rowcount)
         return term
 
@@ -85,7 +88,9 @@ class SqliteTerm:
         """Every commit is synced."""
 
     async def confirm(self) -> None:
-        await self._guarded(lambda _: None)
+        """Only the process that has locked the folder takes terms, so it need not ask the disk."""
+        if self._ledger.latest_term != self.id:
+            raise TermLost(_SUPERSEDED)
 
     async def pages(self) -> AsyncIterator[list[Record]]:
         after = ""
@@ -96,7 +101,7 @@ class SqliteTerm:
     async def hold(self) -> NoReturn:
         while True:
             await asyncio.sleep(1)
-            await self.confirm()
+            await self._guarded(lambda _: None)
 
     async def _page(self, after: str) -> list[Record]:
         query = "SELECT key, value FROM records WHERE key > ? ORDER BY key LIMIT ?"
@@ -105,7 +110,7 @@ class SqliteTerm:
     async def _guarded(self, work: Callable[[sqlite3.Connection], T]) -> T:
         def check_then_work(database: sqlite3.Connection) -> T:
             if database.execute("SELECT id FROM term").fetchone() != (self.id,):
-                raise TermLost("another term has begun")
+                raise TermLost(_SUPERSEDED)
             return work(database)
 
         return await self._ledger.transact(check_then_work)

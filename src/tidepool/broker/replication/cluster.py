@@ -3,7 +3,8 @@
 from msgspec import Struct, field
 
 from tidepool.broker.ledger.etcd import OPEN, record_steps, seal
-from tidepool.broker.ledger.gateway import Gateway, Header, Range, Unanswered, delete, put, unchanged_since
+from tidepool.broker.ledger.gateway import Gateway, Header, Range, delete, put, unchanged_since
+from tidepool.broker.ledger.hedge import Unanswered
 from tidepool.broker.ledger.interface import Record, split_writes
 from tidepool.broker.replication.cold_start import Disk, Found
 from tidepool.broker.replication.process import broker_at, peer_url

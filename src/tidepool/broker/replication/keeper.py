@@ -11,7 +11,8 @@ import aiohttp
 from msgspec.structs import replace
 
 from tidepool.broker.ledger.etcd import seal
-from tidepool.broker.ledger.gateway import Gateway, Unanswered
+from tidepool.broker.ledger.gateway import Gateway
+from tidepool.broker.ledger.hedge import Unanswered
 from tidepool.broker.peers import BrokerPeers, Report, Standing
 from tidepool.broker.recovery import Notes
 from tidepool.broker.replication.cluster import Cluster, Member, View

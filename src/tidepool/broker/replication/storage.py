@@ -17,7 +17,8 @@ from pathlib import Path
 import msgspec
 
 from tidepool.broker.ledger.etcd import record_pages
-from tidepool.broker.ledger.gateway import Gateway, Unanswered
+from tidepool.broker.ledger.gateway import Gateway
+from tidepool.broker.ledger.hedge import Unanswered
 from tidepool.broker.ledger.interface import Record, read_all
 from tidepool.broker.ledger.sqlite import SqliteLedger
 from tidepool.broker.replication.cluster import Cluster

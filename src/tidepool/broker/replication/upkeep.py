@@ -9,7 +9,7 @@ from typing import Any, NoReturn
 
 from msgspec import Struct
 
-from tidepool.broker.ledger.gateway import Unanswered
+from tidepool.broker.ledger.hedge import Unanswered
 from tidepool.broker.peers import BrokerPeers
 from tidepool.broker.replication.cluster import Cluster, Member, Status, View
 from tidepool.broker.replication.process import client_endpoint

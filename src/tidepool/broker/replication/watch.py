@@ -5,7 +5,7 @@ a member that is only cut off can carry on when the others are back, with no col
 import asyncio
 from typing import NoReturn
 
-from tidepool.broker.ledger.gateway import Unanswered
+from tidepool.broker.ledger.hedge import Unanswered
 from tidepool.broker.peers import BrokerPeers
 from tidepool.broker.recovery import Notes
 from tidepool.broker.replication.cluster import Cluster, Member
