@@ -1,5 +1,6 @@
 """When a controller should blame itself, and not its hosts, for their silence."""
 
+from collections import deque
 from math import inf
 
 from tidepool.policy.tuning import Tuning
@@ -7,6 +8,7 @@ from tidepool.policy.tuning import Tuning
 CUT_OFF_WINDOW_SECONDS = 15.0
 CUT_OFF_SILENCES = 3  # within that window, besides the one that leaves the campus out of touch
 LONGEST_SETTLING = 20  # times the usual
+LONE_SHARE = 0.02  # of a campus's hosts: so few silences in that window are no fault of ours
 
 
 class Doubts:
@@ -15,9 +17,10 @@ class Doubts:
         self.cut_off_until = -inf  # until then, no silent runner is replaced for good
         self.back_at = -inf  # when the campus last came back from being wholly out of touch
         self._tuning = tuning
+        self._busy_until = -inf
         self._began_at = -inf
         self._settling_since = now
-        self._silences: list[float] = []
+        self._silences: deque[float] = deque()
 
     def begin(self, now: float, *, has_hosts: bool) -> None:
         """The controller has just started, lagged or reconnected, so hosts need time to find it."""
@@ -25,6 +28,10 @@ class Doubts:
         self.settled_at = now + self._tuning.settle_seconds
         if not has_hosts:
             self.cut_off_until = now + self._tuning.cut_off_seconds
+
+    def note_busy(self, now: float) -> None:
+        """The controller has lagged, or a crowd is connecting, so a healthy host may not be heard."""
+        self._busy_until = now + self._tuning.settle_seconds
 
     def host_arrived(self, now: float) -> None:
         """While hosts are still arriving, the rest may be behind them."""
@@ -42,10 +49,13 @@ class Doubts:
         return True
 
     def host_fell_silent(self, now: float, *, with_nearly_all: bool) -> None:
-        recent = sum(at > now - CUT_OFF_WINDOW_SECONDS for at in self._silences)
-        if with_nearly_all and recent >= CUT_OFF_SILENCES:
+        if self._recent_silences(now) >= CUT_OFF_SILENCES and with_nearly_all:
             self.cut_off_until = now + self._tuning.cut_off_seconds
-        self._silences = [*self._silences[1 - CUT_OFF_SILENCES :], now]
+        self._silences.append(now)
+
+    def are_silences_few(self, hosts: int, now: float) -> bool:
+        is_listening = now >= max(self.cut_off_until, self._busy_until)
+        return is_listening and self._recent_silences(now) < int(hosts * LONE_SHARE)
 
     def excused_until(self, silent_since: float, started_at: float | None) -> float:
         """Until when a silent runner is likely to be at work behind a fault of ours.
@@ -56,3 +66,8 @@ class Doubts:
         if has_found_us or silent_since > self.settled_at:
             return self.cut_off_until
         return max(self.cut_off_until, self._began_at + self._tuning.straggler_seconds)
+
+    def _recent_silences(self, now: float) -> int:
+        while self._silences and self._silences[0] <= now - CUT_OFF_WINDOW_SECONDS:
+            self._silences.popleft()
+        return len(self._silences)

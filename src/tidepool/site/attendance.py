@@ -88,7 +88,7 @@ class Attendance:
         if not host.in_touch:
             return
         self._set_state(host, HostState.SILENT, "")
-        host.since = last_heard
+        host.since, host.lab.silenced_at = last_heard, desk.now
         some_remain = any(lab.in_touch > CUT_OFF_SHARE * len(lab.hosts) for lab in desk.fleet.home_labs)
         desk.doubts.host_fell_silent(desk.now, with_nearly_all=not some_remain)
 

@@ -86,8 +86,10 @@ class CampusCore:
         host = self.desk.fleet.hosts.get(name)
         return host if host and host.local else None
 
-    def doubt(self, now: float) -> None:
+    def doubt(self, now: float, *, is_busy: bool) -> None:
         self.desk.now = now
+        if is_busy:
+            self.desk.doubts.note_busy(now)
         self._attendance.doubt()
 
     def witness(self, stamp: Stamp) -> None:

@@ -230,11 +230,11 @@ class ControllerCore:
         self._check_at = now + CHECK_SECONDS
         self._notice_lag(now)
         if len(self._callers) >= CROWD_HOSTS:
-            self._doubt(now)
+            self._doubt(now, is_busy=True)
         self._callers.clear()
         self._room.stop_waiting_for_answers()
         if self._orphaned_at is not None:
-            self._doubt(now)
+            self._doubt(now, is_busy=False)
             if now > self._orphaned_at + ORPHAN_SECONDS:
                 for session in list(self._open.values()):
                     self._dismiss(session, TurnAway("This controller has lost touch with the brokers."))
@@ -244,11 +244,11 @@ class ControllerCore:
 
     def _notice_lag(self, now: float) -> None:
         if self._liveness.lagged(now):
-            self._doubt(now)
+            self._doubt(now, is_busy=True)
 
-    def _doubt(self, now: float) -> None:
+    def _doubt(self, now: float, *, is_busy: bool) -> None:
         for campus in self._campuses.values():
-            campus.doubt(now)
+            campus.doubt(now, is_busy=is_busy)
 
     def _take_roster(self, roster: Roster) -> None:
         moved = _told_to_hosts(roster) != _told_to_hosts(self._roster)

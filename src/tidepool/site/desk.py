@@ -92,6 +92,8 @@ class Desk:
         was_free = host.counted[1]
         is_free = self.fleet.recount(host)
         self.slot_freed |= is_free
+        if was_free and not is_free:  # the jobs that would have been restored on it want another holder
+            self.stirred.update((self.jobs[job], None) for job in host.target_of)
         if host.local:
             if is_free and not was_free:
                 self.slots_freed_at.append(self.now)

@@ -26,6 +26,7 @@ class Lab:
         self.slots = 0  # of its ready hosts
         self.free_slots = 0
         self.closes = inf  # on the controller's clock
+        self.silenced_at = -inf  # when one of its hosts last fell silent
 
 
 class Host:

@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator, Sequence
 from itertools import chain, islice
 from math import inf
 
+from tidepool.model.host_messages import IDLE_BEAT_SECONDS
 from tidepool.policy.cadence import affordable_interval, weight_of
 from tidepool.site.desk import Desk
 from tidepool.site.fleet import Host, Lab
@@ -17,6 +18,8 @@ AT_HOME, ABROAD, CLOSING, OWN_LAB = range(4)  # places for a copy, from the best
 UPLINK_PATIENCE_SECONDS = 10.0
 DRAWS = 12
 NOISE = 0.15
+STRAIN = 1.2  # times the usual load of a campus's lab links
+JOBS_A_FREE_SLOT = 4  # that may count on it for their restores
 LIMITED_HOST = 8  # the cost of a host whose owner's limits would slow the job, in other jobs' copies
 BEARABLE_SAVE_SECONDS = 60.0
 CLOSING_MARGIN = 1.5  # times the evacuation: nothing new goes to a lab that closes sooner
@@ -79,10 +82,13 @@ class Chooser:
         """A host for one more copy, in a lab that has none of the others."""
         desk = self._desk
         taken = {host.lab for host in beside}
+        if with_slot:
+            taken.update(self._strained_labs(job))
 
         def will_do(host: Host) -> bool:
-            has_slot = not with_slot or host.has_slot_for(job.spec, job.record.needs)
-            return has_slot and self._takes_copy(job, host, runner)
+            return (not with_slot or _could_stand_by(job, host, runner)) and self._takes_copy(
+                job, host, runner
+            )
 
         def can_resume(host: Host) -> bool:
             """Whole labs may lack a VM's flavour. They get its copies only if no lab as near has it."""
@@ -118,10 +124,17 @@ class Chooser:
         """Those with a free slot, best first: this campus's, then those that a copy can reach in time."""
         desk, near = self._desk, {source.lab for source in sources}
 
-        def home_cost(lab: Lab) -> tuple[bool, float, float]:
-            wait = max(lab.link.inward.backlog_seconds, 0 if lab in near else 1) if sources else 0
+        def home_cost(lab: Lab) -> tuple[bool, bool, float, float]:
+            # If the lab has lost power, its idle hosts are the last to be missed.
+            may_be_off = job.is_restore and desk.now < lab.silenced_at + IDLE_BEAT_SECONDS
+            wait = lab.link.inward.backlog_seconds if sources else 0
             busy = lab.slots - lab.free_slots
-            return self.closing(lab), wait // 20, self._noisy((busy + 1) / lab.link.outward.budget)
+            return (
+                self.closing(lab),
+                may_be_off,
+                wait // 20,
+                self._noisy((busy + 1) / lab.link.outward.budget),
+            )
 
         def journey(lab: Lab) -> float:
             """Seconds for a copy to reach that lab's campus. One that cannot set out soon stays here."""
@@ -138,6 +151,18 @@ class Chooser:
         home = [lab for lab in desk.fleet.home_labs if lab.free]
         far = [lab for lab in desk.fleet.other_labs if patience and lab.free and journey(lab) < patience]
         return sorted(home, key=home_cost) + sorted(far, key=far_cost)
+
+    def _strained_labs(self, job: Job) -> list[Lab]:
+        """The free slots may all be behind one link, and are not worth the saves that would queue there."""
+        labs = [lab for lab in self._desk.fleet.home_labs if lab.in_touch]
+        usual = sum(lab.link.inward.pressure for lab in labs) / max(1, len(labs))
+        slack = JOBS_A_FREE_SLOT * weight_of(job.delta_size or job.size)
+        return [
+            lab
+            for lab in labs
+            if lab.link.inward.weight > STRAIN * usual * lab.link.inward.budget + slack
+            or lab.link.inward.backlog_seconds > BEARABLE_SAVE_SECONDS
+        ]
 
     def _takes_copy(self, job: Job, host: Host, runner: Host | None) -> bool:
         return (
@@ -166,10 +191,10 @@ class Chooser:
         return self.distance(lab, runner), apart, together > 1, self._noisy(load * crowding)
 
     def _holder_cost(self, job: Job, host: Host, runner: Host | None) -> float:
-        # Jobs that fail together need different holders, or their restores queue for one slot.
-        rivals = sum(runner is not None and lab == runner.lab.name for lab in host.target_of.values())
         could_take_over = host.has_slot_for(job.spec, job.record.needs)
-        crowding = 3 * rivals + len(host.target_of) + 2 * self._desk.reliability.riskiness(host.name)
+        crowding = (
+            3 * _rivals(host, runner) + len(host.target_of) + 2 * self._desk.reliability.riskiness(host.name)
+        )
         return crowding + (0 if could_take_over else 4) + LIMITED_HOST * _would_slow(job, host)
 
     def _tiers(self, job: Job, runner: Host | None, taken: set[Lab], nearer_than: int) -> Iterator[list[Lab]]:
@@ -198,6 +223,22 @@ class Chooser:
 
     def _noisy(self, value: float) -> float:
         return value * (1 + NOISE * self._desk.random.random())
+
+
+def _rivals(host: Host, runner: Host | None) -> int:
+    """Jobs that fail together need different holders, or their restores queue for one slot."""
+    return sum(lab == runner.lab.name for lab in host.target_of.values()) if runner else 0
+
+
+def _could_stand_by(job: Job, host: Host, runner: Host | None) -> bool:
+    """The last free hosts of a busy lab would otherwise get so many copies that no job fitted beside them."""
+    return (
+        host in host.lab.free
+        and len(host.target_of) < JOBS_A_FREE_SLOT * host.unbooked.slots
+        and host.has_slot_for(job.spec, job.record.needs)
+        and host.unbooked.free.disk >= job.record.needs.disk + job.size
+        and _rivals(host, runner) < host.unbooked.slots
+    )
 
 
 def _first_not_slow(job: Job, hosts: Iterator[Host]) -> Host | None:

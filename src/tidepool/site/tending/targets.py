@@ -22,13 +22,13 @@ class Targets:
         self._transfers = transfers
 
     def choose(self, job: Job, runner: Host | None) -> None:
-        desk, chooser = self._desk, self._chooser
+        desk = self._desk
         kept: list[Host] = []
         for host in job.targets or desk.named(job.record.holders):
             if host is not runner and self._will_stay(job, host) and all(host.lab is not k.lab for k in kept):
                 kept.append(host)
         del kept[HOLDERS:]
-        while len(kept) < HOLDERS and (chosen := chooser.holder(job, runner, kept)):
+        while len(kept) < HOLDERS and (chosen := self._next_holder(job, runner, kept)):
             kept.append(chosen)
         if len(kept) < 2:
             desk.wake(job, desk.now + RETRY_SECONDS)
@@ -64,6 +64,15 @@ class Targets:
     def forget(self, job: Job) -> None:
         self._set(job, [], None)
 
+    def _next_holder(self, job: Job, runner: Host | None, kept: list[Host]) -> Host | None:
+        is_last = len(kept) == HOLDERS - 1
+        if is_last and self._lacks_free_slot(job, kept) and (free := self._free_holder(job, runner, kept)):
+            return free
+        return self._chooser.holder(job, runner, kept)
+
+    def _free_holder(self, job: Job, runner: Host | None, beside: list[Host]) -> Host | None:
+        return self._chooser.holder(job, runner, beside, nearer_than=ABROAD, with_slot=True)
+
     def _improve(self, job: Job, runner: Host | None, kept: list[Host]) -> None:
         """Swap one holder for a better. It keeps the saved copy meanwhile, so this is done between saves."""
         desk, chooser = self._desk, self._chooser
@@ -74,31 +83,25 @@ class Targets:
                 if better := chooser.holder(job, runner, others, nearer_than=distance):
                     kept[index] = better
                     return
-        if self._lacks_free_slot(job, kept):
-            better = chooser.holder(job, runner, kept[:-1], nearer_than=ABROAD, with_slot=True)
-            kept[-1] = better or kept[-1]
+        is_steady = job.record.runner is not None and not (job.attempt or job.record.trial)
+        has_time = job.size / kept[0].links[0].inward.budget < job.interval / 2
+        if is_steady and has_time and self._lacks_free_slot(job, kept):
+            kept[-1] = self._free_holder(job, runner, kept[:-1]) or kept[-1]
 
     def _lacks_free_slot(self, job: Job, kept: list[Host]) -> bool:
-        """Whether a restore would have to fetch its copy, though there are slots and time to spare."""
-        desk = self._desk
-        if any(host in host.lab.free for host in kept) or job.attempt or job.record.trial:
+        """Whether a restore would have to fetch its copy, though there are slots to spare."""
+        if any(host.has_slot_for(job.spec, job.record.needs) for host in kept):
             return False
-        labs = desk.fleet.home_labs
-        roomy = sum(lab.free_slots for lab in labs) > desk.tuning.standby_free_share * sum(
-            lab.slots for lab in labs
-        )
-        return (
-            roomy
-            and job.record.runner is not None
-            and job.size / kept[0].links[0].inward.budget < job.interval / 2
-        )
+        labs, share = self._desk.fleet.home_labs, self._desk.tuning.standby_free_share
+        return sum(lab.free_slots for lab in labs) > share * sum(lab.slots for lab in labs)
 
     def _will_stay(self, job: Job, host: Host) -> bool:
         desk = self._desk
         if host.in_touch:
             serving = host.address is not None and (host.state is HostState.READY or host.has_base(job.id))
             return serving and (not job.shuns(host, desk.now) or self._is_current(job, host))
-        if host.dead or host.state is HostState.REVOKED:
+        is_awaited = job.proposal is not None and job.lost_at is not None  # by a restore
+        if host.dead or host.state is HostState.REVOKED or is_awaited:
             return False
         # Waiting for a silent holder is worth about what a first copy to another would cost.
         patience = min(2 * job.size / host.links[0].inward.budget, desk.tuning.holder_patience_seconds)

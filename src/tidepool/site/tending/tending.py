@@ -124,13 +124,20 @@ class Tending:
         desk = self._desk
         if host.in_touch or host.dead or host.state is HostState.REVOKED:
             self.restoration.restore(job, host, certain=True)
-        elif desk.unsettled:
+        elif desk.unsettled and not self._fell_silent_alone(host):
             desk.wake(job, desk.doubts.settled_at)
         elif desk.now < desk.doubts.cut_off_until and not self._has_copy_in_reach(job):
             desk.wake(job, desk.doubts.cut_off_until)
             desk.note(job, job.record.state, "Its whole campus is out of touch, and keeps its jobs for now.")
         else:
             self.restoration.restore(job, host, certain=False)
+
+    def _fell_silent_alone(self, host: Host) -> bool:
+        """It had found us, and the rest are still heard. A trial is worth the risk; a takeover must wait."""
+        desk = self._desk
+        in_touch = sum(lab.in_touch for lab in desk.fleet.home_labs)
+        has_found_us = host.local and host.state is HostState.SILENT
+        return has_found_us and desk.doubts.are_silences_few(in_touch, desk.now)
 
     def _has_copy_in_reach(self, job: Job) -> bool:
         return job.record.saved is not None and bool(self._desk.sources(job, job.record.saved.checkpoint))

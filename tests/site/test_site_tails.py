@@ -1,0 +1,79 @@
+"""The slowest saves and restores: what they must not wait for."""
+
+import dataclasses
+from collections import Counter
+
+from msgspec.structs import replace
+
+from drills.chaos.layout import MIB, grid
+from drills.chaos.program import Program
+from tests.chaos.scripted import LONG, Pool
+from tidepool.model.fleet import CampusPlan, LabPlan
+
+TINY = replace(LONG, size=256_000, delta_size=16_000)
+HEAVY = replace(LONG, size=32 * MIB, delta_size=32 * MIB)
+
+
+def thin_pool(labs, hosts_per_lab, link):
+    desktops = grid("north", labs, hosts_per_lab)
+    names = dict.fromkeys(desktop.lab for desktop in desktops)
+    return Pool(desktops, (CampusPlan("north", labs=tuple(LabPlan(name, link) for name in names)),))
+
+
+def submit_array(pool, program: Program, size):
+    array = pool.submit(program, array=size)
+    return [f"{array}.{task}" for task in range(size)]
+
+
+def test_a_tiny_job_is_saved_as_often_as_it_asks_in_a_storm():
+    pool = thin_pool(3, 8, 10 * MIB)
+    tiny = pool.saved_job(replace(TINY, step_seconds=0.25), checkpoint_every=1.0)
+    submit_array(pool, HEAVY, 18)
+    pool.run(60)
+    for _ in range(20):
+        pool.until_saved(tiny, 3)
+
+
+def test_first_copies_are_spread_though_one_lab_has_carried_no_delta():
+    pool = thin_pool(5, 8, 50 * MIB)
+    first = pool.saved_job(HEAVY)
+    pool.until_saved(first)
+    jobs = submit_array(pool, HEAVY, 15)
+    pool.until(lambda: all(pool.status(job).holders for job in jobs))
+    held = Counter(holder.lab for job in jobs for holder in pool.status(job).holders)
+    assert len(held) == 5 and max(held.values()) <= 9
+
+
+def test_a_job_whose_holders_get_work_of_their_own_finds_a_free_one_before_its_next_save():
+    pool = Pool(tuple(dataclasses.replace(each, labels=(each.name,)) for each in grid("north", 4, 3)))
+    job = pool.saved_job(replace(LONG, safe_every=100), seconds=200, checkpoint_every=100.0)
+    saved, holders = pool.status(job).saved_checkpoint, pool.holders(job)
+    for holder in holders:
+        pool.until_state(pool.submit(replace(LONG, safe_every=0), labels=(holder.node,)), "running")
+    pool.until(lambda: set(pool.holders(job)) - set(holders), 10)
+    assert pool.status(job).saved_checkpoint == saved
+
+
+def test_a_tiny_job_does_not_wait_for_a_holder_that_has_not_found_the_new_controller():
+    pool = Pool(grid("north", 4, 2))
+    job = pool.saved_job(TINY, checkpoint_every=1.0)
+    controller = pool.controllers["north-site"]
+    controller.process.kill()
+    pool.cut([pool.holders(job)[0].node])
+    pool.run(1)
+    controller.start()
+    pool.until_saved(job, 5)
+
+
+def test_a_runner_lost_with_the_leader_is_tried_elsewhere_as_soon_as_there_is_a_new_one(monkeypatch):
+    monkeypatch.setattr("drills.chaos.worker.PREPARE_SECONDS", (0.3,))
+    pool = Pool(grid("north", 4, 26))
+    job = pool.saved_job()
+    runner, (broker,) = pool.runner(job), pool.brokers.values()
+    runner.pause()
+    broker.process.kill()
+    pool.run(3)
+    broker.start()
+    pool.until(lambda: pool.leader)
+    pool.until(lambda: len(pool.starts(job)) == 2, 4)
+    assert pool.runner(job) is runner
