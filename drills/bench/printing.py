@@ -25,8 +25,12 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.host_messages import Prepare
 from tidepool.model.ids import Digest, JobId, Ticket
 from tidepool.model.job import Cause, Ending, Outcome, Output, SegmentReceipt, Stream
+from tidepool.net import tls
+from tidepool.net.http import client_session
 
 T = TypeVar("T")
+
+vault_context = getattr(tls, "vault_context", tls.client_context)  # so that 0.2.0 can be measured too
 
 SEGMENT_BYTES = (200, 1000)
 RESULT_FILE, RESULT_BYTES = "result", 200_000
@@ -85,7 +89,9 @@ class PrintingHost(ImitatedHost):
     def __init__(self, outfit: Outfit) -> None:
         super().__init__(outfit)
         self._outfit = outfit
-        self._vault = VaultClient(outfit.http, self.link.brokers)
+        self._vault = VaultClient(
+            client_session(vault_context(outfit.credentials), outfit.ip), self.link.brokers
+        )
         self._instances: dict[Ticket, _Instance] = {}
 
     def _imitate(self, effect: effects.Effect) -> None:
