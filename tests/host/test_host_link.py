@@ -133,3 +133,25 @@ async def test_an_absent_host_keeps_neither_connection(served):
     await until(lambda: channel.closed and idle.closed)
     link.set_present(True)
     await hears(await home.calls.get(), Hello)
+
+
+async def test_a_host_with_a_standby_asks_for_fewer_answers_until_it_loses_it(served, monkeypatch):
+    link, _, channel, home, standby = served
+    monkeypatch.setattr(pulse, "BUSY_BEAT_SECONDS", 0.01)
+    channel.send(Welcome(1, (home.address, standby.address), (), standby=standby.address))
+
+    async def asks_of_eight():
+        while not channel.heard.empty():
+            channel.heard.get_nowait()
+        beats = [await channel.heard.get() for _ in range(8)]
+        channel.send(beats[-1])
+        return sum(beat.wants_answer for beat in beats)
+
+    async with asyncio.timeout(30):
+        await standby.idle_calls.get()
+        while await asks_of_eight() != 2:
+            pass
+        channel.send(Welcome(1, (home.address,), ()))
+        while await asks_of_eight() != 8:
+            pass
+    assert link.is_connected

@@ -208,7 +208,9 @@ class Link:
     def _greet(self, line: Line) -> asyncio.Task[TurnAway]:
         self._idle.clear()
         line.channel.send(self._host.hello())
-        self._greeted[line] = Pulse(line.channel, lambda: self._host.is_busy, self._review)
+        self._greeted[line] = Pulse(
+            line.channel, lambda: self._host.is_busy, lambda: self._standby.is_ready, self._review
+        )
         return self._tasks.create_task(self._converse(line))
 
     async def _converse(self, line: Line) -> TurnAway:

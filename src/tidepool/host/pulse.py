@@ -16,23 +16,30 @@ from tidepool.net.channel import Channel
 
 WELCOME_SECONDS = 10.0
 OWN_PAUSE_SECONDS = 0.25  # a timer that is this late shows that the silence was ours
+ASK_EVERY_WITH_STANDBY = 4  # beats: answers are much of a controller's work, and the standby calls if it dies
 
 
 class Pulse:
     """Sends one connection's beats, and rests while one is unanswered. Ends it if no welcome comes."""
 
     def __init__(
-        self, channel: Channel[ToHost, FromHost], is_busy: Callable[[], bool], on_change: Callable[[], None]
+        self,
+        channel: Channel[ToHost, FromHost],
+        is_busy: Callable[[], bool],
+        has_standby: Callable[[], bool],
+        on_change: Callable[[], None],
     ) -> None:
         """`on_change` is called when `is_silent` has changed."""
         self.is_silent = False
         self._on_change = on_change
         self._channel = channel
         self._is_busy = is_busy
+        self._has_standby = has_standby
         self._loop = asyncio.get_running_loop()
         self._next_beat: asyncio.TimerHandle | None = None
         self._deadline: asyncio.TimerHandle | None = None
-        self._idling = self._asked = False
+        self._idling = False
+        self._unasked = ASK_EVERY_WITH_STANDBY  # beats since one asked for an answer
         self.sparing = False  # ask every second time, and so notice a silent controller a second later
         self._expect(WELCOME_SECONDS)
 
@@ -45,10 +52,12 @@ class Pulse:
             self._next_beat.cancel()
         self._idling = not self._is_busy()
         interval = IDLE_BEAT_SECONDS if self._idling else BUSY_BEAT_SECONDS
-        self._asked = self._idling or not (self.sparing and self._asked)
-        self._channel.send(Beat(interval, self._asked))
+        every = ASK_EVERY_WITH_STANDBY if self._has_standby() else 2 if self.sparing else 1
+        asks = self._idling or self._unasked + 1 >= every
+        self._unasked = 0 if asks else self._unasked + 1
+        self._channel.send(Beat(interval, asks))
         self._next_beat = self._loop.call_later(interval, self._beat)
-        if self._asked and self._deadline is None:
+        if asks and self._deadline is None:
             self._expect(SILENCE_SECONDS)
 
     def keep_up(self) -> None:
