@@ -36,6 +36,12 @@ def test_a_campus_goes_to_its_standby_and_then_its_own_controller_stands_by(pool
     assert postings(pool)["north"] == ("west:1", "north:1")
 
 
+def test_a_controller_that_waits_for_its_own_campus_is_not_taken_for_an_idle_one(pool):
+    pool.disconnect("south")
+    connect(pool, "south")
+    assert postings(pool) == {"north": ("north:1", "west:1"), "south": ("north:1", "south:1")}
+
+
 def test_a_controller_of_an_older_version_is_no_standby(pool):
     connect(pool, "south", "west", can_stand_by=False)
     assert postings(pool) == {"north": ("north:1", None), "south": ("south:1", "north:1")}

@@ -144,6 +144,9 @@ class Postings:
     def _name_standbys(self) -> bool:
         """Gives each big campus its own controller if it is away from it, and otherwise the least loaded."""
         loads, changed = self._loads(), False
+        for each in self.connected.values():  # one that has just returned is not idle for long
+            if (home := self.appointments.get(each.home)) and not self._is_at_home(each.home, home):
+                loads[each.name] += self._size(each.home)
         for campus in sorted(self.appointments, key=lambda campus: (-self._size(campus), campus)):
             appointment, standby = self.appointments[campus], None
             able = [c for c in self.connected.values() if c.can_stand_by and c.name != appointment.controller]
@@ -155,6 +158,10 @@ class Postings:
                 self._post(campus, replace(appointment, standby=standby))
                 changed = True
         return changed
+
+    def _is_at_home(self, campus: CampusName, appointment: Appointment) -> bool:
+        controller = self.connected.get(appointment.controller)
+        return controller is not None and controller.home == campus
 
     def _loads(self) -> Counter[str]:
         loads: Counter[str] = Counter()
