@@ -1,11 +1,14 @@
 """The commands as a researcher uses them, on a real pool."""
 
 import json
+from contextlib import closing
 from functools import partial
 
 import pytest
 
-from tidepool.client import Client
+from tidepool.client import Client, Code, JobSpec, TidepoolError
+from tidepool.client.transport import Transport
+from tidepool.client.vault import upload_inputs
 from tidepool.local.bring_up import bring_up
 from tidepool.local.plan import new_plan, regular_fleet
 
@@ -96,3 +99,23 @@ def test_watching_shows_each_state_and_ends_with_the_job(run):
     shown = run("status", run("submit", "--", "sleep", "1.5").stdout.strip(), "--watch").stdout
     states = [line.split()[1] for line in shown.splitlines() if line.startswith("State")]
     assert states[-1] == "succeeded" and "succeeded" not in states[:-1]
+
+
+def test_an_administrator_sends_inputs_and_fetches_results_for_another_user(pool, tmp_path):
+    (tmp_path / "given").write_text("hers")
+    with Client(pool.client_file) as admin, Client(pool.client_file, as_user="grace") as acting:
+        admin.admin.set_user("grace")
+        admin.admin.set_user("mallory")
+        job = acting.submit(JobSpec(("cp", "given", "made")), inputs=[tmp_path / "given"])
+        assert acting.wait(job, timeout=120).user == "grace"
+        acting.fetch(job, tmp_path / "out")
+        assert (tmp_path / "out" / "made").read_text() == "hers"
+
+        with closing(Transport(admin.admin.add_token("mallory"), as_user="grace")) as impostor:
+            for attempt in (
+                partial(impostor.request, "GET", f"/vault/jobs/{job}/results"),
+                partial(upload_inputs, impostor, [("given", tmp_path / "given")]),
+            ):
+                with pytest.raises(TidepoolError) as refusal:
+                    attempt()
+                assert refusal.value.code is Code.FORBIDDEN

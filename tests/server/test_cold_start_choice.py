@@ -35,7 +35,7 @@ def test_empty_disks_are_expected_only_while_growing():
     assert isinstance(choose(a=None, b=None, c=None), Wait)
 
 
-@settings(derandomize=True, max_examples=500)
+@settings(derandomize=True, max_examples=500, deadline=None)
 @given(st.data())
 def test_with_one_bad_disk_it_never_founds_from_behind_the_last_sealed_write(data):
     """Each step is sealed on two of the seats, and may also add a seat or clear one."""

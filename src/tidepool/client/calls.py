@@ -7,19 +7,16 @@ import msgspec
 
 from tidepool.client.transport import Transport
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.ids import UserName
 from tidepool.model.limits import check_job_id, check_name
-from tidepool.model.routes import ACT_AS_HEADER, MAX_BATCH, MAX_BODY_BYTES, A, BatchRequest, Q, Route
+from tidepool.model.routes import MAX_BATCH, MAX_BODY_BYTES, A, BatchRequest, Q, Route
 from tidepool.model.views import Request, SubmitRequest
+
+_HEADERS = {"Content-Type": "application/json"}
 
 
 class Caller:
-    def __init__(self, transport: Transport, as_user: UserName | None = None) -> None:
+    def __init__(self, transport: Transport) -> None:
         self._transport = transport
-        self._headers = {"Content-Type": "application/json"}
-        if as_user is not None:
-            check_name("user name", as_user)
-            self._headers[ACT_AS_HEADER] = as_user
 
     def __call__(
         self, route: Route[Q, A], request: Q, subject: str = "", *, patience: float | None = None
@@ -36,7 +33,7 @@ class Caller:
             raise TidepoolError(Code.TOO_LARGE, f"A request may be at most {MAX_BODY_BYTES:,} bytes.")
         wait = getattr(request, "wait", 0.0)
         response = self._transport.request(
-            route.method, path, body, headers=self._headers, wait=wait, patience=patience
+            route.method, path, body, headers=_HEADERS, wait=wait, patience=patience
         )
         try:
             return msgspec.json.decode(response.body, type=route.answer)

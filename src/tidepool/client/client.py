@@ -62,8 +62,8 @@ class Client:
         as_user: UserName | None = None,
     ) -> None:
         self.config = config if isinstance(config, ClientConfig) else ClientConfig.load(config)
-        self._transport = Transport(self.config, patience=patience, on_outage=on_outage)
-        self._call = Caller(self._transport, as_user)
+        self._transport = Transport(self.config, patience=patience, on_outage=on_outage, as_user=as_user)
+        self._call = Caller(self._transport)
         self.admin = Admin(self._call, self.config)
 
     def __enter__(self) -> Self:

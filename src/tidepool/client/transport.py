@@ -21,8 +21,10 @@ import msgspec
 from tidepool.client.config import ClientConfig
 from tidepool.client.progress import ignore
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.ids import Address
+from tidepool.model.ids import Address, UserName
+from tidepool.model.limits import check_name
 from tidepool.model.problem import Problem
+from tidepool.model.routes import ACT_AS_HEADER
 from tidepool.net.addresses import LEADER_HEADER
 from tidepool.net.identity import Role, tls_name
 from tidepool.net.tls import visitor_context
@@ -59,11 +61,18 @@ class _Connection(http.client.HTTPConnection):
         # Or a write on a slow link would wait for megabytes to drain, and pass for silence.
         plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, PIECE_BYTES)
         self.sock = context.wrap_socket(plain, server_hostname=tls_name(Role.BROKER))
+        self._unsent = bytearray()
 
     def send(self, data: Any) -> None:
-        """In pieces, because TLS gives a whole write one deadline, however steadily it moves."""
-        for start in range(0, len(data), PIECE_BYTES):
-            super().send(data[start : start + PIECE_BYTES])
+        """Held back, so that a head and its body wake the broker once."""
+        self._unsent += data
+
+    def getresponse(self) -> http.client.HTTPResponse:
+        """Sends in pieces, because TLS gives a whole write one deadline, however steadily it moves."""
+        unsent, self._unsent = self._unsent, bytearray()
+        for start in range(0, len(unsent), PIECE_BYTES):
+            super().send(unsent[start : start + PIECE_BYTES])
+        return super().getresponse()
 
 
 class Transport:
@@ -78,10 +87,14 @@ class Transport:
         *,
         patience: float = PATIENCE_SECONDS,
         on_outage: Callable[[str], None] = ignore,
+        as_user: UserName | None = None,
     ) -> None:
         self._brokers = list(config.brokers)  # the most promising first
         self._context = _trusting(config.ca)
         self._authorization = {"Authorization": f"Bearer {config.token}"}
+        if as_user is not None:
+            check_name("user name", as_user)
+            self._authorization[ACT_AS_HEADER] = as_user
         self._patience = patience
         self._on_outage = on_outage
         self._told = False  # of the present outage, which all threads share

@@ -37,7 +37,4 @@ class Call:
         )
 
     def _user(self, core: BrokerCore) -> UserName:
-        account = core.accounts.authenticate(self.token)
-        if self.needs_admin or self.as_user is not None:
-            account.require_admin()
-        return account.name if self.as_user is None else core.accounts.get(self.as_user).name
+        return core.accounts.acting_user(self.token, self.as_user, self.needs_admin)

@@ -44,6 +44,8 @@ async def arguments_of(request: web.Request, route: Route[Q, A]) -> Q:
 async def read_body(request: web.Request) -> bytes:
     body = bytearray()
     try:
+        if request.content.is_eof() and request.content.total_bytes <= MAX_BODY_BYTES:
+            return request.content.read_nowait()
         async with asyncio.timeout(BODY_SECONDS):
             while max(len(body), request.content_length or 0) <= MAX_BODY_BYTES:
                 if request.content.at_eof():

@@ -46,6 +46,13 @@ class Accounts:
             )
         return self._accounts[user]
 
+    def acting_user(self, token: str, as_user: UserName | None, needs_admin: bool = False) -> UserName:
+        """The token's user, or the one for whom an administrator acts."""
+        account = self.authenticate(token)
+        if needs_admin or as_user is not None:
+            account.require_admin()
+        return account.name if as_user is None else self.get(as_user).name
+
     def get(self, user: UserName) -> Account:
         if user not in self._accounts:
             raise TidepoolError(Code.NOT_FOUND, f"There is no user {user[:80]!r}.")

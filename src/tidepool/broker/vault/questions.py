@@ -7,7 +7,7 @@ from msgspec import Struct
 from tidepool.broker.core import BrokerCore
 from tidepool.broker.vault.shelf import Section, VaultShelf
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.ids import Address, Digest, HostName, JobId
+from tidepool.model.ids import Address, Digest, HostName, JobId, UserName
 from tidepool.model.job import FINAL_STATES, Output
 from tidepool.model.problem import Problem
 from tidepool.model.spec import Bundle
@@ -73,9 +73,10 @@ class ReadInputs(_Question, frozen=True):
 class ReadResults(_Question, frozen=True):
     token: str
     job: JobId
+    as_user: UserName | None = None
 
     def put_to(self, core: BrokerCore) -> Answer:
-        record = core.storage.for_owner(core.accounts.authenticate(self.token).name, self.job)
+        record = core.storage.for_owner(core.accounts.acting_user(self.token, self.as_user), self.job)
         return Answer(Grant(VaultShelf.of_job(record.user, record.id), record.results))
 
 
@@ -92,9 +93,10 @@ class OpenInputs(_Question, frozen=True):
 
     token: str
     bundle: Bundle
+    as_user: UserName | None = None
 
     def put_to(self, core: BrokerCore) -> Answer:
-        user = core.accounts.authenticate(self.token).name
+        user = core.accounts.acting_user(self.token, self.as_user)
         number = core.storage.open_inputs(user, self.bundle)
         return Answer(Grant(VaultShelf.of_inputs(user, self.bundle.digest, number)))
 
@@ -102,9 +104,11 @@ class OpenInputs(_Question, frozen=True):
 class WriteInputs(_Question, frozen=True):
     token: str
     bundle: Digest
+    as_user: UserName | None = None
 
     def put_to(self, core: BrokerCore) -> Answer:
-        return Answer(Grant(_inputs_shelf(core, core.accounts.authenticate(self.token).name, self.bundle)))
+        user = core.accounts.acting_user(self.token, self.as_user)
+        return Answer(Grant(_inputs_shelf(core, user, self.bundle)))
 
 
 class FinishInputs(_Question, frozen=True):

@@ -7,6 +7,7 @@ from contextlib import asynccontextmanager, nullcontext
 
 from aiohttp import web
 
+from tidepool.broker.api.requests import acting_as
 from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.peers import CHAIN_HINTS, Listing
 from tidepool.broker.vault.questions import (
@@ -83,21 +84,24 @@ class _Public:
         await self._vault(Vault.ask, Authenticate(token))
         async with self._upload(request) as blob:
             return json_response(
-                await self._vault(Vault.offer_inputs, token, request.match_info["bundle"], blob)
+                await self._vault(
+                    Vault.offer_inputs, token, request.match_info["bundle"], blob, acting_as(request)
+                )
             )
 
     async def put_inputs_part(self, request: web.Request) -> web.Response:
         bundle, digest = request.match_info["bundle"], request.match_info["digest"]
-        grant, brokers = await self._vault(Vault.grant, WriteInputs(bearer_token(request), bundle))
+        question = WriteInputs(bearer_token(request), bundle, acting_as(request))
+        grant, brokers = await self._vault(Vault.grant, question)
         async with self._upload(request) as blob:
             await self._vault(Vault.put_part, grant.shelf, brokers, bundle, digest, blob)
         return json_response({})
 
     async def get_results(self, request: web.Request) -> web.StreamResponse:
-        return await self._download(request, ReadResults(bearer_token(request), _job(request)))
+        return await self._download(request, _for_owner(request))
 
     async def get_small_results(self, request: web.Request) -> web.Response:
-        grant, _ = await self._vault(Vault.grant, ReadResults(bearer_token(request), _job(request)))
+        grant, _ = await self._vault(Vault.grant, _for_owner(request))
         async with self._downloads:
             return json_response(await self._vault(Vault.read_small_bundle, grant))
 
@@ -216,6 +220,10 @@ def _for_each_line(
     disk: Disk, check: Callable[[Disk, VaultShelf, list[Digest]], list[Digest]], listing: Listing
 ) -> list[list[Digest]]:
     return [check(disk, *line) for line in listing]
+
+
+def _for_owner(request: web.Request) -> ReadResults:
+    return ReadResults(bearer_token(request), _job(request), acting_as(request))
 
 
 def _job(request: web.Request) -> JobId:

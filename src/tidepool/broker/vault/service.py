@@ -63,7 +63,7 @@ class Vault:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(_repeat(partial(self.catch_up.round, self.replicas), CATCH_UP_SECONDS))
                 tasks.create_task(_repeat(self.collector.round, COLLECT_SECONDS, COLLECT_REST_FACTOR))
-                tasks.create_task(_repeat(partial(scrub, self.replicas), SCRUB_SECONDS))
+                tasks.create_task(_repeat(partial(scrub, self.replicas, {}), SCRUB_SECONDS))
         finally:
             await self.replicas.close()
 
@@ -166,9 +166,11 @@ class Vault:
         _require_room_for_results(grant, size, output_length)
         await self.put_part(grant.shelf, brokers, bundle, digest, blob)
 
-    async def offer_inputs(self, token: str, digest: Digest, blob: bytes) -> Wanted:
+    async def offer_inputs(
+        self, token: str, digest: Digest, blob: bytes, as_user: UserName | None = None
+    ) -> Wanted:
         manifest = await self.replicas.off_loop(parse_manifest, digest, blob)
-        grant, brokers = await self.grant(OpenInputs(token, Bundle(digest, manifest.size)))
+        grant, brokers = await self.grant(OpenInputs(token, Bundle(digest, manifest.size), as_user))
         parts = await self._offer(grant.shelf, brokers, digest, blob, manifest)
         if not parts:
             await self.ask(FinishInputs(grant.shelf))
