@@ -3,8 +3,10 @@
 import asyncio
 import random
 import sqlite3
+import threading
 from contextlib import asynccontextmanager, closing, suppress
 from functools import partial
+from types import SimpleNamespace
 
 import aiohttp
 import pytest
@@ -143,6 +145,26 @@ async def test_a_write_to_a_full_disk_ends_the_term_and_leaves_no_part_of_itself
         with pytest.raises(TermLost, match="full"):
             await term.write({"kept": b"2", "large": bytes(1 << 20)})
         assert await read_all(await ledger.take()) == [("kept", b"1")]
+
+
+async def test_only_a_run_of_quick_small_commits_may_hold_up_the_loop(tmp_path, monkeypatch):
+    now = 0.0
+    monkeypatch.setattr("tidepool.broker.ledger.sqlite.time", SimpleNamespace(monotonic=lambda: now))
+
+    async def is_on_loop(takes=0.0, is_small=True):
+        def work(_):
+            nonlocal now
+            now += takes
+            return threading.current_thread()
+
+        return await ledger.transact(work, is_small=is_small) is threading.current_thread()
+
+    async with open_sqlite(tmp_path) as ledger:
+        assert [await is_on_loop() for _ in range(3)] == [False, True, True]
+        assert [await is_on_loop(takes=0.002) for _ in range(3)] == [True, False, False]
+        assert [await is_on_loop(is_small=each) for each in (True, False, True)] == [False, False, False]
+        now += 1
+        assert not await is_on_loop()
 
 
 @pytest.mark.parametrize("sound_bytes", [0, 4096])

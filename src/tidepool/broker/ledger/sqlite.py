@@ -3,6 +3,8 @@
 import asyncio
 import secrets
 import sqlite3
+import threading
+import time
 from collections.abc import AsyncIterator, Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -16,6 +18,9 @@ from tidepool.model.formats import Format
 T = TypeVar("T")
 
 PAGE_RECORDS = 2_000
+QUICK_SECONDS = 0.001
+RUN_SECONDS = 0.005  # between the commits of a run
+SMALL_RECORDS = 16
 _SUPERSEDED = "another term has begun"
 
 _SCHEMA = f"""
@@ -38,6 +43,8 @@ class SqliteLedger:
         except sqlite3.DatabaseError as error:
             raise _unusable(path, error) from error
         self._thread = ThreadPoolExecutor(1, thread_name_prefix="ledger")
+        self._in_use = threading.Lock()
+        self._run_ends_at = 0.0
 
     async def vacancy(self) -> None:
         """The lock on the broker's folder leaves no rival to wait for."""
@@ -48,18 +55,31 @@ class SqliteLedger:
         await self.transact(lambda database: database.execute("UPDATE term SET id = ?", (term.id,)).rowcount)
         return term
 
-    async def transact(self, work: Callable[[sqlite3.Connection], T]) -> T:
-        def commit() -> T:
-            with self._database:
-                self._database.execute("BEGIN IMMEDIATE")
-                return work(self._database)
+    async def transact(self, work: Callable[[sqlite3.Connection], T], *, is_small: bool = False) -> T:
+        """On a thread, so that a stalled disk does not stall the loop.
 
+        But waking it takes as long as a quick commit, so in a run of those the loop takes that risk.
+        """
         try:
-            return await asyncio.get_running_loop().run_in_executor(self._thread, commit)
+            if is_small and time.monotonic() < self._run_ends_at and not self._in_use.locked():
+                return self._commit(work, is_small)
+            return await asyncio.get_running_loop().run_in_executor(
+                self._thread, self._commit, work, is_small
+            )
         except sqlite3.OperationalError as error:
             raise TermLost(f"the ledger's disk failed: {error}") from error
         except sqlite3.DatabaseError as error:
             raise _unusable(self._path, error) from error
+
+    def _commit(self, work: Callable[[sqlite3.Connection], T], is_small: bool) -> T:
+        with self._in_use:
+            began, self._run_ends_at = time.monotonic(), 0.0
+            with self._database:
+                self._database.execute("BEGIN IMMEDIATE")
+                result = work(self._database)
+            if is_small and time.monotonic() < began + QUICK_SECONDS:
+                self._run_ends_at = began + RUN_SECONDS
+            return result
 
     def close(self) -> None:
         self._thread.shutdown()
@@ -76,9 +96,10 @@ class SqliteTerm:
             puts = [(key, value) for key, value in writes.items() if value is not None]
             deletes = [(key,) for key, value in writes.items() if value is None]
             database.executemany("INSERT OR REPLACE INTO records VALUES (?, ?)", puts)
-            database.executemany("DELETE FROM records WHERE key = ?", deletes)
+            if deletes:
+                database.executemany("DELETE FROM records WHERE key = ?", deletes)
 
-        await self._guarded(apply)
+        await self._guarded(apply, is_small=len(writes) <= SMALL_RECORDS)
 
     async def stage(self, writes: Writes) -> bool:
         await self.write(writes)
@@ -107,13 +128,13 @@ class SqliteTerm:
         query = "SELECT key, value FROM records WHERE key > ? ORDER BY key LIMIT ?"
         return await self._guarded(lambda database: database.execute(query, (after, PAGE_RECORDS)).fetchall())
 
-    async def _guarded(self, work: Callable[[sqlite3.Connection], T]) -> T:
+    async def _guarded(self, work: Callable[[sqlite3.Connection], T], *, is_small: bool = False) -> T:
         def check_then_work(database: sqlite3.Connection) -> T:
             if database.execute("SELECT id FROM term").fetchone() != (self.id,):
                 raise TermLost(_SUPERSEDED)
             return work(database)
 
-        return await self._ledger.transact(check_then_work)
+        return await self._ledger.transact(check_then_work, is_small=is_small)
 
 
 def _unusable(path: Path, error: sqlite3.DatabaseError) -> TidepoolError:
