@@ -13,6 +13,7 @@ from aiohttp import web
 from tidepool.broker.api.errors import errors_as_json
 from tidepool.broker.core import BrokerCore, Settings
 from tidepool.broker.notary import Notary
+from tidepool.broker.vault import pack
 from tidepool.broker.vault.authority import Oracle, voters
 from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.routes import routes
@@ -218,9 +219,9 @@ class Vaults:
     def blobs(self, broker):
         """Read straight from the disk. One in a pack acts like a file of its own."""
         found = {file.name: file for file in (self.path / broker).glob("users/*/*/*/" + "[0-9a-f]" * 64)}
-        for pack in (self.path / broker).glob("users/*/*/*/pack"):
-            for frame in re.finditer(rb"\xf7TPb(....)....", pack.read_bytes(), re.DOTALL):
-                packed = Packed(pack, frame.end(), int.from_bytes(frame[1], "little"))
+        for file in (self.path / broker).glob("users/*/*/*/pack"):
+            for frame in re.finditer(rb"\xf7TPb(....)....", file.read_bytes(), re.DOTALL):
+                packed = Packed(file, frame.end(), int.from_bytes(frame[1], "little"))
                 found[blobs.name_of(packed.read_bytes()[: blobs.HEADER_BYTES])] = packed
         return found
 
@@ -228,6 +229,13 @@ class Vaults:
         for name in list(self.running):
             await self.stop(name)
         await self._sessions.aclose()
+
+
+@pytest.fixture(params=["packed", "a file each"])
+def either_way(request, monkeypatch):
+    """Tests print a few bytes, which would leave the way that larger blobs are kept untested."""
+    if request.param == "a file each":
+        monkeypatch.setattr(pack, "LARGEST_BLOB_BYTES", 0)
 
 
 @pytest.fixture

@@ -31,6 +31,7 @@ def holders(vaults, digest):
     return {name for name in vaults.members if digest in vaults.blobs(name)}
 
 
+@pytest.mark.usefixtures("either_way")
 async def test_a_receipt_means_a_majority_has_the_segment(three):
     await three.stop("b3")
     job = three.run_job()
@@ -39,6 +40,7 @@ async def test_a_receipt_means_a_majority_has_the_segment(three):
     assert three.notary.made_segment(job, receipt)
 
 
+@pytest.mark.usefixtures("either_way")
 async def test_a_wiped_broker_fetches_a_chain_ahead_of_its_reader(three, monkeypatch):
     job, host, head = three.run_job(), three.host(via=["b1"]), None
     for number in range(40):
@@ -92,6 +94,7 @@ async def test_a_host_moves_on_from_a_paused_leader(three, tmp_path):
 
 
 @pytest.mark.parametrize("where", [0, -1], ids=["header", "content"])
+@pytest.mark.usefixtures("either_way")
 async def test_a_rotten_copy_is_never_served_and_is_replaced(three, where):
     job = three.run_job()
     [receipt] = await three.print(three.host(), job, b"precious")
@@ -103,6 +106,7 @@ async def test_a_rotten_copy_is_never_served_and_is_replaced(three, where):
     assert three.blobs("b1")[receipt.after.digest].read_bytes() == good
 
 
+@pytest.mark.usefixtures("either_way")
 async def test_scrubbing_repairs_what_nobody_reads(three):
     [receipt] = await three.print(three.host(), three.run_job(), b"precious")
     await three.catch_up()
@@ -113,6 +117,7 @@ async def test_scrubbing_repairs_what_nobody_reads(three):
     assert three.blobs("b2")[receipt.after.digest].read_bytes() == good
 
 
+@pytest.mark.usefixtures("either_way")
 async def test_loss_of_every_copy_is_an_error_and_not_short_output(one):
     job = one.run_job()
     [receipt] = await one.print(one.host(), job, b"precious")
@@ -132,6 +137,7 @@ async def test_an_empty_disk_says_unavailable_while_the_copies_are_away(three):
     assert refusal.value.code is Code.UNAVAILABLE
 
 
+@pytest.mark.usefixtures("either_way")
 async def test_a_pool_grows_to_three_and_replaces_its_first_broker(one, tmp_path):
     (tmp_path / "input").write_text("given")
     job = one.run_job(inputs=await one.as_user(upload_inputs, [("input", tmp_path / "input")]))
@@ -148,6 +154,7 @@ async def test_a_pool_grows_to_three_and_replaces_its_first_broker(one, tmp_path
 
 
 @pytest.mark.parametrize("through", ["b1", "b3"])
+@pytest.mark.usefixtures("either_way")
 async def test_a_write_that_a_running_broker_missed_is_made_up(three, through):
     await three.catch_up()
     disk = three.running["b3"].replicas.disk
@@ -161,6 +168,7 @@ async def test_a_write_that_a_running_broker_missed_is_made_up(three, through):
 
 
 @pytest.mark.parametrize("seed", range(4))
+@pytest.mark.usefixtures("either_way")
 async def test_no_receipted_byte_is_lost_while_one_broker_at_a_time_fails(three, seed):
     chance, job, host = random.Random(seed), three.run_job(), three.host()
     head, printed = Head(), b""
@@ -205,6 +213,7 @@ async def test_a_second_broker_holds_nothing_up_until_the_ledger_is_replicated(o
     assert holders(one, receipt.after.digest) == {"b1"}
 
 
+@pytest.mark.usefixtures("either_way")
 async def test_a_broker_on_an_old_disk_does_not_call_a_blob_lost_that_a_newer_broker_has(three, tmp_path):
     job = three.run_job()
     [receipt] = await three.print(three.host(via=["b1"]), job, b"hello")
@@ -216,6 +225,7 @@ async def test_a_broker_on_an_old_disk_does_not_call_a_blob_lost_that_a_newer_br
     assert await three.read("b2", job, receipt.after) == b"hello"
 
 
+@pytest.mark.usefixtures("either_way")
 async def test_a_wiped_broker_is_counted_only_for_what_it_has_synced_since(three):
     await three.stop("b3")
     job, vault = three.run_job(), three.running["b1"]

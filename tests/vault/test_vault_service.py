@@ -197,6 +197,7 @@ async def test_the_ledgers_reserve_of_disk_is_never_taken(one):
     assert await one.print(one.host(), job, b"x")
 
 
+@pytest.mark.usefixtures("either_way")
 async def test_collection_spares_an_uncommitted_upload_until_the_job_is_over(one, folder):
     job, host, packed = one.run_job(), one.host(), pack_results(folder).packed
     [stale] = await one.print(host, job, b"never committed")
@@ -259,6 +260,7 @@ def test_an_unknown_format_is_refused_with_nothing_touched(tmp_path):
     assert [file.name for file in tmp_path.iterdir()] == ["format"]
 
 
+@pytest.mark.usefixtures("either_way")
 async def test_a_segment_and_every_directory_above_it_are_synced_before_its_receipt(one, monkeypatch):
     synced, fsync = set(), os.fsync
 
@@ -270,5 +272,6 @@ async def test_a_segment_and_every_directory_above_it_are_synced_before_its_rece
     (one.path / "b1/users/ada/jobs" / job).mkdir(parents=True)  # as a crash may leave it: made, not synced
     monkeypatch.setattr(os, "fsync", note)
     [receipt] = await one.print(one.host(), job, b"precious")
-    file = one.blobs("b1")[receipt.after.digest].pack
+    blob = one.blobs("b1")[receipt.after.digest]
+    file = getattr(blob, "pack", blob)
     assert {path.stat().st_ino for path in (file, *file.parents[:4])} <= synced
