@@ -1,6 +1,7 @@
 """The file that holds a job's small blobs, through crashes and rot."""
 
 import errno
+import io
 import os
 import random
 
@@ -48,7 +49,7 @@ def test_a_rotten_byte_anywhere_costs_exactly_one_blob(tmp_path):
         assert len(readable(tmp_path)) == len(BLOBS) - 1
 
 
-@pytest.mark.parametrize("length", range(pack.LARGEST_BLOB_BYTES - 5, pack.LARGEST_BLOB_BYTES + 3))
+@pytest.mark.parametrize("length", [*range(506, 515), 100_000])
 def test_a_long_stretch_of_damage_is_stepped_over(tmp_path, length):
     _, file = filled(tmp_path)
     file.write_bytes(bytes(length) + file.read_bytes())
@@ -66,13 +67,22 @@ def test_a_blob_whose_sync_failed_is_not_vouched_for(tmp_path, monkeypatch):
     assert disk.vouch(SHELF, [*BLOBS, digest]) == [digest]
 
 
-def test_scrubbing_sets_damage_aside_once_and_keeps_the_rest(tmp_path):
-    disk, file = filled(tmp_path)
-    assert disk.digests(SHELF) and not disk.scrub_pack(SHELF)
-    file.write_bytes(damaged := file.read_bytes()[:-1] + b"?")
-    assert disk.scrub_pack(SHELF) and not disk.scrub_pack(SHELF)
-    assert file.with_suffix(".damaged").read_bytes() == damaged
-    assert list(readable(tmp_path)) == list(BLOBS)[:-1]
+def test_an_unreadable_sector_costs_only_the_blobs_near_it_and_only_while_it_lasts(tmp_path, monkeypatch):
+    class BadSector(io.FileIO):
+        def readinto(self, buffer):
+            if 8192 <= (at := self.tell()) < 12288:
+                raise OSError(errno.EIO, "I/O error")
+            return super().readinto(memoryview(buffer)[: 8192 - at] if at < 8192 else buffer)
+
+    disk, many = Disk(tmp_path, reserve=0), dict(blobs.encode(b"%d" % number) for number in range(200))
+    for digest, blob in many.items():
+        disk.put(SHELF, digest, blob)
+    with monkeypatch.context() as patch:
+        patch.setattr(pack, "open", lambda path, *_, **__: io.BufferedReader(BadSector(path)), raising=False)
+        assert 4096 <= disk.damage_in_pack(SHELF) < 5500
+        assert readable(tmp_path).items() < many.items() and len(readable(tmp_path)) > 140
+        disk.trim(SHELF, many)
+    assert readable(tmp_path) == many
 
 
 def test_trimming_drops_repeats_and_what_is_not_kept(tmp_path):

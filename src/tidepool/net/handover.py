@@ -1,10 +1,11 @@
 """One port for two processes. The one that listens hands the other the connections that are marked for it.
 
-A dialler's mark is a protocol name (ALPN) in its first packet, which is read before any work is spent on TLS.
+A dialler's mark is its list of protocols (ALPN) in its first packet, which is read before any TLS is done.
 It is only a hint, since the listener serves the same requests too.
 """
 
 import socket
+from collections.abc import Sequence
 from contextlib import suppress
 
 _HELLO_BYTES = 4096
@@ -20,8 +21,8 @@ def line_for_connections() -> tuple[socket.socket, socket.socket]:
 
 
 class Sender:
-    def __init__(self, mark: str, line: socket.socket) -> None:
-        self._mark = mark.encode()
+    def __init__(self, mark: Sequence[str], line: socket.socket) -> None:
+        self._mark = b"".join(bytes([len(name)]) + name.encode() for name in mark)  # as TLS lists them
         self._line = line
 
     def attach(self, listener: socket.socket) -> None:

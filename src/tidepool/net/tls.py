@@ -5,7 +5,7 @@ from pathlib import Path
 
 from msgspec import Struct
 
-VAULT_MARK = "tidepool-vault"
+VAULT_MARK = ("tidepool-vault", "http/1.1")
 
 
 class Credentials(Struct, frozen=True):
@@ -31,7 +31,7 @@ def client_context(credentials: Credentials) -> ssl.SSLContext:
 def vault_context(credentials: Credentials) -> ssl.SSLContext:
     """For a member that will ask only for `/vault` routes. A broker hands it to its vault's process."""
     context = client_context(credentials)
-    context.set_alpn_protocols([VAULT_MARK, "http/1.1"])
+    context.set_alpn_protocols(VAULT_MARK)
     return context
 
 

@@ -9,6 +9,7 @@ import random
 import re
 import time
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
 from datetime import datetime
 from functools import partial
 from typing import NoReturn
@@ -75,13 +76,14 @@ class NodeTls:
         """For a node's second process."""
         while True:
             await asyncio.sleep(FOLLOW_SECONDS)
-            if (present := await asyncio.to_thread(self._files.certificate.read_text)) != self._loaded:
-                self._load(present)
+            with suppress(OSError):  # out of descriptors for a while, most likely
+                if (present := await asyncio.to_thread(self._files.certificate.read_text)) != self._loaded:
+                    self._load(present)
 
     def _load(self, certificate: str) -> None:
-        self._loaded = certificate
         for context in (self.client, self.client_of_vault, self.server):
             context.load_cert_chain(self._files.certificate, self._files.key)
+        self._loaded = certificate
 
     async def _renew_if_due(self, renew: Callable[[str], Awaitable[str]]) -> None:
         present = await asyncio.to_thread(self._files.certificate.read_text)

@@ -31,6 +31,7 @@ SERVER_GC_OBJECTS = 50_000
 COLLECT_SECONDS = 60.0
 COLLECT_SHARE = 0.0005  # of a core, which spaces out the collections of a large server
 _PR_SET_PDEATHSIG = 1
+_LAST_WORDS_SECONDS = 1.0
 
 log = logging.getLogger(__name__)
 
@@ -71,6 +72,17 @@ def run_in_child(work: Callable[[], Work], without: Iterable[socket.socket]) -> 
         log.exception("The node's second process failed")
     finally:
         os._exit(1)
+
+
+def end_child(pid: int) -> None:
+    """It has a moment to end by itself, and if it failed, to log why."""
+    deadline = time.monotonic() + _LAST_WORDS_SECONDS
+    while time.monotonic() < deadline:
+        if os.waitpid(pid, os.WNOHANG)[0]:
+            return
+        time.sleep(0.01)
+    os.kill(pid, signal.SIGKILL)
+    os.waitpid(pid, 0)
 
 
 @contextmanager

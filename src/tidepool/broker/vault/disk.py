@@ -3,16 +3,13 @@
 import functools
 import os
 import shutil
-import threading
 from collections.abc import Collection, Iterable, Iterator
 from contextlib import suppress
 from math import inf
 from pathlib import Path
-from weakref import WeakValueDictionary
 
 from tidepool import durable
 from tidepool.broker.vault import pack
-from tidepool.broker.vault.pack import Pack
 from tidepool.broker.vault.shelf import Section, VaultShelf
 from tidepool.files import blobs, segments
 from tidepool.files.blobs import DAMAGED_SUFFIX, BlobFolder, is_digest
@@ -25,7 +22,6 @@ RESERVE_BYTES = 4 << 30  # left free for the ledger
 RESERVE_SHARE = 0.05  # or this much of a small disk
 UPLOADS_TO_BORROW_FROM = 8
 SETTLED_SHELVES = 32_768
-INDEXED_PACKS = 128
 
 
 class Disk:
@@ -39,18 +35,16 @@ class Disk:
         self._settle = functools.lru_cache(SETTLED_SHELVES)(self._sync_parents)
         # Not at once, so that merely reading an older vault, such as a backup's, leaves it as it is.
         self._mark_version = functools.cache(functools.partial(durable.mark_version, directory, Format.VAULT))
-        self._packs: WeakValueDictionary[VaultShelf, Pack] = WeakValueDictionary()
-        self._packs_lock = threading.Lock()
-        self._indexed = functools.lru_cache(INDEXED_PACKS)(self._pack)  # for reading
+        self._packs = pack.Packs(self._users)
 
     def get(self, shelf: VaultShelf, digest: Digest) -> bytes:
         """The verified blob. A damaged one is not found, and counts as lacking from then on."""
-        packed = self._indexed(shelf).read([digest])
+        packed = self._packed(shelf, [digest])
         return packed[digest][0] if packed else self._folder(shelf).get(digest)
 
     def contents(self, shelf: VaultShelf, digests: Collection[Digest]) -> list[bytes]:
         """Each blob's verified content, until one is not here."""
-        packed, folder, found = self._indexed(shelf).read(digests), self._folder(shelf), list[bytes]()
+        packed, folder, found = self._packed(shelf, digests), self._folder(shelf), list[bytes]()
         with suppress(TidepoolError, OSError):
             for digest in digests:
                 found.append(
@@ -69,7 +63,7 @@ class Disk:
             blobs.decode(digest, blob)
             self._mark_version()
             durable.make_directory(folder.path)
-            self._pack(shelf).append(blob)
+            self._packs.of(shelf).append(blob)
         else:
             folder.put(digest, blob)
         self._settle(shelf)
@@ -85,14 +79,15 @@ class Disk:
             self._borrow(shelf, set(lacking))
             lacking = self.lacking(shelf, lacking)
         if len(lacking) < len(digests):
-            self._pack(shelf).sync()
+            self._packs.of(shelf).sync()
             durable.sync_directory(self._folder(shelf).path)
             self._settle(shelf)
         return lacking
 
     def walk_back(self, shelf: VaultShelf, head: Head, length: int, most: float = inf) -> list[Head]:
         """The heads before `head`, down to one no longer than `length`, or until a segment is not here."""
-        packed, folder, heads = self._indexed(shelf).header_finder(), self._folder(shelf), list[Head]()
+        with self._packs.reading(shelf) as its_pack:
+            packed, folder, heads = its_pack.header_finder(), self._folder(shelf), list[Head]()
         with suppress(TidepoolError):
             while head.length > length and len(heads) < most:
                 head = segments.head_before(head, packed(head.digest) or folder.header(head.digest))
@@ -105,7 +100,7 @@ class Disk:
                 yield from self._shelves_in(user, section)
 
     def digests(self, shelf: VaultShelf) -> list[Digest]:
-        return list(dict.fromkeys([*self._pack(shelf).digests(), *self.unpacked(shelf)]))
+        return list(dict.fromkeys([*self._packs.of(shelf).digests(), *self.unpacked(shelf)]))
 
     def extent(self, shelf: VaultShelf) -> int:
         """Changes when a blob is added, and costs far less than `digests`."""
@@ -113,9 +108,8 @@ class Disk:
         names = _names(path)
         return len(names) + ((path / pack.NAME).stat().st_size if pack.NAME in names else 0)
 
-    def scrub_pack(self, shelf: VaultShelf) -> bool:
-        """True if it was damaged, and so may now lack something."""
-        return self._pack(shelf).scrub()
+    def damage_in_pack(self, shelf: VaultShelf) -> int:
+        return self._packs.of(shelf).damaged_bytes()
 
     def unpacked(self, shelf: VaultShelf) -> list[Digest]:
         return list(filter(is_digest, _names(self._folder(shelf).path)))
@@ -134,14 +128,14 @@ class Disk:
             if name != pack.NAME and (digest not in keep or (name != digest and digest in present)):
                 (path / name).unlink(missing_ok=True)
         if present.issuperset(keep):
-            self._pack(shelf).keep_only(keep)
+            self._packs.of(shelf).keep_only(keep)
 
     def _folder(self, shelf: VaultShelf) -> BlobFolder:
         return BlobFolder(self._users / str(shelf))
 
-    def _pack(self, shelf: VaultShelf) -> Pack:
-        with self._packs_lock:
-            return self._packs.setdefault(shelf, Pack(self._users / f"{shelf}/{pack.NAME}"))
+    def _packed(self, shelf: VaultShelf, digests: Iterable[Digest]) -> dict[Digest, tuple[bytes, bytes]]:
+        with self._packs.reading(shelf) as its_pack:
+            return its_pack.read(digests)
 
     def _shelves_in(self, user: str, section: Section) -> Iterator[VaultShelf]:
         for name in _names(self._users / user / section):

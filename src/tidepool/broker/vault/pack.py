@@ -4,25 +4,32 @@ for each would cost a block, two syncs and, at every read, two opens.
 Records are only ever appended. One that is torn or rotten is stepped over, so it harms no other.
 """
 
+import errno
 import os
 import struct
 import threading
 import zlib
+from collections import OrderedDict
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO, NamedTuple
+from weakref import WeakValueDictionary
 
 from tidepool import durable
+from tidepool.broker.vault.shelf import VaultShelf
 from tidepool.files import blobs
 from tidepool.model.ids import Digest
 
 NAME = "pack"
 LARGEST_BLOB_BYTES = 16 << 10
+REMEMBERED_RECORDS = 100_000  # about 35 MB
 
 _MARK = b"\xf7TPb"
 _FRAME = struct.Struct("<4sII")  # the mark, and the blob's length and CRC-32
 _BUFFER_BYTES = 256 << 10
+_SEARCH_BYTES = 512
+_RECORDS_FOR_A_PACK = 5  # as much memory as it takes itself
 
 
 class _Place(NamedTuple):
@@ -38,6 +45,11 @@ class Pack:
         self._path = path
         self._lock = threading.Lock()
         self._forget()
+
+    @property
+    def records(self) -> int:
+        """Of which it knows the place."""
+        return len(self._places)
 
     def append(self, blob: bytes) -> None:
         """Returns once it is synced."""
@@ -75,7 +87,7 @@ class Pack:
         with self._reading() as file:
             for digest in digests:
                 if file and (place := self._places.get(digest)):
-                    blob = _record_at(file, place)[_FRAME.size :]
+                    blob = _read(file, place.offset + _FRAME.size, place.length)
                     try:
                         found[digest] = blob, blobs.decode(digest, blob)
                     except blobs.DamagedBlob:
@@ -86,27 +98,18 @@ class Pack:
         with self._reading() as file:
             places = [place for digest, place in self._places.items() if digest in digests]
             if file and sum(_FRAME.size + place.length for place in places) < self._scanned:
-                self._rewrite(file, places)
+                self._forget()
+                durable.write_file(self._path, (_whole_record(file, place) for place in places))
 
-    def scrub(self) -> bool:
-        """Checks every record afresh. True if it found damage, which it has moved to a file beside this."""
-        with self._reading(afresh=True) as file:
-            if not (file and self._is_damaged):
-                return False
-            aside = self._path.with_suffix(blobs.DAMAGED_SUFFIX)
-            aside.unlink(missing_ok=True)
-            aside.hardlink_to(self._path)
-            self._rewrite(file, list(self._places.values()))
-            return True
-
-    def _rewrite(self, file: BinaryIO, places: list[_Place]) -> None:
-        self._forget()
-        durable.write_file(self._path, (memoryview(_record_at(file, place)) for place in places))
+    def damaged_bytes(self) -> int:
+        """Checks every record afresh. Damage stays where it is, in case the disk's trouble passes."""
+        with self._reading(afresh=True):
+            return self._damaged
 
     def _forget(self) -> None:
         self._places: dict[Digest, _Place] = {}
         self._scanned = 0
-        self._is_damaged = False
+        self._damaged = 0
 
     @contextmanager
     def _reading(self, *, afresh: bool = False) -> Iterator[BinaryIO | None]:
@@ -132,29 +135,68 @@ class Pack:
                 self._places[blobs.name_of(place.header)] = place
                 at += _FRAME.size + len(blob)
             else:
-                self._is_damaged = True
-                file.seek(at + 1)
-                ahead = file.read(LARGEST_BLOB_BYTES).find(_MARK)
-                at += 1 + (ahead if ahead >= 0 else LARGEST_BLOB_BYTES - len(_MARK))
+                ahead = _read(file, at + 1, _SEARCH_BYTES).find(_MARK)
+                step = min(1 + (ahead if ahead >= 0 else _SEARCH_BYTES - len(_MARK)), size - at)
+                self._damaged += step
+                at += step
         self._scanned = size
+
+
+class Packs:
+    """Gives one `Pack` for each file, and keeps alive those last read, which saves scanning them again."""
+
+    def __init__(self, root: Path) -> None:
+        self._root = root
+        self._lock = threading.Lock()
+        self._alive: WeakValueDictionary[VaultShelf, Pack] = WeakValueDictionary()
+        self._last_read: OrderedDict[Pack, int] = OrderedDict()  # with the records that each then had
+        self._records = 0
+
+    def of(self, shelf: VaultShelf) -> Pack:
+        with self._lock:
+            if (pack := self._alive.get(shelf)) is None:
+                pack = self._alive[shelf] = Pack(self._root / f"{shelf}/{NAME}")
+            return pack
+
+    @contextmanager
+    def reading(self, shelf: VaultShelf) -> Iterator[Pack]:
+        yield (pack := self.of(shelf))
+        with self._lock:
+            self._records -= self._last_read.pop(pack, 0)
+            if records := pack.records:
+                self._last_read[pack] = records + _RECORDS_FOR_A_PACK
+                self._records += self._last_read[pack]
+            while self._records > REMEMBERED_RECORDS and len(self._last_read) > 1:
+                self._records -= self._last_read.popitem(last=False)[1]
 
 
 def _record(blob: bytes) -> bytes:
     return _FRAME.pack(_MARK, len(blob), zlib.crc32(blob)) + blob
 
 
-def _record_at(file: BinaryIO, place: _Place) -> bytes:
-    file.seek(place.offset)
-    return file.read(_FRAME.size + place.length)
-
-
 def _sound_blob_at(file: BinaryIO, offset: int) -> bytes | None:
-    file.seek(offset)
-    mark, length, checksum = _FRAME.unpack(file.read(_FRAME.size).ljust(_FRAME.size))
+    mark, length, checksum = _FRAME.unpack(_read(file, offset, _FRAME.size).ljust(_FRAME.size))
     if mark != _MARK or length > LARGEST_BLOB_BYTES:
         return None
-    blob = file.read(length)
+    blob = _read(file, offset + _FRAME.size, length)
     return blob if len(blob) == length and zlib.crc32(blob) == checksum else None
+
+
+def _read(file: BinaryIO, offset: int, length: int) -> bytes:
+    """Nothing, if that meets a sector that cannot be read."""
+    try:
+        file.seek(offset)
+        return file.read(length)
+    except OSError as error:
+        if error.errno != errno.EIO:
+            raise
+        return b""
+
+
+def _whole_record(file: BinaryIO, place: _Place) -> memoryview:
+    if not (blob := _sound_blob_at(file, place.offset)):
+        raise OSError(errno.EIO, "a record has rotted since it was last read")
+    return memoryview(_record(blob))
 
 
 def _private(path: str, flags: int) -> int:

@@ -1,4 +1,4 @@
-"""The vault runs in a child of the broker, so that no crowd of uploads or readers can slow the ledger's loop.
+"""The vault runs in a child of the broker, so that hosts' traffic and its disk work leave the core's loop.
 
     hosts, other vaults ==> the broker's port --(marked connections)--> the vault's process
     users ================> the broker's process --(calls)------------> the vault's process
@@ -8,8 +8,6 @@ The two live and die together.
 """
 
 import asyncio
-import os
-import signal
 import socket
 from collections.abc import Callable, Mapping
 from typing import NamedTuple, NoReturn
@@ -31,7 +29,7 @@ from tidepool.net.http import client_session, serve_entrance
 from tidepool.net.tls import VAULT_MARK
 from tidepool.node.folder import Folder
 from tidepool.node.renewal import NodeTls
-from tidepool.node.running import run_in_child
+from tidepool.node.running import end_child, run_in_child
 
 BEAT_SECONDS = 0.1
 # Counted in beats, not seconds, so that a pause of both processes condemns neither.
@@ -65,8 +63,7 @@ class VaultProcess:
 
     def end(self) -> None:
         """Once this returns, nothing writes to the vault's disk. All that it acknowledged is synced."""
-        os.kill(self._pid, signal.SIGKILL)
-        os.waitpid(self._pid, 0)
+        end_child(self._pid)
 
     async def _beat(self, brokers: Callable[[], Mapping[str, Address]]) -> None:
         """Returns if the vault is stuck. Other vaults ask their questions through it, so it must not lead."""

@@ -143,11 +143,17 @@ class Replicas:
             hints = await first_success(attempts, READ_HEAD_START_SECONDS)
             await self._fetch_lacking(shelf, [hint.digest for hint in hints if hint.length > length])
 
-    async def refill(self, shelf: VaultShelf) -> None:
-        """Brings in what the others have on that shelf. One that is away pushes it when it next compares."""
-        for peer in self.peers.current():
+    async def refill(self, shelf: VaultShelf) -> bool:
+        """Brings in what the others have on that shelf. False if there is none, or one must push it."""
+        peers, done = self.peers.current(), 0
+        for peer in peers:
             with suppress(TidepoolError):
-                await self._fetch_lacking(shelf, await peer.post("list", shelf, list[Digest]))
+                theirs = await peer.post("list", shelf, list[Digest])
+                await self._fetch_lacking(shelf, theirs)
+                done += not await self.off_loop(self.disk.lacking, shelf, theirs)
+        if done < len(peers):
+            self._missed(self.peers.me, shelf)
+        return 0 < done == len(peers)
 
     async def _fetch_lacking(self, shelf: VaultShelf, wanted: list[Digest]) -> None:
         lacking = iter(await self.off_loop(self.disk.lacking, shelf, wanted))

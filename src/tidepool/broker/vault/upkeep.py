@@ -60,14 +60,23 @@ class Collector:
             self._trimmed[shelf] = before  # so if that changed it, or a late upload did, it is seen to again
 
 
-async def scrub(replicas: Replicas, rest_factor: float = SCRUB_REST_FACTOR) -> None:
-    """Read every blob once. Reading verifies it, and replaces a damaged one from another broker."""
-    disk, off_loop = replicas.disk, replicas.off_loop
+async def scrub(
+    replicas: Replicas,
+    known_damage: dict[VaultShelf, int] | None = None,
+    rest_factor: float = SCRUB_REST_FACTOR,
+) -> None:
+    """Verify every blob once, and replace a damaged one from another broker.
+
+    Damage stays in a pack until its job is over, so `known_damage` notes what earlier rounds saw to.
+    """
+    disk, off_loop, seen_to = replicas.disk, replicas.off_loop, {} if known_damage is None else known_damage
 
     async def check_pack(shelf: VaultShelf) -> None:
-        if await off_loop(disk.scrub_pack, shelf):
-            log.warning("Part of %s was damaged, or torn by a crash. Asking other brokers for it.", shelf)
-            await replicas.refill(shelf)
+        damage = await off_loop(disk.damage_in_pack, shelf)
+        if damage > seen_to.get(shelf, 0):
+            seen_to[shelf] = damage
+            if not await replicas.refill(shelf):
+                log.error("%d bytes of %s are torn or rotten, and may not have been replaced.", damage, shelf)
 
     async def check_file(shelf: VaultShelf, digest: Digest) -> None:
         if await off_loop(disk.has_unpacked, shelf, digest):
