@@ -26,7 +26,6 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     standby_per_gb_of_state: float = 0.3
     standby_per_gb_changed: float = 1.5
     agent_start: float = 1.0
-    brokers_apart: bool = False  # on a link of their own, and not behind campuses' uplinks
     talk_a_save: int = 5500  # bytes to and from the broker, the drills' output included
     # These depend on the program. One that looks at TIDEPOOL_DUE offers no safe point in vain.
     program_start: float = 0.0

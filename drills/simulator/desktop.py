@@ -12,6 +12,7 @@ from drills.simulator.clock import Clock
 from drills.simulator.costs import Costs
 from drills.simulator.runs import Run
 from drills.simulator.streams import Stream
+from drills.simulator.vaults import Vaults
 from drills.simulator.wires import Wires
 from tidepool.host.core import HostCore, effects, events
 from tidepool.model.fleet import Offer
@@ -45,6 +46,7 @@ class Carriage:
 class Surroundings(Protocol):
     clock: Clock
     wires: Wires
+    vaults: Vaults
     costs: Costs
     disk_rate: float
     desktops: dict[str, "Desktop"]
@@ -227,9 +229,12 @@ class Desktop:
         around = self._around
         peers = [around.desktops[peer.name] for peer in order.nearby]
         sharer = next((peer.name for peer in peers if inputs.digest in peer.inputs), None)
-        if sharer or order.from_vault or inputs.size < UNGRANTED_RATE:
+        if sharer:
             wires = around.wires.between(sharer, self.name)
             run.stream = Stream(self._clock, wires, inputs.size, lambda: self._unpack(run, inputs))
+            run.pace(order.input_rate)
+        elif order.from_vault or inputs.size < UNGRANTED_RATE:
+            run.stream = around.vaults.download(self.name, inputs.size, lambda: self._unpack(run, inputs))
             run.pace(order.input_rate)
         else:
             self._later(0.0, self.handle, events.Stopped(run.job, run.ticket, Outcome(Cause.BAD_COPY)))
@@ -293,8 +298,10 @@ class Desktop:
     def _upload_end(self, effect: effects.UploadEnd) -> None:
         run = self.runs[effect.ticket]
         uploaded = events.EndUploaded(run.job, run.ticket, Ending(effect.outcome, NO_OUTPUT))
-        wires, size = self._around.wires.between(self.name, None), run.account.batch.kind.result_size
-        run.stream = Stream(self._clock, wires, size, lambda: self._later(0.05, self.handle, uploaded))
+        size = run.account.batch.kind.result_size
+        run.stream = self._around.vaults.upload(
+            self.name, size, lambda: self._later(0.05, self.handle, uploaded)
+        )
         run.pace(UNGRANTED_RATE)
 
     def _remove(self, effect: effects.InstanceEffect) -> None:

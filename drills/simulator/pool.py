@@ -13,6 +13,7 @@ from drills.simulator.lending import Lending
 from drills.simulator.observer import Observer
 from drills.simulator.runs import Run
 from drills.simulator.servers import Servers
+from drills.simulator.vaults import Vaults
 from drills.simulator.wires import Wires
 from drills.trace import Arrivals, Outage, Outages, outages, timeline
 from tidepool.config.fleet_file import LabEntry
@@ -44,7 +45,7 @@ POWER_OFF_HOSTS = 20  # an outage of this many at once is followed up by itself
 class Pool:
     def __init__(self, scenario: Scenario, seed: int, tuning: Tuning, costs: Costs) -> None:
         self.clock = Clock()
-        self.wires = Wires(scenario, brokers_apart=costs.brokers_apart)
+        self.wires = Wires(scenario)
         self.costs = costs
         self.disk_rate = float(scenario.disk_rate)
         self.accounts = Accounts()
@@ -65,6 +66,7 @@ class Pool:
         self._lending = Lending(scenario, self.accounts)
         self._observer = Observer(self.accounts, self.desktops, self.runs)
         self._servers = Servers(scenario, tuning, seed, self.clock, self._deliver, self._committed)
+        self.vaults = Vaults(self.clock, self.wires, self._servers.share_uplinks)
         self._servers.settle()
         for desktop in self.desktops.values():
             self._boot(desktop, 0)
@@ -123,6 +125,8 @@ class Pool:
         now = self.clock.now
         if now < self._scenario.duration:
             for batch in self._arrivals.due(now, self.unfinished):
+                if batch.kind.input_size:
+                    self.vaults.take_inputs(batch.kind.input_size)
                 for job, task in zip(self._servers.submit(batch), batch.tasks, strict=True):
                     self.accounts_by_job[job] = account = Account(batch, task, now)
                     self.accounts.jobs.append(account)

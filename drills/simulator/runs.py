@@ -5,6 +5,7 @@ from math import inf
 
 from drills.simulator.accounts import Account
 from drills.simulator.streams import Stream
+from drills.simulator.vaults import Flow, Upload
 
 
 @dataclass(slots=True, eq=False)
@@ -25,7 +26,7 @@ class Run:
     stopped_at: float = inf
     stopped_by: tuple[str, float] = ("move", inf)  # the outage's cause and time
     noticed_at: float = inf
-    stream: Stream | None = None
+    stream: Stream | Flow | Upload | None = None
     rate: int | None = None
 
     def pace(self, rate: int | None) -> None:

@@ -9,10 +9,11 @@ from drills.scenario import Scenario
 from drills.simulator.clock import Clock
 from drills.trace import Batch, users
 from tidepool.broker.core import BrokerCore, Settings
+from tidepool.broker.core.uplinks import Shares, Way
 from tidepool.broker.notary import SECRET_BYTES, Notary
 from tidepool.model.host_messages import JobOrder
 from tidepool.model.job import JobRecord
-from tidepool.model.site_messages import FromCampus, JobNews, SiteHello, ToCampus
+from tidepool.model.site_messages import FromCampus, JobNews, Roster, SiteHello, ToCampus
 from tidepool.model.spec import Bundle, JobSpec
 from tidepool.model.views import Member, Role, SubmitRequest, UserRequest
 from tidepool.policy.tuning import Tuning
@@ -82,6 +83,10 @@ class Servers:
         submitted = self._broker.admission.submit(batch.user, SubmitRequest(spec))
         return [f"{submitted.id}.{task}" for task in range(size)]
 
+    def share_uplinks(self, broker: str, using: tuple[Way, ...]) -> Shares:
+        self._broker.set_time(self._clock.now, self._clock.now)
+        return self._broker.uplinks.share(broker, using)
+
     def cancel(self, user: str, job: str) -> None:
         self._broker_stirred = True
         self._broker.control.cancel(user, job)
@@ -122,7 +127,10 @@ class Servers:
         self._broker.set_time(now, now)
         for batch in self._broker.drain():
             for link, message in batch.messages:
-                if isinstance(message, ToCampus):
+                if isinstance(message, Roster):
+                    for posting in message.postings:
+                        self.campuses[posting.campus].desk.fleet.has_broker = bool(posting.brokers)
+                elif isinstance(message, ToCampus):
                     self._routes[message.campus] = (link, message.generation)
                     for item in message.items:
                         if isinstance(item, JobNews):

@@ -23,7 +23,8 @@ class Stream:
         if self._arrived_already:
             return
         now = self._clock.now
-        self._left -= self._rate * (now - self._since)
+        if now > self._since:
+            self._left -= self._rate * (now - self._since)
         rate = inf if rate is None else rate
         if rate:
             for wire in self._wires:

@@ -2,7 +2,6 @@
 
 from collections import deque
 from itertools import cycle
-from math import inf
 
 from drills.scenario import Scenario
 from drills.simulator.accounts import Hour
@@ -47,42 +46,46 @@ class Wire:
 
 
 class Wires:
-    def __init__(self, scenario: Scenario, *, brokers_apart: bool = False) -> None:
+    def __init__(self, scenario: Scenario) -> None:
         self.labs: list[Wire] = []
         self.uplinks: list[Wire] = []
         self._read: dict[Wire, float] = {}
         self._ways: dict[str, list[tuple[Wire, Wire]]] = {}
-        self._vaults: dict[str, tuple[Wire, Wire]] = {}  # by host, the uplink of the broker that it uses
-        by_campus: dict[str, tuple[Wire, Wire]] = {}
+        self._by_campus: dict[str, tuple[Wire, Wire]] = {}
         by_lab: dict[str | None, tuple[int, tuple[Wire, Wire], tuple[Wire, Wire]]] = {}
         for campus in scenario.campuses:
-            uplink = by_campus[campus.name] = _both_ways(campus.name, campus.uplink, campus.share)
+            uplink = self._by_campus[campus.name] = _both_ways(campus.name, campus.uplink, campus.share)
             self.uplinks += uplink
             for lab in campus.labs:
                 link = _both_ways(lab.name, lab.link, campus.share)
                 self.labs += link
                 by_lab[lab.name] = (campus.host_link, link, uplink)
         nodes = scenario.nodes()
-        near_brokers = [by_campus[node.campus] for node in nodes if node.role == "broker"]
-        brokers = cycle([_both_ways("brokers", inf, 1.0, metered=False)] if brokers_apart else near_brokers)
+        self.campus_of = {node.name: node.campus for node in nodes}
+        self.brokers = [node.name for node in nodes if node.role == "broker"]
+        self.broker_of: dict[str, str] = {}  # a host uses its campus's own, or else any
+        near, any_broker = {self.campus_of[name]: name for name in self.brokers}, cycle(self.brokers)
         for node in nodes:
             if node.lab:
                 host_link, link, uplink = by_lab[node.lab]
-                self._vaults[node.name] = next(brokers)  # hosts spread themselves over the brokers
+                self.broker_of[node.name] = near.get(node.campus) or next(any_broker)
                 self._ways[node.name] = [_both_ways(node.name, host_link, 1.0, metered=False), link, uplink]
 
     def between(self, source: str | None, target: str | None) -> list[Wire]:
         """None stands for the vault."""
         if source is None or target is None:
             host, inward = source or target or "", source is None
-            (own, lab, uplink), far = self._ways[host], self._vaults[host]
-            return [own[inward], lab[inward], *(() if far is uplink else (uplink[inward], far[not inward]))]
+            (own, lab, uplink), far = self._ways[host], self._by_campus[self.campus_of[self.broker_of[host]]]
+            return [own[inward], lab[inward], *(() if far == uplink else (uplink[inward], far[not inward]))]
         crossed: list[Wire] = []
         for leaving, entering in zip(self._ways[source], self._ways[target], strict=True):
             if leaving == entering:
                 break
             crossed += (leaving[0], entering[1])
         return crossed
+
+    def between_campuses(self, source: str, target: str) -> list[Wire]:
+        return [] if source == target else [self._by_campus[source][0], self._by_campus[target][1]]
 
     def read_meters(self, hour: Hour, began: float, now: float) -> None:
         """Enter in that hour what has been carried since the last reading."""

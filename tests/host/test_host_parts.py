@@ -14,6 +14,8 @@ from tidepool.host.tasks import in_thread
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.host_messages import MAX_TAIL_BYTES, Welcome
 from tidepool.model.job import Head, Output, SegmentReceipt, Stamp, Stream
+from tidepool.net import pacer as pacing
+from tidepool.net.pacer import Pacer
 
 
 class FlakyVault:
@@ -107,9 +109,9 @@ async def test_the_pacer_keeps_to_a_rate_that_changes(monkeypatch):
             self.now += seconds + 0.001
 
     clock = Clock()
-    monkeypatch.setattr(pipe, "time", clock)
-    monkeypatch.setattr(pipe, "asyncio", clock)
-    pacer = pipe.Pacer(1000)
+    monkeypatch.setattr(pacing, "time", clock)
+    monkeypatch.setattr(pacing, "asyncio", clock)
+    pacer = Pacer(1000)
     for _ in range(101):
         await pacer.admit(100)
     assert clock.now == pytest.approx(10, abs=0.1)
@@ -136,7 +138,7 @@ class VanishedPeer:
 
 async def test_a_pipe_to_a_vanished_peer_fails_after_giving_what_arrived(monkeypatch):
     monkeypatch.setattr(pipe, "STALL_SECONDS", 0.05)
-    async with pipe.open_pipe(VanishedPeer(), pipe.Pacer(1000)) as stalled:
+    async with pipe.open_pipe(VanishedPeer(), Pacer(1000)) as stalled:
         with pytest.raises(ConnectionError):
             await stalled.send(b"anyone?")
         assert await stalled.receive() == b"last words"

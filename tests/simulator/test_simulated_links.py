@@ -14,6 +14,7 @@ from drills.simulator.wires import Wire, Wires
 from tidepool.policy.tuning import Tuning
 
 TINY = read_scenario(Path(__file__).with_name("tiny.toml"))
+UPLINKS = read_scenario(Path(__file__).parents[2] / "drills/scenarios/uplinks.toml")
 ARRAYS = replace(
     TINY,
     duration=1200.0,
@@ -50,15 +51,26 @@ def test_the_meter_finds_the_fullest_ten_seconds(seed):
 
 
 @pytest.mark.parametrize(
-    ("host", "apart", "uplinks"),
-    [
-        ("north-1-host1", False, []),
-        ("south-1-host1", False, ["south in", "north out"]),
-        ("north-1-host1", True, ["north in", "brokers out"]),
-    ],
+    ("host", "uplinks"),
+    [("north-1-host1", []), ("south-1-host1", ["south in", "north out"])],
 )
-def test_inputs_cross_the_uplinks_between_a_host_and_its_broker(host, apart, uplinks):
-    assert [wire.name for wire in Wires(TINY, brokers_apart=apart).between(None, host)[2:]] == uplinks
+def test_inputs_cross_the_uplinks_between_a_host_and_its_broker(host, uplinks):
+    assert [wire.name for wire in Wires(TINY).between(None, host)[2:]] == uplinks
+
+
+def test_three_brokers_keep_their_copies_and_their_guests_within_the_budget():
+    figures = play(Pool(UPLINKS, 1, Tuning(), Costs()), UPLINKS, drain=True, each_hour=lambda now: None)
+    assert figures["unfinished"] == 0
+    assert 0.7 < figures["worst_link_use"]["uplinks"] <= 1
+
+
+def test_a_large_arrays_small_inputs_cross_an_uplink_once():
+    sweep = replace(UPLINKS.jobs[1], result_size=0)
+    scenario = replace(UPLINKS, jobs=(sweep,))
+    pool = Pool(scenario, 1, Tuning(), Costs())
+    assert play(pool, scenario, drain=True, each_hour=lambda now: None)["unfinished"] == 0
+    carried = {wire.name: wire.carried for wire in pool.wires.uplinks}
+    assert [carried[f"{campus} in"] for campus in ("beacon", "dune")] == pytest.approx([sweep.input_size] * 2)
 
 
 def test_results_that_wait_for_a_full_uplink_keep_within_its_budget():

@@ -28,7 +28,7 @@ class BaselinePool:
     scheduler_class = Scheduler
 
     def __init__(self, scenario: Scenario, seed: int, plan: Plan, costs: Costs) -> None:
-        self.wires = Wires(scenario, brokers_apart=costs.brokers_apart)
+        self.wires = Wires(scenario)
         self._scenario = scenario
         self._plan = plan
         self._costs = costs

@@ -10,6 +10,8 @@ from tidepool.model.ids import Digest
 from tidepool.model.job import ResultsReceipt
 
 PARTS_IN_FLIGHT = 4
+UNPACED_BYTES = 8 << 10  # a blob this small, such as most saves' output, is no more than talk
+LARGE_BLOB_BYTES = 256 << 10  # smaller ones never queue behind larger
 MAX_OFFERS = 10  # of one manifest, before its sender gives up
 
 T = TypeVar("T")

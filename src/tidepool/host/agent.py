@@ -68,7 +68,7 @@ class Agent:
         self._memory = memory
         self._group = group
         throttle = Throttle(core.offer.network_rate)
-        vault = VaultClient(to_vault, self.link.brokers, throttle=throttle)
+        vault = VaultClient(to_vault, self.link.brokers, throttle=throttle, near=self.link.near_brokers)
         self._inputs = Inputs(work / "inputs", http, vault, self.spawn, throttle)
         self._peers = HostPeers(http, self.shelf, self.spawn, self.tell, throttle)
         self._services = Services(work, runtime, self.shelf, self._inputs, vault, self.spawn, self.tell)

@@ -60,6 +60,7 @@ class Link:
         self._memory = memory
         self._host = host
         self._first_brokers = first_brokers
+        self._near_brokers: Sequence[Address] = ()
         self._tasks = asyncio.TaskGroup()
         self._standby = Standby(http, self._tasks, self._greet)
         self._suggested: Sequence[Address] = ()  # by a broker, since the last welcome
@@ -90,6 +91,9 @@ class Link:
 
     def brokers(self) -> Sequence[Address]:
         return self._memory.known.brokers or self._first_brokers
+
+    def near_brokers(self) -> Sequence[Address]:
+        return self._near_brokers
 
     def send(self, message: FromHost) -> None:
         for line, pulse in self._greeted.items():
@@ -249,6 +253,7 @@ class Link:
     def _settle_with(self, line: Line, welcome: Welcome) -> None:
         pulse = self._greeted[line]
         pulse.sparing = welcome.sparing
+        self._near_brokers = welcome.near_brokers
         self._standby.move_to(welcome.standby)
         if line is self._serving:
             return

@@ -17,7 +17,7 @@ from tidepool.checkpoint.errors import TransferError
 from tidepool.checkpoint.exchange import Bounds
 from tidepool.host.core.events import TransferEnded
 from tidepool.host.lending.throttle import Throttle
-from tidepool.host.pipe import STALL_SECONDS, Pacer, Socket, open_pipe
+from tidepool.host.pipe import STALL_SECONDS, Socket, open_pipe
 from tidepool.host.shelf import HostShelf
 from tidepool.host.tasks import Spawn, Tell
 from tidepool.model.fleet import Peer
@@ -26,6 +26,7 @@ from tidepool.model.host_messages import Transfer, TransferFault
 from tidepool.model.ids import JobId
 from tidepool.net.http import require_member
 from tidepool.net.identity import Role, tls_name
+from tidepool.net.pacer import Pacer
 
 log = logging.getLogger(__name__)
 

@@ -1,7 +1,6 @@
 """A websocket between two hosts, as the pipe of one transfer: paced, and quick to notice a lost peer."""
 
 import asyncio
-import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 from typing import TypeAlias
@@ -10,32 +9,13 @@ import aiohttp
 from aiohttp import web
 
 from tidepool.host.lending.throttle import Throttle
+from tidepool.net.pacer import Pacer
 
 STALL_SECONDS = 10.0
 _KEEP_ALIVE_SECONDS = STALL_SECONDS / 4  # a peer that is syncing a large copy has nothing else to say
 _QUEUED_MESSAGES = 4
-_BURST_SECONDS = 0.02  # makes up for sleeping too long
-_RATE_CHECK_SECONDS = 0.25
 
 Socket: TypeAlias = web.WebSocketResponse | aiohttp.ClientWebSocketResponse
-
-
-class Pacer:
-    def __init__(self, rate: int) -> None:
-        self.rate = rate  # may be changed at any time
-        self._owed_bytes = 0.0
-        self._paid_at = time.monotonic()
-
-    async def admit(self, size: int) -> None:
-        """Waits until what was admitted before has had its time."""
-        while True:
-            now, rate = time.monotonic(), max(self.rate, 1)
-            self._owed_bytes = max(self._owed_bytes - (now - self._paid_at) * rate, -_BURST_SECONDS * rate)
-            self._paid_at = now
-            if self._owed_bytes <= 0:
-                self._owed_bytes += size
-                return
-            await asyncio.sleep(min(self._owed_bytes / rate, _RATE_CHECK_SECONDS))
 
 
 class SocketPipe:

@@ -1,13 +1,13 @@
-"""A host's side of the vault: any broker will do, and every request may be repeated."""
+"""A host's side of the vault: the nearest broker is best, and every request may be repeated."""
 
 import asyncio
 import os
 import random
 import time
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
-from typing import TypeAlias
+from typing import Any, TypeAlias
 
 import aiohttp
 
@@ -16,13 +16,13 @@ from tidepool.files.blobs import MAX_BLOB_BYTES, BlobFolder, DamagedBlob
 from tidepool.files.bundle import read_manifest
 from tidepool.files.pack import Packed
 from tidepool.host.lending.throttle import Throttle
-from tidepool.host.pipe import Pacer
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address, Digest, JobId
 from tidepool.model.job import Head, Output, ResultsReceipt, SegmentReceipt, Stream
 from tidepool.model.spec import Bundle
 from tidepool.net.brokers import exchange
 from tidepool.net.identity import Role, tls_name
+from tidepool.net.pacer import Pacer
 
 PATIENCE_SECONDS = 30.0
 REQUEST_SECONDS = 300.0
@@ -31,6 +31,7 @@ PING_SECONDS = 1.0
 FIRST_PAUSE_SECONDS = 0.02
 LONGEST_PAUSE_SECONDS = 0.5
 MOST_SLACK = 16
+HOMESICK_SECONDS = 10.0  # how often a host that has left its campus's broker sees whether it answers again
 
 NearbySource: TypeAlias = Callable[[Digest], Awaitable[bytes | None]]
 
@@ -46,10 +47,13 @@ class VaultClient:
         brokers: Callable[[], Sequence[Address]],
         patience: float = PATIENCE_SECONDS,
         throttle: Throttle | None = None,
+        near: Callable[[], Sequence[Address]] = tuple,
     ) -> None:
         self._throttle = throttle or Throttle()
         self._session = session
         self._brokers = brokers
+        self._near = near
+        self._look_home_at = 0.0
         self._patience = patience
         self._favourite: Address | None = None
         # Multiplies the waits above. Giving up on a ping costs a handshake, which slows a busy broker.
@@ -155,15 +159,29 @@ class VaultClient:
             pause = min(2 * pause, LONGEST_PAUSE_SECONDS * self._slack)
 
     def _choose(self) -> Address:
-        brokers = self._brokers()
+        brokers, near = self._brokers(), self._near()
         if not brokers:
             raise TidepoolError(Code.UNAVAILABLE, "This host has not yet been told of any broker.")
         if self._favourite is None or self._favourite not in brokers:
-            self._favourite = random.choice(brokers)
+            self._favourite = random.choice(near or brokers)
+        elif near and self._favourite not in near and time.monotonic() >= self._look_home_at:
+            self._look_home_at = time.monotonic() + HOMESICK_SECONDS
+            self._in_background(self._return_to(random.choice(near)))
         return self._favourite
+
+    async def _return_to(self, address: Address) -> None:
+        if await self._answers(address):
+            self._favourite = address
+
+    def _in_background(self, ping: Coroutine[Any, Any, Address | None]) -> asyncio.Task[Address | None]:
+        task = asyncio.create_task(ping)
+        self._pings.add(task)
+        task.add_done_callback(self._pings.discard)
+        return task
 
     async def _move_on_from(self, address: Address) -> None:
         """Never to a silent broker: the leader that was just lost is often why this one could not serve."""
+        self._look_home_at = time.monotonic() + HOMESICK_SECONDS
         if self._favourite == address:
             self._favourite = await self._first_to_answer_besides(address) or address
 
@@ -171,10 +189,8 @@ class VaultClient:
         async def ping(other: Address) -> Address | None:
             return other if await self._answers(other) else None
 
-        pings = [asyncio.create_task(ping(other)) for other in self._brokers() if other != address]
-        for task in pings:  # the slower one runs on to its deadline, and so keeps its connection
-            self._pings.add(task)
-            task.add_done_callback(self._pings.discard)
+        # The slower one runs on to its deadline, and so keeps its connection.
+        pings = [self._in_background(ping(other)) for other in self._brokers() if other != address]
         for answer in asyncio.as_completed(pings):
             if other := await answer:
                 return other
@@ -215,8 +231,12 @@ class VaultClient:
     async def _exchange(
         self, address: Address, method: str, path: str, body: bytes | None, seconds: float
     ) -> bytes:
+        name, is_paced = (
+            tls_name(Role.BROKER),
+            len(body or b"") > wire.UNPACED_BYTES and address not in self._near(),
+        )
         return await exchange(
-            self._session, address, tls_name(Role.BROKER), method, path, body, seconds, MAX_BLOB_BYTES
+            self._session, address, name, method, path, body, seconds, MAX_BLOB_BYTES, asks_leave=is_paced
         )
 
 

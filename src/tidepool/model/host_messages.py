@@ -119,6 +119,7 @@ class Welcome(Message, frozen=True):
     stamp: Stamp | None = None  # of the write that made that generation, to show to a ledger that lacks it
     sparing: bool = False  # it has so many hosts that only every second busy beat should ask for an answer
     standby: Address | None = None  # the controller that would take over, to keep an idle connection to
+    near_brokers: tuple[Address, ...] = ()  # on the host's own campus, and so to be preferred
 
 
 class Summons(Message, frozen=True):

@@ -142,6 +142,7 @@ class Load(Message, frozen=True):
     waiting_restores: int  # that found no slot on any campus
     link_use: dict[str, float]  # by lab or campus name, the share of its budget in use
     last_resort: bool = False  # its saves must cross an uplink that is too thin for them
+    uplink_granted: tuple[int, int] = (0, 0)  # to checkpoints, out and in; the vaults keep to what is left
 
 
 class Assign(Message, frozen=True):
@@ -198,6 +199,7 @@ class Posting(Message, frozen=True):
     address: Address  # of its controller
     yours: bool
     standby: Address | None = None  # of the controller that would be given it next
+    brokers: tuple[Address, ...] = ()  # those that stand on the campus
 
 
 class Roster(Message, frozen=True):

@@ -9,6 +9,7 @@ import msgspec
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address
 from tidepool.model.problem import Problem
+from tidepool.net.pacer import Pieces
 
 
 async def exchange(
@@ -17,16 +18,27 @@ async def exchange(
     server_name: str,
     method: str,
     path: str,
-    body: bytes | None,
+    body: bytes | Pieces | None,
     seconds: float,
     most_bytes: int,
+    *,
+    asks_leave: bool = False,
 ) -> bytes:
-    """The answer's body. A refusal is raised as it came, and any other failure as UNAVAILABLE."""
-    url, data = f"https://{address}{path}", io.BytesIO(body) if body else None
+    """The answer's body. A refusal is raised as it came, and any other failure as UNAVAILABLE.
+
+    With `asks_leave`, the body is not sent until the broker says that there is room for it.
+    """
+    url, data = (
+        f"https://{address}{path}",
+        io.BytesIO(body) if body and isinstance(body, bytes) else body or None,
+    )
+    headers = {"Content-Length": str(len(body))} if isinstance(body, Pieces) else None
     try:
         async with (
             asyncio.timeout(seconds),
-            session.request(method, url, data=data, server_hostname=server_name) as response,
+            session.request(
+                method, url, data=data, headers=headers, server_hostname=server_name, expect100=asks_leave
+            ) as response,
         ):
             if response.content_length is None or response.content_length > most_bytes:
                 raise aiohttp.ClientPayloadError("its answer is too long")

@@ -7,6 +7,8 @@ from tidepool.model.fleet import CampusPlan, LabPlan
 from tidepool.model.ids import CampusName, LabName
 
 PAYLOAD_SHARE = 0.9  # the rest of a shared link's budget is for headers, acknowledgements, beats and output
+VAULTS_SHARE = 0.8  # of an uplink's budget, with checkpoints; the rest is for headers, bursts and late news
+VAULTS_LEAST_SHARE = 0.05  # out of what is never granted, so that checkpoints cannot starve them
 
 
 class Link:
@@ -63,6 +65,12 @@ def path(source: Endpoint, target: Endpoint) -> list[Link]:
             break
         crossed += (leaving.outward, entering.inward)
     return crossed
+
+
+def left_for_vaults(plan: CampusPlan, granted: float) -> float:
+    """Of one direction of that campus's uplink, while checkpoints are granted that rate on it."""
+    budget = plan.uplink * plan.share
+    return max(budget * VAULTS_SHARE - granted, budget * VAULTS_LEAST_SHARE)
 
 
 class Plans:

@@ -6,6 +6,7 @@ Each change of a rate costs a message, so rates change only when that saves seco
 """
 
 import heapq
+from collections.abc import Iterable
 from enum import IntEnum
 from itertools import count
 from math import inf
@@ -99,6 +100,9 @@ class Rationing(Generic[Cargo]):
         self._eased: dict[Link, None] = {}
         self._changed: dict[Flow[Cargo], None] = {}
         self._order = count()
+
+    def moving(self, link: Link) -> Iterable[Flow[Cargo]]:
+        return self._moving.get(link, ())
 
     def request(self, flow: Flow[Cargo]) -> None:
         self._arrived.append(flow)

@@ -50,6 +50,7 @@ from tidepool.site.openings import count_openings, is_last_resort
 from tidepool.site.records import Records
 from tidepool.site.tending.tending import Tending
 from tidepool.site.transfers import Transfers
+from tidepool.site.uplink_gauge import UplinkGauge
 
 CHORES_SECONDS = 2.0
 RESYNC_SECONDS = 300.0
@@ -66,6 +67,7 @@ class CampusCore:
         self._bench = Bench()
         self._transfers = Transfers(desk)
         self._guests = Guests(desk, self._transfers)
+        self._gauge = UplinkGauge(desk.fleet.uplink, self._transfers)
         self._attendance = Attendance(desk, self._bench)
         self._tending = Tending(desk, self._transfers, self._bench)
         self._records = Records(desk, self._attendance, self._tending)
@@ -79,7 +81,7 @@ class CampusCore:
 
     @property
     def next_wake(self) -> float:
-        return min(self.desk.next_wake, self._chores_at)
+        return min(self.desk.next_wake, self._chores_at, self._gauge.next_wake)
 
     def host(self, name: HostName) -> Host | None:
         """One of this campus's own hosts, if the broker has told of it."""
@@ -309,7 +311,7 @@ class CampusCore:
                 self._load_stale = True
             for host in hosts:
                 del desk.unpublished[host]
-        if self._load_stale:
+        if self._gauge.has_moved(desk.now) or self._load_stale:
             self._load_stale = False
             self._publish_load()
 
@@ -317,7 +319,9 @@ class CampusCore:
         desk, waiting = self.desk, self._tending.restoration.waiting
         restores = sum(placeable for job, placeable in waiting.items() if job.is_restore)
         openings = count_openings(desk, sum(waiting.values()))
-        load = Load(openings, self._jobs_seen, restores, self._link_use, is_last_resort(desk))
+        load = Load(
+            openings, self._jobs_seen, restores, self._link_use, is_last_resort(desk), self._gauge.granted
+        )
         if load != self._load:
             self._load = load
             desk.to_broker.append(load)

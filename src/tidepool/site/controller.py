@@ -260,6 +260,7 @@ class ControllerCore:
             if not self._may_serve(name):
                 farewell = self._redirect(name)
                 self._effects += [ToConnection(each, farewell) for each in self._room.clear(name)]
+        self._place_brokers()
         if moved:
             for connection, session in self._open.items():
                 self._effects.append(ToConnection(connection, self._welcome(session.host.lab.campus)))
@@ -273,9 +274,15 @@ class ControllerCore:
         self._appointed[name] = message.generation, message.stamp
         if name not in self._campuses:
             self._campuses[name] = CampusCore(name, self._tuning, self._random, now)
+            self._place_brokers()
         if self._shown:
             self._campuses[name].witness(self._shown)
         self._room.call(name, most_needed_first(assign))
+
+    def _place_brokers(self) -> None:
+        for posting in self._roster.postings:
+            if campus := self._campuses.get(posting.campus):
+                campus.desk.fleet.has_broker = bool(posting.brokers)
 
     def _may_serve(self, campus: CampusName) -> bool:
         return any(
@@ -317,7 +324,8 @@ class ControllerCore:
         generation, stamp = self._appointed[campus]
         sparing = len(self._open) > MANY_HOSTS
         controllers, brokers, standbys = _told_to_hosts(self._roster)
-        return Welcome(generation, controllers, brokers, stamp, sparing, standbys.get(campus))
+        near = next((each.brokers for each in self._roster.postings if each.campus == campus), ())
+        return Welcome(generation, controllers, brokers, stamp, sparing, standbys.get(campus), near)
 
     def _dismiss(self, session: Session, farewell: TurnAway) -> None:
         if session.is_open:

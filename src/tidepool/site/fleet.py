@@ -117,6 +117,8 @@ class Fleet:
         self.other_labs: list[Lab] = []
         self._uplinks: dict[CampusName, Duplex] = {}
         self.uplink = self._uplink(campus)
+        self.has_broker = False
+        self._broker_link = Link(campus, self._broker_budget())
 
     def enrol(self, info: HostInfo) -> Host:
         host = self.hosts.get(info.name)
@@ -128,6 +130,14 @@ class Fleet:
             host.drained = self._is_drained(host)
         return host
 
+    def path_from_vault(self, host: Host) -> list[Link]:
+        own, lab, uplink = host.links
+        return [
+            own.inward,
+            lab.inward,
+            self._broker_link if self.has_broker and host.local else uplink.inward,
+        ]
+
     def take_offer(self, host: Host, offer: Offer | None) -> None:
         if offer != host.offer:
             host.offer = offer
@@ -136,6 +146,7 @@ class Fleet:
     def replan(self, plans: Plans) -> list[Host]:
         """Returns the hosts that have been drained, or no longer are."""
         self.plans = plans
+        self._broker_link.budget = self._broker_budget()
         for campus, uplink in self._uplinks.items():
             uplink.set_budget(plans.uplink_budget(campus))
         for lab in self.labs.values():
@@ -160,6 +171,10 @@ class Fleet:
         else:
             lab.free.pop(host, None)
         return free > 0
+
+    def _broker_budget(self) -> float:
+        """No plan gives a broker's link. It is taken to be as good as a desktop's, and as the uplink."""
+        return max(self.plans.campus(self.campus).host_link, self.plans.uplink_budget(self.campus))
 
     def _is_drained(self, host: Host) -> bool:
         return self.plans.campus(host.lab.campus).drains(host.info)

@@ -36,9 +36,7 @@ class Guests:
         if not order.input_rate:
             return True
         size = sum(bundle.size for bundle in (order.spec.inputs, order.spec.software) if bundle)
-        flow = Flow[Cargo](
-            None, [duplex.inward for duplex in host.links], size, Worth.RESTORE, self._desk.now
-        )
+        flow = Flow[Cargo](order, self._desk.fleet.path_from_vault(host), size, Worth.RESTORE, self._desk.now)
         self.dismiss(order.job)
         if admitted := self._rationing.admit(flow, order.input_rate):
             self._flows[order.job] = (flow, self._desk.now + size / order.input_rate)

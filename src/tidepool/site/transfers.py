@@ -5,7 +5,7 @@ from itertools import count
 from math import inf
 from typing import TypeAlias
 
-from tidepool.model.host_messages import Abort, Transfer, TransferFailed, TransferFault
+from tidepool.model.host_messages import Abort, Prepare, Transfer, TransferFailed, TransferFault
 from tidepool.model.ids import JobId
 from tidepool.model.job import Checkpoint
 from tidepool.policy.links import Link, path
@@ -40,7 +40,8 @@ class Shipment:
     flow: Flow["Cargo"] = field(init=False)
 
 
-Cargo: TypeAlias = Shipment | Job | None  # a checkpoint, a job's inputs, or another campus's transfer
+# A checkpoint; a job's inputs or results; the inputs of another campus's job; or another campus's checkpoint.
+Cargo: TypeAlias = Shipment | Job | Prepare | None
 
 
 class Transfers:
@@ -154,14 +155,18 @@ class Transfers:
         if flow := self._reserved.pop(job, None):
             self.rationing.close(flow)
 
+    def checkpoints_rate(self, link: Link) -> int:
+        flows = self.rationing.moving(link)
+        return sum(flow.rate for flow in flows if not isinstance(flow.cargo, (Job, Prepare)))
+
     def grant(self) -> None:
         for flow in self.rationing.grant():
             cargo = flow.cargo
             if isinstance(cargo, Job):
                 self._desk.stirred[cargo] = None
-            elif cargo and cargo.ordered_at is None:
+            elif isinstance(cargo, Shipment) and cargo.ordered_at is None:
                 self._order(cargo)
-            elif cargo:
+            elif isinstance(cargo, Shipment):
                 self._desk.order(cargo.source, _as_order(cargo))  # the sender alone keeps the pace
 
     def _forgive(self, job: Job) -> None:

@@ -53,8 +53,8 @@ class Members:
             )
         return member
 
-    def brokers(self) -> tuple[Address, ...]:
-        brokers = self.of_role(Role.BROKER)
+    def brokers(self, campus: CampusName | None = None) -> tuple[Address, ...]:
+        brokers = (each for each in self.of_role(Role.BROKER) if campus in (None, each.campus))
         return tuple(broker.address for broker in brokers if broker.address and not broker.revoked)
 
     def plan(self, campus: CampusName) -> CampusPlan:

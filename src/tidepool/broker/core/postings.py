@@ -203,7 +203,14 @@ class Postings:
 
     def _roster(self, reader: Controller) -> Roster:
         postings = tuple(
-            Posting(campus, each.generation, each.address, each.controller == reader.name, each.standby)
+            Posting(
+                campus,
+                each.generation,
+                each.address,
+                each.controller == reader.name,
+                each.standby,
+                self._members.brokers(campus),
+            )
             for campus, each in sorted(self.appointments.items())
         )
         # Those that are awaited stay listed, so that a new leader gives hosts nothing new to be told.

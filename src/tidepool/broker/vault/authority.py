@@ -2,16 +2,18 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Coroutine
+from contextlib import suppress
 from functools import partial
 from math import inf
-from typing import TypeAlias
+from typing import Any, TypeAlias
 
 from msgspec.structs import replace
 
 from tidepool.broker.core import BrokerCore
+from tidepool.broker.core.uplinks import Shares, Way
 from tidepool.broker.vault.peers import VaultPeers, first_success
-from tidepool.broker.vault.questions import Answer, Brokers, Question
+from tidepool.broker.vault.questions import Answer, Brokers, Question, ShareUplinks
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.problem import Problem
 from tidepool.net.calls import Reach
@@ -77,14 +79,27 @@ class Authority:
         self._peers.named_by_leader = answer.brokers
         return answer
 
-    async def _ask_any(self, question: Question) -> Answer:
-        """Every broker is asked until one answers, so a new leader is found as soon as it leads."""
+    async def shares(self, using: tuple[Way, ...]) -> Shares:
+        """It takes no turn and is not repeated, since a leader that is older than the question refuses it."""
+        ways = self._ways_to_ask(ShareUplinks(self._peers.me, using))
+        with suppress(TimeoutError):
+            async with asyncio.timeout(ASK_SECONDS):
+                if shares := (await first_success(ways.values(), TRUST_SECONDS)).shares:
+                    return shares
+        raise _no_leader()
+
+    def _ways_to_ask(self, question: Question) -> dict[str, Callable[[], Coroutine[Any, Any, Answer]]]:
+        """By broker, the likely leader first."""
         ways = {peer.name: partial(peer.post, "ask", question, Answer) for peer in self._peers.current()}
         ways[self._peers.me] = partial(self.answer, question)
-        names = sorted(ways, key=lambda name: name != self._leader)
+        return {name: ways[name] for name in sorted(ways, key=lambda name: name != self._leader)}
+
+    async def _ask_any(self, question: Question) -> Answer:
+        """Every broker is asked until one answers, so a new leader is found as soon as it leads."""
+        ways = self._ways_to_ask(question)
         try:
             async with asyncio.timeout(ASK_SECONDS):
-                attempts = (partial(self._keep_asking, name, ways[name]) for name in names)
+                attempts = (partial(self._keep_asking, name, way) for name, way in ways.items())
                 return await first_success(attempts, HEAD_START_SECONDS)
         except TimeoutError:
             if time.monotonic() > self._trusted_until:

@@ -10,12 +10,14 @@ import msgspec
 from msgspec import Meta
 
 from tidepool.broker.vault.shelf import VaultShelf
+from tidepool.broker.vault.uplinks import Uplinks
 from tidepool.files import wire
 from tidepool.files.blobs import MAX_BLOB_BYTES
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import DIGEST_PATTERN, Address, Digest
 from tidepool.net.brokers import exchange
 from tidepool.net.identity import Role, tls_name
+from tidepool.net.pacer import Pieces
 
 BLOB_SECONDS = 60.0
 MESSAGE_SECONDS = 10.0
@@ -41,7 +43,7 @@ class Lines:
         self._requests: set[asyncio.Task[bytes]] = set()
 
     async def request(
-        self, name: str, address: Address, method: str, path: str, body: bytes | None, seconds: float
+        self, name: str, address: Address, method: str, path: str, body: bytes | Pieces | None, seconds: float
     ) -> bytes:
         lane = self._lanes[address, path.partition("/")[0]]  # so that no question waits behind blobs
         try:
@@ -72,8 +74,9 @@ class Lines:
 
 
 class Peer:
-    def __init__(self, lines: Lines, name: str, address: Address) -> None:
+    def __init__(self, lines: Lines, uplinks: Uplinks, name: str, address: Address) -> None:
         self._lines = lines
+        self._uplinks = uplinks
         self._address = address
         self.name = name
 
@@ -82,13 +85,15 @@ class Peer:
         return await self._request("GET", f"blobs/{shelf}/{digest}", None, BLOB_SECONDS)
 
     async def put(self, shelf: VaultShelf, digest: Digest, blob: bytes) -> None:
-        await self._request("PUT", f"blobs/{shelf}/{digest}", blob, BLOB_SECONDS)
+        await self._request(
+            "PUT", f"blobs/{shelf}/{digest}", self._uplinks.body_for(self.name, blob), BLOB_SECONDS
+        )
 
     async def post(self, what: str, message: object, expected: type[T]) -> T:
         answer = await self._request("POST", what, msgspec.json.encode(message), MESSAGE_SECONDS)
         return wire.parse(answer, expected)
 
-    async def _request(self, method: str, path: str, body: bytes | None, seconds: float) -> bytes:
+    async def _request(self, method: str, path: str, body: bytes | Pieces | None, seconds: float) -> bytes:
         return await self._lines.request(self.name, self._address, method, path, body, seconds)
 
 
@@ -100,9 +105,14 @@ class VaultPeers:
         self.brokers = brokers
         self.named_by_leader: Mapping[str, Address] = {}
         self.lines = Lines(session)
+        self.uplinks = Uplinks(me)
 
     def among(self, brokers: Mapping[str, Address]) -> list[Peer]:
-        return [Peer(self.lines, name, address) for name, address in brokers.items() if name != self.me]
+        return [
+            Peer(self.lines, self.uplinks, name, address)
+            for name, address in brokers.items()
+            if name != self.me
+        ]
 
     def current(self) -> list[Peer]:
         return self.among(self.brokers())

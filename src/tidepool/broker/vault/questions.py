@@ -5,6 +5,7 @@ from typing import TypeAlias
 from msgspec import Struct
 
 from tidepool.broker.core import BrokerCore
+from tidepool.broker.core.uplinks import Shares, Way
 from tidepool.broker.vault.shelf import Section, VaultShelf
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address, Digest, HostName, JobId, UserName
@@ -38,6 +39,7 @@ class Answer(Struct, frozen=True):
     fates: tuple[Fate, ...] = ()
     refusal: Problem | None = None
     brokers: Brokers = {}  # as the leader knows them; a write needs a majority of these
+    shares: Shares | None = None
 
 
 class _Question(Struct, frozen=True, tag=True):
@@ -128,8 +130,24 @@ class Fates(_Question, frozen=True):
         return Answer(fates=tuple(_fate(core, shelf) for shelf in self.shelves))
 
 
+class ShareUplinks(_Question, frozen=True):
+    broker: str
+    using: tuple[Way, ...]
+
+    def put_to(self, core: BrokerCore) -> Answer:
+        return Answer(shares=core.uplinks.share(self.broker, self.using))
+
+
 Question: TypeAlias = (
-    WriteForJob | ReadInputs | ReadResults | Authenticate | OpenInputs | WriteInputs | FinishInputs | Fates
+    WriteForJob
+    | ReadInputs
+    | ReadResults
+    | Authenticate
+    | OpenInputs
+    | WriteInputs
+    | FinishInputs
+    | Fates
+    | ShareUplinks
 )
 
 

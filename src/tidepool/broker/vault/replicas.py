@@ -18,6 +18,7 @@ from tidepool.broker.vault.peers import BLOB_SECONDS, Peer, VaultPeers, cancel_a
 from tidepool.broker.vault.questions import Brokers
 from tidepool.broker.vault.shelf import VaultShelf
 from tidepool.files import blobs
+from tidepool.files.wire import LARGE_BLOB_BYTES
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Digest
 from tidepool.model.job import Head
@@ -25,6 +26,7 @@ from tidepool.model.job import Head
 DISK_THREADS = 16
 CHAIN_THREADS = 2  # more, each opening file after file, would keep the interpreter's lock from the loop
 SENDS_PER_PEER = 16
+LARGE_SENDS_PER_PEER = 4  # besides those. They share a paced link, and each must end in time.
 FETCHES_AT_ONCE = 16
 BACKLOG_BYTES = 256 << 20  # waiting for one peer; past this it is left to catch up later
 LEAST_CHARGE_BYTES = 64 << 10
@@ -52,6 +54,10 @@ class Replicas:
         self._writes: set[asyncio.Task[Any]] = set()
         self._backlog: Counter[str] = Counter()
         self._lanes: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(SENDS_PER_PEER))
+        self._large_lanes: dict[str, asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(LARGE_SENDS_PER_PEER)
+        )
+        self._deliveries: dict[tuple[str, VaultShelf, Digest], asyncio.Task[str]] = {}  # of large blobs
         self._last_source = ""
         self._closed = False
 
@@ -85,6 +91,9 @@ class Replicas:
         sends = {peer.name: self._send(peer, shelf, digest, blob) for peer in everyone}
         sends[self.peers.me] = self.off_loop(self.disk.put, shelf, digest, blob)
         tasks = {name: self._start(name, shelf, send) for name, send in sends.items()}
+        if len(blob) > LARGE_BLOB_BYTES:
+            for peer in everyone:
+                self._note_delivery((peer.name, shelf, digest), tasks[peer.name])
         synced, troubles = 0, []
         for outcome in asyncio.as_completed([tasks[name] for name in brokers]):
             if trouble := await outcome:
@@ -134,6 +143,29 @@ class Replicas:
             return await self.off_loop(self.disk.get, shelf, digest)
         except TidepoolError as error:
             return await self._recover(shelf, digest, error)
+
+    async def read_large(self, shelf: VaultShelf, digest: Digest) -> bytes:
+        """As `read`, but what another broker is still sending here is awaited, and not fetched twice."""
+        with suppress(TidepoolError):
+            return await self.off_loop(self.disk.get, shelf, digest)
+
+        async def hear_from(peer: Peer) -> None:
+            if not await peer.post("sending", (shelf, digest), bool):
+                raise TidepoolError(Code.NOT_FOUND, "It is not sending that.")
+
+        with suppress(TidepoolError, TimeoutError):
+            while True:
+                async with asyncio.timeout(2 * READ_HEAD_START_SECONDS):
+                    await first_success((partial(hear_from, peer) for peer in self.peers.current()), 0)
+                if not await self.off_loop(self.disk.lacking, shelf, [digest]):
+                    break
+        return await self.read(shelf, digest)
+
+    async def is_sending(self, name: str, shelf: VaultShelf, digest: Digest) -> bool:
+        """Whether that large blob was on its way to that broker. If so, it is given a moment to arrive."""
+        if delivery := self._deliveries.get((name, shelf, digest)):
+            await asyncio.wait([delivery], timeout=READ_HEAD_START_SECONDS / 2)
+        return delivery is not None
 
     async def fetch_ahead(self, shelf: VaultShelf, head: Head, length: int) -> None:
         """Brings in the segments that a peer says lead to `head`, many at a time. Its word is only a hint."""
@@ -198,13 +230,19 @@ class Replicas:
             raise too_slow
         charge = max(len(blob), LEAST_CHARGE_BYTES)
         self._backlog[peer.name] += charge
+        lane = (self._large_lanes if len(blob) > LARGE_BLOB_BYTES else self._lanes)[peer.name]
         try:
-            async with asyncio.timeout(BLOB_SECONDS), self._lanes[peer.name]:
+            async with asyncio.timeout(BLOB_SECONDS) as queueing, lane:
+                queueing.reschedule(None)  # the request has a deadline of its own
                 await peer.put(shelf, digest, blob)
         except TimeoutError:
             raise too_slow from None
         finally:
             self._backlog[peer.name] -= charge
+
+    def _note_delivery(self, key: tuple[str, VaultShelf, Digest], task: asyncio.Task[str]) -> None:
+        self._deliveries[key] = task
+        task.add_done_callback(lambda _: self._deliveries.pop(key, None))
 
     def _start(self, name: str, shelf: VaultShelf, write: Coroutine[Any, Any, None]) -> asyncio.Task[str]:
         task = asyncio.create_task(self._noting_a_miss(name, shelf, write))

@@ -28,16 +28,17 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Digest, JobId
 from tidepool.model.job import Head, Stream
 from tidepool.model.limits import check_job_id
+from tidepool.model.problem import Problem
 from tidepool.net.calls import Reach
-from tidepool.net.http import bearer_token, json_response, require_member
+from tidepool.net.http import bearer_token, json_response, peer_identity, require_member
 from tidepool.net.identity import Role
+from tidepool.net.pacer import PIECE_BYTES, Pieces
 
-LARGE_BODY_BYTES = 256 << 10  # smaller ones, such as most saves' output, never wait behind larger
 LARGE_UPLOADS = 64
 DOWNLOADS = 128
 STALL_SECONDS = 15.0
 BODY_SECONDS = 300.0
-SEND_BYTES = 256 << 10
+LEAVE_SECONDS = 240.0  # less than a host waits, or the uplinks' room would go to those that have given up
 
 _DIGEST = "{digest:[0-9a-f]{64}}"
 _BUNDLE = "{bundle:[0-9a-f]{64}}"
@@ -53,9 +54,15 @@ def routes(vault: Reach[Vault], brokers: Callable[[], Collection[str]]) -> list[
         web.get(f"{job}/results", public.get_small_results, allow_head=False),
         web.get(f"{job}/results/{_DIGEST}", public.get_results, allow_head=False),
         web.get(f"{job}/inputs/{_DIGEST}", public.get_inputs, allow_head=False),
-        web.put(f"{job}/output/{{stream:stdout|stderr}}/{_DIGEST}", public.put_segment),
-        web.put(f"{job}/results/{_DIGEST}", public.offer_results),
-        web.put(f"{job}/results/{_BUNDLE}/{_DIGEST}", public.put_results_part),
+        web.put(
+            f"{job}/output/{{stream:stdout|stderr}}/{_DIGEST}",
+            public.put_segment,
+            expect_handler=public.give_leave,
+        ),
+        web.put(f"{job}/results/{_DIGEST}", public.offer_results, expect_handler=public.give_leave),
+        web.put(
+            f"{job}/results/{_BUNDLE}/{_DIGEST}", public.put_results_part, expect_handler=public.give_leave
+        ),
         web.get(blob, peer.get),
         web.put(blob, peer.put),
         web.post("/vault/peer/ask", peer.ask),
@@ -63,6 +70,7 @@ def routes(vault: Reach[Vault], brokers: Callable[[], Collection[str]]) -> list[
         web.post("/vault/peer/compare", peer.compare),
         web.post("/vault/peer/list", peer.list_shelf),
         web.post("/vault/peer/chain", peer.chain),
+        web.post("/vault/peer/sending", peer.sending),
         web.post("/vault/peer/run", peer.run),
     ]
 
@@ -109,6 +117,21 @@ class _Public:
         host, bundle = require_member(request, Role.HOST).name, request.query.get("bundle", "")
         return await self._download(request, ReadInputs(host, _job(request), bundle))
 
+    async def give_leave(self, request: web.Request) -> web.Response | None:
+        """Answers `Expect: 100-continue` once the uplinks have room. Reading slowly would hold no crowd."""
+        campus, size = (
+            require_member(request, Role.HOST).campus,
+            min(request.content_length or 0, MAX_BLOB_BYTES),
+        )
+        try:
+            async with asyncio.timeout(LEAVE_SECONDS):
+                await self._vault(Vault.await_room_to_receive, campus, size)
+            await request.writer.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+        except (ConnectionError, TimeoutError, TidepoolError):
+            return json_response(Problem(Code.UNAVAILABLE, "The uplinks have no room. Send it again."), 503)
+        request.writer.output_size = 0  # or aiohttp takes the answer to have begun
+        return None
+
     async def put_segment(self, request: web.Request) -> web.Response:
         grant, brokers = await self._for_runner(request)
         stream, digest = Stream(request.match_info["stream"]), request.match_info["digest"]
@@ -138,24 +161,14 @@ class _Public:
 
     @asynccontextmanager
     async def _upload(self, request: web.Request) -> AsyncIterator[bytes]:
-        async with self._uploads if _length(request) > LARGE_BODY_BYTES else nullcontext():
+        async with self._uploads if _length(request) > wire.LARGE_BLOB_BYTES else nullcontext():
             yield await _body(request)
 
     async def _download(self, request: web.Request, question: Question) -> web.StreamResponse:
         grant, _ = await self._vault(Vault.grant, question)
         async with self._downloads:
             blob = await self._vault(Vault.read_bundle_blob, grant, request.match_info["digest"])
-            response = web.StreamResponse(headers={"Content-Type": "application/octet-stream"})
-            response.content_length = len(blob)
-            try:
-                await response.prepare(request)
-                for start in range(0, len(blob), SEND_BYTES):
-                    async with asyncio.timeout(STALL_SECONDS):
-                        await response.write(blob[start : start + SEND_BYTES])
-            except (ConnectionError, TimeoutError):
-                if request.transport:
-                    request.transport.abort()
-            return response
+            return await _send(self._vault, request, blob)
 
 
 class _Peer:
@@ -165,11 +178,10 @@ class _Peer:
         self._vault = vault
         self._brokers = brokers
 
-    async def get(self, request: web.Request) -> web.Response:
+    async def get(self, request: web.Request) -> web.StreamResponse:
         self._admit(request)
-        return web.Response(
-            body=await self._vault(Vault.on_disk, Disk.get, _shelf(request), request.match_info["digest"])
-        )
+        blob = await self._vault(Vault.on_disk, Disk.get, _shelf(request), request.match_info["digest"])
+        return await _send(self._vault, request, blob)
 
     async def put(self, request: web.Request) -> web.Response:
         self._admit(request)
@@ -203,6 +215,12 @@ class _Peer:
             await self._vault(Vault.on_disk, Disk.walk_back, shelf, head, length, CHAIN_HINTS)
         )
 
+    async def sending(self, request: web.Request) -> web.Response:
+        self._admit(request)
+        shelf, digest = wire.parse(await _body(request), tuple[VaultShelf, Digest])
+        asker = require_member(request, Role.BROKER).name
+        return json_response(await self._vault(Vault.is_sending, asker, shelf, digest))
+
     async def run(self, request: web.Request) -> web.Response:
         self._admit(request)
         return json_response(await self._vault(Vault.run_id))
@@ -214,6 +232,25 @@ class _Peer:
     def _admit(self, request: web.Request) -> None:
         if require_member(request, Role.BROKER).name not in self._brokers():
             raise TidepoolError(Code.FORBIDDEN, "That broker is not a current one of this pool.")
+
+
+async def _send(vault: Reach[Vault], request: web.Request, blob: bytes) -> web.StreamResponse:
+    response = web.StreamResponse(headers={"Content-Type": "application/octet-stream"})
+    response.content_length, member = len(blob), peer_identity(request)
+
+    async def admit(size: int) -> None:
+        if member:  # a user's campus is not known
+            await vault(Vault.await_room_to_send, member.campus, size)
+
+    try:
+        await response.prepare(request)
+        async for piece in Pieces(blob, admit):
+            async with asyncio.timeout(STALL_SECONDS):
+                await response.write(piece)
+    except (ConnectionError, TimeoutError, TidepoolError):
+        if request.transport:
+            request.transport.abort()
+    return response
 
 
 def _for_each_line(
@@ -259,7 +296,7 @@ async def _body(request: web.Request) -> bytes:
         async with asyncio.timeout(BODY_SECONDS):
             while left:
                 async with asyncio.timeout(STALL_SECONDS):
-                    chunks.append(await request.content.readexactly(min(left, SEND_BYTES // 4)))
+                    chunks.append(await request.content.readexactly(min(left, PIECE_BYTES)))
                 left -= len(chunks[-1])
     except (ConnectionError, TimeoutError, asyncio.IncompleteReadError, web.RequestPayloadError):
         raise TidepoolError(Code.UNAVAILABLE, "The body stopped arriving. Send it again.") from None

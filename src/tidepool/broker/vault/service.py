@@ -22,9 +22,9 @@ from tidepool.broker.vault.shelf import VaultShelf
 from tidepool.broker.vault.upkeep import Collector, scrub
 from tidepool.files import blobs, segments
 from tidepool.files.bundle import Manifest, parse_manifest
-from tidepool.files.wire import Wanted
+from tidepool.files.wire import LARGE_BLOB_BYTES, Wanted
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.ids import Address, Digest, JobId, UserName
+from tidepool.model.ids import Address, CampusName, Digest, JobId, UserName
 from tidepool.model.job import Head, SegmentReceipt, Stream
 from tidepool.model.spec import Bundle
 from tidepool.net.calls import Reach
@@ -63,6 +63,7 @@ class Vault:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(_repeat(partial(self.catch_up.round, self.replicas), CATCH_UP_SECONDS))
                 tasks.create_task(_repeat(self.collector.round, COLLECT_SECONDS, COLLECT_REST_FACTOR))
+                tasks.create_task(self.peers.uplinks.keep_shares(self.authority.shares))
                 tasks.create_task(_repeat(partial(scrub, self.replicas, {}), SCRUB_SECONDS))
         finally:
             await self.replicas.close()
@@ -84,6 +85,15 @@ class Vault:
     async def answer(self, question: Question) -> Answer:
         """From this broker's own core, for another's vault."""
         return await self.authority.answer(question)
+
+    async def await_room_to_send(self, campus: CampusName, size: int) -> None:
+        await self.peers.uplinks.send(campus, size)
+
+    async def await_room_to_receive(self, campus: CampusName, size: int) -> None:
+        await self.peers.uplinks.receive(campus, size)
+
+    async def is_sending(self, broker: str, shelf: VaultShelf, digest: Digest) -> bool:
+        return await self.replicas.is_sending(broker, shelf, digest)
 
     async def run_id(self) -> str:
         return self.catch_up.run_id
@@ -118,9 +128,10 @@ class Vault:
 
     async def read_bundle_blob(self, grant: Grant, digest: Digest) -> bytes:
         """Only the granted bundle is served, and never what a stale instance left on the same shelf."""
-        if digest != (bundle := _bundle_of(grant)).digest:
-            await self._size_of_part(grant.shelf, bundle.digest, digest)
-        return await self.replicas.read(grant.shelf, digest)
+        bundle = _bundle_of(grant)
+        size = 0 if digest == bundle.digest else await self._size_of_part(grant.shelf, bundle.digest, digest)
+        read = self.replicas.read_large if size > LARGE_BLOB_BYTES else self.replicas.read
+        return await read(grant.shelf, digest)
 
     async def read_small_bundle(self, grant: Grant) -> dict[Digest, bytes]:
         """The granted bundle's blobs, if it is small and all here. Otherwise none."""

@@ -7,7 +7,6 @@ from pathlib import Path
 
 from tidepool.host.inputs import Inputs
 from tidepool.host.instance.output import Spool
-from tidepool.host.pipe import Pacer
 from tidepool.host.runtime.interface import Launch, Runtime
 from tidepool.host.shelf import HostShelf
 from tidepool.host.tasks import Spawn, Tell
@@ -15,6 +14,7 @@ from tidepool.host.vault import VaultClient
 from tidepool.model.host_messages import UNGRANTED_RATE, Prepare
 from tidepool.model.ids import Ticket, task_of
 from tidepool.model.job import Stream
+from tidepool.net.pacer import Pacer
 
 
 @dataclass(frozen=True)

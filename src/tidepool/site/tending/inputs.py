@@ -22,6 +22,8 @@ from tidepool.site.transfers import Transfers
 
 HOSTS_REMEMBERED = 64
 BUNDLES_REMEMBERED = 1000
+CROWDING_SECONDS = 0.5  # small inputs are shared too, if a copy for each job would fill the uplink this long
+LEAST_SHARED_BYTES = 16 << 10  # less costs no more than the messages about it
 
 
 class Inputs:
@@ -55,7 +57,7 @@ class Inputs:
             if sharer and all(self.has(sharer, each.digest) for each in lacking):
                 self._relied_on[job] = [host, sharer]
             else:
-                links += [duplex.inward for duplex in host.links if duplex.inward not in links]
+                links += [link for link in self._desk.fleet.path_from_vault(host) if link not in links]
             self._transfers.reserve(job, links, sum(each.size for each in lacking))
         rate, sharer = self._transfers.reserved_rate(job), self._sharers[job]
         if not rate:
@@ -86,7 +88,11 @@ class Inputs:
 
     def _lacked_by(self, host: Host, job: Job) -> list[Bundle]:
         """Those that are large enough to ration."""
-        large = (each for each in job.spec.bundles(job.record.saved is not None) if each.size >= LEAST_RATE)
+        least, fleet = LEAST_RATE, self._desk.fleet
+        if not fleet.has_broker:
+            crowding = int(fleet.uplink.inward.budget * CROWDING_SECONDS / (job.spec.array or 1))
+            least = min(least, max(crowding, LEAST_SHARED_BYTES))
+        large = (each for each in job.spec.bundles(job.record.saved is not None) if each.size >= least)
         lacking = (each for each in large if not self.has(host, each.digest))
         return sorted(lacking, key=lambda bundle: -bundle.size)
 

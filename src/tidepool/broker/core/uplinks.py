@@ -1,0 +1,56 @@
+"""Divides among the brokers' vaults what checkpoints leave of each campus's uplink."""
+
+from collections import Counter
+from math import inf
+from typing import NamedTuple
+
+from msgspec import Struct
+
+from tidepool.broker.core.dispatch import Dispatcher
+from tidepool.broker.core.members import Members
+from tidepool.broker.core.postings import Postings
+from tidepool.broker.core.settings import Clock
+from tidepool.model.ids import CampusName
+from tidepool.model.views import Role
+from tidepool.policy.links import left_for_vaults
+
+ASK_SECONDS = 0.25  # how often a vault asks for its shares while it uses any
+CLAIM_SECONDS = 4 * ASK_SECONDS
+
+
+class Way(NamedTuple):
+    """One direction of a campus's uplink."""
+
+    campus: CampusName
+    inward: bool
+
+
+class Shares(Struct, frozen=True):
+    rates: tuple[tuple[Way, int], ...]  # bytes a second that the asking vault may move
+    campuses: dict[str, CampusName]  # of the brokers
+
+
+class Uplinks:
+    def __init__(self, members: Members, postings: Postings, dispatcher: Dispatcher, clock: Clock) -> None:
+        self._members = members
+        self._postings = postings
+        self._dispatcher = dispatcher
+        self._clock = clock
+        self._claims: dict[str, tuple[float, tuple[Way, ...]]] = {}
+
+    def share(self, broker: str, using: tuple[Way, ...]) -> Shares:
+        """The vaults that use a way get equal parts. One that does not is told the part that it would get."""
+        campuses = {member.name: member.campus for member in self._members.of_role(Role.BROKER)}
+        self._claims[broker] = (self._clock.now, using)
+        rivals: Counter[Way] = Counter()
+        for name in campuses.keys() - {broker}:
+            at, ways = self._claims.get(name, (-inf, ()))
+            rivals.update(ways if self._clock.now < at + CLAIM_SECONDS else ())
+        rates = []
+        for campus in sorted({*campuses.values(), *(plan.name for plan in self._postings.plans())}):
+            intake = self._dispatcher.intakes.get(campus)
+            taken = intake.load.uplink_granted if intake else (0, 0)
+            for way in (Way(campus, False), Way(campus, True)):
+                left = left_for_vaults(self._members.plan(campus), taken[way.inward])
+                rates.append((way, int(left / (1 + rivals[way]))))
+        return Shares(tuple(rates), campuses)

@@ -1,0 +1,89 @@
+"""Paces the blobs that cross between campuses, at this vault's shares of the uplinks at both ends.
+
+Between brokers the sender keeps the pace, and between a broker and a host the broker does.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import nullcontext, suppress
+from functools import partial
+from itertools import product
+from typing import NoReturn
+
+from tidepool.broker.core.uplinks import ASK_SECONDS, Shares, Way
+from tidepool.files.wire import LARGE_BLOB_BYTES, UNPACED_BYTES
+from tidepool.model.errors import TidepoolError
+from tidepool.model.ids import CampusName
+from tidepool.net.pacer import PIECE_BYTES, Pacer, Pieces
+
+BURST_SECONDS = 0.4  # so that on an idle link a small upload waits for nothing
+IDLE_ASK_SECONDS = 5.0
+
+
+class _Lane:
+    def __init__(self, rate: int) -> None:
+        self.pacer = Pacer(rate, BURST_SECONDS)
+        self.turn = asyncio.Lock()
+        self.large_turn = asyncio.Lock()
+
+
+class Uplinks:
+    """Until a leader has told it its shares, it paces nothing. Without a leader it keeps the last."""
+
+    def __init__(self, me: str) -> None:
+        self._me = me
+        self._campuses: dict[str, CampusName] = {}
+        self._lanes: dict[Way, _Lane] = {}
+        self._used: set[Way] = set()  # since it last asked
+        self._claimed: set[Way] = set()
+        self._unclaimed = asyncio.Event()
+
+    def body_for(self, broker: str, blob: bytes) -> bytes | Pieces:
+        campus = self._campuses.get(broker)
+        return Pieces(blob, partial(self.send, campus)) if self._crosses(campus, len(blob)) else blob
+
+    async def send(self, campus: CampusName | None, size: int) -> None:
+        await self._cross(campus, size, sending=True)
+
+    async def receive(self, campus: CampusName, size: int) -> None:
+        await self._cross(campus, size, sending=False)
+
+    async def keep_shares(self, ask: Callable[[tuple[Way, ...]], Awaitable[Shares]]) -> NoReturn:
+        while True:
+            self._unclaimed.clear()
+            self._claimed = self._used | {way for way, lane in self._lanes.items() if lane.turn.locked()}
+            self._used = set()
+            with suppress(TidepoolError):
+                self.take(await ask(tuple(self._claimed)))
+            with suppress(TimeoutError):
+                async with asyncio.timeout(
+                    ASK_SECONDS if self._claimed or not self._lanes else IDLE_ASK_SECONDS
+                ):
+                    await self._unclaimed.wait()
+
+    def take(self, shares: Shares) -> None:
+        self._campuses = shares.campuses
+        for way, rate in shares.rates:
+            if way not in self._lanes:
+                self._lanes[way] = _Lane(rate)
+            self._lanes[way].pacer.rate = rate
+
+    def _crosses(self, campus: CampusName | None, size: int) -> bool:
+        is_known = size > UNPACED_BYTES and campus is not None and Way(campus, True) in self._lanes
+        return is_known and campus != self._campuses.get(self._me, campus)
+
+    async def _cross(self, campus: CampusName | None, size: int, *, sending: bool) -> None:
+        """A campus's large blobs queue. The first of them takes turns with all others, a piece at a time."""
+        if campus is None or not self._crosses(campus, size):
+            return
+        far, near = Way(campus, inward=sending), Way(self._campuses[self._me], inward=not sending)
+        async with self._lanes[far].large_turn if size > LARGE_BLOB_BYTES else nullcontext():
+            for start, way in product(range(0, size, PIECE_BYTES), (far, near)):
+                await self._pass(way, min(PIECE_BYTES, size - start))
+
+    async def _pass(self, way: Way, size: int) -> None:
+        self._used.add(way)
+        if way not in self._claimed:
+            self._unclaimed.set()
+        async with self._lanes[way].turn:
+            await self._lanes[way].pacer.admit(size)

@@ -1,0 +1,46 @@
+"""Holds a flow of bytes to a rate."""
+
+import asyncio
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable
+
+PIECE_BYTES = 64 << 10
+_OVERSLEEP_SECONDS = 0.02
+_RATE_CHECK_SECONDS = 0.25
+
+
+class Pacer:
+    def __init__(self, rate: int, burst_seconds: float = _OVERSLEEP_SECONDS) -> None:
+        """`burst_seconds` is how much unused time it saves up."""
+        self.rate = rate  # may be changed at any time
+        self._burst_seconds = burst_seconds
+        self._owed_bytes = 0.0
+        self._paid_at = time.monotonic()
+
+    async def admit(self, size: int) -> None:
+        """Waits until what was admitted before has had its time."""
+        while True:
+            now, rate = time.monotonic(), max(self.rate, 1)
+            owed = self._owed_bytes - (now - self._paid_at) * rate
+            self._owed_bytes, self._paid_at = max(owed, -self._burst_seconds * rate), now
+            if self._owed_bytes <= 0:
+                self._owed_bytes += size
+                return
+            await asyncio.sleep(min(self._owed_bytes / rate, _RATE_CHECK_SECONDS))
+
+
+class Pieces:
+    """A body whose every piece waits until it is admitted."""
+
+    def __init__(self, body: bytes, admit: Callable[[int], Awaitable[None]]) -> None:
+        self._body = body
+        self._admit = admit
+
+    def __len__(self) -> int:
+        return len(self._body)
+
+    async def __aiter__(self) -> AsyncIterator[bytes]:
+        for start in range(0, len(self._body), PIECE_BYTES):
+            piece = self._body[start : start + PIECE_BYTES]
+            await self._admit(len(piece))
+            yield piece

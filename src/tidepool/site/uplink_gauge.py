@@ -1,0 +1,32 @@
+"""How much of the campus's uplink is granted to checkpoints. The vaults pace themselves by the rest."""
+
+from math import ceil, inf
+
+from tidepool.policy.links import Duplex, Link
+from tidepool.site.transfers import Transfers
+
+STEPS = 10  # of the budget, so that few changes are worth a message
+HOLD_SECONDS = 0.25  # a rise shows at once, and a fall only this long after the last change
+
+
+class UplinkGauge:
+    def __init__(self, uplink: Duplex, transfers: Transfers) -> None:
+        self._uplink = uplink
+        self._transfers = transfers
+        self._changed_at = -inf
+        self.granted = (0, 0)  # bytes a second, out and in
+        self.next_wake = inf
+
+    def has_moved(self, now: float) -> bool:
+        shown = actual = (self._read(self._uplink.outward), self._read(self._uplink.inward))
+        if now < self._changed_at + HOLD_SECONDS:
+            shown = (max(actual[0], self.granted[0]), max(actual[1], self.granted[1]))
+        if moved := shown != self.granted:
+            self.granted, self._changed_at = shown, now
+        self.next_wake = inf if shown == actual else self._changed_at + HOLD_SECONDS
+        return moved
+
+    def _read(self, link: Link) -> int:
+        if not link.granted:
+            return 0
+        return int(ceil(self._transfers.checkpoints_rate(link) / link.budget * STEPS) * link.budget / STEPS)

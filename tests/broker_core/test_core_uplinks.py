@@ -1,0 +1,40 @@
+"""The leader divides among the vaults what checkpoints leave of each uplink."""
+
+import pytest
+
+from tests.broker_core.harness import Pool
+from tidepool.broker.core.uplinks import CLAIM_SECONDS, Way
+from tidepool.model.fleet import CampusPlan
+from tidepool.model.site_messages import Load
+from tidepool.model.views import Member, Role
+
+OUT, IN = Way("north", inward=False), Way("north", inward=True)
+
+
+@pytest.fixture
+def pool():
+    pool = Pool()
+    pool.core.members.apply_plans([CampusPlan("north", uplink=2000)])
+    for name, campus in (("one", "north"), ("two", "south")):
+        pool.core.members.add(Member(name, Role.BROKER, campus, address=f"{name}:1"))
+    pool.flush()
+    return pool
+
+
+def rates(pool, broker, *using):
+    shares = dict(pool.core.uplinks.share(broker, using).rates)
+    return shares[OUT], shares[IN]
+
+
+def test_vaults_halve_a_way_only_while_both_use_it(pool):
+    assert rates(pool, "one", OUT) == (800, 800)
+    assert rates(pool, "two") == (400, 800)
+    assert rates(pool, "one", OUT) == (800, 800)
+    assert rates(pool, "two", OUT) == rates(pool, "one", OUT) == (400, 800)
+    pool.wait(CLAIM_SECONDS)  # the second has died
+    assert rates(pool, "one", OUT) == (800, 800)
+
+
+def test_vaults_make_way_for_checkpoints_but_never_stop(pool):
+    pool.say("north", Load(0, 0, 0, {}, uplink_granted=(900, 300)))
+    assert rates(pool, "one", OUT, IN) == (50, 500)

@@ -1,0 +1,145 @@
+"""What crosses between campuses waits for room on both uplinks. Every certificate here says north."""
+
+import asyncio
+import random
+from collections import Counter
+
+import pytest
+
+from tidepool.broker.core.uplinks import Shares, Way
+from tidepool.broker.vault import uplinks
+from tidepool.broker.vault.questions import ReadResults
+from tidepool.client.vault import upload_inputs
+from tidepool.files import blobs
+from tidepool.files.blobs import PART_BYTES, BlobFolder
+from tidepool.files.results import pack_results
+from tidepool.files.wire import UNPACED_BYTES
+from tidepool.host import vault as host_vault
+from tidepool.model.views import Member, Role
+from tidepool.net.pacer import Pieces
+
+SIZE = 1 << 20
+DATA = random.Random(0).randbytes(SIZE)
+WAYS = [Way(campus, inward) for campus in ("north", "south", "west") for inward in (False, True)]
+
+
+class Gate:
+    """Stands in for every pacer, and counts the bytes by way."""
+
+    def __init__(self, monkeypatch):
+        self.bytes, self.asked, self.open = Counter(), asyncio.Event(), asyncio.Event()
+        self.open.set()
+        gate = self
+
+        async def admit(pacer, size):
+            gate.asked.set()
+            await gate.open.wait()
+            gate.bytes[WAYS[pacer.rate]] += size
+
+        monkeypatch.setattr(uplinks.Pacer, "admit", admit)
+
+    @property
+    def megabytes(self):
+        return {way: round(size / SIZE) for way, size in self.bytes.items()}
+
+
+@pytest.fixture
+def gate(monkeypatch):
+    return Gate(monkeypatch)
+
+
+def place(vaults, **campuses):
+    for vault in vaults.running.values():
+        vault.peers.uplinks.take(Shares(tuple((way, n) for n, way in enumerate(WAYS)), campuses))
+
+
+async def test_an_upload_is_not_sent_until_there_is_room_and_holds_up_no_small_one(one, gate):
+    place(one, b1="south")
+    gate.open.clear()
+    host, large, small = one.host(), one.run_job(), one.run_job()
+    upload = asyncio.create_task(one.print(host, large, DATA))
+    await gate.asked.wait()
+    assert await one.print(host, small, DATA[: UNPACED_BYTES // 2])
+    assert one.puts == 1 and not upload.done()
+    gate.open.set()
+    (receipt,) = await upload
+    assert await one.read("b1", large, receipt.after) == DATA
+    assert gate.megabytes == {Way("north", False): 1, Way("south", True): 1}
+
+
+async def test_a_host_on_the_brokers_campus_costs_only_the_copies(three, gate):
+    place(three, b1="north", b2="south", b3="west")
+    await three.print(three.host(via=["b1"]), three.run_job(), DATA)
+    while not (three.blobs("b2") and three.blobs("b3")):
+        await asyncio.sleep(0.01)
+    assert gate.megabytes == {Way("north", False): 2, Way("south", True): 1, Way("west", True): 1}
+
+
+async def test_inputs_are_paced_on_their_way_to_another_campus(one, gate, tmp_path):
+    place(one, b1="south")
+    (tmp_path / "data").write_bytes(DATA)
+    bundle = await one.as_user(upload_inputs, [("data", tmp_path / "data")])
+    await one.host().download_inputs(one.run_job(inputs=bundle), bundle, BlobFolder(tmp_path / "cache"))
+    assert gate.megabytes == {Way("south", False): 1, Way("north", True): 1}
+
+
+async def test_a_copy_that_is_on_its_way_is_not_fetched_as_well(three, tmp_path):
+    paths, asked = [], asyncio.Event()
+    pacing = three.running["b1"].peers.uplinks
+
+    async def admit(size):
+        await asked.wait()
+
+    def note(request):
+        paths.append((request.method, request.path))
+        if request.path.endswith("/sending"):
+            asked.set()
+
+    pacing.body_for = lambda broker, blob: (
+        Pieces(blob, admit) if broker == "b3" and len(blob) > SIZE else blob
+    )
+    (tmp_path / "job").mkdir()
+    (tmp_path / "job/data").write_bytes(DATA)
+    job, packed = three.run_job(), pack_results(tmp_path / "job").packed
+    three.end(job, results=await three.host(via=["b1"]).upload_results(job, 1, packed))
+    three.on_request, vault = note, three.running["b3"]
+    grant, _ = await vault.grant(ReadResults("a" * 43, job))
+    digest, _ = blobs.encode(DATA)
+    assert blobs.decode(digest, await vault.read_bundle_blob(grant, digest)) == DATA
+    assert asked.is_set() and not [path for method, path in paths if method == "GET" and digest in path]
+
+
+async def test_a_small_blob_passes_a_queue_of_large_ones():
+    links, passed = uplinks.Uplinks("b1"), []
+    links.take(Shares(tuple((way, 1 << 28) for way in WAYS), {"b1": "north"}))
+
+    async def send(size):
+        await links.receive("south", size)
+        passed.append(size)
+
+    await asyncio.gather(*map(send, [PART_BYTES] * 8 + [2 * UNPACED_BYTES]))
+    assert passed.index(2 * UNPACED_BYTES) < 7
+
+
+async def test_a_follower_gets_its_shares_from_the_leader(three):
+    three.core.members.add(Member("b2", Role.BROKER, "south", address="b2:1"))
+    shares = await three.running["b2"].authority.shares((Way("south", True),))
+    assert shares.campuses == {"b2": "south"}
+    assert {way for way, rate in shares.rates if rate > 0} == set(WAYS[:4])
+
+
+async def test_a_host_uses_its_campuss_broker_and_goes_back_to_it(three, monkeypatch):
+    monkeypatch.setattr(host_vault, "HOMESICK_SECONDS", 0)
+    members, asked = three.members, []
+    host = host_vault.VaultClient(
+        three.session(Role.HOST, "h1"), lambda: list(members.values()), near=lambda: [members["b3"]]
+    )
+    three.on_request = lambda request: "/output/" in request.path and asked.append(request.host)
+    await three.print(host, three.run_job(), b"home")
+    assert asked == [members["b3"]]
+    three.awake["b3"].clear()
+    await three.print(host, three.run_job(), b"away")
+    assert asked[-1] != members["b3"]
+    three.awake["b3"].set()
+    while asked[-1] != members["b3"]:
+        await three.print(host, three.run_job(), b"back")
