@@ -3,6 +3,7 @@
 A process group would miss children that called setsid. These functions block, so use a thread.
 """
 
+import ctypes
 import os
 import signal
 import time
@@ -11,6 +12,7 @@ from pathlib import Path
 
 STOP_SECONDS = 30.0
 _STILL_STATES = "TtZX"  # stopped, stopped by a tracer, or dead
+_libc = ctypes.CDLL(None)
 
 Stillness = dict[int, int]  # by thread: how often it has left a CPU, which rises if it ever runs again
 
@@ -85,12 +87,22 @@ def _stop_pass(root: int) -> Stillness | None:
     for pid in reached:
         threads = _still_threads(pid)
         if threads is None:
-            send_signal(pid, signal.SIGSTOP)
+            _stop(pid, reached)
             settled = False
         else:
             switches |= threads
             reached.extend(children(pid))
     return switches if settled else None
+
+
+def _stop(pid: int, tree_so_far: list[int]) -> None:
+    """A tracer in the tree has stopped already, so it cannot spread one thread's stop to the others."""
+    send_signal(pid, signal.SIGSTOP)
+    for status in thread_statuses(pid):
+        if (tracer := int(status["TracerPid"])) in tree_so_far and status["State"][0] not in _STILL_STATES:
+            _libc.tgkill(pid, int(status["Pid"]), signal.SIGSTOP)
+            if status["State"][0] == "D":  # as in vfork, for a child that in turn waits for the tracer
+                send_signal(tracer, signal.SIGCONT)
 
 
 def _still_threads(pid: int) -> Stillness | None:

@@ -12,6 +12,7 @@ import pytest
 from tidepool import guest, process_tree
 from tidepool.host.runtime import bubblewrap, process, usage
 from tidepool.host.runtime.channels import Channels
+from tidepool.host.runtime.init import AGENTS_MARK
 from tidepool.host.runtime.interface import OutputPositions, SafePoint
 from tidepool.model.errors import TidepoolError
 from tidepool.model.job import Cause, Outcome
@@ -101,10 +102,6 @@ async def test_a_signal_from_outside_is_not_the_jobs_own_end(start, victim, numb
 POLITE = f"trap 'exit 0' TERM; {OFFER}; while :; do sleep 0.01; done"
 
 
-def is_traced(pid):
-    return process_tree.read_fields(f"/proc/{pid}/status")["TracerPid"] != "0"
-
-
 @pytest.mark.parametrize("witness", ["init", "bubblewrap"])
 async def test_an_exit_in_answer_to_a_shutdown_is_a_loss_whatever_its_code(start, witness):
     job = await start(POLITE)
@@ -119,7 +116,6 @@ async def test_an_exit_in_answer_to_a_shutdown_is_a_loss_whatever_its_code(start
 async def test_a_job_cannot_turn_a_strangers_sigterm_into_success(start, command, victim):
     job = await start(command)
     await job.reach_safe_point()
-    await until(lambda: is_traced(processes(job)[victim]))
     os.kill(processes(job)[victim], signal.SIGTERM)
     assert await job.finish() == Outcome(Cause.KILLED, 143, "killed by SIGTERM")
 
@@ -132,7 +128,6 @@ async def test_a_traced_job_gets_its_own_signals_and_its_checkpoint_signal_and_c
         "signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGTERM})\n"
         "threading.Thread(target=lambda: [time.sleep(0.001) for _ in iter(int, 1)], daemon=True).start()\n"
         "signal.pthread_sigmask(signal.SIG_UNBLOCK, {signal.SIGTERM})\n"
-        "while 'TracerPid:\\t0' in open('/proc/self/status').read(): time.sleep(0.01)\n"
         "for _ in range(20): os.kill(os.getpid(), signal.SIGTERM)\n"
         "while True: time.sleep(0.01)"
     )
@@ -146,16 +141,13 @@ async def test_a_traced_job_gets_its_own_signals_and_its_checkpoint_signal_and_c
         await job.sandbox.resume()
 
 
-UNTIL_TRACED = "while 'TracerPid:\\t0' in open('/proc/self/status').read(): time.sleep(0.01)\n"
-
-
 async def test_a_traced_job_loses_none_of_its_own_signals_whichever_thread_takes_them(start):
     source = (
         "import os, signal, threading, time\n"
         "signal.signal(15, lambda *_: None); taken, noted = os.pipe2(0)\n"
         "os.set_blocking(noted, False); signal.set_wakeup_fd(noted)\n"
         "side = threading.Thread(target=lambda: [time.sleep(0.001) for _ in iter(int, 1)], daemon=True)\n"
-        f"side.start()\n{UNTIL_TRACED}"
+        "side.start()\n"
         "for turn in range(400):\n"
         "    signal.pthread_kill(side.ident, 15) if turn % 2 else os.kill(os.getpid(), 15)\n"
         "    assert os.read(taken, 9) == bytes([15])\n"
@@ -169,20 +161,13 @@ async def test_a_traced_job_loses_none_of_its_own_signals_whichever_thread_takes
     assert await job.finish() == SUCCESS
 
 
-CATCH_SIGTERM = f"import os, signal, sys, threading, time\nsignal.signal(15, print)\n{UNTIL_TRACED}"
-
-
-async def test_a_program_is_not_traced_for_the_handler_of_the_one_that_executed_it(start):
-    """As after a shell's `trap ... EXIT`. A sanitizer or a debugger would fail in it."""
-    job = await start(python(CATCH_SIGTERM + "os.execlp('grep', 'grep', 'TracerPid', '/proc/self/status')"))
-    assert (await job.finish(), job.stdout.split()) == (SUCCESS, ["TracerPid:", "0"])
+CATCH_SIGTERM = "import os, signal, sys, threading, time\nsignal.signal(15, print)\n"
 
 
 async def test_a_handler_is_traced_in_a_program_that_a_second_thread_executed(start):
     execute = "threading.Thread(target=os.execvp, args=('sh', ['sh', '-c', sys.argv[1]])).start()"
     job = await start([*python(CATCH_SIGTERM + execute), POLITE])
     await job.reach_safe_point()
-    await until(lambda: is_traced(processes(job)[1]))
     os.kill(processes(job)[1], signal.SIGTERM)
     assert (await job.finish()).cause is Cause.KILLED
 
@@ -200,10 +185,6 @@ TAKERS = {
 }
 
 
-def all_threads_are_traced(pid):
-    return all(status["TracerPid"] != "0" for status in process_tree.thread_statuses(pid))
-
-
 @pytest.mark.parametrize("taker", TAKERS)
 async def test_a_strangers_sigterm_is_seen_however_it_is_taken_and_the_agents_is_passed_on(start, taker):
     opening = "import ctypes, os, threading, time\nfrom signal import *\npthread_sigmask(SIG_BLOCK, {15})\n"
@@ -214,14 +195,14 @@ async def test_a_strangers_sigterm_is_seen_however_it_is_taken_and_the_agents_is
         await job.reach_safe_point()
         await job.sandbox.resume()
         main = processes(job)[1]
-        await until(lambda: all_threads_are_traced(main))
-        await asyncio.to_thread(process_tree.stop_tree, main)  # by when the tracer has taken hold
+        await asyncio.to_thread(process_tree.stop_tree, main)
         send(main)
         process_tree.continue_tree(main)
         return await job.finish()
 
     strangers, agents = await asyncio.gather(
-        end_by(lambda pid: os.kill(pid, 15)), end_by(lambda pid: ctypes.CDLL(None).sigqueue(pid, 15, None))
+        end_by(lambda pid: os.kill(pid, 15)),
+        end_by(lambda pid: ctypes.CDLL(None).sigqueue(pid, 15, AGENTS_MARK)),
     )
     assert (strangers, agents) == (Outcome(Cause.KILLED, 143, "killed by SIGTERM"), SUCCESS)
 
@@ -236,7 +217,7 @@ LATE_ASKERS = {
 
 @pytest.mark.parametrize("asks", LATE_ASKERS)
 async def test_a_strangers_sigterm_is_seen_though_the_job_first_asks_after_a_long_start(start, asks):
-    opening = f"import os, time\nfrom signal import *\npthread_sigmask(SIG_BLOCK, {{15}})\n{UNTIL_TRACED}"
+    opening = "import os, time\nfrom signal import *\npthread_sigmask(SIG_BLOCK, {15})\ntime.sleep(0.3)\n"
     job = await start(python(f"{opening}[os.getppid() for _ in range(30_000)]\n{LATE_ASKERS[asks]}"))
     await until((job.work / "ready").exists)
     os.kill(processes(job)[1], signal.SIGTERM)

@@ -31,6 +31,8 @@ _ISOLATION = (
     *("--unshare-all", "--unshare-user", "--disable-userns", "--cap-drop", "ALL"),
     *("--uid", "1000", "--gid", "1000", "--hostname", "tidepool", "--die-with-parent", "--as-pid-1"),
 )
+_INIT = "tidepool.host.runtime.init"
+_RUN_INIT = f"import sys; sys.path.append('{CONTROL}/init'); from {_INIT}.main import main; main()"
 # Once it has dropped root, bubblewrap cannot reach under the agent's 0700 folder.
 _STAGE = Path("/mnt")
 _MOUNT_ON_STAGE = (
@@ -51,6 +53,7 @@ def environment(launch: Launch) -> dict[str, str]:
         "USER": "job",
         "LANG": "C.UTF-8",
         "OMP_NUM_THREADS": str(launch.limits.cores),
+        "LSAN_OPTIONS": "detect_leaks=0",  # LeakSanitizer fails in a traced process, and every one is
         "PYTHONDONTWRITEBYTECODE": "1",  # or the caches would be among the results
         "PYTHONUSERBASE": CONTROL,  # finds tidepool.guest even after a script replaces PYTHONPATH
     }
@@ -77,10 +80,12 @@ def prepare(launch: Launch) -> None:
     order = (list(launch.spec.command), environment(launch), MAX_PROCESSES)
     contents = {
         "order": marshal.dumps(order, 4),  # a format that every Python 3 reads without an import
-        "init.py": (files("tidepool.host.runtime") / "sandbox_init.py").read_bytes(),
         f"{package}/__init__.py": b"",
         f"{package}/guest.py": (files("tidepool") / "guest.py").read_bytes(),
     } | {name: text.encode() for name, text in _ETC.items()}
+    for source in files(_INIT).iterdir():
+        if source.name.endswith(".py"):
+            contents[f"init/{_INIT.replace('.', '/')}/{source.name}"] = source.read_bytes()
     for name, content in (contents | launch.control_files).items():
         path = launch.scratch / "control" / name
         path.parent.mkdir(parents=True, exist_ok=True)
@@ -96,7 +101,7 @@ def give_to_jobs(folder: Path) -> None:
 
 def command(bwrap: str, launch: Launch, descriptors: list[int]) -> list[str]:
     """Each program in the chain executes the next, so that bubblewrap is the agent's own child."""
-    init = [PYTHON, "-I", "-S", f"{CONTROL}/init.py", f"{CONTROL}/order", *map(str, descriptors)]
+    init = [PYTHON, "-I", "-S", "-c", _RUN_INIT, f"{CONTROL}/order", *map(str, descriptors)]
     directory, scratch = launch.directory.absolute(), launch.scratch.absolute()
     software = launch.software and launch.software.absolute()
     if os.geteuid() != 0:

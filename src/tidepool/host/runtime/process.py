@@ -11,6 +11,7 @@ from pathlib import Path
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.runtime import bubblewrap
 from tidepool.host.runtime.interface import Launch, Sandbox
+from tidepool.host.runtime.run import CANNOT_WATCH
 from tidepool.host.runtime.sandbox import ProcessSandbox
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JobId
@@ -29,6 +30,11 @@ NAMESPACE_FIX = (
     "and `sysctl user.max_user_namespaces kernel.unprivileged_userns_clone`. A container must be allowed to "
     "create namespaces and mounts."
 )
+TRACING_FIX = (
+    "Without that, a job that was cut short could pass for a success. A process must be allowed to trace "
+    "its children and to filter their calls: set `sysctl kernel.yama.ptrace_scope` to 1 or 0, allow ptrace "
+    "and seccomp in any container or unit around the agent, and do not run it under `strace -f`."
+)
 
 
 class ProcessRuntime:
@@ -40,9 +46,8 @@ class ProcessRuntime:
         if outcome.cause is Cause.LOST:
             raise _unfit(f"{outcome.detail}. Free some, and try again.")
         if outcome != Outcome(Cause.EXITED, 0):
-            restricted = APPARMOR_SWITCH.exists() and APPARMOR_SWITCH.read_text().strip() == "1"
             problem = outcome.detail or f"a trial job exited with code {outcome.exit_code}"
-            raise _unfit(f"{problem}\n{APPARMOR_FIX if restricted else NAMESPACE_FIX}")
+            raise _unfit(f"{problem}\n{_fix_for(problem)}")
 
     async def lay_inputs(
         self, spec: JobSpec, directory: Path, unpack: Callable[[Path], Awaitable[None]]
@@ -87,6 +92,13 @@ def _check_machine(folder: Path) -> None:
     for software in bubblewrap.SOFTWARE:
         if folder.resolve().is_relative_to(software):
             raise _unfit(f"{folder} is under {software}, which jobs can read. Move it, say to /var/lib.")
+
+
+def _fix_for(problem: str) -> str:
+    if problem.startswith(CANNOT_WATCH):
+        return TRACING_FIX
+    restricted = APPARMOR_SWITCH.exists() and APPARMOR_SWITCH.read_text().strip() == "1"
+    return APPARMOR_FIX if restricted else NAMESPACE_FIX
 
 
 def _unfit(problem: str) -> TidepoolError:

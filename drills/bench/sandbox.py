@@ -1,0 +1,108 @@
+"""What the sandbox costs a job: its start, its process 1, and each thing for which the tracer stops it.
+
+python -m drills.bench.sandbox
+"""
+
+import asyncio
+import os
+import statistics
+import tempfile
+import time
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from pathlib import Path
+
+from tidepool import process_tree
+from tidepool.host.runtime.interface import Launch, Sandbox
+from tidepool.host.runtime.process import ProcessRuntime
+from tidepool.model.ids import JobId
+from tidepool.model.spec import JobSpec
+
+STARTS, FREEZES, IDLE_SECONDS = 30, 30, 10
+OPENING = "import os, signal, threading, time\n"
+OPERATIONS = {  # and how many of each to time
+    "system call": ("os.getppid()", 300_000),
+    "signal": ("os.kill(os.getpid(), signal.SIGUSR1)", 5000),
+    "thread": ("t = threading.Thread(); t.start(); t.join()", 2000),
+    "program started": ("os.waitpid(os.posix_spawn('/bin/true', ['true'], {}), 0)", 1000),
+    "poll for a signal": ("signal.sigtimedwait({15}, 0)", 5000),
+}
+TIMED = """signal.signal(signal.SIGUSR1, lambda *_: None)
+began = time.perf_counter()
+for _ in range({count}): {operation}
+print((time.perf_counter() - began) / {count})"""
+OFFERING = """for _ in range({threads} - 1): threading.Thread(target=threading.Event().wait).start()
+while True: os.write(3, b'x'); os.read(3, 1); time.sleep(0.01)"""
+
+
+@asynccontextmanager
+async def running(*command: str) -> AsyncIterator[tuple[Sandbox, Path]]:
+    with tempfile.TemporaryDirectory() as folder:
+        work, scratch, stdout, stderr = (Path(folder, name) for name in ("work", "scratch", "out", "err"))
+        work.mkdir()
+        spec = JobSpec(command)
+        launch = Launch(JobId("1"), 0, 1, 0, spec, spec.needs, work, scratch, stdout, stderr)
+        sandbox = await ProcessRuntime().start(launch)
+        try:
+            yield sandbox, stdout
+        finally:
+            await sandbox.kill()
+
+
+def cpu_seconds(pid: int) -> float:
+    return int(Path(f"/proc/{pid}/schedstat").read_text().split()[0]) / 1e9
+
+
+async def time_starts() -> None:
+    walls = []
+    for _ in range(STARTS):
+        began = time.perf_counter()
+        async with running("true") as (sandbox, _):
+            await sandbox.next_event()
+            walls.append(time.perf_counter() - began)
+    print(f"start to exit: {statistics.median(walls) * 1e3:.0f} ms")
+
+
+async def weigh_init() -> None:
+    async with running("sh", "-c", "printf x >&3; exec sleep 99") as (sandbox, _):
+        sandbox.set_wanted(True)
+        await sandbox.next_event()
+        init = process_tree.tree(os.getpid())[2]
+        before = cpu_seconds(init)
+        await asyncio.sleep(IDLE_SECONDS)
+        share = (cpu_seconds(init) - before) / IDLE_SECONDS
+        memory = process_tree.read_fields(f"/proc/{init}/status")["RssAnon"]
+        print(f"process 1: {before * 1e3:.0f} ms of CPU, then {share:.3%} of a core; {memory} of its own")
+
+
+async def time_operations() -> None:
+    for name, (operation, count) in OPERATIONS.items():
+        source = OPENING + TIMED.format(operation=operation, count=count)
+        async with running("python3", "-c", source) as (sandbox, stdout):
+            await sandbox.next_event()
+            print(f"{name}: {float(stdout.read_text()) * 1e6:.2f} µs")
+
+
+async def time_freezes(threads: int) -> None:
+    walls = []
+    async with running("python3", "-c", OPENING + OFFERING.format(threads=threads)) as (sandbox, _):
+        sandbox.set_wanted(True)
+        for _ in range(FREEZES):
+            await sandbox.next_event()
+            began = time.perf_counter()
+            assert await sandbox.freeze() and await sandbox.stayed_frozen()
+            await sandbox.resume()
+            walls.append(time.perf_counter() - began)
+    print(f"freeze, check and thaw of {threads} threads: {statistics.median(walls) * 1e3:.1f} ms")
+
+
+async def main() -> None:
+    await time_starts()
+    await weigh_init()
+    await time_operations()
+    for threads in (1, 64):
+        await time_freezes(threads)
+
+
+if __name__ == "__main__":
+    asyncio.run(main())

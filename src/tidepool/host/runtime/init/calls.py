@@ -1,0 +1,95 @@
+"""The system calls that process 1 must know by number, and the seccomp filter that stops a job at some."""
+
+import ctypes
+import errno
+import os
+import signal
+import struct
+
+I386, X86_64, AARCH64, RISCV64 = 0x40000003, 0xC000003E, 0xC00000B7, 0xC00000F3  # as seccomp names them
+_NUMBERS = {  # on x86_64; on aarch64 and riscv64; in a 32-bit x86 program
+    "execve": (59, 221, None),
+    "io_uring_setup": (425, 425, 425),
+    "ioprio_set": (251, 30, None),
+    "keyctl": (250, 219, None),
+    "kill": (62, 129, 37),
+    "pidfd_send_signal": (424, 424, 424),
+    "prctl": (157, 167, 172),
+    "preadv2": (327, 286, None),
+    "read": (0, 63, None),
+    "readv": (19, 65, None),
+    "seccomp": (317, 277, None),
+    "signalfd": (282, None, 321),
+    "signalfd4": (289, 74, 327),
+    "sigpending": (127, 136, 176),
+    "sigqueue": (129, 138, 178),
+    "sigtimedwait": (128, 137, 177),
+    "sigtimedwait_time64": (None, None, 421),
+    "tgkill": (234, 131, 270),
+    "tkill": (200, 130, 238),
+}
+# Each machine's own architecture, its column above, and which of its registers holds a second argument.
+_MACHINES = {"x86_64": (X86_64, 0, 13), "aarch64": (AARCH64, 1, 1), "riscv64": (RISCV64, 1, 11)}
+NATIVE, _COLUMN, SECOND_ARGUMENT = _MACHINES[os.uname().machine]
+NAMES = {
+    (architecture, number): name
+    for architecture, column in ((NATIVE, _COLUMN), (I386, 2))
+    for name, numbers in _NUMBERS.items()
+    if (number := numbers[column]) is not None
+}
+
+PR_SET_PDEATHSIG, PR_SET_DUMPABLE = 1, 4
+_KILL: int = signal.SIGKILL
+_SET_MODE_FILTER = 1
+_SPEC_ALLOW = 4  # or kernels before 5.16 would slow the job with defences that it never had
+_LOAD, _JUMP_IF_EQUAL, _RETURN = 0x20, 0x15, 0x06
+_NUMBER_AT, _ARCHITECTURE_AT, _ARGUMENTS_AT = 0, 4, 16
+_ALLOW, _TRACE, _PRETEND, _REFUSE = 0x7FFF0000, 0x7FF00000, 0x50000, 0x50000 | errno.ENOSYS
+
+# A call, the values that some of its arguments must have, and what then becomes of it.
+_RULES: list[tuple[str, dict[int, int], int]] = [
+    # These take a signal that is never delivered, so a tracer would not hear of it.
+    *((name, {}, _TRACE) for name in ("sigtimedwait", "sigtimedwait_time64", "sigpending")),
+    *((name, {}, _TRACE) for name in ("signalfd", "signalfd4")),
+    # SIGKILL names no sender, so the job's own are noted as they are sent.
+    *((name, {1: _KILL}, _TRACE) for name in ("kill", "tkill", "sigqueue", "pidfd_send_signal")),
+    ("tgkill", {2: _KILL}, _TRACE),
+    ("prctl", {0: PR_SET_PDEATHSIG, 1: _KILL}, _TRACE),
+    ("prctl", {0: PR_SET_DUMPABLE, 1: 0}, _PRETEND),  # it would hide the process's memory and descriptors
+    ("io_uring_setup", {}, _REFUSE),  # it can read a signalfd with no system call
+]
+
+libc = ctypes.CDLL(None, use_errno=True)
+
+
+def call(name: str, *arguments: object) -> int:
+    return int(libc.syscall(_NUMBERS[name][_COLUMN], *arguments))
+
+
+def install_filter() -> None:
+    """For this process and all its descendants. The kernel skips it for a call that no rule names."""
+    code = b"".join(
+        _rule(architecture, number, values, action)
+        for (architecture, number), name in NAMES.items()
+        for ruled, values, action in _RULES
+        if ruled == name
+    ) + _step(_RETURN, _ALLOW)
+    steps = ctypes.create_string_buffer(code)
+    program = struct.pack("HP", len(code) // 8, ctypes.addressof(steps))
+    if call("seccomp", _SET_MODE_FILTER, _SPEC_ALLOW, program):
+        raise OSError(ctypes.get_errno(), f"seccomp is refused: {os.strerror(ctypes.get_errno())}")
+
+
+def _rule(architecture: int, number: int, values: dict[int, int], action: int) -> bytes:
+    tests = [(_NUMBER_AT, number), (_ARCHITECTURE_AT, architecture)]
+    tests += [(_ARGUMENTS_AT + 8 * index, value) for index, value in values.items()]
+    if architecture != NATIVE and NAMES[architecture, number].startswith("signalfd"):
+        action = _REFUSE  # the tracer cannot follow a 32-bit program's reads
+    code = _step(_RETURN, action)
+    for offset, value in reversed(tests):
+        code = _step(_LOAD, offset) + _step(_JUMP_IF_EQUAL, value, otherwise_skip=len(code) // 8) + code
+    return code
+
+
+def _step(operation: int, operand: int, otherwise_skip: int = 0) -> bytes:
+    return struct.pack("HBBI", operation, 0, otherwise_skip, operand)
