@@ -130,6 +130,7 @@ class Crash(Entry, frozen=True):
 
     node: str
     code: int | None  # only its parent can know
+    lost_its_vault: bool = False  # to a fault, so it was meant to end
 
 
 class End(Entry, frozen=True):

@@ -32,6 +32,12 @@ class Action(StrEnum):
     RECLAIM = "reclaim"
     WIPE = "wipe"  # a kill that also erases the node's data
     START = "start"  # ends every fault that the nodes are under
+    # Only a broker's child. A broker that exits because of it is started again when the fault ends.
+    KILL_VAULT = "kill_vault"
+    PAUSE_VAULT = "pause_vault"
+
+
+ON_VAULTS = frozenset({Action.KILL_VAULT, Action.PAUSE_VAULT})
 
 
 class Group(StrEnum):
@@ -45,6 +51,7 @@ class Group(StrEnum):
     SERVERS = "servers"
     # Only the running pool knows who these are.
     LEADER = "leader"
+    FOLLOWER = "follower"
     RUNNER = "runner"
     HOLDERS = "holders"
 
@@ -232,4 +239,6 @@ def _problem_with(scenario: Scenario) -> str | None:
     for fault in scenario.faults:
         if fault.target not in known:
             return f"no target is called {fault.target}. Name a node, a lab, a campus or: {', '.join(Group)}."
+        if fault.action in ON_VAULTS and fault.target not in (Group.LEADER, Group.FOLLOWER, Group.BROKERS):
+            return f"{fault.target} has no vault. Aim {fault.action} at the leader, a follower or brokers."
     return None

@@ -13,7 +13,7 @@ from msgspec import Struct
 
 from drills.scenario import DAY, Action, Fault, Group, JobClass, Scenario
 
-FOUND_AT_RUN_TIME = (Group.LEADER, Group.RUNNER, Group.HOLDERS)
+FOUND_AT_RUN_TIME = (Group.LEADER, Group.FOLLOWER, Group.RUNNER, Group.HOLDERS)
 LABS_AT_ONCE = "labs-at-once"
 
 

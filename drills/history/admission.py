@@ -76,8 +76,11 @@ def every_job_finishes(run: Evidence) -> Iterator[str]:
 
 
 def no_node_ends_by_itself(run: Evidence) -> Iterator[str]:
+    """But for a broker whose vault was hit, which has a check of its own."""
+    excused = [crash for outage in run.outages for crash in run.exits_during(outage)]
     for crash in run.every(Crash):
-        yield f"{crash.node} ended at {run.when(crash.at)} with code {crash.code}"
+        if crash not in excused:
+            yield f"{crash.node} ended at {run.when(crash.at)} with code {crash.code}"
 
 
 def _acknowledged(run: Evidence) -> set[tuple[str, str, str]]:

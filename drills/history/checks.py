@@ -1,6 +1,6 @@
 """Every check, under the promise that it guards."""
 
-from drills.history import admission, disruption, output, reach, resume, saved, upkeep
+from drills.history import admission, disruption, output, reach, resume, saved, upkeep, vault
 from drills.history.evidence import Check, Evidence
 
 PROMISES: dict[str, list[Check]] = {
@@ -43,6 +43,13 @@ PROMISES: dict[str, list[Check]] = {
         upkeep.drained_hosts_get_nothing,
         upkeep.backups_have_all_that_was_shown,
         upkeep.old_certificates_are_renewed,
+    ],
+    "Vault": [
+        vault.a_majority_has_what_was_shown,
+        vault.files_are_read_back_the_same,
+        vault.level_vaults_lack_nothing,
+        vault.only_what_is_referred_to_is_kept,
+        vault.a_broker_ends_with_its_vault,
     ],
     "Reach": [reach.the_run_met_what_it_is_for],
 }

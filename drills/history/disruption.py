@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from drills.history.evidence import Evidence, Outage
 from drills.history.testimony import Attempt
@@ -28,7 +28,7 @@ class Stall:
 
 def stalls(run: Evidence) -> Iterator[Stall]:
     first_acks = {each.key: each.at for each in reversed(run.every(Attempt)) if each.id}.values()
-    for outage in run.outages:
+    for fault, outage in _blows(run):
         roles = [run.nodes[node].role for node in outage.nodes]
         if set(roles) == {"host"}:
             continue
@@ -38,7 +38,7 @@ def stalls(run: Evidence) -> Iterator[Stall]:
         felt = max(since, outage.begins + _TAKES_EFFECT_SECONDS)
         acks = [at for at in first_acks if at > felt]
         saves = list(_next_saves(run, outage, felt, () if is_total else outage.nodes))
-        others = [each for each in run.outages if each is not outage and each.cause != _CHURN]
+        others = [each for each in run.outages if each is not fault and each.cause != _CHURN]
         yield Stall(
             outage,
             is_total,
@@ -47,6 +47,14 @@ def stalls(run: Evidence) -> Iterator[Stall]:
             min(saves, default=math.nan) - since,
             max(saves, default=math.nan) - since,
         )
+
+
+def _blows(run: Evidence) -> Iterator[tuple[Outage, Outage]]:
+    """Each fault, and its effect. A vault's long pause has a second, when its broker exits."""
+    for fault in run.outages:
+        yield fault, fault
+        for exit in run.exits_during(fault) if fault.action is Action.PAUSE_VAULT else ():
+            yield fault, replace(fault, begins=exit.at, cause=f"{fault.cause}, and its exit")
 
 
 def service_returns_in_time(run: Evidence) -> Iterator[str]:

@@ -9,8 +9,8 @@ from pathlib import Path
 from typing import Protocol, TypeAlias, TypeVar
 
 from drills.history.testimony import Heads, Testimony, read_testimony
-from drills.record import Begin, Event, Fault, History, Json, Output, Status, Submit, read_record
-from drills.scenario import Action
+from drills.record import Begin, Crash, Event, Fault, History, Json, Output, Status, Submit, read_record
+from drills.scenario import ON_VAULTS, Action
 
 E = TypeVar("E")
 
@@ -78,6 +78,12 @@ class Evidence:
 
     def wipes_of(self, host: str) -> list[Outage]:
         return [each for each in self.outages_of(host) if each.action is Action.WIPE]
+
+    def exits_during(self, outage: Outage) -> list[Crash]:
+        """Of brokers whose vaults that fault hit."""
+        if outage.action not in ON_VAULTS:
+            return []
+        return [c for c in self.every(Crash) if c.node in outage.nodes and outage.overlaps(c.at, c.at)]
 
     def outages_of(self, node: str) -> list[Outage]:
         return self._outages_by_node.get(node, [])

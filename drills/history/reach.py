@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from drills.history.evidence import Evidence
-from drills.history.testimony import Backup, Certificates, Drain, Survey
+from drills.history.testimony import Backup, Certificates, Drain, ReadBack, Rot, Shelved, Stock, Story, Survey
 from drills.history.upkeep import restarted
 from drills.scenario import Action
 
@@ -13,6 +13,9 @@ _WANTED = {
     "promises-standbys": ["restores beside a standby"],
     "promises-deposed": ["leaders cut off"],
     "promises-upkeep": ["drains that emptied", "backups restored", "restarts on an old certificate"],
+    "promises-vaults": ["exits of a broker without its vault", "jobs read back", "stocks of level vaults"],
+    "promises-wipes": ["jobs read back", "stocks of level vaults", "stories of sharing", "stories of quota"],
+    "promises-rot": ["jobs read back", "shelves rotted", "stories of sharing", "stories of quota"],
 }
 _DEATHS = (Action.KILL, Action.POWER_OFF, Action.WIPE)
 _SHORTEST_SAVE_SECONDS = 0.5  # no scenario saves twice a second
@@ -30,6 +33,13 @@ def reached(run: Evidence) -> dict[str, int]:
         "drains that emptied": sum(each.emptied is not None for each in run.every(Drain)),
         "backups restored": sum(bool(each.outputs) for each in run.every(Backup)),
         "restarts on an old certificate": sum(len(restarted(run, each)) for each in run.every(Certificates)),
+        "segments sought in the vaults": len(run.every(Shelved)),
+        "exits of a broker without its vault": sum(len(run.exits_during(each)) for each in run.outages),
+        "jobs read back": len(run.every(ReadBack)),
+        "stocks of level vaults": sum(each.jobs > 0 and not each.is_last for each in run.every(Stock)),
+        "shelves rotted": len(run.every(Rot)),
+        "stories of sharing": sum(each.name == "sharing" for each in run.every(Story)),
+        "stories of quota": sum(each.name == "quota" for each in run.every(Story)),
     }
 
 

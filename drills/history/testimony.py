@@ -91,8 +91,52 @@ class Certificates(Entry, frozen=True):
     still_old: list[str]
 
 
+class Shelved(Entry, frozen=True):
+    """The brokers whose disks had the last segment of a job's stdout, just after a status showed it."""
+
+    sent: float
+    job: str
+    brokers: list[str]
+
+
+class ReadBack(Entry, frozen=True):
+    """A finished job's output and result, asked of one broker."""
+
+    sent: float
+    broker: str
+    job: str
+    stdout: bytes
+    problem: str
+
+
+class Stock(Entry, frozen=True):
+    """Of finished jobs' shelves: when the brokers had said that no vault lags, or the run was over."""
+
+    sent: float
+    is_last: bool
+    jobs: int
+    lacking: list[tuple[str, str]]  # broker and job
+    surplus: list[tuple[str, str]]
+
+
+class Rot(Entry, frozen=True):
+    """Written just after a bit was flipped in each of a shelf's files."""
+
+    shelf: str
+    brokers: list[str]
+
+
+class Story(Entry, frozen=True):
+    """One user's round of submitting, fetching and removing."""
+
+    name: str
+    problem: str
+
+
+_OfVaults: TypeAlias = Shelved | ReadBack | Stock | Rot | Story
+_OfUpkeep: TypeAlias = Drain | Backup | Certificates
 Testimony: TypeAlias = (
-    Attempt | Cancelled | Refusal | Listing | Survey | Drain | Backup | Certificates | Status | Output | Fault
+    Attempt | Cancelled | Refusal | Listing | Survey | Status | Output | Fault | _OfUpkeep | _OfVaults
 )
 
 

@@ -22,7 +22,7 @@ from typing import Any
 import aiohttp
 import msgspec
 
-from drills.history import disks
+from drills.history import disks, shelves
 from drills.history.errands import ERRANDS, Scene
 from drills.history.testimony import (
     UNDECIDED,
@@ -32,6 +32,7 @@ from drills.history.testimony import (
     Cancelled,
     Listing,
     Refusal,
+    Shelved,
     Testimony,
 )
 from drills.real.api import BROKER_TLS_NAME, new_session
@@ -60,6 +61,7 @@ class Witness:
         self._tls = ssl.create_default_context(cadata=config["ca"])
         self._brokers = [node.address for node in begin.nodes if node.role == "broker"]
         self._disks = {node.name: Path(node.dir) for node in begin.nodes if node.role == "host" and node.dir}
+        self._vaults = [node for node in begin.nodes if node.role == "broker" and node.dir]
         self._chance = Random(begin.seed)
         self._file = (folder / WITNESS_FILE).open("wb")
         self._scene = Scene(folder, admin_file, begin, self._note)
@@ -69,17 +71,19 @@ class Witness:
         self._open: Counter[str] = Counter()  # requests, by broker
         self._users = {ADMIN}
         self._lengths: dict[str, int] = {}
+        self._shelved: dict[str, int] = {}
         self._surveyed: set[tuple[str, int, str]] = set()
         self._new: list[Submit] = []
-        self._ending = threading.Event()
         self._thread = ThreadPoolExecutor(1)
         self._done: Future[None] = self._thread.submit(asyncio.run, self._run())
 
     def __call__(self, event: Event) -> None:
         if isinstance(event, Submit):
             self._new.append(event)
+        elif isinstance(event, Status) and event.view["state"] in OVER:
+            self._scene.ended[event.job] = event.view
         elif isinstance(event, End):
-            self._ending.set()
+            self._scene.ending.set()
             self._thread.shutdown()
             self._file.close()
             self._done.result()
@@ -92,7 +96,9 @@ class Witness:
                 for errand in ERRANDS.get(self._scene.begin.scenario, ()):
                     self._group.create_task(errand(self._scene))
                 for number in itertools.count():
-                    if self._ending.is_set() or not threading.main_thread().is_alive():
+                    if not threading.main_thread().is_alive():
+                        self._scene.ending.set()
+                    if self._scene.ending.is_set():
                         break
                     if self._unswamped():
                         self._read_all()
@@ -137,12 +143,23 @@ class Witness:
         if view["state"] in OVER:
             del self._owners[job]
             return
+        has_grown = view["output"][0][0] > self._shelved.get(job, 0)
         self._lengths[job] = view["output_bytes"]
+        if has_grown and self._vaults:
+            self._shelved[job] = view["output"][0][0]
+            self._note(await asyncio.to_thread(self._look_in_vaults, view))
         for holder in view["holders"]:
             claim = (job, view["saved_checkpoint"], holder["host"])
             if holder["host"] in self._disks and claim not in self._surveyed:
                 self._surveyed.add(claim)
                 self._note(await asyncio.to_thread(disks.survey, claim[2], self._disks[claim[2]], job))
+
+    def _look_in_vaults(self, view: Json) -> Shelved:
+        sent, head = time.time(), view["output"][0][1]
+        have = [
+            each for each in self._vaults if head in shelves.sound_blobs(shelves.shelf_of(each.dir, view))
+        ]
+        return Shelved(sent, view["id"], [each.name for each in have])
 
     async def _status(self, job: str, user: str) -> Json | None:
         sent = time.time()

@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from dataclasses import dataclass
 from pathlib import Path
+from random import Random
 from typing import Any, TypeVar
 
 from drills import trace
@@ -19,7 +20,7 @@ from drills.real.network import Loopback, Namespaces, Network, may_make_namespac
 from drills.real.pool import Pool
 from drills.real.researcher import Researchers, probe
 from drills.record import Begin, Cores, Crash, End, Fault, Hook, Lent, Links, Recorder
-from drills.scenario import Action, Group, Scenario
+from drills.scenario import ON_VAULTS, Action, Group, Scenario
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -202,13 +203,17 @@ class _Drill:
         return server_fault_at
 
     async def _victims(self, outage: trace.Outage, admin: Api, people: Researchers) -> tuple[str, ...]:
-        """Nobody, if there is no such leader, runner or holder at this moment."""
+        """Nobody, if there is no such broker, runner or holder at this moment."""
         if outage.cause not in trace.FOUND_AT_RUN_TIME:
             return outage.nodes
-        if outage.cause == Group.LEADER:
+        if outage.cause in (Group.LEADER, Group.FOLLOWER):
             sound = [name for name in self._brokers if not self._outages.on(name)]
             answers = await asyncio.gather(*(admin.about(self._brokers[name]) for name in sound))
-            return tuple(name for name, about in zip(sound, answers, strict=True) if about.get("leader"))
+            leads = {name: about.get("leader") for name, about in zip(sound, answers, strict=True)}
+            if outage.cause == Group.LEADER:
+                return tuple(name for name in sound if leads[name])
+            followers = [name for name in sound if leads[name] is False]
+            return (Random(outage.at).choice(followers),) if followers else ()
         if outage.job >= len(people.jobs) or people.jobs[outage.job].is_over:
             return ()
         view = people.jobs[outage.job].view
@@ -228,13 +233,13 @@ class _Drill:
 
     async def _watch_nodes(self) -> None:
         while True:
-            await asyncio.sleep(1)
+            await asyncio.sleep(_TICK_SECONDS)
             await self._note_crashes()
 
     async def _note_crashes(self) -> None:
         for node, code in (await self._on_pool(self._pool.crashes)).items():
             log.error("%4.0f s  %s ended by itself, with %d", self._now(), node, code)
-            self._record.write(Crash(node, code))
+            self._record.write(Crash(node, code, bool(self._outages.actions(node) & ON_VAULTS)))
 
     def _note_counters(self) -> None:
         ticks = [int(count) for count in Path("/proc/stat").read_text().split()[1:9]]

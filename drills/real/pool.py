@@ -18,7 +18,7 @@ from drills.real.api import DrillError
 from drills.real.network import Network
 from drills.real.processes import NodeProcess
 from drills.record import NodeEntry
-from drills.scenario import DAY, MB, Action, Node, Scenario
+from drills.scenario import DAY, MB, ON_VAULTS, Action, Node, Scenario
 from drills.trace import Outages
 from tidepool.config.fleet_file import LabEntry
 
@@ -144,6 +144,9 @@ class Pool:
         elif actions & freezing:
             if name in self._processes:
                 self._processes[name].freeze()
+        elif actions & ON_VAULTS:
+            if name in self._processes:
+                self._processes[name].hit_vault(kill=Action.KILL_VAULT in actions)
         elif name in self._processes:
             self._processes[name].thaw()
         else:

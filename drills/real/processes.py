@@ -33,12 +33,20 @@ class NodeProcess:
 
     def freeze(self) -> None:
         """A job that its agent has stopped for a capture is left out, so that `thaw` does not wake it."""
-        if self._frozen or self.exit_code is not None:
+        if self._process.pid in self._frozen or self.exit_code is not None:
             return
         for pid in _tree(self._process.pid):
             if _state(pid) != "T":
                 _send(pid, signal.SIGSTOP)
                 self._frozen.append(pid)
+
+    def hit_vault(self, kill: bool) -> None:
+        """Kills or freezes a broker's vault alone. It is the child that has the broker's own name."""
+        broker, *children = _tree(self._process.pid)
+        for pid in children:
+            if _read(f"/proc/{pid}/comm") == _read(f"/proc/{broker}/comm"):
+                _send(pid, signal.SIGKILL if kill else signal.SIGSTOP)
+                self._frozen += [] if kill else [pid]
 
     def thaw(self) -> None:
         while self._frozen:

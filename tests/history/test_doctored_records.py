@@ -4,7 +4,7 @@ import pytest
 from click.testing import CliRunner
 from msgspec import json, structs
 
-from drills.history import admission, disruption, output, reach, resume, saved, upkeep
+from drills.history import admission, disruption, output, reach, resume, saved, upkeep, vault
 from drills.history.__main__ import main
 from drills.history.checks import PROMISES, breaches
 from drills.history.evidence import Evidence
@@ -17,7 +17,12 @@ from drills.history.testimony import (
     Copy,
     Drain,
     Listing,
+    ReadBack,
     Refusal,
+    Rot,
+    Shelved,
+    Stock,
+    Story,
     Survey,
 )
 from drills.jobs import standard
@@ -195,6 +200,29 @@ def rescue(saved_at):
     }
 
 
+def shelved(*brokers):
+    return {"shelved": Shelved(6, "1", list(brokers), at=6.1)}
+
+
+def stock(lacking=(), surplus=(), is_last=True):
+    return {"stock": Stock(35, is_last, 1, list(lacking), list(surplus), at=36)}
+
+
+def rotted(broker, job="1"):
+    return {"rot": Rot(f"ada/jobs/{job}", [broker], at=5)}
+
+
+def vault_hit(action, lasts, exit_at=None, code=1):
+    return {
+        "runner returns": fault(30, Action.KILL, "a1", begins=False),
+        "vault hit": fault(40, action, "broker2"),
+        "vault mended": fault(40 + lasts, action, "broker2", begins=False),
+        "exit": exit_at and Crash("broker2", code, at=exit_at),
+        "after the hit": Attempt(41, "w4", "4", at=42),
+        "after the exit": Attempt(56, "w5", "5", at=57),
+    } | admin_has(listed("2", "w1"), listed("4", "w4"), listed("5", "w5"))
+
+
 UPKEEP = (
     called("promises-upkeep")
     | drained("b2", emptied=12)
@@ -287,13 +315,18 @@ FORGERIES = {
         admin_has(listed("2", "w1", "queued")),
     ],
     admission.every_job_finishes: [{"answer": None}, HELD, HELD | {"wipe": fault(24, Action.WIPE, "b1")}],
-    admission.no_node_ends_by_itself: [{"crash": Crash("b2", 1, at=9)}],
+    admission.no_node_ends_by_itself: [
+        {"crash": Crash("b2", 1, at=9)},
+        {"crash": Crash("broker2", 1, lost_its_vault=True, at=9)},
+        vault_hit(Action.KILL_VAULT, 5, exit_at=46),
+    ],
     disruption.service_returns_in_time: [
         {"repeat": Attempt(4, "w1", "2", at=8.5)},
         LATE_SAVE,
         LATE_SAVE | churn(2, "b2"),
         LATE_SAVE | with_sentinels("standard"),
         LATE_SAVE | with_sentinels("another"),
+        vault_hit(Action.PAUSE_VAULT, 22, exit_at=55) | {"after the exit": Attempt(56, "w5", "5", at=61)},
     ],
     disruption.no_healthy_job_is_interrupted: [{"runner dies": None}],
     upkeep.drained_hosts_get_nothing: [
@@ -309,7 +342,31 @@ FORGERIES = {
         backed_up({"1": STDOUT}, "A file fails its hash."),
     ],
     upkeep.old_certificates_are_renewed: [certificates("broker1")],
+    vault.a_majority_has_what_was_shown: [
+        shelved("broker2"),
+        shelved("broker2") | rotted("broker2"),
+        shelved("broker2") | rotted("broker3", job="21"),
+    ],
+    vault.files_are_read_back_the_same: [
+        {"read back": ReadBack(35, "broker1", "1", STDOUT[:-1], "", at=36)},
+        {"read back": ReadBack(35, "broker1", "1", STDOUT, "its result has changed", at=36)},
+    ],
+    vault.level_vaults_lack_nothing: [
+        stock([("broker1", "1")], is_last=False),
+        stock([("broker1", "1")]) | rotted("broker1"),
+    ],
+    vault.only_what_is_referred_to_is_kept: [
+        stock(surplus=[("broker1", "1")]),
+        {"story": Story("sharing", "The inputs were gone.", at=9)},
+    ],
+    vault.a_broker_ends_with_its_vault: [
+        vault_hit(Action.KILL_VAULT, 5),
+        vault_hit(Action.KILL_VAULT, 5, exit_at=40.1, code=0),
+        vault_hit(Action.PAUSE_VAULT, 22),
+        vault_hit(Action.PAUSE_VAULT, 5, exit_at=44),
+    ],
     reach.the_run_met_what_it_is_for: [
+        called("promises-vaults"),
         called("promises-deposed"),
         called("promises-rescues") | rescue(saved_at=5),
         called("promises-standbys") | standby_on("b2"),
@@ -331,6 +388,12 @@ INNOCENT = {
     "a restore beside a standby": called("promises-standbys") | standby_on("d1"),
     "nothing more at risk after the last step": {"late": status(29, 3, 2, saved_at=22.5, at_risk_seconds=0)},
     "a former runner that becomes a holder": {"later": RUNNER_AS_HOLDER},
+    "a segment whose other copy has rotted": shelved("broker2") | rotted("broker3"),
+    "rot that nobody has found yet": stock([("broker1", "1")], is_last=False) | rotted("broker1"),
+    "a job read back": {"read back": ReadBack(35, "broker1", "1", STDOUT, "", at=36)},
+    "a broker that ends with its vault": vault_hit(Action.KILL_VAULT, 5, exit_at=40.1),
+    "a broker that waits 15 s for its vault": vault_hit(Action.PAUSE_VAULT, 22, exit_at=55),
+    "a vault's short pause": vault_hit(Action.PAUSE_VAULT, 5),
     "a wiped holder": on_disk() | {"wipe": fault(2.1, Action.WIPE, "b1")},
     "a holder that becomes the runner": {
         "restored": status(22, 2, epoch=2, saved_at=5.5, holders=[{"host": "d1"}, {"host": "c1"}])

@@ -6,11 +6,19 @@ from typing import Any
 from drills.history.errands.backups import take_backups
 from drills.history.errands.deposing import cut_off_leaders
 from drills.history.errands.hosts import age_certificates, drain_labs, limit_hosts
+from drills.history.errands.keeping import keep_files
 from drills.history.errands.scene import Scene
+from drills.history.errands.vaults import read_back, rot_shelves, take_stock
 
 __all__ = ["ERRANDS", "Scene"]
 
 ERRANDS: dict[str, list[Callable[[Scene], Coroutine[Any, Any, None]]]] = {
     "promises-deposed": [cut_off_leaders],
     "promises-upkeep": [drain_labs, limit_hosts, age_certificates, take_backups],
+    "promises-vaults": [take_stock, read_back],
+    "promises-wipes": [take_stock, read_back, keep_files],
+    "promises-rot": [take_stock, read_back, keep_files, rot_shelves],
+    "promises-mayhem": [take_stock],
+    "promises-servers": [take_stock],
+    "promises-one-broker": [take_stock],
 }

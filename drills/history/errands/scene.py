@@ -4,15 +4,16 @@ import asyncio
 import os
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from drills.history.testimony import Testimony
 from drills.real.api import DrillError
-from drills.record import Begin, NodeEntry
+from drills.record import Begin, Json, NodeEntry
 
 TIDEPOOL = str(Path(sys.executable).with_name("tidepool"))
 _COMMAND_SECONDS = 90.0
@@ -24,6 +25,9 @@ class Scene:
     admin_file: Path
     begin: Begin
     note: Callable[[Testimony], None]
+    ended: dict[str, Json] = field(default_factory=dict)  # the last status of each job that is over
+    ending: threading.Event = field(default_factory=threading.Event)
+    stock_taken: asyncio.Event = field(default_factory=asyncio.Event)
 
     @property
     def seconds_left(self) -> float:
