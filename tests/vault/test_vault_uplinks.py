@@ -7,8 +7,10 @@ from collections import Counter
 import pytest
 
 from tidepool.broker.core.uplinks import Shares, Way
-from tidepool.broker.vault import uplinks
+from tidepool.broker.vault import routes, uplinks
 from tidepool.broker.vault.questions import ReadResults
+from tidepool.client import transport
+from tidepool.client import vault as user_vault
 from tidepool.client.vault import upload_inputs
 from tidepool.files import blobs
 from tidepool.files.blobs import PART_BYTES, BlobFolder
@@ -81,6 +83,32 @@ async def test_inputs_are_paced_on_their_way_to_another_campus(one, gate, tmp_pa
     bundle = await one.as_user(upload_inputs, [("data", tmp_path / "data")])
     await one.host().download_inputs(one.run_job(inputs=bundle), bundle, BlobFolder(tmp_path / "cache"))
     assert gate.megabytes == {Way("south", False): 1, Way("north", True): 1}
+
+
+async def test_a_user_whose_upload_waits_for_room_does_not_send_it_elsewhere(
+    three, gate, monkeypatch, tmp_path
+):
+    words, say = asyncio.Queue(), routes._say_continue
+
+    async def say_continue(request):
+        await say(request)
+        words.put_nowait(None)
+
+    monkeypatch.setattr(routes, "_say_continue", say_continue)
+    monkeypatch.setattr(routes, "REASSURE_SECONDS", 0.05)
+    monkeypatch.setattr(transport, "FIRST_DEADLINE_SECONDS", 1.0)
+    monkeypatch.setattr(user_vault, "WAIT_SECONDS", 0.0)
+    place(three, b1="north", b2="south", b3="west")
+    gate.open.clear()
+    (tmp_path / "data").write_bytes(DATA)
+    upload = asyncio.create_task(three.as_user(upload_inputs, [("data", tmp_path / "data")]))
+    await gate.asked.wait()
+    puts = three.puts
+    for _ in range(30):  # for longer than its deadline
+        await words.get()
+    assert three.puts == puts
+    gate.open.set()
+    await upload
 
 
 async def test_a_copy_that_is_on_its_way_is_not_fetched_as_well(three, tmp_path):

@@ -6,11 +6,13 @@ an old or empty disk can lack a blob, but can never give a wrong one (rule 15).
 
 import asyncio
 import logging
+import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
+from math import inf
 from typing import Any, ParamSpec, TypeVar
 
 from tidepool.broker.vault.disk import Disk
@@ -59,6 +61,7 @@ class Replicas:
         )
         self._deliveries: dict[tuple[str, VaultShelf, Digest], asyncio.Task[str]] = {}  # of large blobs
         self._last_source = ""
+        self.awaited_at = -inf  # when a peer last said that a wanted blob was on its way
         self._closed = False
 
     async def close(self) -> None:
@@ -157,6 +160,7 @@ class Replicas:
             while True:
                 async with asyncio.timeout(2 * READ_HEAD_START_SECONDS):
                     await first_success((partial(hear_from, peer) for peer in self.peers.current()), 0)
+                self.awaited_at = time.monotonic()
                 if not await self.off_loop(self.disk.lacking, shelf, [digest]):
                     break
         return await self.read(shelf, digest)

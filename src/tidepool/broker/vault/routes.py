@@ -2,8 +2,9 @@
 
 import asyncio
 import re
-from collections.abc import AsyncIterator, Callable, Collection
-from contextlib import asynccontextmanager, nullcontext
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection
+from contextlib import asynccontextmanager, nullcontext, suppress
+from typing import TypeVar
 
 from aiohttp import web
 
@@ -38,7 +39,10 @@ LARGE_UPLOADS = 64
 DOWNLOADS = 128
 STALL_SECONDS = 15.0
 BODY_SECONDS = 300.0
+REASSURE_SECONDS = 1.5
 LEAVE_SECONDS = 240.0  # less than a host waits, or the uplinks' room would go to those that have given up
+
+T = TypeVar("T")
 
 _DIGEST = "{digest:[0-9a-f]{64}}"
 _BUNDLE = "{bundle:[0-9a-f]{64}}"
@@ -102,7 +106,9 @@ class _Public:
         question = WriteInputs(bearer_token(request), bundle, acting_as(request))
         grant, brokers = await self._vault(Vault.grant, question)
         async with self._upload(request) as blob:
-            await self._vault(Vault.put_part, grant.shelf, brokers, bundle, digest, blob)
+            await self._patiently(
+                request, self._vault(Vault.put_part, grant.shelf, brokers, bundle, digest, blob)
+            )
         return json_response({})
 
     async def get_results(self, request: web.Request) -> web.StreamResponse:
@@ -126,10 +132,9 @@ class _Public:
         try:
             async with asyncio.timeout(LEAVE_SECONDS):
                 await self._vault(Vault.await_room_to_receive, campus, size)
-            await request.writer.write(b"HTTP/1.1 100 Continue\r\n\r\n")
-        except (ConnectionError, TimeoutError, TidepoolError):
+        except (TimeoutError, TidepoolError):
             return json_response(Problem(Code.UNAVAILABLE, "The uplinks have no room. Send it again."), 503)
-        request.writer.output_size = 0  # or aiohttp takes the answer to have begun
+        await _say_continue(request)
         return None
 
     async def put_segment(self, request: web.Request) -> web.Response:
@@ -167,8 +172,19 @@ class _Public:
     async def _download(self, request: web.Request, question: Question) -> web.StreamResponse:
         grant, _ = await self._vault(Vault.grant, question)
         async with self._downloads:
-            blob = await self._vault(Vault.read_bundle_blob, grant, request.match_info["digest"])
-            return await _send(self._vault, request, blob)
+            reading = self._vault(Vault.read_bundle_blob, grant, request.match_info["digest"])
+            return await _send(self._vault, request, await self._patiently(request, reading))
+
+    async def _patiently(self, request: web.Request, work: Awaitable[T]) -> T:
+        """A client that heard nothing would try another broker, and crowd the uplinks with more copies."""
+        task = asyncio.ensure_future(work)
+        try:
+            while not (await asyncio.wait([task], timeout=REASSURE_SECONDS))[0]:
+                if await self._vault(Vault.waits_for_links):
+                    await _say_continue(request)
+            return task.result()
+        finally:
+            task.cancel()
 
 
 class _Peer:
@@ -232,6 +248,12 @@ class _Peer:
     def _admit(self, request: web.Request) -> None:
         if require_member(request, Role.BROKER).name not in self._brokers():
             raise TidepoolError(Code.FORBIDDEN, "That broker is not a current one of this pool.")
+
+
+async def _say_continue(request: web.Request) -> None:
+    with suppress(ConnectionError):
+        await request.writer.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+    request.writer.output_size = 0  # or aiohttp takes the answer to have begun
 
 
 async def _send(vault: Reach[Vault], request: web.Request, blob: bytes) -> web.StreamResponse:

@@ -92,6 +92,9 @@ class Vault:
     async def await_room_to_receive(self, campus: CampusName, size: int) -> None:
         await self.peers.uplinks.receive(campus, size)
 
+    async def waits_for_links(self) -> bool:
+        return self.peers.uplinks.is_holding_back or time.monotonic() < self.replicas.awaited_at + 1
+
     async def is_sending(self, broker: str, shelf: VaultShelf, digest: Digest) -> bool:
         return await self.replicas.is_sending(broker, shelf, digest)
 

@@ -38,6 +38,10 @@ class Uplinks:
         self._claimed: set[Way] = set()
         self._unclaimed = asyncio.Event()
 
+    @property
+    def is_holding_back(self) -> bool:
+        return any(lane.turn.locked() for lane in self._lanes.values())
+
     def body_for(self, broker: str, blob: bytes) -> bytes | Pieces:
         campus = self._campuses.get(broker)
         return Pieces(blob, partial(self.send, campus)) if self._crosses(campus, len(blob)) else blob
