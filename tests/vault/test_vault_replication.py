@@ -82,7 +82,7 @@ async def test_results_that_one_broker_took_alone_are_sent_again_after_growth(on
 
 async def test_a_host_moves_on_from_a_paused_leader(three, tmp_path):
     job, host = three.run_job(), three.host()
-    host._favourite = three.members["b1"]
+    host.line._favourite = three.members["b1"]
     [first] = await three.print(host, job, b"one ")
     three.awake["b1"].clear()
     three.leader = "b3"

@@ -17,6 +17,7 @@ from tidepool.files.blobs import PART_BYTES, BlobFolder
 from tidepool.files.results import pack_results
 from tidepool.files.wire import UNPACED_BYTES
 from tidepool.host import vault as host_vault
+from tidepool.host import vault_line
 from tidepool.model.views import Member, Role
 from tidepool.net.pacer import Pieces
 
@@ -157,7 +158,7 @@ async def test_a_follower_gets_its_shares_from_the_leader(three):
 
 
 async def test_a_host_uses_its_campuss_broker_and_goes_back_to_it(three, monkeypatch):
-    monkeypatch.setattr(host_vault, "HOMESICK_SECONDS", 0)
+    monkeypatch.setattr(vault_line, "HOMESICK_SECONDS", 0)
     members, asked = three.members, []
     host = host_vault.VaultClient(
         three.session(Role.HOST, "h1"), lambda: list(members.values()), near=lambda: [members["b3"]]

@@ -2,36 +2,27 @@
 
 import asyncio
 import os
-import random
 import time
-from collections.abc import Awaitable, Callable, Coroutine, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
-from typing import Any, TypeAlias
+from typing import TypeAlias
 
 import aiohttp
 
 from tidepool.files import segments, wire
-from tidepool.files.blobs import MAX_BLOB_BYTES, BlobFolder, DamagedBlob
+from tidepool.files.blobs import BlobFolder, DamagedBlob
 from tidepool.files.bundle import read_manifest
 from tidepool.files.pack import Packed
 from tidepool.host.lending.throttle import Throttle
+from tidepool.host.vault_line import VaultLine
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address, Digest, JobId
 from tidepool.model.job import Head, Output, ResultsReceipt, SegmentReceipt, Stream
 from tidepool.model.spec import Bundle
-from tidepool.net.brokers import exchange
-from tidepool.net.identity import Role, tls_name
 from tidepool.net.pacer import Pacer
 
 PATIENCE_SECONDS = 30.0
-REQUEST_SECONDS = 300.0
-PING_AFTER_SECONDS = 0.5
-PING_SECONDS = 1.0
-FIRST_PAUSE_SECONDS = 0.02
-LONGEST_PAUSE_SECONDS = 0.5
-MOST_SLACK = 16
-HOMESICK_SECONDS = 10.0  # how often a host that has left its campus's broker sees whether it answers again
 
 NearbySource: TypeAlias = Callable[[Digest], Awaitable[bytes | None]]
 
@@ -49,16 +40,7 @@ class VaultClient:
         throttle: Throttle | None = None,
         near: Callable[[], Sequence[Address]] = tuple,
     ) -> None:
-        self._throttle = throttle or Throttle()
-        self._session = session
-        self._brokers = brokers
-        self._near = near
-        self._look_home_at = 0.0
-        self._patience = patience
-        self._favourite: Address | None = None
-        # Multiplies the waits above. Giving up on a ping costs a handshake, which slows a busy broker.
-        self._slack = 1
-        self._pings: set[asyncio.Task[Address | None]] = set()
+        self.line = VaultLine(session, brokers, near, patience, throttle or Throttle())
 
     async def upload_output(
         self,
@@ -79,7 +61,7 @@ class VaultClient:
             length = min(segments.SEGMENT_BYTES, end - offset)
             before, blob = await asyncio.to_thread(_segment, before, file, offset, length)
             path = f"/vault/jobs/{job}/output/{stream}/{before.digest}?epoch={epoch}&other={other.length}"
-            receipts.append(wire.parse(await self._request("PUT", path, blob), SegmentReceipt))
+            receipts.append(wire.parse(await self.line.request("PUT", path, blob), SegmentReceipt))
         return receipts
 
     async def upload_results(
@@ -100,10 +82,10 @@ class VaultClient:
             blob = await asyncio.to_thread(packed.blob, part)
             if pacer:
                 await pacer.admit(len(blob))
-            await self._request("PUT", f"{path}/{part}{query}", blob)
+            await self.line.request("PUT", f"{path}/{part}{query}", blob)
 
         for _ in range(wire.MAX_OFFERS):
-            wanted = wire.parse(await self._request("PUT", path + query, manifest), wire.Wanted)
+            wanted = wire.parse(await self.line.request("PUT", path + query, manifest), wire.Wanted)
             if wanted.receipt:
                 return wanted.receipt
             await _for_each(wanted.parts, send)
@@ -131,7 +113,9 @@ class VaultClient:
             blob = await nearby(digest) if nearby else None
             if blob is None or not await asyncio.to_thread(_kept, folder, digest, blob):
                 nearby = None
-                blob = await self._request("GET", f"/vault/jobs/{job}/inputs/{digest}?bundle={bundle.digest}")
+                blob = await self.line.request(
+                    "GET", f"/vault/jobs/{job}/inputs/{digest}?bundle={bundle.digest}"
+                )
                 await asyncio.to_thread(folder.put, digest, blob)
             received += len(blob)
 
@@ -139,105 +123,6 @@ class VaultClient:
         manifest = await asyncio.to_thread(read_manifest, bundle, folder.get)
         parts = dict.fromkeys(part.digest for part in manifest.index) if only_index else manifest.parts
         await _for_each(parts, keep, 1 if rate else wire.PARTS_IN_FLIGHT)
-
-    async def _request(self, method: str, path: str, body: bytes | None = None) -> bytes:
-        give_up, pause = time.monotonic() + self._patience, FIRST_PAUSE_SECONDS
-        while True:
-            await self._throttle.up.admit(len(body or b""))
-            address, began = self._choose(), time.monotonic()
-            try:
-                answer = await self._attempt(address, method, path, body)
-                if time.monotonic() < began + PING_AFTER_SECONDS:
-                    self._slack = 1
-                await self._throttle.down.admit(len(answer))
-                return answer
-            except TidepoolError as error:
-                if error.code is not Code.UNAVAILABLE or time.monotonic() >= give_up:
-                    raise
-            await self._move_on_from(address)
-            await asyncio.sleep(random.uniform(pause / 2, pause))
-            pause = min(2 * pause, LONGEST_PAUSE_SECONDS * self._slack)
-
-    def _choose(self) -> Address:
-        brokers, near = self._brokers(), self._near()
-        if not brokers:
-            raise TidepoolError(Code.UNAVAILABLE, "This host has not yet been told of any broker.")
-        if self._favourite is None or self._favourite not in brokers:
-            self._favourite = random.choice(near or brokers)
-        elif near and self._favourite not in near and time.monotonic() >= self._look_home_at:
-            self._look_home_at = time.monotonic() + HOMESICK_SECONDS
-            self._in_background(self._return_to(random.choice(near)))
-        return self._favourite
-
-    async def _return_to(self, address: Address) -> None:
-        if await self._answers(address):
-            self._favourite = address
-
-    def _in_background(self, ping: Coroutine[Any, Any, Address | None]) -> asyncio.Task[Address | None]:
-        task = asyncio.create_task(ping)
-        self._pings.add(task)
-        task.add_done_callback(self._pings.discard)
-        return task
-
-    async def _move_on_from(self, address: Address) -> None:
-        """Never to a silent broker: the leader that was just lost is often why this one could not serve."""
-        self._look_home_at = time.monotonic() + HOMESICK_SECONDS
-        if self._favourite == address:
-            self._favourite = await self._first_to_answer_besides(address) or address
-
-    async def _first_to_answer_besides(self, address: Address) -> Address | None:
-        async def ping(other: Address) -> Address | None:
-            return other if await self._answers(other) else None
-
-        # The slower one runs on to its deadline, and so keeps its connection.
-        pings = [self._in_background(ping(other)) for other in self._brokers() if other != address]
-        for answer in asyncio.as_completed(pings):
-            if other := await answer:
-                return other
-        return None
-
-    async def _attempt(self, address: Address, method: str, path: str, body: bytes | None) -> bytes:
-        request = asyncio.create_task(self._exchange(address, method, path, body, REQUEST_SECONDS))
-        watch = asyncio.create_task(self._until_another_is_livelier(address))
-        try:
-            await asyncio.wait((request, watch), return_when=asyncio.FIRST_COMPLETED)
-            if request.done():
-                return request.result()
-            self._favourite = watch.result()
-            raise TidepoolError(Code.UNAVAILABLE, f"The broker at {address} has stopped answering.")
-        finally:
-            request.cancel()
-            watch.cancel()
-            await asyncio.gather(request, watch, return_exceptions=True)
-
-    async def _until_another_is_livelier(self, address: Address) -> Address:
-        """A deadline cannot tell a paused broker from a slow link, but a ping to each broker can."""
-        wait = PING_AFTER_SECONDS
-        while True:
-            await asyncio.sleep(max(wait, PING_AFTER_SECONDS * self._slack))
-            wait = min(2 * wait, PING_AFTER_SECONDS * MOST_SLACK)  # a crowd may be waiting its turn there
-            if not await self._answers(address) and (other := await self._first_to_answer_besides(address)):
-                return other
-
-    async def _answers(self, address: Address) -> bool:
-        began, slack = time.monotonic(), self._slack
-        with suppress(TidepoolError):
-            await self._exchange(address, "GET", "/vault/ping", None, PING_SECONDS * slack)
-            return True
-        if address == self._favourite and time.monotonic() > began + PING_SECONDS / 2:  # slow, and not dead
-            self._slack = min(2 * slack, MOST_SLACK)
-        return False
-
-    async def _exchange(
-        self, address: Address, method: str, path: str, body: bytes | None, seconds: float
-    ) -> bytes:
-        name, is_paced = (
-            tls_name(Role.BROKER),
-            len(body or b"") > wire.UNPACED_BYTES and address not in self._near(),
-        )
-        return await exchange(
-            self._session, address, name, method, path, body, seconds, MAX_BLOB_BYTES, asks_leave=is_paced
-        )
 
 
 def _segment(before: Head, file: Path, offset: int, length: int) -> tuple[Head, bytes]:

@@ -9,8 +9,8 @@ from typing import TypeVar
 from aiohttp import web
 
 from tidepool.broker.api.requests import acting_as
-from tidepool.broker.vault.disk import Disk
-from tidepool.broker.vault.peers import CHAIN_HINTS, Listing
+from tidepool.broker.vault.bodies import body_of, length_of, send_blob
+from tidepool.broker.vault.peer_routes import peer_routes
 from tidepool.broker.vault.questions import (
     Authenticate,
     Brokers,
@@ -22,23 +22,19 @@ from tidepool.broker.vault.questions import (
     WriteInputs,
 )
 from tidepool.broker.vault.service import Vault
-from tidepool.broker.vault.shelf import Section, VaultShelf
 from tidepool.files import wire
 from tidepool.files.blobs import MAX_BLOB_BYTES
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.ids import Digest, JobId
-from tidepool.model.job import Head, Stream
+from tidepool.model.ids import JobId
+from tidepool.model.job import Stream
 from tidepool.model.limits import check_job_id
 from tidepool.model.problem import Problem
 from tidepool.net.calls import Reach
-from tidepool.net.http import bearer_token, json_response, peer_identity, require_member
+from tidepool.net.http import bearer_token, json_response, require_member
 from tidepool.net.identity import Role
-from tidepool.net.pacer import PIECE_BYTES, Pieces
 
 LARGE_UPLOADS = 64
 DOWNLOADS = 128
-STALL_SECONDS = 15.0
-BODY_SECONDS = 300.0
 REASSURE_SECONDS = 1.5
 LEAVE_SECONDS = 240.0  # less than a host waits, or the uplinks' room would go to those that have given up
 
@@ -49,8 +45,7 @@ _BUNDLE = "{bundle:[0-9a-f]{64}}"
 
 
 def routes(vault: Reach[Vault], brokers: Callable[[], Collection[str]]) -> list[web.RouteDef]:
-    public, peer = _Public(vault), _Peer(vault, brokers)
-    job, blob = "/vault/jobs/{job}", f"/vault/peer/blobs/{{user}}/{{section}}/{{name}}/{_DIGEST}"
+    public, job = _Public(vault), "/vault/jobs/{job}"
     return [
         web.get("/vault/ping", _ping),
         web.put(f"/vault/inputs/{_BUNDLE}", public.offer_inputs),
@@ -67,15 +62,7 @@ def routes(vault: Reach[Vault], brokers: Callable[[], Collection[str]]) -> list[
         web.put(
             f"{job}/results/{_BUNDLE}/{_DIGEST}", public.put_results_part, expect_handler=public.give_leave
         ),
-        web.get(blob, peer.get),
-        web.put(blob, peer.put),
-        web.post("/vault/peer/ask", peer.ask),
-        web.post("/vault/peer/vouch", peer.vouch),
-        web.post("/vault/peer/compare", peer.compare),
-        web.post("/vault/peer/list", peer.list_shelf),
-        web.post("/vault/peer/chain", peer.chain),
-        web.post("/vault/peer/sending", peer.sending),
-        web.post("/vault/peer/run", peer.run),
+        *peer_routes(vault, brokers),
     ]
 
 
@@ -166,14 +153,14 @@ class _Public:
 
     @asynccontextmanager
     async def _upload(self, request: web.Request) -> AsyncIterator[bytes]:
-        async with self._uploads if _length(request) > wire.LARGE_BLOB_BYTES else nullcontext():
-            yield await _body(request)
+        async with self._uploads if length_of(request) > wire.LARGE_BLOB_BYTES else nullcontext():
+            yield await body_of(request)
 
     async def _download(self, request: web.Request, question: Question) -> web.StreamResponse:
         grant, _ = await self._vault(Vault.grant, question)
         async with self._downloads:
             reading = self._vault(Vault.read_bundle_blob, grant, request.match_info["digest"])
-            return await _send(self._vault, request, await self._patiently(request, reading))
+            return await send_blob(self._vault, request, await self._patiently(request, reading))
 
     async def _patiently(self, request: web.Request, work: Awaitable[T]) -> T:
         """A client that heard nothing would try another broker, and crowd the uplinks with more copies."""
@@ -187,102 +174,14 @@ class _Public:
             task.cancel()
 
 
-class _Peer:
-    """These touch only this broker's own disk and core, so no request goes round in a circle."""
-
-    def __init__(self, vault: Reach[Vault], brokers: Callable[[], Collection[str]]) -> None:
-        self._vault = vault
-        self._brokers = brokers
-
-    async def get(self, request: web.Request) -> web.StreamResponse:
-        self._admit(request)
-        blob = await self._vault(Vault.on_disk, Disk.get, _shelf(request), request.match_info["digest"])
-        return await _send(self._vault, request, blob)
-
-    async def put(self, request: web.Request) -> web.Response:
-        self._admit(request)
-        await self._vault(
-            Vault.on_disk, Disk.put, _shelf(request), request.match_info["digest"], await _body(request)
-        )
-        return json_response({})
-
-    async def ask(self, request: web.Request) -> web.Response:
-        self._admit(request)
-        question: Question = wire.parse(await _body(request), Question)  # type: ignore[arg-type]
-        return json_response(await self._vault(Vault.answer, question))
-
-    async def vouch(self, request: web.Request) -> web.Response:
-        listing = await self._listing(request)
-        return json_response(await self._vault(Vault.on_disk, _for_each_line, Disk.vouch, listing))
-
-    async def compare(self, request: web.Request) -> web.Response:
-        listing = await self._listing(request)
-        return json_response(await self._vault(Vault.on_disk, _for_each_line, Disk.lacking, listing))
-
-    async def list_shelf(self, request: web.Request) -> web.Response:
-        self._admit(request)
-        shelf = wire.parse(await _body(request), VaultShelf)
-        return json_response(await self._vault(Vault.on_disk, Disk.digests, shelf))
-
-    async def chain(self, request: web.Request) -> web.Response:
-        self._admit(request)
-        shelf, head, length = wire.parse(await _body(request), tuple[VaultShelf, Head, int])
-        return json_response(
-            await self._vault(Vault.on_disk, Disk.walk_back, shelf, head, length, CHAIN_HINTS)
-        )
-
-    async def sending(self, request: web.Request) -> web.Response:
-        self._admit(request)
-        shelf, digest = wire.parse(await _body(request), tuple[VaultShelf, Digest])
-        asker = require_member(request, Role.BROKER).name
-        return json_response(await self._vault(Vault.is_sending, asker, shelf, digest))
-
-    async def run(self, request: web.Request) -> web.Response:
-        self._admit(request)
-        return json_response(await self._vault(Vault.run_id))
-
-    async def _listing(self, request: web.Request) -> Listing:
-        self._admit(request)
-        return wire.parse(await _body(request), Listing)
-
-    def _admit(self, request: web.Request) -> None:
-        if require_member(request, Role.BROKER).name not in self._brokers():
-            raise TidepoolError(Code.FORBIDDEN, "That broker is not a current one of this pool.")
+def _for_owner(request: web.Request) -> ReadResults:
+    return ReadResults(bearer_token(request), _job(request), acting_as(request))
 
 
 async def _say_continue(request: web.Request) -> None:
     with suppress(ConnectionError):
         await request.writer.write(b"HTTP/1.1 100 Continue\r\n\r\n")
     request.writer.output_size = 0  # or aiohttp takes the answer to have begun
-
-
-async def _send(vault: Reach[Vault], request: web.Request, blob: bytes) -> web.StreamResponse:
-    response = web.StreamResponse(headers={"Content-Type": "application/octet-stream"})
-    response.content_length, member = len(blob), peer_identity(request)
-
-    async def admit(size: int) -> None:
-        if member:  # a user's campus is not known
-            await vault(Vault.await_room_to_send, member.campus, size)
-
-    try:
-        await response.prepare(request)
-        async for piece in Pieces(blob, admit):
-            async with asyncio.timeout(STALL_SECONDS):
-                await response.write(piece)
-    except (ConnectionError, TimeoutError, TidepoolError):
-        if request.transport:
-            request.transport.abort()
-    return response
-
-
-def _for_each_line(
-    disk: Disk, check: Callable[[Disk, VaultShelf, list[Digest]], list[Digest]], listing: Listing
-) -> list[list[Digest]]:
-    return [check(disk, *line) for line in listing]
-
-
-def _for_owner(request: web.Request) -> ReadResults:
-    return ReadResults(bearer_token(request), _job(request), acting_as(request))
 
 
 def _job(request: web.Request) -> JobId:
@@ -294,32 +193,3 @@ def _number(request: web.Request, name: str) -> int:
     if not re.fullmatch("[0-9]{1,18}", request.query.get(name, "")):
         raise TidepoolError(Code.INVALID, f"The query must give `{name}` as a whole number.")
     return int(request.query[name])
-
-
-def _shelf(request: web.Request) -> VaultShelf:
-    try:
-        match = request.match_info
-        return VaultShelf(match["user"], Section(match["section"]), match["name"])
-    except ValueError:
-        raise TidepoolError(Code.INVALID, "That is not the name of a shelf.") from None
-
-
-def _length(request: web.Request) -> int:
-    if request.content_length is None:
-        raise TidepoolError(Code.INVALID, "The request must have a body, and state its Content-Length.")
-    if request.content_length > MAX_BLOB_BYTES:
-        raise TidepoolError(Code.TOO_LARGE, f"A body may be at most {MAX_BLOB_BYTES:,} bytes.")
-    return request.content_length
-
-
-async def _body(request: web.Request) -> bytes:
-    chunks, left = [], _length(request)
-    try:
-        async with asyncio.timeout(BODY_SECONDS):
-            while left:
-                async with asyncio.timeout(STALL_SECONDS):
-                    chunks.append(await request.content.readexactly(min(left, PIECE_BYTES)))
-                left -= len(chunks[-1])
-    except (ConnectionError, TimeoutError, asyncio.IncompleteReadError, web.RequestPayloadError):
-        raise TidepoolError(Code.UNAVAILABLE, "The body stopped arriving. Send it again.") from None
-    return b"".join(chunks)

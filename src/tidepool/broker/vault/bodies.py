@@ -1,0 +1,55 @@
+"""Taking in and sending out a blob, with bounds on its size and on how long the other end may stall."""
+
+import asyncio
+
+from aiohttp import web
+
+from tidepool.broker.vault.service import Vault
+from tidepool.files.blobs import MAX_BLOB_BYTES
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.net.calls import Reach
+from tidepool.net.http import peer_identity
+from tidepool.net.pacer import PIECE_BYTES, Pieces
+
+STALL_SECONDS = 15.0
+BODY_SECONDS = 300.0
+
+
+async def send_blob(vault: Reach[Vault], request: web.Request, blob: bytes) -> web.StreamResponse:
+    response = web.StreamResponse(headers={"Content-Type": "application/octet-stream"})
+    response.content_length, member = len(blob), peer_identity(request)
+
+    async def admit(size: int) -> None:
+        if member:  # a user's campus is not known
+            await vault(Vault.await_room_to_send, member.campus, size)
+
+    try:
+        await response.prepare(request)
+        async for piece in Pieces(blob, admit):
+            async with asyncio.timeout(STALL_SECONDS):
+                await response.write(piece)
+    except (ConnectionError, TimeoutError, TidepoolError):
+        if request.transport:
+            request.transport.abort()
+    return response
+
+
+def length_of(request: web.Request) -> int:
+    if request.content_length is None:
+        raise TidepoolError(Code.INVALID, "The request must have a body, and state its Content-Length.")
+    if request.content_length > MAX_BLOB_BYTES:
+        raise TidepoolError(Code.TOO_LARGE, f"A body may be at most {MAX_BLOB_BYTES:,} bytes.")
+    return request.content_length
+
+
+async def body_of(request: web.Request) -> bytes:
+    chunks, left = [], length_of(request)
+    try:
+        async with asyncio.timeout(BODY_SECONDS):
+            while left:
+                async with asyncio.timeout(STALL_SECONDS):
+                    chunks.append(await request.content.readexactly(min(left, PIECE_BYTES)))
+                left -= len(chunks[-1])
+    except (ConnectionError, TimeoutError, asyncio.IncompleteReadError, web.RequestPayloadError):
+        raise TidepoolError(Code.UNAVAILABLE, "The body stopped arriving. Send it again.") from None
+    return b"".join(chunks)

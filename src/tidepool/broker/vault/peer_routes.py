@@ -1,0 +1,113 @@
+"""What one broker's vault asks of another's."""
+
+from collections.abc import Callable, Collection
+
+from aiohttp import web
+
+from tidepool.broker.vault.bodies import body_of, send_blob
+from tidepool.broker.vault.disk import Disk
+from tidepool.broker.vault.peers import CHAIN_HINTS, Listing
+from tidepool.broker.vault.questions import (
+    Question,
+)
+from tidepool.broker.vault.service import Vault
+from tidepool.broker.vault.shelf import Section, VaultShelf
+from tidepool.files import wire
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import Digest
+from tidepool.model.job import Head
+from tidepool.net.calls import Reach
+from tidepool.net.http import json_response, require_member
+from tidepool.net.identity import Role
+
+
+def peer_routes(vault: Reach[Vault], brokers: Callable[[], Collection[str]]) -> list[web.RouteDef]:
+    peer, blob = _Peer(vault, brokers), "/vault/peer/blobs/{user}/{section}/{name}/{digest:[0-9a-f]{64}}"
+    return [
+        web.get(blob, peer.get),
+        web.put(blob, peer.put),
+        web.post("/vault/peer/ask", peer.ask),
+        web.post("/vault/peer/vouch", peer.vouch),
+        web.post("/vault/peer/compare", peer.compare),
+        web.post("/vault/peer/list", peer.list_shelf),
+        web.post("/vault/peer/chain", peer.chain),
+        web.post("/vault/peer/sending", peer.sending),
+        web.post("/vault/peer/run", peer.run),
+    ]
+
+
+class _Peer:
+    """These touch only this broker's own disk and core, so no request goes round in a circle."""
+
+    def __init__(self, vault: Reach[Vault], brokers: Callable[[], Collection[str]]) -> None:
+        self._vault = vault
+        self._brokers = brokers
+
+    async def get(self, request: web.Request) -> web.StreamResponse:
+        self._admit(request)
+        blob = await self._vault(Vault.on_disk, Disk.get, _shelf(request), request.match_info["digest"])
+        return await send_blob(self._vault, request, blob)
+
+    async def put(self, request: web.Request) -> web.Response:
+        self._admit(request)
+        await self._vault(
+            Vault.on_disk, Disk.put, _shelf(request), request.match_info["digest"], await body_of(request)
+        )
+        return json_response({})
+
+    async def ask(self, request: web.Request) -> web.Response:
+        self._admit(request)
+        question: Question = wire.parse(await body_of(request), Question)  # type: ignore[arg-type]
+        return json_response(await self._vault(Vault.answer, question))
+
+    async def vouch(self, request: web.Request) -> web.Response:
+        listing = await self._listing(request)
+        return json_response(await self._vault(Vault.on_disk, _for_each_line, Disk.vouch, listing))
+
+    async def compare(self, request: web.Request) -> web.Response:
+        listing = await self._listing(request)
+        return json_response(await self._vault(Vault.on_disk, _for_each_line, Disk.lacking, listing))
+
+    async def list_shelf(self, request: web.Request) -> web.Response:
+        self._admit(request)
+        shelf = wire.parse(await body_of(request), VaultShelf)
+        return json_response(await self._vault(Vault.on_disk, Disk.digests, shelf))
+
+    async def chain(self, request: web.Request) -> web.Response:
+        self._admit(request)
+        shelf, head, length = wire.parse(await body_of(request), tuple[VaultShelf, Head, int])
+        return json_response(
+            await self._vault(Vault.on_disk, Disk.walk_back, shelf, head, length, CHAIN_HINTS)
+        )
+
+    async def sending(self, request: web.Request) -> web.Response:
+        self._admit(request)
+        shelf, digest = wire.parse(await body_of(request), tuple[VaultShelf, Digest])
+        asker = require_member(request, Role.BROKER).name
+        return json_response(await self._vault(Vault.is_sending, asker, shelf, digest))
+
+    async def run(self, request: web.Request) -> web.Response:
+        self._admit(request)
+        return json_response(await self._vault(Vault.run_id))
+
+    async def _listing(self, request: web.Request) -> Listing:
+        self._admit(request)
+        return wire.parse(await body_of(request), Listing)
+
+    def _admit(self, request: web.Request) -> None:
+        if require_member(request, Role.BROKER).name not in self._brokers():
+            raise TidepoolError(Code.FORBIDDEN, "That broker is not a current one of this pool.")
+
+
+def _for_each_line(
+    disk: Disk, check: Callable[[Disk, VaultShelf, list[Digest]], list[Digest]], listing: Listing
+) -> list[list[Digest]]:
+    return [check(disk, *line) for line in listing]
+
+
+def _shelf(request: web.Request) -> VaultShelf:
+    try:
+        match = request.match_info
+        return VaultShelf(match["user"], Section(match["section"]), match["name"])
+    except ValueError:
+        raise TidepoolError(Code.INVALID, "That is not the name of a shelf.") from None
