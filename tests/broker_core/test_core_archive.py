@@ -100,6 +100,23 @@ def test_queued_and_finished_jobs_take_few_records_and_none_once_removed():
     assert len(rows(pool, "volume")) == 2
 
 
+@pytest.mark.parametrize("cancelled", [None, 0, 1, 3])
+def test_a_new_leader_starts_packed_jobs_in_order(cancelled):
+    pool = Pool(volume_jobs=3)
+    jobs = [pool.submit(key=f"key{number}") for number in range(10)]
+    pool.wait(1)
+    assert len(rows(pool, "volume")) == 3
+    pool.restart()
+    pool.connect("north", "south")
+    pool.report("north", "north-a1")
+    if cancelled is not None:
+        pool.core.control.cancel("ada", jobs.pop(cancelled))
+    for job in jobs:
+        assert pool.status(job).state is JobState.QUEUED
+        finish_next(pool)
+        assert pool.status(job).state is JobState.SUCCEEDED
+
+
 def test_a_leader_that_dies_between_any_two_writes_loses_no_job_however_large():
     pool = Pool()
     pool.checking = False

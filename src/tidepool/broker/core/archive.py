@@ -105,24 +105,24 @@ class Archive:
             else:
                 self.count(family, 0, state, None, -1)
 
-    def pack(self) -> None:
-        budget = VOLUMES_PER_TICK
-        while self._grown and budget:
+    def pack(self) -> list[Volume]:
+        packed: list[Volume] = []
+        while self._grown and len(packed) < VOLUMES_PER_TICK:
             group = next(iter(self._grown))
             if self._is_ready(group):
-                self._pack(group)
-                budget -= 1
+                packed.append(self._pack(group))
             else:
                 del self._grown[group]
+        return packed
 
-    def unpack(self, family: Family, task: int) -> None:
-        """Call at a boundary, before changing that job.
+    def unpack(self, family: Family, task: int) -> Volume | None:
+        """Call at a boundary, before changing that job. Returns the volume that it was in.
 
         Its neighbours are likely to change next, so they are not packed again by this leader.
         """
         volume = family.records.get(task) if family.is_array else self._singles.get(family.number)
         if not isinstance(volume, Volume):
-            return
+            return None
         self._outbox.cut()
         self._outbox.delete(volume.key)
         for member, rows in self._open(volume).items():
@@ -139,6 +139,7 @@ class Archive:
                 self._families[job] = single
                 del self._singles[member]
         self._outbox.boundary()
+        return volume
 
     def _is_ready(self, group: Group) -> bool:
         size = len(self._piles.get(group, ()))
@@ -148,7 +149,7 @@ class Archive:
             return False
         return FINAL_STATES.issuperset(self._families[str(group.array)].counts)
 
-    def _pack(self, group: Group) -> None:
+    def _pack(self, group: Group) -> Volume:
         pile, contents, size = self._piles[group], dict[int, _Rows](), 0
         singles, stored = list[Submission](), 0
         self._outbox.cut()
@@ -177,6 +178,7 @@ class Archive:
         volume = Volume(group, tuple(contents), keys, uploads, stored, _compress(_encode(contents)))
         self._outbox.put(volume.key, volume)
         self.shelve(volume)
+        return volume
 
     def _history(self, job: JobId) -> bytes | None:
         number, task = submission_of(job), task_of(job)

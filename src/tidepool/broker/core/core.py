@@ -117,7 +117,7 @@ class BrokerCore:
             self.storage.expire_pins()
             self.meter.tick()
             self._jobs.purge()
-            self._jobs.archive.pack()
+            self._jobs.pack()
 
     def drain(self) -> list[Batch]:
         """Dispatches what can be, and returns all that has been decided since the last call."""

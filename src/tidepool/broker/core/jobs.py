@@ -3,7 +3,7 @@
 import bisect
 import re
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from itertools import islice
 
@@ -11,7 +11,7 @@ import msgspec
 
 from tidepool.broker.core.archive import Archive
 from tidepool.broker.core.directory import Demand
-from tidepool.broker.core.family import REST, Family, Volume, queue_place, stored_bytes
+from tidepool.broker.core.family import REST, Family, Group, Volume, queue_place, stored_bytes
 from tidepool.broker.core.history import Histories
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.schema import Snapshot, Submission, Table
@@ -205,6 +205,13 @@ class Jobs:
         self._outbox.delete(Table.SUBMISSION.key(name))
         self._outbox.note_change(f"{name}.*")
 
+    def pack(self) -> None:
+        """Only a volume's first job stays in the queue. Its turn unpacks the others, which then rejoin."""
+        for volume in self.archive.pack():
+            if demand := volume.group.demand:
+                for number in sorted(volume.members)[1:]:
+                    self._queue.discard(volume.group.user, demand, queue_place(number, REST))
+
     def purge(self) -> None:
         budget = PURGES_PER_TICK
         while self._orphans and budget:
@@ -271,12 +278,16 @@ class Jobs:
         )
         for owner, digest in volume.uploads:
             self.portfolios[owner].inputs[digest] += 1
+        self._line_up_packed(group, [min(members)])
+
+    def _line_up_packed(self, group: Group, numbers: Iterable[int]) -> None:
         if group.demand:
-            self._queue.add(group.user, group.demand, *[queue_place(number, REST) for number in members])
+            self._queue.add(group.user, group.demand, *[queue_place(number, REST) for number in numbers])
             self.queue_grew = True
 
     def _swap(self, family: Family, task: int, old: JobRecord, new: JobRecord | None) -> None:
-        self.archive.unpack(family, task)
+        if volume := self.archive.unpack(family, task):
+            self._line_up_packed(volume.group, volume.members)
         if task not in family.records:
             self._count_state(family, family.submission.rest, -1)
             if family.rest_count == 1:
