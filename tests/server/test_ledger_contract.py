@@ -11,6 +11,7 @@ from types import SimpleNamespace
 import aiohttp
 import pytest
 
+from tidepool.broker.ledger import etcd
 from tidepool.broker.ledger.etcd import EtcdLedger
 from tidepool.broker.ledger.gateway import Gateway, open_gateway, put
 from tidepool.broker.ledger.hedge import Unanswered
@@ -27,7 +28,7 @@ from tidepool.broker.replication.process import (
 )
 from tidepool.broker.replication.storage import Storage
 from tidepool.broker.replication.upkeep import Upkeep
-from tidepool.broker.tasks import first_of
+from tidepool.broker.tasks import first_of, until
 from tidepool.config.node_file import NodeFile
 from tidepool.local.plan import new_plan, regular_fleet
 from tidepool.model.errors import Code, TidepoolError
@@ -57,8 +58,8 @@ async def one_member(path, address=None, secret=b"s" * 32, **settings):
         yield cluster
 
 
-def ledger_on(cluster, address="me:1", through=None):
-    return EtcdLedger(through or cluster.gateway, cluster.open_another, address, lambda _: None)
+def ledger_on(cluster, address="me:1", through=None, refuses=lambda _: False):
+    return EtcdLedger(through or cluster.gateway, cluster.open_another, address, lambda _: None, refuses)
 
 
 @asynccontextmanager
@@ -210,6 +211,33 @@ async def test_of_two_that_saw_one_vacancy_only_the_first_takes_it(tmp_path):
         with pytest.raises(TermLost):
             await second.take()
         await term.confirm()
+
+
+async def test_a_leader_whose_port_is_shut_is_not_waited_for_once_it_stops_beating(tmp_path, monkeypatch):
+    now, polls = 0.0, 0
+
+    def clock():
+        nonlocal polls
+        polls += 1
+        return now
+
+    async def is_seen_vacant():
+        goal = polls + 3
+        await until(lambda: vacancy.done() or polls > goal)
+        return vacancy.done()
+
+    monkeypatch.setattr(etcd, "time", SimpleNamespace(monotonic=clock))
+    monkeypatch.setattr(etcd, "POLL_SECONDS", 0.01)
+    async with one_member(tmp_path) as cluster:
+        await ledger_on(cluster, "leader:1").take()
+        shut = {"leader:1"}
+        vacancy = asyncio.create_task(ledger_on(cluster, refuses=shut.__contains__).vacancy())
+        assert not await is_seen_vacant()
+        shut.clear()
+        now += (etcd.ENDED_SECONDS + etcd.SILENCE_SECONDS) / 2
+        assert not await is_seen_vacant()
+        shut.add("leader:1")
+        assert await is_seen_vacant()
 
 
 async def test_a_member_that_never_answers_is_passed_over(tmp_path):

@@ -102,6 +102,9 @@ class BrokerPeers:
             "Put `listen` and `advertise` back, or replace this broker."
         )
 
+    def refuses_connections(self, address: Address) -> bool:
+        return self._refusals[address] > 0
+
     def is_dead(self, address: Address) -> bool:
         return self._refusals[address] >= DEAD_AFTER_REFUSALS or self._misses[address] >= DEAD_AFTER_MISSES
 

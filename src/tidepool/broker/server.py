@@ -171,6 +171,7 @@ class Broker:
                 partial(open_gateway, tls, source_ip, self._endpoints),
                 self._folder.address,
                 self._forwarder.follow,
+                self._peers.refuses_connections,
             )
             await first_of(keeper.run(), self._lead_while_enrolled(ledger))
 

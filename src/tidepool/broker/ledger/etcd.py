@@ -40,6 +40,7 @@ HOLDER = b"term/holder"  # "TERM ADDRESS"
 WRITTEN = b"term/written"  # "TERM COUNT", which lets a repeated write find that it was applied
 
 SILENCE_SECONDS = 1.5
+ENDED_SECONDS = 0.5  # of silence, from one whose machine says that its process is not there
 POLL_SECONDS = 0.1
 STEADY_SECONDS = 0.7  # of prompt answers in a row, so that the leader had a working ledger to beat in
 PROMPT_SECONDS = 0.5
@@ -78,11 +79,13 @@ class EtcdLedger:
         open_another: OpenGateway,
         address: Address,
         on_leader: Callable[[Address], None],
+        refuses_connections: Callable[[Address], bool],
     ) -> None:
         self._gateway = gateway
         self._open_another = open_another
         self._address = address
         self._on_leader = on_leader
+        self._refuses_connections = refuses_connections
         self._vacant_at: int | None = None  # so that of two who saw one vacancy, only one takes it
 
     async def vacancy(self) -> None:
@@ -103,7 +106,8 @@ class EtcdLedger:
                 if now - polled_at > POLL_SECONDS + PROMPT_SECONDS:
                     steady_since = now
                 polled_at = now
-                if now - steady_since > STEADY_SECONDS and now - changed_at > SILENCE_SECONDS:
+                has_ended = now - changed_at > ENDED_SECONDS and self._refuses_connections(holder)
+                if has_ended or (now - steady_since > STEADY_SECONDS and now - changed_at > SILENCE_SECONDS):
                     self._vacant_at = revision
                     return
             await asyncio.sleep(POLL_SECONDS)
