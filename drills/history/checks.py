@@ -16,6 +16,7 @@ PROMISES: dict[str, list[Check]] = {
         resume.only_a_save_is_resumed_from,
         resume.jobs_see_the_checkpoint_that_was_shown,
         resume.jobs_get_the_right_answer,
+        resume.a_signalled_job_is_restored,
     ],
     "P3 Output": [
         output.output_is_one_unbroken_chain,

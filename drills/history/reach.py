@@ -4,7 +4,18 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from drills.history.evidence import Evidence
-from drills.history.testimony import Backup, Certificates, Drain, ReadBack, Rot, Shelved, Stock, Story, Survey
+from drills.history.testimony import (
+    Backup,
+    Certificates,
+    Drain,
+    ReadBack,
+    Rot,
+    Shelved,
+    Signalled,
+    Stock,
+    Story,
+    Survey,
+)
 from drills.history.upkeep import restarted
 from drills.scenario import Action
 
@@ -15,6 +26,8 @@ _WANTED = {
     "promises-upkeep": ["drains that emptied", "backups restored", "restarts on an old certificate"],
     "promises-vaults": ["exits of a broker without its vault", "jobs read back", "stocks of level vaults"],
     "promises-wipes": ["jobs read back", "stocks of level vaults", "stories of sharing", "stories of quota"],
+    "promises-paced": ["jobs read back", "stories of sharing", "stories of quota"],
+    "promises-signals": ["jobs signalled from outside"],
     "promises-rot": ["jobs read back", "shelves rotted", "stories of sharing", "stories of quota"],
 }
 _DEATHS = (Action.KILL, Action.POWER_OFF, Action.WIPE)
@@ -37,6 +50,7 @@ def reached(run: Evidence) -> dict[str, int]:
         "exits of a broker without its vault": sum(len(run.exits_during(each)) for each in run.outages),
         "jobs read back": len(run.every(ReadBack)),
         "stocks of level vaults": sum(each.jobs > 0 and not each.is_last for each in run.every(Stock)),
+        "jobs signalled from outside": len(run.every(Signalled)),
         "shelves rotted": len(run.every(Rot)),
         "stories of sharing": sum(each.name == "sharing" for each in run.every(Story)),
         "stories of quota": sum(each.name == "quota" for each in run.every(Story)),

@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 from drills.history.evidence import Evidence, heads_of
+from drills.history.testimony import Signalled
 from drills.record import Answer
 
 
@@ -55,3 +56,11 @@ def jobs_get_the_right_answer(run: Evidence) -> Iterator[str]:
     for answer in run.every(Answer):
         if answer.problem:
             yield f"job {answer.job}: {answer.problem}"
+
+
+def a_signalled_job_is_restored(run: Evidence) -> Iterator[str]:
+    """Its work was cut short, so it neither succeeds in that epoch nor, having no retries, fails."""
+    for each in run.every(Signalled):
+        printed = each.stdout.strip()
+        if not (each.state == "succeeded" and printed.isdigit() and int(printed) != each.epoch):
+            yield f"after {each.what} in epoch {each.epoch}, job {each.job} {each.state} with {each.stdout!r}"

@@ -133,10 +133,20 @@ class Story(Entry, frozen=True):
     problem: str
 
 
+class Signalled(Entry, frozen=True):
+    """One process of that epoch was sent a signal from outside. The rest is how its job ended."""
+
+    job: str
+    epoch: int
+    what: str
+    state: str
+    stdout: str  # a whole run prints its epoch, and nothing else
+
+
 _OfVaults: TypeAlias = Shelved | ReadBack | Stock | Rot | Story
-_OfUpkeep: TypeAlias = Drain | Backup | Certificates
+_OfErrands: TypeAlias = Drain | Backup | Certificates | Signalled
 Testimony: TypeAlias = (
-    Attempt | Cancelled | Refusal | Listing | Survey | Status | Output | Fault | _OfUpkeep | _OfVaults
+    Attempt | Cancelled | Refusal | Listing | Survey | Status | Output | Fault | _OfErrands | _OfVaults
 )
 
 

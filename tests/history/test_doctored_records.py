@@ -21,6 +21,7 @@ from drills.history.testimony import (
     Refusal,
     Rot,
     Shelved,
+    Signalled,
     Stock,
     Story,
     Survey,
@@ -279,6 +280,10 @@ FORGERIES = {
         second_instance(2, "d1", 2, 3, True),
     ],
     resume.jobs_get_the_right_answer: [{"answer": Answer("1", "it ended as failed", at=33)}],
+    resume.a_signalled_job_is_restored: [
+        {"signal": Signalled("7", 1, "SIGTERM", *end, at=9)}
+        for end in [("succeeded", "1\n"), ("succeeded", ""), ("failed", "2\n")]
+    ],
     output.output_is_one_unbroken_chain: [
         {"stdout": b"".join(LINES[:2] + LINES[1:])},
         {"stdout": b"".join(LINES[:1] + LINES[2:])},
@@ -394,6 +399,7 @@ INNOCENT = {
     "a broker that ends with its vault": vault_hit(Action.KILL_VAULT, 5, exit_at=40.1),
     "a broker that waits 15 s for its vault": vault_hit(Action.PAUSE_VAULT, 22, exit_at=55),
     "a vault's short pause": vault_hit(Action.PAUSE_VAULT, 5),
+    "a job restored after a signal": {"signal": Signalled("7", 1, "SIGTERM", "succeeded", "2\n", at=9)},
     "a wiped holder": on_disk() | {"wipe": fault(2.1, Action.WIPE, "b1")},
     "a holder that becomes the runner": {
         "restored": status(22, 2, epoch=2, saved_at=5.5, holders=[{"host": "d1"}, {"host": "c1"}])

@@ -8,6 +8,7 @@ from drills.history.errands.deposing import cut_off_leaders
 from drills.history.errands.hosts import age_certificates, drain_labs, limit_hosts
 from drills.history.errands.keeping import keep_files
 from drills.history.errands.scene import Scene
+from drills.history.errands.signals import signal_jobs
 from drills.history.errands.vaults import read_back, rot_shelves, take_stock
 
 __all__ = ["ERRANDS", "Scene"]
@@ -16,6 +17,8 @@ ERRANDS: dict[str, list[Callable[[Scene], Coroutine[Any, Any, None]]]] = {
     "promises-deposed": [cut_off_leaders],
     "promises-upkeep": [drain_labs, limit_hosts, age_certificates, take_backups],
     "promises-vaults": [take_stock, read_back],
+    "promises-paced": [take_stock, read_back, keep_files],
+    "promises-signals": [signal_jobs],
     "promises-wipes": [take_stock, read_back, keep_files],
     "promises-rot": [take_stock, read_back, keep_files, rot_shelves],
     "promises-mayhem": [take_stock],

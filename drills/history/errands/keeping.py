@@ -14,7 +14,6 @@ from drills.history.errands.scene import Scene
 from drills.history.testimony import Story
 from drills.scenario import MB
 from tidepool.client import Client, JobSpec, JobState, TidepoolError
-from tidepool.client.config import ClientConfig
 from tidepool.model.errors import Code
 
 _COLLECTION_SECONDS = 16.0  # one round
@@ -27,8 +26,7 @@ class Untrue(Exception):
 
 
 async def keep_files(scene: Scene) -> None:
-    brokers = tuple(each.address for each in scene.nodes("broker"))
-    config = structs.replace(ClientConfig.load(scene.admin_file), brokers=brokers)
+    config = scene.admin_on_every_broker()
 
     async def repeat(name: str, story: Callable[[_Keeper], None]) -> None:
         with Client(config) as admin, tempfile.TemporaryDirectory(dir=scene.folder) as folder:

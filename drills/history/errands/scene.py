@@ -11,9 +11,12 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from msgspec import structs
+
 from drills.history.testimony import Testimony
 from drills.real.api import DrillError
 from drills.record import Begin, Json, NodeEntry
+from tidepool.client.config import ClientConfig
 
 TIDEPOOL = str(Path(sys.executable).with_name("tidepool"))
 _COMMAND_SECONDS = 90.0
@@ -36,6 +39,11 @@ class Scene:
 
     def nodes(self, role: str) -> list[NodeEntry]:
         return [node for node in self.begin.nodes if node.role == role]
+
+    def admin_on_every_broker(self) -> ClientConfig:
+        """The administrator's own file names only the first."""
+        brokers = tuple(each.address for each in self.nodes("broker"))
+        return structs.replace(ClientConfig.load(self.admin_file), brokers=brokers)
 
     @contextmanager
     def machine_of(self, node: NodeEntry) -> Iterator[list[str]]:
