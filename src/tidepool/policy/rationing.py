@@ -28,7 +28,7 @@ OVERDUE_FACTOR = 5  # times as long as it would take alone; then others make way
 OVERDUE_FLOOR_SECONDS = 10.0
 LEAST_RATE = 1 << 20
 # A slight transfer is one that this share of its path carries in this long. Even restores make way for it.
-SLIGHT_SHARE = 0.03
+SLIGHT_SHARE = 0.1
 SLIGHT_SECONDS = 0.25
 
 Cargo = TypeVar("Cargo")

@@ -125,8 +125,7 @@ class Chooser:
         desk, near = self._desk, {source.lab for source in sources}
 
         def home_cost(lab: Lab) -> tuple[bool, bool, float, float]:
-            # If the lab has lost power, its idle hosts are the last to be missed.
-            may_be_off = job.is_restore and desk.now < lab.silenced_at + IDLE_BEAT_SECONDS
+            may_be_off = job.is_restore and self._may_be_off(lab)
             wait = lab.link.inward.backlog_seconds if sources else 0
             busy = lab.slots - lab.free_slots
             return (
@@ -151,6 +150,10 @@ class Chooser:
         home = [lab for lab in desk.fleet.home_labs if lab.free]
         far = [lab for lab in desk.fleet.other_labs if patience and lab.free and journey(lab) < patience]
         return sorted(home, key=home_cost) + sorted(far, key=far_cost)
+
+    def _may_be_off(self, lab: Lab) -> bool:
+        """If it has lost power, its idle hosts are the last to be missed."""
+        return self._desk.now < lab.silenced_at + IDLE_BEAT_SECONDS
 
     def _strained_labs(self, job: Job) -> list[Lab]:
         """The free slots may all be behind one link, and are not worth the saves that would queue there."""
@@ -187,8 +190,9 @@ class Chooser:
         apart = all(lab.uplink is not host.lab.uplink for host in beside)
         together = max((desk.timetable.shared_outages(lab.name, other.name) for other in kin), default=0)
         load *= desk.timetable.riskiness(lab.name, len(lab.hosts), desk.now + desk.wall_offset)
+        is_risky = together > 1 or self._may_be_off(lab)
         crowding = 1.0 if lab.free else 1.5
-        return self.distance(lab, runner), apart, together > 1, self._noisy(load * crowding)
+        return self.distance(lab, runner), apart, is_risky, self._noisy(load * crowding)
 
     def _holder_cost(self, job: Job, host: Host, runner: Host | None) -> float:
         could_take_over = host.has_slot_for(job.spec, job.record.needs)
