@@ -35,8 +35,10 @@ install_tidepool() {
     fi
     echo "Installing Tidepool and the packages of $1 in .venv/"
     [ -x .venv/bin/python ] || .uv/bin/uv venv --quiet .venv
-    .uv/bin/uv pip install --quiet --python .venv --require-hashes --requirement "$1"
+    .uv/bin/uv pip install --quiet --python .venv --compile-bytecode --require-hashes --requirement "$1"
     .uv/bin/uv pip install --quiet --python .venv --no-deps --editable .
+    # As pip would. Where Python may not write bytecode, every command would otherwise compile its imports.
+    python -m compileall -q src
 }
 
 # Unpacks the distribution's etcd, as installing its package would also start a system service.

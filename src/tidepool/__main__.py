@@ -1,5 +1,6 @@
 """Where the `tidepool` command starts. It does what an owner needs done before any library loads."""
 
+import gc
 import os
 import stat
 import sys
@@ -15,6 +16,7 @@ def main() -> None:
         case ["host", "run", directory] if os.path.isdir(directory):
             _run_agent(directory)
             return
+    gc.disable()  # loading makes no garbage; `cli.main` turns it on again
     from tidepool import cli
 
     cli.main(prog_name="tidepool")

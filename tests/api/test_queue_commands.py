@@ -151,3 +151,4 @@ def test_client_commands_import_no_heavy_library(run, args):
     imported = {line.rpartition("|")[2].strip() for line in report.splitlines()}
     assert "click" in imported
     assert not imported & {"aiohttp", "asyncio", "numpy", "cryptography", "rich", "zstandard"}
+    assert not imported & {"difflib", "hashlib", "json"}

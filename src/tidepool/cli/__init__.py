@@ -89,4 +89,7 @@ def main() -> None:
 
     TIDEPOOL_CONFIG names your client file (default: ~/.config/tidepool/client.toml).
     """
+    if not gc.isenabled():
+        gc.freeze()  # all that was loaded
+        gc.enable()
     atexit.register(gc.freeze)  # skips the last collection, which a short command would only wait for

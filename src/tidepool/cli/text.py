@@ -1,6 +1,5 @@
 """Plain text for a terminal. Whatever a user or a host wrote is shown, never interpreted."""
 
-import json
 from collections.abc import Iterable, Sequence
 
 import click
@@ -33,6 +32,8 @@ def table(headings: Sequence[str], rows: Iterable[Sequence[object]]) -> str:
 
 def print_json(value: object) -> None:
     """In ASCII, since JSON may otherwise hold raw characters that a terminal obeys."""
+    import json
+
     click.echo(json.dumps(msgspec.to_builtins(value), indent=2))
 
 

@@ -1,6 +1,5 @@
 """What only an administrator may do."""
 
-import secrets
 from collections.abc import Iterable
 from contextlib import closing
 
@@ -51,7 +50,7 @@ class Admin:
 
     def add_token(self, user: UserName) -> ClientConfig:
         """A client file with a new token for that user, and the pool's current brokers."""
-        secret = secrets.token_urlsafe(SECRET_BYTES)
+        secret = _new_secret()
         self._call(routes.ADD_TOKEN, TokenRequest(secret), user)
         return ClientConfig(self._brokers(), secret, self._config.ca)
 
@@ -61,7 +60,7 @@ class Admin:
 
     def add_join_token(self, grant: JoinGrant) -> str:
         """A self-contained token with which nodes join as the grant says."""
-        secret = secrets.token_urlsafe(SECRET_BYTES)
+        secret = _new_secret()
         self._call(routes.ADD_JOIN_TOKEN, JoinTokenRequest(secret, grant))
         return JoinToken.make(grant.role, self._brokers(), self._config.ca, secret).encode()
 
@@ -119,3 +118,9 @@ class Admin:
 
     def _brokers(self) -> tuple[Address, ...]:
         return self._call(routes.POOL, Nothing()).brokers or self._config.brokers
+
+
+def _new_secret() -> str:
+    import secrets  # here, so that other commands start without it
+
+    return secrets.token_urlsafe(SECRET_BYTES)

@@ -4,7 +4,6 @@ A struct may check itself in `__post_init__`, by raising `BadValue` or `ValueErr
 """
 
 import bisect
-import difflib
 import io
 import re
 import tomllib
@@ -101,7 +100,9 @@ def _read_struct(table: dict[str, Any], kind: inspect.StructType, place: Place) 
     fields = {field.encode_name: field for field in kind.fields}
     for key in table:
         if key not in fields:
-            close = difflib.get_close_matches(key.lower().replace("-", "_"), fields, n=1)
+            from difflib import get_close_matches
+
+            close = get_close_matches(key.lower().replace("-", "_"), fields, n=1)
             advice = f"Did you mean `{close[0]}`?" if close else f"The keys here are {', '.join(fields)}."
             raise BadValue((*place, key), f"unknown key `{key[:60]}`. {advice}")
     for key, field in fields.items():

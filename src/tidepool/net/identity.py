@@ -4,7 +4,6 @@ A dialler checks who answers, not where: it gives TLS one of the names below as 
 may change its address, and cannot pose as another host, a controller or a broker.
 """
 
-import hashlib
 from typing import Any
 
 from msgspec import Struct
@@ -27,7 +26,9 @@ def tls_name(role: Role, name: str | None = None) -> str:
     if name is None:
         return f"{role}.{TLS_DOMAIN}"
     # A digest, because DNS names ignore case and allow fewer characters than ours do.
-    return f"{hashlib.sha256(name.encode()).hexdigest()[:40]}.{role}.{TLS_DOMAIN}"
+    from hashlib import sha256  # 4 ms that a client's command does not need
+
+    return f"{sha256(name.encode()).hexdigest()[:40]}.{role}.{TLS_DOMAIN}"
 
 
 def identity_in(certificate: dict[str, Any] | None) -> Identity | None:
