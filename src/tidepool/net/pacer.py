@@ -17,6 +17,10 @@ class Pacer:
         self._owed_bytes = 0.0
         self._paid_at = time.monotonic()
 
+    def charge(self, size: int) -> None:
+        """Makes the next to come wait as if that much more had been admitted."""
+        self._owed_bytes += size
+
     async def admit(self, size: int) -> None:
         """Waits until what was admitted before has had its time."""
         while True:

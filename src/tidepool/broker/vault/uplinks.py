@@ -17,6 +17,7 @@ from tidepool.model.ids import CampusName
 from tidepool.net.pacer import PIECE_BYTES, Pacer, Pieces
 
 BURST_SECONDS = 0.4  # so that on an idle link a small upload waits for nothing
+HARMLESS_BURST_SECONDS = 0.75
 IDLE_ASK_SECONDS = 5.0
 
 
@@ -43,14 +44,26 @@ class Uplinks:
         return any(lane.turn.locked() for lane in self._lanes.values())
 
     def body_for(self, broker: str, blob: bytes) -> bytes | Pieces:
-        campus = self._campuses.get(broker)
-        return Pieces(blob, partial(self.send, campus)) if self._crosses(campus, len(blob)) else blob
+        campus = self._campuses.get(broker, "")
+        return (
+            Pieces(blob, partial(self.send, campus)) if self._ways(campus, len(blob), sending=True) else blob
+        )
 
-    async def send(self, campus: CampusName | None, size: int) -> None:
-        await self._cross(campus, size, sending=True)
+    async def send(self, campus: CampusName, size: int) -> None:
+        """Returns once one piece may go."""
+        for way in self._ways(campus, size, sending=True):
+            await self._pass(way, size)
 
     async def receive(self, campus: CampusName, size: int) -> None:
-        await self._cross(campus, size, sending=False)
+        """Returns once a whole blob may come. Large ones queue, and the first takes turns with the small."""
+        if not (ways := self._ways(campus, size, sending=False)):
+            return
+        async with self._lanes[ways[0]].large_turn if size > LARGE_BLOB_BYTES else nullcontext():
+            for start, way in product(range(0, size, PIECE_BYTES), ways):
+                await self._pass(way, min(PIECE_BYTES, size - start))
+            # It comes at the line's rate. On a thin link that is a burst, which needs a lull after it too.
+            for pacer in (self._lanes[way].pacer for way in ways):
+                pacer.charge(max(0, size - int(pacer.rate * HARMLESS_BURST_SECONDS)))
 
     async def keep_shares(self, ask: Callable[[tuple[Way, ...]], Awaitable[Shares]]) -> NoReturn:
         while True:
@@ -72,18 +85,12 @@ class Uplinks:
                 self._lanes[way] = _Lane(rate)
             self._lanes[way].pacer.rate = rate
 
-    def _crosses(self, campus: CampusName | None, size: int) -> bool:
-        is_known = size > UNPACED_BYTES and campus is not None and Way(campus, True) in self._lanes
-        return is_known and campus != self._campuses.get(self._me, campus)
-
-    async def _cross(self, campus: CampusName | None, size: int, *, sending: bool) -> None:
-        """A campus's large blobs queue. The first of them takes turns with all others, a piece at a time."""
-        if campus is None or not self._crosses(campus, size):
-            return
-        far, near = Way(campus, inward=sending), Way(self._campuses[self._me], inward=not sending)
-        async with self._lanes[far].large_turn if size > LARGE_BLOB_BYTES else nullcontext():
-            for start, way in product(range(0, size, PIECE_BYTES), (far, near)):
-                await self._pass(way, min(PIECE_BYTES, size - start))
+    def _ways(self, campus: CampusName, size: int, *, sending: bool) -> tuple[Way, ...]:
+        """The far one first, so that the queue for a thin uplink holds up no other campus."""
+        home = self._campuses.get(self._me, campus)
+        if size <= UNPACED_BYTES or campus == home or Way(campus, sending) not in self._lanes:
+            return ()
+        return Way(campus, inward=sending), Way(home, inward=not sending)
 
     async def _pass(self, way: Way, size: int) -> None:
         self._used.add(way)
