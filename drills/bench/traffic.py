@@ -8,6 +8,7 @@ first uploaded `--segments` of output; a user then checks it, and submits anothe
 
 import argparse
 import multiprocessing
+import random
 import time
 from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor
@@ -59,6 +60,7 @@ class Bench:
         moments = [index / options.ends for index in range(int(options.ends * options.seconds))]
         specs = [replace(self._spec, command=ending_command(options.segments, each)) for each in moments]
         specs += [self._spec] * (options.jobs - len(specs))
+        specs = [replace(spec, checkpoint_every=self._uneven_interval()) for spec in specs]
         with connect(self._pool) as client:
             self._jobs = [each for each in client.submit_many(specs) if isinstance(each, str)]
         require(len(self._jobs) == len(specs), "every job was admitted")
@@ -95,6 +97,10 @@ class Bench:
         elections = f"{self._terms() - terms} elections ({terms - 1} in warming up)"
         restarts = sum(each.epoch > 1 for each in self._crowd.sightings("start", start))
         show("Trouble", f"{elections}, {restarts} restarts, {gave_up} users gave up")
+
+    def _uneven_interval(self) -> float:
+        """Jobs that start together would otherwise save in waves."""
+        return float(self._options.jobs / (self._options.saves * random.uniform(0.4, 1.6)))
 
     def _show_servers(self) -> None:
         leader = leader_of(self._pool)
