@@ -148,7 +148,8 @@ class Broker:
             if self._leadership.leading:
                 self._forwarder.follow(self._folder.address)
                 with suppress(TidepoolError):
-                    self._peers.announce(await self._leadership.call(_brokers_in))
+                    if self._leadership.reign().apply(_brokers_in) != self._peers.roster.brokers:
+                        self._peers.announce(await self._leadership.call(_brokers_in))
             elif not self._peers.standing.generation:  # etcd, once it runs, says so sooner
                 for address, report in self._peers.reports.items():
                     if report.leading:
