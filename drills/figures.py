@@ -3,6 +3,7 @@
 import itertools
 import math
 from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from msgspec import Struct
@@ -31,6 +32,13 @@ class Stall(Struct, frozen=True):
     fault: str
     submission: float | None
     save: float | None
+
+
+class Restart(Struct, frozen=True):
+    job: str
+    fault: str  # empty if there was none on its host
+    stopped: float
+    again: float
 
 
 class Figures(Struct, frozen=True):
@@ -90,7 +98,9 @@ def figures_of(events: list[Event]) -> Figures:
     links = only(record.Links, events)
     campuses = {node.campus for node in begin.nodes}
     crossed = sum(links[-1].bytes[name][0] - links[0].bytes[name][0] for name in campuses) if links else 0
-    delays = _running_again(list(jobs.values()), only(record.Fault, events))
+    delays: defaultdict[str, list[float]] = defaultdict(list)
+    for restart in restarts(events):
+        delays[restart.fault].append(restart.again - restart.stopped)
     return Figures(
         jobs=len(jobs),
         withdrawn=len(everyone) - len(jobs),
@@ -172,23 +182,20 @@ def _times_stranded(job: _Job) -> int:
     return [state for state, _ in itertools.groupby(view["state"] for view in job.views)].count("stranded")
 
 
-def _running_again(jobs: list[_Job], faults: list[record.Fault]) -> dict[str, list[float]]:
-    """By fault, the seconds until each job that it moved ran again. Restores with no fault are under ""."""
+def restarts(events: list[Event]) -> Iterator[Restart]:
     by_host: defaultdict[str, list[record.Fault]] = defaultdict(list)
-    for fault in faults:
+    for fault in only(record.Fault, events):
         for node in fault.nodes if fault.begins and fault.action is not Action.START else ():
             by_host[node].append(fault)
-    delays: defaultdict[str, list[float]] = defaultdict(list)
-    for job in jobs:
-        for lost, following in itertools.pairwise(job.instances):
+    for name, job in _jobs(events).items():
+        for lost, following in itertools.pairwise([] if job.withdrawn else job.instances):
             own_word = job.answer.starts.get(following["epoch"]) if job.answer else None
             again: float = own_word or following["started_at"]
             hits = [each for each in by_host[lost["host"]] if lost["started_at"] <= each.at <= again]
             if blamed := [each for each in hits if each.action in _FATAL][:1] or hits[-1:]:
-                delays[_name(blamed[0])].append(again - blamed[0].at)
+                yield Restart(name, _name(blamed[0]), blamed[0].at, again)
             else:
-                delays[""].append(again - (lost["ended_at"] or again))
-    return delays
+                yield Restart(name, "", lost["ended_at"] or again, again)
 
 
 def _stalls(begin: record.Begin, events: list[Event]) -> list[Stall]:

@@ -3,16 +3,18 @@
 import re
 import sys
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import pairwise
 from pathlib import Path
 
 from drills import record
+from drills.figures import Restart, restarts
 from drills.record import Event, only
 from drills.scenario import Action
 
 _HOSTS = re.compile(r"[\w-]+-host\d+")
 _WAITING = ("restoring", "stranded")
+SLOW_SECONDS = 5.0
 
 
 class Incidents:
@@ -48,12 +50,21 @@ class Incidents:
                     left = f"left {self._last_fault(host, ended)} at {self._when(ended)}"
                     yield f"{history.job} {left}: {old['ended']}; its successor {since}"
 
+    def slow_restores(self, restarts: Iterable[Restart]) -> Iterator[str]:
+        """Each with the servers that were under a fault meanwhile, and what its sampled statuses said."""
+        for each in sorted(restarts, key=lambda each: each.stopped - each.again):
+            if each.again - each.stopped > SLOW_SECONDS:
+                statuses = (s for s in self._statuses[each.job] if each.stopped < s.at < each.again)
+                causes = [*self._servers_down(each), *dict.fromkeys(filter(None, map(_reason, statuses)))]
+                took = f"{each.again - each.stopped:.1f} s after {each.fault or 'no fault'}"
+                yield f"{each.job} ran again {took} at {self._when(each.stopped)}: {'; '.join(causes)}"
+
     def waits(self) -> Counter[str]:
         """The seconds that restores spent under each reason that their status gave."""
         waits: Counter[str] = Counter()
         for status, seconds in self._spells():
             if status.view["state"] in _WAITING:
-                waits[re.sub(r"\d+", "N", _HOSTS.sub("HOST", status.view["reason"]))] += round(seconds)
+                waits[_reason(status)] += round(seconds)
         return waits
 
     def _spells(self) -> Iterator[tuple[record.Status, float]]:
@@ -64,6 +75,14 @@ class Incidents:
                     yield first, status.at - first.at
                     first = status
             yield first, self._end - first.at
+
+    def _servers_down(self, restart: Restart) -> Iterator[str]:
+        for node in self._begin.nodes:
+            faults = self._faults[node.name] if node.role != "host" else []
+            before = [fault for fault in faults if fault.at <= restart.stopped][-1:]
+            meanwhile = [fault for fault in faults if restart.stopped < fault.at < restart.again]
+            if any(fault.begins for fault in before + meanwhile):
+                yield f"{node.name} was down"
 
     def _last_fault(self, host: str, by: float) -> str:
         faults = [fault for fault in self._faults[host] if fault.at <= by]
@@ -76,7 +95,17 @@ class Incidents:
         return f"{at - self._begin.at:.0f} s"
 
 
-if __name__ == "__main__":
-    incidents = Incidents(record.read_record(Path(sys.argv[1])))
+def _reason(status: record.Status) -> str:
+    return re.sub(r"\d+", "N", _HOSTS.sub("HOST", status.view["reason"]))
+
+
+def main() -> None:
+    events = record.read_record(Path(sys.argv[1]))
+    incidents = Incidents(events)
+    slow = incidents.slow_restores(restarts(events))
     waited = [f"{seconds} s in all: {reason}" for reason, seconds in incidents.waits().most_common()]
-    print(*incidents.strandings(), *incidents.restarts_of_the_living(), *waited, sep="\n")
+    print(*incidents.strandings(), *incidents.restarts_of_the_living(), *slow, *waited, sep="\n")
+
+
+if __name__ == "__main__":
+    main()

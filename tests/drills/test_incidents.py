@@ -1,10 +1,12 @@
 from drills import record
+from drills.figures import Restart
 from drills.incidents import Incidents
 from drills.scenario import Action
 
 
 def incidents(*events):
-    return Incidents([record.Begin("test", 1, 100, "", [], {}, at=0), *events, record.End(at=100)])
+    broker = record.NodeEntry("broker1", "broker", "north", None, 0, "", "")
+    return Incidents([record.Begin("test", 1, 100, "", [broker], {}, at=0), *events, record.End(at=100)])
 
 
 def status(at, state, reason=""):
@@ -45,4 +47,17 @@ def test_only_restarts_of_paused_or_sound_hosts_are_told():
     assert [line.split(":")[0] for line in found.restarts_of_the_living()] == [
         "7 left b-host1 (pause from 30 s) at 40 s",
         "7 left c-host1 (no fault) at 60 s",
+    ]
+
+
+def test_a_slow_restore_is_told_with_the_servers_that_were_down_and_the_reasons_given():
+    found = incidents(
+        record.Fault(True, Action.PAUSE, "servers", ("broker1",), at=10),
+        record.Fault(False, Action.PAUSE, "servers", ("broker1",), at=50),
+        status(63, "restoring", "Being rescued."),
+    )
+    spans = ((5, 8), (20, 53), (60, 67))
+    assert list(found.slow_restores(Restart("7", "kill", *span) for span in spans)) == [
+        "7 ran again 33.0 s after kill at 20 s: broker1 was down",
+        "7 ran again 7.0 s after kill at 60 s: Being rescued.",
     ]
