@@ -16,6 +16,7 @@ from tidepool.broker.notary import Notary
 from tidepool.broker.vault import pack
 from tidepool.broker.vault.authority import Oracle, voters
 from tidepool.broker.vault.disk import Disk
+from tidepool.broker.vault.peers import Lines
 from tidepool.broker.vault.routes import routes
 from tidepool.broker.vault.service import Vault
 from tidepool.client.config import ClientConfig
@@ -160,12 +161,12 @@ class Vaults:
 
         oracle = Here(Oracle(call, lambda: voters(name, brokers(), len(self.members) >= 3)))
         session = self.session(Role.BROKER, name)
-        vault = self.running[name] = Vault(Disk(self.path / name), name, self.notary, oracle, session)
+        vault = self.running[name] = Vault(Disk(self.path / name), name, self.notary, oracle, Lines(session))
         vault.peers.brokers = brokers
         self.awake[name] = asyncio.Event()
         self.awake[name].set()
         app = web.Application(middlewares=[errors_as_json, unless_paused])
-        app.add_routes(routes(Here(vault), brokers))
+        app.add_routes(routes(Here(vault), lambda question: vault.authority.answer(question), brokers))
         stack = self._stacks[name] = AsyncExitStack()
         stack.push_async_callback(vault.replicas.close)
         tls = server_context(self.credentials(Role.BROKER, name), members_only=False)

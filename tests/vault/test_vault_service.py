@@ -7,6 +7,7 @@ from contextlib import contextmanager
 import pytest
 
 from tidepool.broker.vault.disk import Disk
+from tidepool.broker.vault.shelf import VaultShelf
 from tidepool.client.vault import fetch_results, upload_inputs
 from tidepool.files import blobs
 from tidepool.files.blobs import PART_BYTES, BlobFolder
@@ -275,3 +276,14 @@ async def test_a_segment_and_every_directory_above_it_are_synced_before_its_rece
     blob = one.blobs("b1")[receipt.after.digest]
     file = getattr(blob, "pack", blob)
     assert {path.stat().st_ino for path in (file, *file.parents[:4])} <= synced
+
+
+async def test_a_trimmed_blob_that_another_broker_pushes_back_is_trimmed_again(one):
+    job, host, disk = one.run_job(), one.host(), one.running["b1"].replicas.disk
+    [stale] = await one.print(host, job, b"never committed")
+    blob = one.blobs("b1")[stale.after.digest].read_bytes()
+    one.end(job, await one.print(host, job, b"committed"))
+    await one.collect()
+    disk.put(VaultShelf.of_job("ada", job), stale.after.digest, blob)
+    await one.collect()
+    assert stale.after.digest not in one.blobs("b1")

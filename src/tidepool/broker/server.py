@@ -74,6 +74,7 @@ class Broker:
         self._leadership = Leadership(self._build_core, Notes(folder))
         self._forwarder = Forwarder(folder.address, session, lambda: self._peers.standing.waiting)
         self._vault = vault
+        self._oracle = Oracle(self._leadership.call_when_leading, self._voters)
 
     async def run(self, tls: NodeTls) -> None:
         async with serve(self._application(), self._folder.listen, tls.server, self._vault.handover):
@@ -81,9 +82,7 @@ class Broker:
                 self._keep_ledger(),
                 self._keep_in_step(),
                 self._peers.run(),
-                self._vault.run(
-                    Oracle(self._leadership.call_when_leading, self._voters), self._peers.brokers
-                ),
+                self._vault.run(self._oracle, self._peers.brokers),
                 tls.keep_renewed_by(partial(renew_own, self._folder, lambda: self._peers.enrolled)),
             )
 
@@ -91,7 +90,7 @@ class Broker:
         app = web.Application(middlewares=[errors_as_json, self._pass_to_leader])
         app.add_routes(api_routes(self._leadership, self._vault.reach))
         app.add_routes(enrolment_routes(self._leadership, self._folder, self._peers.brokers))
-        app.add_routes(vault_routes(self._vault.reach, self._peers.brokers))
+        app.add_routes(vault_routes(self._vault.reach, self._oracle.answer, self._peers.brokers))
         app.add_routes(metrics.routes(self._leadership, self._broker_health))
         app.add_routes(page_routes())
         app.router.add_get(HEALTH_PATH, self._status)

@@ -14,7 +14,7 @@ from tidepool.broker.ledger.interface import Record
 from tidepool.broker.notary import Notary
 from tidepool.broker.vault.contents import Contents
 from tidepool.broker.vault.disk import Disk
-from tidepool.broker.vault.peers import VaultPeers
+from tidepool.broker.vault.peers import Lines, VaultPeers
 from tidepool.broker.vault.replicas import Replicas
 from tidepool.broker.vault.shelf import VaultShelf
 from tidepool.model.errors import Code, TidepoolError
@@ -76,7 +76,9 @@ class Reader:
     ) -> None:
         self.disk = Disk(directory, reserve=0)
         self.sizes: dict[Need, int] = {}  # in bytes, of those that have been read whole
-        self._replicas = Replicas(self.disk, VaultPeers("", lambda: brokers, session), self._not_stored)
+        self._replicas = Replicas(
+            self.disk, VaultPeers("", lambda: brokers, Lines(session)), self._not_stored
+        )
         self._contents = Contents(self._replicas)
 
     async def read(self, needs: Iterable[Need], copy_to: Disk | None = None) -> dict[Need, TidepoolError]:

@@ -18,13 +18,14 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.problem import Problem
 from tidepool.net.calls import Reach
 
-ASK_SECONDS = 2.0  # then the asker does better to try another broker
+ASK_SECONDS = 4.0  # outlasts an election, so a crowd waits where it is. Then another broker may do better.
 HEAD_START_SECONDS = 0.1
 ASK_AGAIN_SECONDS = 0.2
 QUESTIONS_AT_ONCE = 24
 TRUST_SECONDS = 0.5  # since the leader last answered anyone; until then it is busy, and not gone
 
 Call: TypeAlias = Callable[[Callable[[BrokerCore], Answer]], Awaitable[Answer]]
+Answering: TypeAlias = Callable[[Question], Awaitable[Answer]]
 
 
 class Oracle:

@@ -114,8 +114,13 @@ class Disk:
     def unpacked(self, shelf: VaultShelf) -> list[Digest]:
         return list(filter(is_digest, _names(self._folder(shelf).path)))
 
-    def has_unpacked(self, shelf: VaultShelf, digest: Digest) -> bool:
-        return self._folder(shelf).has(digest)
+    def is_damaged(self, shelf: VaultShelf, digest: Digest) -> bool:
+        """Of an unpacked blob. One that has just been collected is not."""
+        folder = self._folder(shelf)
+        try:
+            return folder.has(digest) and not folder.holds_intact(digest)
+        except OSError:
+            return True
 
     def remove(self, shelf: VaultShelf) -> None:
         shutil.rmtree(self._folder(shelf).path, ignore_errors=True)  # what is left goes in the next round

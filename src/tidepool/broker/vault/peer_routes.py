@@ -4,12 +4,11 @@ from collections.abc import Callable, Collection
 
 from aiohttp import web
 
+from tidepool.broker.vault.authority import Answering
 from tidepool.broker.vault.bodies import body_of, send_blob
 from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.peers import CHAIN_HINTS, Listing
-from tidepool.broker.vault.questions import (
-    Question,
-)
+from tidepool.broker.vault.questions import Question
 from tidepool.broker.vault.service import Vault
 from tidepool.broker.vault.shelf import Section, VaultShelf
 from tidepool.files import wire
@@ -21,8 +20,13 @@ from tidepool.net.http import json_response, require_member
 from tidepool.net.identity import Role
 
 
-def peer_routes(vault: Reach[Vault], brokers: Callable[[], Collection[str]]) -> list[web.RouteDef]:
-    peer, blob = _Peer(vault, brokers), "/vault/peer/blobs/{user}/{section}/{name}/{digest:[0-9a-f]{64}}"
+def peer_routes(
+    vault: Reach[Vault], answer: Answering, brokers: Callable[[], Collection[str]]
+) -> list[web.RouteDef]:
+    peer, blob = (
+        _Peer(vault, answer, brokers),
+        "/vault/peer/blobs/{user}/{section}/{name}/{digest:[0-9a-f]{64}}",
+    )
     return [
         web.get(blob, peer.get),
         web.put(blob, peer.put),
@@ -39,7 +43,10 @@ def peer_routes(vault: Reach[Vault], brokers: Callable[[], Collection[str]]) -> 
 class _Peer:
     """These touch only this broker's own disk and core, so no request goes round in a circle."""
 
-    def __init__(self, vault: Reach[Vault], brokers: Callable[[], Collection[str]]) -> None:
+    def __init__(
+        self, vault: Reach[Vault], answer: Answering, brokers: Callable[[], Collection[str]]
+    ) -> None:
+        self._answer = answer
         self._vault = vault
         self._brokers = brokers
 
@@ -58,7 +65,7 @@ class _Peer:
     async def ask(self, request: web.Request) -> web.Response:
         self._admit(request)
         question: Question = wire.parse(await body_of(request), Question)  # type: ignore[arg-type]
-        return json_response(await self._vault(Vault.answer, question))
+        return json_response(await self._answer(question))
 
     async def vouch(self, request: web.Request) -> web.Response:
         listing = await self._listing(request)

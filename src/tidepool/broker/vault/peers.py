@@ -35,8 +35,10 @@ class Lines:
     replace those connections would slow the brokers until all are given up.
     """
 
-    def __init__(self, session: aiohttp.ClientSession) -> None:
+    def __init__(self, session: aiohttp.ClientSession, to_cores: aiohttp.ClientSession | None = None) -> None:
+        """Questions go by `to_cores`, so that a leader's own vault, however slow, does not stand between."""
         self._session = session
+        self._to_cores = to_cores or session
         self._lanes: dict[tuple[Address, str], asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(REQUESTS_PER_LANE)
         )
@@ -58,9 +60,10 @@ class Lines:
             if not request.cancelled():
                 request.exception()  # which nobody may be left to hear
 
+        session = self._to_cores if path == "ask" else self._session
         server_name, path = tls_name(Role.BROKER, name), f"/vault/peer/{path}"
         request = asyncio.create_task(
-            exchange(self._session, address, server_name, method, path, body, seconds, MAX_BLOB_BYTES)
+            exchange(session, address, server_name, method, path, body, seconds, MAX_BLOB_BYTES)
         )
         self._requests.add(request)
         request.add_done_callback(finish)
@@ -98,13 +101,11 @@ class Peer:
 
 
 class VaultPeers:
-    def __init__(
-        self, me: str, brokers: Callable[[], Mapping[str, Address]], session: aiohttp.ClientSession
-    ) -> None:
+    def __init__(self, me: str, brokers: Callable[[], Mapping[str, Address]], lines: Lines) -> None:
         self.me = me
         self.brokers = brokers
         self.named_by_leader: Mapping[str, Address] = {}
-        self.lines = Lines(session)
+        self.lines = lines
         self.uplinks = Uplinks(me)
 
     def among(self, brokers: Mapping[str, Address]) -> list[Peer]:

@@ -2,7 +2,7 @@
 
     hosts, other vaults ==> the broker's port --(marked connections)--> the vault's process
     users ================> the broker's process --(calls)------------> the vault's process
-                            the broker's core <--(questions)----------- the vault's process
+                            the broker's core <--(questions)----------- any vault's process
 
 The two live and die together.
 """
@@ -19,6 +19,7 @@ from tidepool.broker.notary import Notary
 from tidepool.broker.tasks import first_of
 from tidepool.broker.vault.authority import Oracle
 from tidepool.broker.vault.disk import Disk
+from tidepool.broker.vault.peers import Lines
 from tidepool.broker.vault.routes import routes
 from tidepool.broker.vault.service import Vault
 from tidepool.model.errors import Code, TidepoolError
@@ -66,7 +67,7 @@ class VaultProcess:
         end_child(self._pid)
 
     async def _beat(self, brokers: Callable[[], Mapping[str, Address]]) -> None:
-        """Returns if the vault is stuck. Other vaults ask their questions through it, so it must not lead."""
+        """Returns if the vault is stuck. A leader reads all output through it, so it must give way."""
         while True:
             beat = asyncio.create_task(self.reach(Vault.learn_brokers, brokers()))
             try:
@@ -85,9 +86,14 @@ class VaultProcess:
 
 async def _serve(folder: Folder, disk: Disk, lines: _Lines) -> None:
     tls, oracle = NodeTls(folder), There[Oracle](lines.questions)
-    async with client_session(tls.client_of_vault, folder.source_ip) as session:
-        vault = Vault(disk, folder.name, Notary(folder.pool_keys().secret), oracle, session)
+    to_vaults, to_cores = (
+        client_session(each, folder.source_ip) for each in (tls.client_of_vault, tls.client)
+    )
+    async with to_vaults, to_cores:
+        vault = Vault(
+            disk, folder.name, Notary(folder.pool_keys().secret), oracle, Lines(to_vaults, to_cores)
+        )
         app = web.Application(middlewares=[errors_as_json])
-        app.add_routes(routes(Here(vault), vault.peers.brokers))
+        app.add_routes(routes(Here(vault), vault.authority.answer, vault.peers.brokers))
         async with serve_entrance(app, handover.Receiver(lines.connections), tls.server):
             await first_of(oracle.run(), answer_calls(vault, lines.calls), vault.run(), tls.follow_renewals())

@@ -9,6 +9,7 @@ from typing import TypeVar
 from aiohttp import web
 
 from tidepool.broker.api.requests import acting_as
+from tidepool.broker.vault.authority import Answering
 from tidepool.broker.vault.bodies import body_of, length_of, send_blob
 from tidepool.broker.vault.peer_routes import peer_routes
 from tidepool.broker.vault.questions import (
@@ -44,7 +45,9 @@ _DIGEST = "{digest:[0-9a-f]{64}}"
 _BUNDLE = "{bundle:[0-9a-f]{64}}"
 
 
-def routes(vault: Reach[Vault], brokers: Callable[[], Collection[str]]) -> list[web.RouteDef]:
+def routes(
+    vault: Reach[Vault], answer: Answering, brokers: Callable[[], Collection[str]]
+) -> list[web.RouteDef]:
     public, job = _Public(vault), "/vault/jobs/{job}"
     return [
         web.get("/vault/ping", _ping),
@@ -62,7 +65,7 @@ def routes(vault: Reach[Vault], brokers: Callable[[], Collection[str]]) -> list[
         web.put(
             f"{job}/results/{_BUNDLE}/{_DIGEST}", public.put_results_part, expect_handler=public.give_leave
         ),
-        *peer_routes(vault, brokers),
+        *peer_routes(vault, answer, brokers),
     ]
 
 

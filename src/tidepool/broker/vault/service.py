@@ -8,14 +8,12 @@ from contextlib import aclosing
 from functools import partial
 from typing import Concatenate, ParamSpec, TypeVar
 
-import aiohttp
-
 from tidepool.broker.notary import Notary
 from tidepool.broker.vault.authority import Authority, Oracle
 from tidepool.broker.vault.catch_up import CatchUp
 from tidepool.broker.vault.contents import Contents
 from tidepool.broker.vault.disk import Disk
-from tidepool.broker.vault.peers import VaultPeers
+from tidepool.broker.vault.peers import Lines, VaultPeers
 from tidepool.broker.vault.questions import Answer, Brokers, FinishInputs, Grant, OpenInputs, Question
 from tidepool.broker.vault.replicas import Replicas
 from tidepool.broker.vault.shelf import VaultShelf
@@ -36,7 +34,7 @@ QUICK_CHECK_BYTES = 64 << 10  # verified in less time than it takes to wake a th
 CATCH_UP_SECONDS = 1.0
 COLLECT_SECONDS = 15.0
 COLLECT_REST_FACTOR = 20
-SCRUB_SECONDS = 60.0
+SCRUB_SECONDS = 15.0
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -45,12 +43,10 @@ log = logging.getLogger(__name__)
 
 
 class Vault:
-    def __init__(
-        self, disk: Disk, name: str, notary: Notary, oracle: Reach[Oracle], session: aiohttp.ClientSession
-    ) -> None:
+    def __init__(self, disk: Disk, name: str, notary: Notary, oracle: Reach[Oracle], lines: Lines) -> None:
         self._notary = notary
         self._brokers: Mapping[str, Address] = {}
-        self.peers = VaultPeers(name, lambda: self._brokers, session)
+        self.peers = VaultPeers(name, lambda: self._brokers, lines)
         self.authority = Authority(oracle, self.peers)
         self.catch_up = CatchUp(name)
         self.replicas = Replicas(disk, self.peers, self.catch_up.missed)
@@ -81,10 +77,6 @@ class Vault:
         answer = await self.ask(question)
         assert answer.grant is not None
         return answer.grant, answer.brokers
-
-    async def answer(self, question: Question) -> Answer:
-        """From this broker's own core, for another's vault."""
-        return await self.authority.answer(question)
 
     async def await_room_to_send(self, campus: CampusName, size: int) -> None:
         await self.peers.uplinks.send(campus, size)

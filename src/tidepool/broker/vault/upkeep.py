@@ -3,10 +3,12 @@
 import asyncio
 import logging
 import time
-from functools import partial
+from collections.abc import Iterator
+from typing import NamedTuple
 
 from tidepool.broker.vault.authority import Authority
 from tidepool.broker.vault.contents import Contents
+from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.questions import Fate, Fates
 from tidepool.broker.vault.replicas import Replicas
 from tidepool.broker.vault.shelf import VaultShelf
@@ -14,6 +16,7 @@ from tidepool.model.errors import TidepoolError
 from tidepool.model.ids import Digest
 
 SHELVES_IN_A_QUESTION = 500
+SCRUB_TURN_SECONDS = 0.02
 SCRUB_REST_FACTOR = 30  # it rests this many times as long as it worked, so a busy disk slows it
 
 log = logging.getLogger(__name__)
@@ -57,7 +60,8 @@ class Collector:
             keep = await self._contents.referred_to(shelf, fate.final_output, fate.results)
             before = await off_loop(disk.extent, shelf)
             await off_loop(disk.trim, shelf, keep)
-            self._trimmed[shelf] = before  # so if that changed it, or a late upload did, it is seen to again
+            if await off_loop(disk.extent, shelf) == before:  # or it is seen to again, for a late arrival
+                self._trimmed[shelf] = before
 
 
 async def scrub(
@@ -69,25 +73,47 @@ async def scrub(
 
     Damage stays in a pack until its job is over, so `known_damage` notes what earlier rounds saw to.
     """
-    disk, off_loop, seen_to = replicas.disk, replicas.off_loop, {} if known_damage is None else known_damage
+    findings = _inspect(replicas.disk, {} if known_damage is None else known_damage)
+    while True:
+        began = time.monotonic()
+        if not (found := await replicas.off_loop(_for_a_while, findings)):
+            return
+        worked = time.monotonic() - began
+        for damage in filter(None, found):
+            await _repair(replicas, damage)
+        await asyncio.sleep(worked * rest_factor)
 
-    async def check_pack(shelf: VaultShelf) -> None:
-        damage = await off_loop(disk.damage_in_pack, shelf)
-        if damage > seen_to.get(shelf, 0):
-            seen_to[shelf] = damage
-            if not await replicas.refill(shelf):
-                log.error("%d bytes of %s are torn or rotten, and may not have been replaced.", damage, shelf)
 
-    async def check_file(shelf: VaultShelf, digest: Digest) -> None:
-        if await off_loop(disk.has_unpacked, shelf, digest):
-            await replicas.read(shelf, digest)
+class _Damage(NamedTuple):
+    shelf: VaultShelf
+    digest: Digest | None  # or it is in the pack, where a damaged record has no name
 
-    for shelf in await off_loop(lambda: tuple(disk.shelves())):
-        files = (partial(check_file, shelf, digest) for digest in await off_loop(disk.unpacked, shelf))
-        for check in (partial(check_pack, shelf), *files):
-            began = time.monotonic()
-            try:
-                await check()
-            except TidepoolError as error:
-                log.error("A damaged blob in %s could not be replaced: %s", shelf, error)
-            await asyncio.sleep((time.monotonic() - began) * rest_factor)
+
+def _inspect(disk: Disk, known_damage: dict[VaultShelf, int]) -> Iterator[_Damage | None]:
+    """One finding for each file."""
+    for shelf in disk.shelves():
+        if (damaged_bytes := disk.damage_in_pack(shelf)) > known_damage.get(shelf, 0):
+            known_damage[shelf] = damaged_bytes
+            yield _Damage(shelf, None)
+        yield None
+        for digest in disk.unpacked(shelf):
+            yield _Damage(shelf, digest) if disk.is_damaged(shelf, digest) else None
+
+
+def _for_a_while(findings: Iterator[_Damage | None]) -> list[_Damage | None]:
+    found, until = [], time.monotonic() + SCRUB_TURN_SECONDS
+    for finding in findings:
+        found.append(finding)
+        if time.monotonic() > until:
+            break
+    return found
+
+
+async def _repair(replicas: Replicas, damage: _Damage) -> None:
+    try:
+        if damage.digest:
+            await replicas.read(damage.shelf, damage.digest)
+        elif not await replicas.refill(damage.shelf):
+            log.error("Part of %s is torn or rotten, and may not have been replaced.", damage.shelf)
+    except TidepoolError as error:
+        log.error("A damaged blob in %s could not be replaced: %s", damage.shelf, error)
