@@ -24,7 +24,6 @@ import msgspec
 
 from drills.history import disks, shelves
 from drills.history.errands import ERRANDS, Scene
-from drills.history.errands.vaults import SCRUBBING_SECONDS
 from drills.history.testimony import (
     UNDECIDED,
     UNKNOWN,
@@ -107,8 +106,7 @@ class Witness:
                         submit = self._flood if number % _FLOOD_EVERY == 0 else self._submit_and_cancel
                         self._spawn(submissions, submit(f"witness{number}"))
                     await asyncio.sleep(_ROUND_SECONDS)
-                closing = _CLOSING_SECONDS + (SCRUBBING_SECONDS if self._scene.rotted else 0)
-                deadline.reschedule(asyncio.get_running_loop().time() + closing)
+                deadline.reschedule(asyncio.get_running_loop().time() + _CLOSING_SECONDS)
             async with asyncio.timeout(_CLOSING_SECONDS):
                 for user in sorted(self._users):
                     await self._list(user)

@@ -29,7 +29,6 @@ class Scene:
     begin: Begin
     note: Callable[[Testimony], None]
     ended: dict[str, Json] = field(default_factory=dict)  # the last status of each job that is over
-    rotted: set[tuple[str, str]] = field(default_factory=set)  # broker and shelf
     ending: threading.Event = field(default_factory=threading.Event)
     stock_taken: asyncio.Event = field(default_factory=asyncio.Event)
 

@@ -22,7 +22,6 @@ from tidepool.client.config import ClientConfig
 _GAP_SECONDS = 0.5
 _IN_FLIGHT_SECONDS = 5.0  # the last broker's copy of a write may come after the acknowledgement
 _SETTLING_SECONDS = 60.0  # four rounds of collection
-SCRUBBING_SECONDS = 600.0  # the manual gives no time for a scrub, and this long for catching up
 
 
 async def read_back(scene: Scene) -> None:
@@ -78,12 +77,10 @@ async def take_stock(scene: Scene) -> None:
                 scene.note(await asyncio.to_thread(_stock, scene, sent, is_last=False))
             was_level = is_level
             await asyncio.sleep(_GAP_SECONDS / 5)
-    ending = time.time()
+    deadline = time.time() + _SETTLING_SECONDS
     while True:
         stock = await asyncio.to_thread(_stock, scene, time.time(), is_last=True)
-        only_rot = not stock.surplus and scene.rotted.issuperset(stock.lacking)
-        patience = SCRUBBING_SECONDS if only_rot else _SETTLING_SECONDS
-        if not (stock.lacking or stock.surplus) or time.time() > ending + patience:
+        if not (stock.lacking or stock.surplus) or time.time() > deadline:
             break
         await asyncio.sleep(1)
     scene.note(stock)
@@ -117,7 +114,6 @@ async def rot_shelves(scene: Scene) -> None:
             victims = chance.sample(sorted(copies), chance.randint(1, len(copies) - 1))
             if await asyncio.to_thread(_rot_if_level, copies, victims, chance):
                 scene.note(Rot(str(shelf), victims))
-                scene.rotted.update((victim, shelf.name) for victim in victims)
 
 
 def _rot_if_level(copies: dict[str, Path], victims: list[str], chance: Random) -> bool:
