@@ -299,3 +299,31 @@ async def test_readers_of_output_beyond_the_limit_are_refused_at_once_and_served
     *served, refused = await asyncio.gather(*reads, return_exceptions=True)
     assert (set(served), refused.code) == ({b"hello"}, Code.OVERLOADED)
     assert await three.read("b1", job, receipt.after) == b"hello"
+
+
+async def test_a_paused_vault_is_not_level_while_a_write_to_it_hangs(three, monkeypatch):
+    monkeypatch.setattr("tidepool.broker.vault.replicas.OVERDUE_SECONDS", 0)
+    await three.catch_up()
+    vault = three.running["b1"]
+    assert await vault.learn_brokers(three.members) == {"b2", "b3"}
+    three.awake["b3"].clear()
+    await three.print(three.host(via=["b1"]), three.run_job(), b"hello")
+    assert await vault.learn_brokers(three.members) == {"b2"}
+
+
+async def test_a_request_that_a_broker_took_before_losing_power_is_sent_again(one, monkeypatch):
+    job, host = one.run_job(), one.host()
+    exchange, lost = host.line._exchange, asyncio.Event()
+
+    async def lose_the_first(*arguments):
+        if not lost.is_set():
+            lost.set()
+            await asyncio.Future()  # no reset comes
+        return await exchange(one.members["b1"], *arguments[1:])
+
+    monkeypatch.setattr(host.line, "_exchange", lose_the_first)
+    printing = asyncio.create_task(one.print(host, job, b"hello"))
+    await lost.wait()
+    await one.stop("b1")
+    await one.start("b1")
+    assert await asyncio.wait_for(printing, 50)

@@ -5,6 +5,7 @@ import random
 import time
 from collections.abc import Callable, Coroutine, Sequence
 from contextlib import suppress
+from math import inf
 from typing import Any
 
 import aiohttp
@@ -118,21 +119,28 @@ class VaultLine:
 
     async def _until_another_is_livelier(self, address: Address) -> Address:
         """A deadline cannot tell a paused broker from a slow link, but a ping to each broker can."""
-        wait = PING_AFTER_SECONDS
+        wait, began = PING_AFTER_SECONDS, time.monotonic()
         while True:
             await asyncio.sleep(max(wait, PING_AFTER_SECONDS * self._slack))
             wait = min(2 * wait, PING_AFTER_SECONDS * MOST_SLACK)  # a crowd may be waiting its turn there
-            if not await self._answers(address) and (other := await self._first_to_answer_besides(address)):
+            waited, uptime = time.monotonic() - began, await self._uptime(address)
+            if uptime is None and (other := await self._first_to_answer_besides(address)):
                 return other
+            if uptime is not None and uptime < waited:  # it lost power, and the request with it
+                return address
 
     async def _answers(self, address: Address) -> bool:
+        return await self._uptime(address) is not None
+
+    async def _uptime(self, address: Address) -> float | None:
+        """None if it does not answer. Brokers before 0.3.0 do not say."""
         began, slack = time.monotonic(), self._slack
         with suppress(TidepoolError):
-            await self._exchange(address, "GET", "/vault/ping", None, PING_SECONDS * slack)
-            return True
+            answer = await self._exchange(address, "GET", "/vault/ping", None, PING_SECONDS * slack)
+            return wire.parse(answer, float) if answer else inf
         if address == self._favourite and time.monotonic() > began + PING_SECONDS / 2:  # slow, and not dead
             self._slack = min(2 * slack, MOST_SLACK)
-        return False
+        return None
 
     async def _exchange(
         self, address: Address, method: str, path: str, body: bytes | None, seconds: float

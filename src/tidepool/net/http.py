@@ -21,6 +21,7 @@ from tidepool.net.doorway import MAX_WAITING, Doorway, Entrance, Listener
 from tidepool.net.identity import Identity, Role, identity_in
 
 KEEP_ALIVE_SECONDS = 600.0  # longer than between a job's saves, or each would cost a handshake
+_IDLE_SECONDS = KEEP_ALIVE_SECONDS + 30  # then the dialler has vanished, or it would have closed first
 CONNECT_SECONDS = 10.0
 READ_SECONDS = 60.0
 _SHUTDOWN_SECONDS = 0.2  # every request can be repeated, so little is gained by waiting for one
@@ -42,7 +43,13 @@ async def serve_entrance(
     app: web.Application, entrance: Entrance, tls: ssl.SSLContext, shut: Callable[[], None] = lambda: None
 ) -> AsyncIterator[None]:
     """At the end, `shut` is called before the open connections are closed, so that none dials again."""
-    runner = web.AppRunner(app, access_log=None, shutdown_timeout=_SHUTDOWN_SECONDS, auto_decompress=False)
+    runner = web.AppRunner(
+        app,
+        access_log=None,
+        shutdown_timeout=_SHUTDOWN_SECONDS,
+        auto_decompress=False,
+        keepalive_timeout=_IDLE_SECONDS,
+    )
     await runner.setup()
     assert runner.server is not None
     try:

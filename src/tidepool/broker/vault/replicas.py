@@ -34,6 +34,7 @@ BACKLOG_BYTES = 256 << 20  # waiting for one peer; past this it is left to catch
 LEAST_CHARGE_BYTES = 64 << 10
 READ_HEAD_START_SECONDS = 0.5
 LAST_VOTE_SECONDS = 0.3
+OVERDUE_SECONDS = 1.5
 
 log = logging.getLogger(__name__)
 
@@ -53,7 +54,7 @@ class Replicas:
         self._missed = missed
         self._threads = ThreadPoolExecutor(DISK_THREADS, "vault")  # its own, so the ledger never waits on it
         self._chain_threads = ThreadPoolExecutor(CHAIN_THREADS, "chains")
-        self._writes: set[asyncio.Task[Any]] = set()
+        self._writes: dict[asyncio.Task[Any], tuple[float, str]] = {}  # since when, and to which broker
         self._backlog: Counter[str] = Counter()
         self._lanes: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(SENDS_PER_PEER))
         self._large_lanes: dict[str, asyncio.Semaphore] = defaultdict(
@@ -108,6 +109,11 @@ class Replicas:
             if len(brokers) - len(troubles) < majority(brokers):
                 break
         raise _no_majority(troubles)
+
+    def overdue(self) -> set[str]:
+        """The brokers with a write that has neither arrived nor failed, as when one is paused."""
+        due = time.monotonic() - OVERDUE_SECONDS
+        return {name for began, name in self._writes.values() if began < due}
 
     async def not_on_majority(
         self, shelf: VaultShelf, digests: list[Digest], brokers: Brokers
@@ -250,8 +256,8 @@ class Replicas:
 
     def _start(self, name: str, shelf: VaultShelf, write: Coroutine[Any, Any, None]) -> asyncio.Task[str]:
         task = asyncio.create_task(self._noting_a_miss(name, shelf, write))
-        self._writes.add(task)
-        task.add_done_callback(self._writes.discard)
+        self._writes[task] = time.monotonic(), name
+        task.add_done_callback(self._writes.pop)
         return task
 
     async def _noting_a_miss(self, name: str, shelf: VaultShelf, write: Coroutine[Any, Any, None]) -> str:

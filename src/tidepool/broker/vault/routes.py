@@ -2,8 +2,10 @@
 
 import asyncio
 import re
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection
 from contextlib import asynccontextmanager, nullcontext, suppress
+from functools import partial
 from typing import TypeVar
 
 from aiohttp import web
@@ -50,7 +52,7 @@ def routes(
 ) -> list[web.RouteDef]:
     public, job = _Public(vault), "/vault/jobs/{job}"
     return [
-        web.get("/vault/ping", _ping),
+        web.get("/vault/ping", partial(_ping, time.monotonic())),
         web.put(f"/vault/inputs/{_BUNDLE}", public.offer_inputs),
         web.put(f"/vault/inputs/{_BUNDLE}/{_DIGEST}", public.put_inputs_part),
         web.get(f"{job}/results", public.get_small_results, allow_head=False),
@@ -69,8 +71,8 @@ def routes(
     ]
 
 
-async def _ping(request: web.Request) -> web.Response:
-    return web.Response(body=b"")
+async def _ping(started_at: float, request: web.Request) -> web.Response:
+    return json_response(time.monotonic() - started_at)
 
 
 class _Public:

@@ -67,7 +67,7 @@ class Vault:
     async def learn_brokers(self, brokers: Mapping[str, Address]) -> frozenset[str]:
         """Takes every current broker, this one too. Returns those known to have all that this one has."""
         self._brokers = brokers
-        return frozenset(name for name in brokers if self.catch_up.is_level(name))
+        return frozenset(name for name in brokers if self.catch_up.is_level(name)) - self.replicas.overdue()
 
     async def ask(self, question: Question) -> Answer:
         """Of whichever broker leads."""
