@@ -16,7 +16,8 @@ from tidepool.model.views import SubmitRequest, UserRequest
 
 
 class GatedLedger:
-    def __init__(self):
+    def __init__(self, gather_seconds=0.0):
+        self.gather_seconds = gather_seconds
         self.records, self.writes, self.terms = {}, 0, 0
         self.open = asyncio.Event()
         self.open.set()
@@ -79,8 +80,8 @@ def listed(core):
 
 
 @asynccontextmanager
-async def leading():
-    leadership, ledger = Leadership(build, NoNotes()), GatedLedger()
+async def leading(gather_seconds=0.0):
+    leadership, ledger = Leadership(build, NoNotes()), GatedLedger(gather_seconds)
     running = asyncio.create_task(leadership.run(ledger))
     await until(lambda: leadership.leading)
     await leadership.call(listed)
@@ -121,6 +122,31 @@ async def test_calls_that_arrive_during_a_write_share_the_next():
         ledger.open.set()
         assert len(set(await asyncio.gather(*answers))) == 50
         assert ledger.writes - before == 2
+
+
+async def overlap(leadership, ledger, callers):
+    ledger.open.clear()
+    answers = [await begin(leadership.call(submit)) for _ in range(callers)]
+    ledger.open.set()
+    await asyncio.gather(*answers)
+
+
+async def test_only_callers_that_have_overlapped_wait_for_each_other():
+    async with leading(gather_seconds=3600) as (leadership, ledger):
+        for _ in range(3):
+            await leadership.call(submit)
+        await overlap(leadership, ledger, 3)
+        before = ledger.writes
+        early = [await begin(leadership.call(submit)) for _ in range(2)]
+        assert ledger.writes == before
+        await asyncio.gather(*early, leadership.call(submit))
+        assert ledger.writes == before + 1
+
+
+async def test_a_caller_whose_companions_have_left_is_answered():
+    async with leading(gather_seconds=0.01) as (leadership, ledger):
+        await overlap(leadership, ledger, 3)
+        assert await leadership.call(submit) == "4"
 
 
 async def test_a_write_is_answered_only_when_the_next_or_a_seal_has_made_it_durable():

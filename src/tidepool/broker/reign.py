@@ -8,6 +8,7 @@ from contextlib import contextmanager
 from typing import Any, NamedTuple, NoReturn, TypeVar
 
 from tidepool.broker.core import Batch, BrokerCore, LinkId
+from tidepool.broker.gathering import Gathering
 from tidepool.broker.ledger.interface import WRITE_BYTES, WRITE_RECORDS, Term, TermLost
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.host_messages import Tail
@@ -44,6 +45,7 @@ class Reign:
         self._committing: list[asyncio.Future[None]] = []
         self._staged: _Step | None = None  # applied, and waiting for the next write to make it durable
         self._watchers: defaultdict[JobId, set[asyncio.Event]] = defaultdict(set)
+        self._gathering = Gathering(term.gather_seconds)
         self._broken = False
 
     @property
@@ -56,6 +58,7 @@ class Reign:
             while not self._broken:
                 if not self._staged:
                     await self._work.wait()
+                    await self._gathering.wait(len(self._uncommitted))
                 self._work.clear()
                 await self._commit()
             raise TermLost("a request hit a fault, so the core is being rebuilt from the ledger")
@@ -114,6 +117,7 @@ class Reign:
     async def _committed(self) -> None:
         if not self.over:
             self._uncommitted.append(asyncio.get_running_loop().create_future())
+            self._gathering.note_arrival(len(self._uncommitted))
             return await self._uncommitted[-1]
         raise _deposed()
 
@@ -150,6 +154,7 @@ class Reign:
         for batch in step.batches:
             self._speak(batch)
         self.stamp = step.stamp or self.stamp
+        self._gathering.note_answers(len(step.waiters), len(self._uncommitted))
         for waiter in step.waiters:
             if not waiter.done():
                 waiter.set_result(None)

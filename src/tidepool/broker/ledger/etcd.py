@@ -133,6 +133,8 @@ class EtcdLedger:
 
 
 class EtcdTerm:
+    gather_seconds = 0.015
+
     def __init__(self, gateway: Gateway, open_another: OpenGateway, address: Address) -> None:
         self.id = secrets.token_hex(8)
         self._gateway = gateway

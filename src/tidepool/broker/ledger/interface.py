@@ -19,6 +19,7 @@ class Term(Protocol):
     """The sole right to write. Every method raises `TermLost` once another term has begun."""
 
     id: str
+    gather_seconds: float  # how long it is worth waiting for more callers to share a commit
 
     async def write(self, writes: Writes) -> None:
         """Apply all of these once, durably. One call at a time; none after a failure."""

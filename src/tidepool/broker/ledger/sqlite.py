@@ -87,6 +87,8 @@ class SqliteLedger:
 
 
 class SqliteTerm:
+    gather_seconds = 0.0
+
     def __init__(self, ledger: SqliteLedger) -> None:
         self.id = secrets.token_hex(8)
         self._ledger = ledger
