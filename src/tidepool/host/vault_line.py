@@ -21,6 +21,7 @@ from tidepool.net.identity import Role, tls_name
 REQUEST_SECONDS = 300.0
 PING_AFTER_SECONDS = 0.5
 PING_SECONDS = 1.0
+HASTY_PING_SECONDS = 0.5  # beside a small upload, which costs little to send again and holds up a save
 FIRST_PAUSE_SECONDS = 0.02
 LONGEST_PAUSE_SECONDS = 0.5
 MOST_SLACK = 16
@@ -105,7 +106,8 @@ class VaultLine:
 
     async def _attempt(self, address: Address, method: str, path: str, body: bytes | None) -> bytes:
         request = asyncio.create_task(self._exchange(address, method, path, body, REQUEST_SECONDS))
-        watch = asyncio.create_task(self._until_another_is_livelier(address))
+        ping_seconds = HASTY_PING_SECONDS if body and len(body) <= wire.UNPACED_BYTES else PING_SECONDS
+        watch = asyncio.create_task(self._until_another_is_livelier(address, ping_seconds))
         try:
             await asyncio.wait((request, watch), return_when=asyncio.FIRST_COMPLETED)
             if request.done():
@@ -117,28 +119,28 @@ class VaultLine:
             watch.cancel()
             await asyncio.gather(request, watch, return_exceptions=True)
 
-    async def _until_another_is_livelier(self, address: Address) -> Address:
+    async def _until_another_is_livelier(self, address: Address, ping_seconds: float) -> Address:
         """A deadline cannot tell a paused broker from a slow link, but a ping to each broker can."""
         wait, began = PING_AFTER_SECONDS, time.monotonic()
         while True:
             await asyncio.sleep(max(wait, PING_AFTER_SECONDS * self._slack))
             wait = min(2 * wait, PING_AFTER_SECONDS * MOST_SLACK)  # a crowd may be waiting its turn there
-            waited, uptime = time.monotonic() - began, await self._uptime(address)
+            waited, uptime = time.monotonic() - began, await self._uptime(address, ping_seconds)
             if uptime is None and (other := await self._first_to_answer_besides(address)):
                 return other
             if uptime is not None and uptime < waited:  # it lost power, and the request with it
                 return address
 
     async def _answers(self, address: Address) -> bool:
-        return await self._uptime(address) is not None
+        return await self._uptime(address, PING_SECONDS) is not None
 
-    async def _uptime(self, address: Address) -> float | None:
+    async def _uptime(self, address: Address, seconds: float) -> float | None:
         """None if it does not answer. Brokers before 0.3.0 do not say."""
         began, slack = time.monotonic(), self._slack
         with suppress(TidepoolError):
-            answer = await self._exchange(address, "GET", "/vault/ping", None, PING_SECONDS * slack)
+            answer = await self._exchange(address, "GET", "/vault/ping", None, seconds * slack)
             return wire.parse(answer, float) if answer else inf
-        if address == self._favourite and time.monotonic() > began + PING_SECONDS / 2:  # slow, and not dead
+        if address == self._favourite and time.monotonic() > began + seconds / 2:  # slow, and not dead
             self._slack = min(2 * slack, MOST_SLACK)
         return None
 
