@@ -82,10 +82,14 @@ def find(haystack: Array, needles: Array, order: Array | None = None) -> Array:
     """Each needle's index in `haystack`, or -1. The haystack is sorted, or `order` sorts it."""
     if not len(haystack):
         return np.full(len(needles), -1)
-    found = np.minimum(np.searchsorted(haystack, needles, sorter=order), len(haystack) - 1)
-    if order is not None:
-        found = order[found]
-    return np.where(haystack[found] == needles, found, -1)
+    indices = np.empty(len(needles), np.int64)
+    for start in range(0, len(needles), _BATCHED_ROWS):
+        some = needles[start : start + _BATCHED_ROWS]
+        found = np.minimum(np.searchsorted(haystack, some, sorter=order), len(haystack) - 1)
+        if order is not None:
+            found = order[found]
+        indices[start : start + _BATCHED_ROWS] = np.where(haystack[found] == some, found, -1)
+    return indices
 
 
 def in_parallel(work: Callable[[Item], object], items: Sequence[Item], max_threads: int) -> None:

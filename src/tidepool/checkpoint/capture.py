@@ -15,14 +15,15 @@ from array import array
 from contextlib import closing
 from pathlib import Path
 
-from tidepool.checkpoint import tree
-from tidepool.checkpoint.arrays import BLOCK, PAGE, np
+from tidepool.checkpoint import spill, tree
+from tidepool.checkpoint.arrays import BLOCK, PAGE, Array, np
 from tidepool.checkpoint.compare import CHUNK_PAGES, Blocks, Comparer, data_positions
 from tidepool.checkpoint.crew import TAG_TYPE, Sweep
 from tidepool.checkpoint.entries import MAX_BLOCKS, MAX_ENTRIES, MODE_BITS, Entry, Kind, NewEntries
 from tidepool.checkpoint.errors import NoRoom, TooLarge
 from tidepool.checkpoint.head_start import HeadStart
-from tidepool.checkpoint.sweeper import TAG_BYTES, Listed
+from tidepool.checkpoint.sweeper import Listed
+from tidepool.checkpoint.tag_sets import TAG_BYTES
 from tidepool.files.cursor import open_file
 
 log = logging.getLogger(__name__)
@@ -78,7 +79,13 @@ class Scan:
                 self._take_in(sweep, early)
 
     def _take_in(self, sweep: Sweep, early: HeadStart) -> None:
-        files = array("q")  # of each: its entry, its entry in the base, its number in the copy, its blocks
+        owners, formers, numbers, positions, tags = self._add_entries(sweep, early)
+        self.blocks.append(self._comparer.inherit(owners, formers, positions))
+        early.resolve(self.blocks[-1], tags, numbers)
+
+    def _add_entries(self, sweep: Sweep, early: HeadStart) -> list[Array]:
+        """Returns for each block: its entry, the base's, its number in the copy, its position and tag."""
+        files = array("i")  # of each: its entry, its entry in the base, its number in the copy, its blocks
         positions, tags = array("I"), bytearray()
         self._add_entry(0, b"", sweep.top, b"")
         for depth, name, listed in sweep.entries():
@@ -87,17 +94,20 @@ class Scan:
                 continue
             identity, before = (listed.st_dev, listed.st_ino), len(positions)
             if listed.content is None:
-                positions.frombytes(sweep.large_files[identity].positions.tobytes())
-                tags += sweep.large_files[identity].tags.tobytes()
+                positions.frombytes(sweep.large_files[identity].positions.view(np.uint8).data)
+                tags += sweep.large_files[identity].tags.view(np.uint8).data
             else:
                 positions.extend(range(len(listed.content) // TAG_BYTES))
                 tags += listed.content
             number = early.copied.get(identity, -1)
             files.extend((len(self.entries) - 1, former, number, len(positions) - before))
-        *columns, counts = np.frombuffer(files, np.int64).reshape(-1, 4).T
-        owners, formers, numbers = (np.repeat(column, counts) for column in columns)
-        self.blocks.append(self._comparer.inherit(owners, formers, np.frombuffer(positions, "<u4")))
-        early.resolve(self.blocks[-1], np.frombuffer(tags, TAG_TYPE), numbers)
+        *columns, counts = np.frombuffer(files, np.int32).reshape(-1, 4).T
+        found = [spill.kept(np.repeat(column.astype(np.int64), counts)) for column in columns]
+        return [
+            *found,
+            spill.kept(np.frombuffer(positions, "<u4")),
+            spill.kept(np.frombuffer(tags, TAG_TYPE)),
+        ]
 
     def _add_entry(
         self, depth: int, name: bytes, status: os.stat_result | Listed, target: bytes

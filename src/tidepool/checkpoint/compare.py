@@ -109,7 +109,10 @@ class Blocks:
         return cls(owners, positions, sources, Table.join([part.table for part in parts]))
 
     def take(self, rows: Array) -> Blocks:
-        return Blocks(self.owners[rows], self.positions[rows], self.sources[rows], self.table.take(rows))
+        owners, positions, sources = (
+            spill.kept(each[rows]) for each in (self.owners, self.positions, self.sources)
+        )
+        return Blocks(owners, positions, sources, self.table.take(rows))
 
 
 class Comparer:
@@ -121,13 +124,14 @@ class Comparer:
     def inherit(self, owners: Array, formers: Array, positions: Array) -> Blocks:
         """Those blocks as the base has them. `formers` are entries of the base, or -1."""
         if not self.base:
-            return Blocks(owners, positions, np.full(len(owners), -1), Table.blank(len(owners)))
+            return Blocks(owners, positions, spill.kept(np.full(len(owners), -1)), Table.blank(len(owners)))
         reader = self.base.reader
-        sources = find(reader.manifest.places, place_keys(formers, positions))
+        sources = spill.kept(find(reader.manifest.places, place_keys(formers, positions)))
         return Blocks(owners, positions, sources, reader.table.take(sources))
 
     def inherit_file(self, owner: int, former: int, positions: Array) -> Blocks:
-        return self.inherit(np.full(len(positions), owner), np.full(len(positions), former), positions)
+        owners, formers = (np.broadcast_to(np.int64(entry), len(positions)) for entry in (owner, former))
+        return self.inherit(owners, formers, positions)
 
     def update_from_pages(self, blocks: Blocks, pages: Array, page_counts: Array) -> None:
         """Makes inherited blocks describe `pages`, which are the first so many pages of each."""

@@ -17,12 +17,13 @@ from io import BytesIO
 from pathlib import Path
 from typing import Any
 
-from tidepool.checkpoint import spill, survey, sweeper
+from tidepool.checkpoint import spill, survey, sweeper, tag_sets
 from tidepool.checkpoint.arrays import BLOCK, Array, np
 from tidepool.checkpoint.compare import data_positions
 from tidepool.checkpoint.entries import MAX_BLOCKS, MAX_FILE_BYTES
 from tidepool.checkpoint.survey import Names, Survey
-from tidepool.checkpoint.sweeper import TAG_BYTES, Identity, Listed
+from tidepool.checkpoint.sweeper import LENGTH_BYTES, Identity, Listed
+from tidepool.checkpoint.tag_sets import TAG_BYTES
 from tidepool.checkpoint.version import Draft
 from tidepool.model.limits import MAX_FILES
 
@@ -38,6 +39,16 @@ class LargeFile:
     path: Names
     positions: Array  # of the blocks that are not holes
     tags: Array
+
+
+@dataclass
+class Staged:
+    """The blocks that the sweepers have staged."""
+
+    tags: Array
+    files: Array  # descriptors
+    offsets: Array
+    lengths: Array
 
 
 @dataclass
@@ -76,7 +87,7 @@ def _add_listing(listing: bytes, folders: defaultdict[Names, list[bytes]]) -> No
 
 
 class _Member:
-    def __init__(self, staging: int) -> None:
+    def __init__(self, staging: int, known: int) -> None:
         self.staging = staging  # its own, because the kernel lets only one write to a file at a time
         self.staged_tags, self.staged_lengths = bytearray(), bytearray()
         self.staged_bytes = 0
@@ -86,7 +97,7 @@ class _Member:
                 [sys.executable, "-P", "-m", sweeper.__name__],
                 stdin=theirs.fileno(),
                 stdout=subprocess.DEVNULL,
-                pass_fds=[staging],
+                pass_fds=[staging, known],
             )
 
     def send(self, *message: Any) -> None:
@@ -96,7 +107,9 @@ class _Member:
     def answer(self) -> Any:
         try:
             with self._socket.makefile("rb") as answers:
-                answer, tags, lengths = marshal.loads(marshal.load(answers))
+                answer, tags, lengths = marshal.loads(
+                    answers.read(int.from_bytes(answers.read(LENGTH_BYTES)))
+                )
         except EOFError:
             raise OSError("A sweeper has given up") from None
         self.staged_tags += tags
@@ -123,16 +136,19 @@ class Crew:
         self._early_room = (found.small_bytes + found.large_bytes // 4) // count
         self._room = (2 * found.small_bytes + found.large_bytes) // count + survey.LARGE_FILE_BYTES
         scratch.reserve(self._room * count)
+        self._known = os.memfd_create("tags")
+        scratch.cleanup.callback(os.close, self._known)
         self._members: list[_Member] = []
         for _ in range(count):
             staging = scratch.cleanup.enter_context(tempfile.TemporaryFile(dir=folder))  # noqa: SIM115
-            self._members.append(member := _Member(staging.fileno()))
+            self._members.append(member := _Member(staging.fileno(), self._known))
             scratch.cleanup.callback(member.close)
 
     def brief(self, key: bytes, known_tags: Array) -> None:
         """Comes first. A block with one of those tags is never staged."""
+        tag_sets.share(known_tags, self._known)
         for member in self._members:
-            member.send(self._top, member.staging, key, known_tags.view(np.uint8).data)
+            member.send(self._top, member.staging, key, self._known)
 
     def sweep(self, still: bool) -> Sweep:
         """The result holds only if the job is `still`. Otherwise this maps its files and stages changes."""
@@ -143,16 +159,17 @@ class Crew:
         self._tag_blocks(list(files.values()), still)
         return Sweep(os.lstat(self._top), files, list(listings))
 
-    def dismiss(self) -> tuple[Array, Array, Array, Array]:
-        """Ends the sweepers. Returns the tag, descriptor, offset and length of each staged block."""
-        columns = []
+    def dismiss(self) -> Staged:
+        """Ends the sweepers."""
+        parts = []
         for member in self._members:
             member.kill()
             tags = np.frombuffer(member.staged_tags, TAG_TYPE)
-            lengths = np.frombuffer(member.staged_lengths, np.uint32).astype(np.int64)
-            columns.append((tags, np.full(len(tags), member.staging), np.cumsum(lengths) - lengths, lengths))
-        tags, descriptors, offsets, lengths = map(np.concatenate, zip(*columns, strict=True))
-        return tags, descriptors, offsets, lengths
+            lengths = np.frombuffer(member.staged_lengths, np.int32)
+            offsets = np.cumsum(lengths, dtype=np.int64) - lengths
+            parts.append((tags, np.full(len(tags), member.staging, np.int32), offsets, lengths))
+            member.staged_tags, member.staged_lengths = bytearray(), bytearray()
+        return Staged(*(spill.joined(list(column)) for column in zip(*parts, strict=True)))
 
     def close(self) -> None:
         self._scratch.close()
@@ -165,7 +182,7 @@ class Crew:
                 status, positions = _blocks_of(self._top, path, max(MAX_BLOCKS + 1 - blocks, 1))
                 blocks += len(positions)
                 files[status.st_dev, status.st_ino] = LargeFile(
-                    path, positions, spill.zeros(len(positions), TAG_TYPE)
+                    path, spill.kept(positions), spill.zeros(len(positions), TAG_TYPE)
                 )
         if blocks > MAX_BLOCKS:
             raise OSError("The directory holds too much")
@@ -174,7 +191,8 @@ class Crew:
     def _tag_blocks(self, files: list[LargeFile], still: bool) -> None:
         turns = len(self._members)
         takers = [
-            (np.arange(len(file.positions)) // _STRIPE_BLOCKS + at) % turns for at, file in enumerate(files)
+            ((np.arange(len(file.positions)) // _STRIPE_BLOCKS + at) % turns).astype(np.int8)
+            for at, file in enumerate(files)
         ]
         shares = [
             [(file, taker == turn) for file, taker in zip(files, takers, strict=True)]

@@ -8,16 +8,15 @@ import os
 import tempfile
 from collections.abc import Iterator
 from contextlib import suppress
+from io import BufferedReader
 from pathlib import Path
-from typing import BinaryIO
-
-from blake3 import blake3
 
 from tidepool import durable
-from tidepool.checkpoint import messages
+from tidepool.checkpoint import messages, spill
 from tidepool.checkpoint.errors import BadCopy
+from tidepool.checkpoint.manifest import digest_of
 from tidepool.checkpoint.messages import MAX_OFFER_BYTES, Encoding, Frame, Message, Offer, Outline
-from tidepool.checkpoint.version import Draft
+from tidepool.checkpoint.version import Draft, read_next
 
 _NUMBER_BYTES = 8
 _CHECKSUM_BYTES = 16
@@ -53,10 +52,10 @@ class DeltaWriter:
 
     def _append(self, message: Message) -> int:
         content = messages.encode(message)
-        header = len(content).to_bytes(_NUMBER_BYTES, "little") + blake3(content).digest(_CHECKSUM_BYTES)
+        header = len(content).to_bytes(_NUMBER_BYTES, "little") + _checksum(content)
         self._draft.spend(len(header) + len(content))
         self._file.write(header)
-        self._file.write(content)
+        self._file.writelines(spill.pieces(content))
         return len(header) + len(content)
 
     def _discard(self) -> None:
@@ -67,7 +66,7 @@ class DeltaWriter:
             self._path.unlink(missing_ok=True)
 
 
-def read_offer(file: BinaryIO) -> Offer | None:
+def read_offer(file: BufferedReader) -> Offer | None:
     with suppress(OSError, BadCopy):
         end = file.seek(-_NUMBER_BYTES, os.SEEK_END)
         file.seek(min(int.from_bytes(file.read(_NUMBER_BYTES), "little"), end))
@@ -76,7 +75,7 @@ def read_offer(file: BinaryIO) -> Offer | None:
     return None
 
 
-def read_frames(file: BinaryIO) -> Iterator[Frame | Outline]:
+def read_frames(file: BufferedReader) -> Iterator[Frame | Outline]:
     """As many as are intact."""
     with suppress(OSError, BadCopy):
         file.seek(0)
@@ -84,10 +83,14 @@ def read_frames(file: BinaryIO) -> Iterator[Frame | Outline]:
             yield frame
 
 
-def _read_message(file: BinaryIO) -> Message:
+def _checksum(content: memoryview) -> bytes:
+    return digest_of(spill.pieces(content))[:_CHECKSUM_BYTES]
+
+
+def _read_message(file: BufferedReader) -> Message:
     length = int.from_bytes(file.read(_NUMBER_BYTES), "little")
     checksum = file.read(_CHECKSUM_BYTES)
-    content = file.read(min(length, MAX_OFFER_BYTES, os.fstat(file.fileno()).st_size))
-    if blake3(content).digest(_CHECKSUM_BYTES) != checksum:
+    content = read_next(file, min(length, MAX_OFFER_BYTES, os.fstat(file.fileno()).st_size))
+    if _checksum(content) != checksum:
         raise BadCopy("A stored delta does not match its checksum.")
     return messages.decode(content)

@@ -4,8 +4,9 @@ from __future__ import annotations
 
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
+from io import BufferedReader
 from math import inf
-from typing import BinaryIO, NamedTuple
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -50,7 +51,7 @@ class Sender:
         self._store = store
         self._job = job
         self._checkpoint = checkpoint
-        self._delta: BinaryIO | None = None
+        self._delta: BufferedReader | None = None
         self._cleanup = ExitStack()
 
     def offer(self, have: Have) -> Offer:

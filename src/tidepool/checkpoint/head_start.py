@@ -15,7 +15,7 @@ from pathlib import Path
 from tidepool.checkpoint import spill, survey
 from tidepool.checkpoint.arrays import BLOCK, BLOCK_PAGES, PAGE, Array, batches, find, in_parallel, np
 from tidepool.checkpoint.compare import CHUNK_PAGES, Blocks, Comparer, are_zeros, data_positions
-from tidepool.checkpoint.crew import TAG_TYPE, Crew
+from tidepool.checkpoint.crew import TAG_TYPE, Crew, Staged
 from tidepool.checkpoint.entries import MAX_BLOCKS, MAX_FILE_BYTES
 from tidepool.checkpoint.errors import BadCopy
 from tidepool.checkpoint.manifest import place_keys
@@ -28,6 +28,7 @@ MIN_BYTES_IN_A_PAUSE = 256 * 2**20  # nor this, if the job has to wait for that 
 _TAGGED_PAGES = 128  # at a time, which stay in the processor's cache
 _THREADS = 2
 _ROTTEN = "The disk has changed a block since it was tagged."
+_LOST = "Input/output error: the disk has lost a captured block"
 
 
 def worth_sweeping(directory: Path, in_pause: bool = False) -> Survey | None:
@@ -57,17 +58,21 @@ class HeadStart:
 
     def resolve(self, blocks: Blocks, tags: Array, copied: Array) -> None:
         """Makes inherited blocks describe the content with those tags. `copied` has their files' numbers."""
-        known = self._known
-        rows = find(self._early_places, place_keys(copied, blocks.positions))
-        by_source = (rows < 0) & (blocks.sources >= 0)
-        rows[by_source] = find(known.sources, blocks.sources[by_source], np.argsort(known.sources))
-        same = rows >= 0
-        same[same] = self._tags[rows[same]] == tags[same]
-        self._check_early(rows[same])
-        blocks.table.put(np.flatnonzero(same), known.table.take(rows[same]))
-        blocks.sources[same] = known.sources[rows[same]]
-        self._compare(blocks, np.flatnonzero(~same), tags[~same])
-        self._discard(_all_but(len(self._early_places), rows[same]))
+        known, known_order = self._known, spill.kept(np.argsort(self._known.sources))
+        is_changed, is_used = np.ones(len(tags), bool), np.zeros(len(self._lengths), bool)
+        for span in spill.spans(len(tags)):
+            sources = blocks.sources[span]
+            rows = find(self._early_places, place_keys(copied[span], blocks.positions[span]))
+            by_source = (rows < 0) & (sources >= 0)
+            rows[by_source] = find(known.sources, sources[by_source], known_order)
+            same = rows >= 0
+            same[same] = self._tags[rows[same]] == tags[span][same]
+            self._check_early(rows := rows[same])
+            blocks.table.put(np.flatnonzero(same) + span.start, known.table.take(rows))
+            sources[same] = known.sources[rows]
+            is_changed[span], is_used[rows] = ~same, True
+        self._compare(blocks, spill.kept(np.flatnonzero(is_changed)), tags)
+        self._discard(np.flatnonzero(~is_used[: len(self._early_places)]))
 
     def _copy(self, directory: Path, paths: list[Names]) -> Blocks:
         parts, room, base = [], MAX_BLOCKS, self._comparer.base
@@ -91,26 +96,25 @@ class HeadStart:
 
     def _with_rest_of_base(self, early: Blocks) -> tuple[Blocks, Array]:
         """Also returns each block's length."""
-        lengths = np.full(len(early.owners), BLOCK)
+        lengths = np.full(len(early.owners), BLOCK, np.int32)
         if not self._comparer.base:
             return early, lengths
         manifest, table = self._comparer.base.reader.manifest, self._comparer.base.reader.table
         rows = _all_but(len(manifest), early.sources)
         rest = Blocks(np.full(len(rows), -1), manifest.positions[rows], rows, table.take(rows))
         sizes = manifest.sizes[manifest.places[rows] >> 32]
-        rest_lengths = np.minimum(sizes - rest.positions.astype(np.int64) * BLOCK, BLOCK)
+        rest_lengths = np.minimum(sizes - rest.positions.astype(np.int64) * BLOCK, BLOCK).astype(np.int32)
         return Blocks.join([early, rest]), spill.joined([lengths, rest_lengths])
 
     def _check_early(self, rows: Array) -> None:
         """Blocks that the base has no hash for will be hashed as they lie now, perhaps hours later."""
         known, base = self._known, self._comparer.base
-        for span in spill.spans(len(rows)):
-            new = rows[span]
-            if base:
-                inherited = base.reader.table.take(known.sources[new]).slots
-                new = new[(known.table.slots[new] != inherited).any(axis=1)]
-            if (self._tag_known(new) != self._tags[new]).any():
-                raise BadCopy(_ROTTEN)
+        if base:
+            rows = rows[
+                (known.table.slots[rows] != base.reader.table.take(known.sources[rows]).slots).any(axis=1)
+            ]
+        if (self._tag_known(rows) != self._tags[rows]).any():
+            raise BadCopy(_ROTTEN)
 
     def _tag_known(self, rows: Array) -> Array:
         tags = spill.zeros(len(rows), TAG_TYPE)
@@ -132,25 +136,46 @@ class HeadStart:
 
     def _compare(self, blocks: Blocks, changed: Array, tags: Array) -> None:
         """Each tag is that of a staged block, or of a known one that has moved."""
-        staged_tags, descriptors, offsets, staged_lengths = self.crew.dismiss()
-        every_tag = spill.joined([staged_tags, self._tags])
-        homes = find(every_tag, tags, np.argsort(every_tag))
-        lengths = np.concatenate([staged_lengths, self._lengths])[homes]
+        staged = self.crew.dismiss()
+        staged_homes, known_homes = (_homes_of(tags, changed, among) for among in (staged.tags, self._tags))
+        for span in spill.spans(len(changed)):
+            rows = changed[span]
+            self._compare_some(blocks, rows, tags[rows], staged, staged_homes[span], known_homes[span])
+
+    def _compare_some(
+        self,
+        blocks: Blocks,
+        changed: Array,
+        tags: Array,
+        staged: Staged,
+        staged_homes: Array,
+        known_homes: Array,
+    ) -> None:
+        is_staged = staged_homes >= 0
+        homes = np.where(is_staged, staged_homes, known_homes)
+        if (homes < 0).any():
+            raise OSError(errno.EIO, _LOST)
+        lengths = np.empty(len(homes), np.int64)
+        lengths[is_staged], lengths[~is_staged] = (
+            staged.lengths[homes[is_staged]],
+            self._lengths[homes[~is_staged]],
+        )
         page_counts = -(-lengths // PAGE)
 
         def compare_chunk(rows: Array) -> None:
             pages = np.zeros((int(page_counts[rows].sum()), PAGE), np.uint8)
             content = pages.reshape(-1).data
-            for home, (start, length) in zip(homes[rows].tolist(), _spans(lengths[rows]), strict=True):
-                if home < len(staged_tags):
-                    os.preadv(descriptors[home], [content[start : start + length]], offsets[home])
+            places = zip(is_staged[rows].tolist(), homes[rows].tolist(), _spans(lengths[rows]), strict=True)
+            for was_staged, home, (start, length) in places:
+                if was_staged:
+                    os.preadv(staged.files[home], [content[start : start + length]], staged.offsets[home])
                 else:
-                    slots = self._known.table.slots[home - len(staged_tags), : -(-length // PAGE)]
+                    slots = self._known.table.slots[home, : -(-length // PAGE)]
                     self._comparer.draft.file.read(slots, pages[start // PAGE :])
             if (wrong := self._tags_of(pages, lengths[rows]) != tags[rows]).any():
-                if self._comparer.base and (homes[rows][wrong] >= len(staged_tags)).all():
+                if self._comparer.base and not is_staged[rows][wrong].any():
                     raise BadCopy(_ROTTEN)
-                raise OSError(errno.EIO, "Input/output error: the disk has lost a captured block")
+                raise OSError(errno.EIO, _LOST)
             chunk = blocks.take(changed[rows])
             self._comparer.update_from_pages(chunk, pages, page_counts[rows])
             blocks.table.put(changed[rows], chunk.table)
@@ -166,6 +191,14 @@ class HeadStart:
         own = homes[homes != inherited]
         self._comparer.draft.watch.check()  # or some might be the base's
         self._comparer.draft.file.discard(own)
+
+
+def _homes_of(tags: Array, rows: Array, among: Array) -> Array:
+    """Where the tag of each of those rows is `among` others, or -1."""
+    homes, order = spill.zeros(len(rows), np.int32), np.argsort(among)
+    for span in spill.spans(len(rows)):
+        homes[span] = find(among, tags[rows[span]], order)
+    return homes
 
 
 def _all_but(count: int, rows: Array) -> Array:

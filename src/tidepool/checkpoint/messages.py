@@ -10,7 +10,10 @@ from typing import Annotated, TypeAlias
 
 import msgspec
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
+from tidepool.checkpoint import spill
+from tidepool.checkpoint.arrays import np
 from tidepool.checkpoint.entries import MAX_BLOCKS, MAX_MANIFEST_BYTES
 from tidepool.checkpoint.errors import BadCopy
 from tidepool.model.host_messages import TransferFault
@@ -95,11 +98,15 @@ Message: TypeAlias = Have | Offer | Want | Frame | Outline | End | Done | Refuse
 _decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
 
 
-def encode(message: Message) -> bytes:
-    return msgspec.msgpack.encode(message)
+def encode(message: Message) -> memoryview:
+    if not isinstance(message, Offer) or len(message.manifest) < spill.LARGE_BYTES:
+        return memoryview(msgspec.msgpack.encode(message))
+    bare = np.frombuffer(msgspec.msgpack.encode(replace(message, manifest=memoryview(b""))), np.uint8)
+    tail = len(msgspec.msgpack.encode((message.disk_bytes, message.alone))) - 1
+    return spill.joined([bare[: -tail - 2], *spill.as_msgpack(message.manifest), bare[-tail:]]).data
 
 
-def decode(content: bytes | bytearray) -> Message:
+def decode(content: bytes | bytearray | memoryview) -> Message:
     try:
         return _decoder.decode(content)
     except (ValueError, RecursionError) as error:

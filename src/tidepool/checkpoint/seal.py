@@ -75,8 +75,8 @@ def _encode(job: JobId, epoch: int, number: int, extra: bytes, scan: Scan, block
     names = _name_blocks(scan.draft, scan.base.reader if scan.base else None, blocks)
     fields = (Format.COPY_STORE.version, job, epoch, number, extra)
     head = _packed((*fields, None, None, None))[:-3]  # a `Document` up to its last three fields
-    columns = (spill.kept(_packed(column.view(np.uint8).data)) for column in (blocks.positions, names))
-    encoded = spill.joined([head, *entries, *columns]).data
+    positions, hashes = (spill.as_msgpack(column.view(np.uint8).data) for column in (blocks.positions, names))
+    encoded = spill.joined([head, *entries, *positions, *hashes]).data
     require_fits(len(encoded))
     return encoded
 
@@ -93,10 +93,8 @@ def _without_zeros(parts: list[Blocks]) -> Blocks:
     for span in spill.spans(len(has_pages)):
         has_pages[span] = blocks.table.slots[span].any(axis=1)
     order = np.argsort(place_keys(blocks.owners, blocks.positions), kind="stable")
-    blocks = blocks.take(order[has_pages[order]])
-    return Blocks(
-        spill.kept(blocks.owners), spill.kept(blocks.positions), spill.kept(blocks.sources), blocks.table
-    )
+    order = order[has_pages[order]]
+    return blocks.take(order)
 
 
 def _name_blocks(draft: Draft, base: Reader | None, blocks: Blocks) -> Array:

@@ -23,6 +23,8 @@ from math import prod
 from pathlib import Path
 from weakref import WeakSet, finalize
 
+from msgspec import msgpack
+
 from tidepool.checkpoint.arrays import Array, np
 
 log = logging.getLogger(__name__)
@@ -30,7 +32,9 @@ log = logging.getLogger(__name__)
 LARGE_BYTES = 4 * 2**20  # which the slots of 4 GiB take
 SPAN_ROWS = 2**14
 SPAN_BYTES = 2**20
+LONG_BYTES_MARK = b"\xc6"  # msgpack's, which a length of four bytes follows
 _SHED_EVERY_SECONDS = 0.05
+_TRIM_EVERY_SECONDS = 1.0
 _WAIT_BEFORE = 1  # SYNC_FILE_RANGE_WAIT_BEFORE
 _libc = ctypes.CDLL(None)
 
@@ -45,7 +49,7 @@ class _Area:
 
     def __init__(self) -> None:
         self.directory: Path | None = None
-        self.shed_at = 0.0
+        self.shed_at = self._trimmed_at = 0.0
         self._lock = threading.RLock()  # a collection may end a table at any moment
         self._descriptors: set[int] = set()
         self._failures = 0
@@ -74,6 +78,9 @@ class _Area:
             self.shed_at = time.monotonic()
             for mapping in self._mappings:
                 mapping.madvise(mmap.MADV_DONTNEED)
+            if self._mappings and self.shed_at - self._trimmed_at > _TRIM_EVERY_SECONDS:
+                self._trimmed_at = self.shed_at
+                _libc.malloc_trim(0)  # work on large tables leaves large holes in the heap
 
     def _ask(self, descriptor: int) -> None:
         if descriptor in self._descriptors and write_back_failed(descriptor):
@@ -160,6 +167,13 @@ def kept(array: Array) -> Array:
 
 def copied(content: bytes | memoryview) -> memoryview:
     return joined([np.frombuffer(content, np.uint8)]).data
+
+
+def as_msgpack(content: memoryview) -> list[Array]:
+    """The parts of a msgpack string of bytes, for `joined`. The encoder would copy it all into memory."""
+    if len(content) < 2**16:
+        return [np.frombuffer(msgpack.encode(content), np.uint8)]
+    return [np.frombuffer(part, np.uint8) for part in (LONG_BYTES_MARK + len(content).to_bytes(4), content)]
 
 
 def pieces(content: bytes | memoryview) -> Iterator[memoryview]:

@@ -15,9 +15,10 @@ from tidepool.checkpoint.arrays import BLOCK
 
 LARGE_FILE_BYTES = 16 * 2**20  # from here on, sweepers share a file and keep it mapped
 MAX_LARGE_FILES = 8192  # each costs the agent memory and time; only sparse ones can be so many
-MAX_DEPTH = 32  # each level takes a descriptor
+MAX_DEPTH = 32  # each level takes two descriptors
 BYTES_LIKE_AN_ENTRY = 32 * 1024  # as many are swept in the time that a file takes to open
 READ_FLAGS = os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK | os.O_NOCTTY
+_LISTED_AT_ONCE = 256
 _DIRECTORY = os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW
 
 Names = tuple[str, ...]  # a path below the top
@@ -25,7 +26,7 @@ Folder = tuple[Names, int, list[os.DirEntry[str]]]  # with a descriptor that las
 
 
 def folders(top: str, max_entries: int, still: bool) -> Iterator[Folder]:
-    """Every directory. Unless the job is `still`, one that has gone since it was listed is left out."""
+    """Every directory, a large one in parts. Unless the job is `still`, one that has gone is left out."""
     room = max_entries
 
     def visit(path: Names, name: str, parent: int | None) -> Iterator[Folder]:
@@ -38,13 +39,15 @@ def folders(top: str, max_entries: int, still: bool) -> Iterator[Folder]:
             return
         try:
             with os.scandir(descriptor) as scan:
-                entries = list(islice(scan, room + 1))
-            room -= len(entries)
-            if room < 0 or len(path) > MAX_DEPTH:
-                raise OSError("The directory is too deep, or has too many files")
-            yield path, descriptor, entries
-            for inner in [entry.name for entry in entries if entry.is_dir(follow_symlinks=False)]:
-                yield from visit((*path, inner), inner, descriptor)
+                is_whole = False
+                while not is_whole:
+                    entries = list(islice(scan, _LISTED_AT_ONCE))
+                    room, is_whole = room - len(entries), len(entries) < _LISTED_AT_ONCE
+                    if room < 0 or len(path) > MAX_DEPTH:
+                        raise OSError("The directory is too deep, or has too many files")
+                    yield path, descriptor, entries
+                    for inner in [entry.name for entry in entries if entry.is_dir(follow_symlinks=False)]:
+                        yield from visit((*path, inner), inner, descriptor)
         finally:
             os.close(descriptor)
 

@@ -23,8 +23,9 @@ from typing import Any, NamedTuple
 
 from tidepool.checkpoint.arrays import BLOCK
 from tidepool.checkpoint.survey import READ_FLAGS, Names, folders, is_large, open_regular
+from tidepool.checkpoint.tag_sets import TAG_BYTES, TagSet
 
-TAG_BYTES = 16
+LENGTH_BYTES = 4  # before each answer
 _MAX_MAPPINGS = 256  # each takes a descriptor
 _MAX_LISTINGS_BYTES = 64 * 2**20  # from all the sweepers, since the agent holds them together
 
@@ -53,11 +54,11 @@ def tagger(key: bytes) -> Callable[[bytes | memoryview], bytes]:
 class _Sweeper:
     """While the job is `still`, any trouble ends the process. While it runs, a sweep is only preparation."""
 
-    def __init__(self, top: str, staging: int, key: bytes, known: bytes) -> None:
+    def __init__(self, top: str, staging: int, key: bytes, known: int) -> None:
         self._top = top
         self._staging = os.fdopen(staging, "wb", BLOCK // 2)
         self._tag = tagger(key)
-        self._known = {known[at : at + TAG_BYTES] for at in range(0, len(known), TAG_BYTES)}
+        self._known = TagSet(known)
         self._mappings: dict[Identity, memoryview] = {}
         self._staged_tags, self._staged_lengths = bytearray(), array("I")
         self._still, self._room = False, 0
@@ -74,7 +75,7 @@ class _Sweeper:
 
     def list_share(
         self, turn: int, turns: int, large: int, max_entries: int
-    ) -> tuple[list[Names], int, bytes]:
+    ) -> tuple[list[Names], int, bytearray]:
         """Returns the large files, how many blocks the others have, and if the job is still a listing.
 
         That is one marshalled value after another: a folder's path, and then each of its entries as a
@@ -83,7 +84,7 @@ class _Sweeper:
         listing, large_files, tag_bytes = bytearray(), [], 0
         for path, folder, entries in folders(self._top, max_entries, self._still):
             share = [entry for entry in entries if entry.inode() % turns == turn]
-            listing += marshal.dumps(path) if share else b""
+            listing += marshal.dumps(path) if share and self._still else b""
             for entry in share:
                 try:
                     if not entry.is_file(follow_symlinks=False):
@@ -98,18 +99,22 @@ class _Sweeper:
                     if self._still:
                         raise
                     continue
+                if not self._still:
+                    continue
                 facts = it.st_mode, it.st_mtime_ns, it.st_size, it.st_nlink, it.st_dev, it.st_ino
                 listing += marshal.dumps(os.fsencode(entry.name) + b"\0" + marshal.dumps((*facts, content)))
                 if len(listing) * turns > _MAX_LISTINGS_BYTES:
                     raise OSError("The directory's names and links are too long")
-        return large_files, tag_bytes // TAG_BYTES, bytes(listing) if self._still else b""
+        return large_files, tag_bytes // TAG_BYTES, listing
 
-    def tag_blocks(self, files: list[tuple[Names, bytes]]) -> list[bytes]:
+    def tag_blocks(self, files: list[tuple[Names, bytes]]) -> list[bytearray]:
         """For each large file, the tags of the blocks at those positions."""
         answers = []
         for path, positions in files:
             with suppress(*(() if self._still else (OSError, ValueError))):
-                answers.append(b"".join(map(self._secure, self._blocks_of(path, positions))))
+                answers.append(tags := bytearray())
+                for block in self._blocks_of(path, positions):
+                    tags += self._secure(block)
         return answers
 
     def _read(self, folder: int, name: str, large: int) -> tuple[os.stat_result, bytes | None]:
@@ -173,13 +178,17 @@ def _read_block(file: int, size: int, at: int) -> bytes:
     return block
 
 
+def _answer(link: BufferedRWPair, answer: bytes) -> None:
+    link.write(len(answer).to_bytes(LENGTH_BYTES))
+    link.write(answer)
+    link.flush()
+
+
 def _serve(link: BufferedRWPair) -> None:
     tagger(bytes(16))  # loads the library while the agent is still busy
     sweeper = _Sweeper(*marshal.loads(marshal.load(link)))
     while True:
-        answer = sweeper.obey(*marshal.loads(marshal.load(link)))
-        marshal.dump(marshal.dumps(answer), link)
-        link.flush()
+        _answer(link, marshal.dumps(sweeper.obey(*marshal.loads(marshal.load(link)))))
 
 
 if __name__ == "__main__":

@@ -11,7 +11,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import asynccontextmanager, suppress
 from typing import Protocol, TypeVar, TypeVarTuple
 
-from tidepool.checkpoint import messages
+from tidepool.checkpoint import messages, spill
 from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom, Outgrown, TransferError
 from tidepool.checkpoint.exchange import Bounds, Receiver, Sender
 from tidepool.checkpoint.messages import Done, End, Frame, Have, Message, Offer, Refuse, Want
@@ -130,6 +130,8 @@ class _Conversation:
             async with asyncio.timeout(IDLE_SECONDS):
                 await self._pipe.send(piece)
             self.bytes_sent += len(piece)
+            if len(content) >= spill.LARGE_BYTES:
+                spill.shed_now_and_then()
 
     async def hear(self, max_bytes: int = messages.MAX_FRAME_BYTES) -> Message:
         content = bytearray()

@@ -8,6 +8,7 @@ import threading
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from dataclasses import dataclass
+from io import BufferedReader
 from itertools import chain
 from pathlib import Path
 from typing import Self
@@ -25,8 +26,7 @@ from tidepool.checkpoint.room import Reservation, Room
 READ_PAGES = 256  # at a time, by one thread
 _REWRITE_PAGES = BLOCK_PAGES // 2  # from here on, writing a block anew is no dearer than folding it later
 _ALLOCATE_GROUPS = 1024  # at a time; it costs no disk
-# msgpack's marks. A record is written piece by piece, which its encoder cannot do.
-_ARRAY_OF_THREE, _BYTES = b"\x93", b"\xc6"
+_ARRAY_OF_THREE = b"\x93"  # msgpack's. A record is written piece by piece, which its encoder cannot do.
 
 
 @dataclass
@@ -70,7 +70,7 @@ def write_record(path: Path, manifest: bytes | memoryview, table: Table, watch: 
             manifest,
             *(column.reshape(-1).view(np.uint8).data for column in (table.slots, table.homes)),
         ):
-            yield memoryview(_BYTES + len(part).to_bytes(4))
+            yield memoryview(spill.LONG_BYTES_MARK + len(part).to_bytes(4))
             yield from spill.pieces(part)
         watch.check()  # before the file gets its name
 
@@ -93,9 +93,14 @@ def read_record(path: Path) -> tuple[memoryview, Table]:
 
 def read_whole(path: Path) -> memoryview:
     with path.open("rb") as file:
-        content = spill.zeros(os.fstat(file.fileno()).st_size, np.uint8).data
-        for piece in spill.pieces(content):
-            file.readinto(piece)
+        return read_next(file, os.fstat(file.fileno()).st_size)
+
+
+def read_next(file: BufferedReader, length: int) -> memoryview:
+    """What the file lacks of that length is zeros."""
+    content = spill.zeros(length, np.uint8).data
+    for piece in spill.pieces(content):
+        file.readinto(piece)
     return content
 
 

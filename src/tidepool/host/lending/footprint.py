@@ -12,7 +12,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 TRIM_EVERY_SECONDS = 10.0
-_M_ARENA_MAX = -8
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
+_OWN_MAPPING_BYTES = 4 * 2**20  # just above the buffers that captures and transfers use again and again
 # In /proc/self/smaps: a read-only part of a library, none of whose pages the loader has changed.
 _UNCHANGED = re.compile(
     r"^(\w+)-(\w+) r-[x-]p \S+ \S+ \S+ +(/.*\.so[.\d]*)\n(?:[A-Z].*\n)*?Anonymous: +0 kB", re.MULTILINE
@@ -29,6 +30,9 @@ class Mapping(NamedTuple):
 def use_one_heap() -> None:
     """Call before starting threads. Each would get a heap of its own, whose top cannot be trimmed."""
     _libc.mallopt(_M_ARENA_MAX, 1)
+    # Left to itself, the heap would come to hold a large state's passing tables, and keep their holes.
+    _libc.mallopt(_M_MMAP_THRESHOLD, _OWN_MAPPING_BYTES)
+    _libc.mallopt(_M_TRIM_THRESHOLD, 4 * _OWN_MAPPING_BYTES)
 
 
 async def keep_trimmed(is_busy: Callable[[], bool]) -> None:
