@@ -19,10 +19,10 @@ from unittest.mock import patch
 import numpy as np
 
 from tidepool import process_tree
-from tidepool.checkpoint import patching
-from tidepool.checkpoint.arrays import BLOCK_PAGES, PAGE, Array
-from tidepool.checkpoint.standby import Standby
+from tidepool.checkpoint.restore import patching
+from tidepool.checkpoint.restore.standby import Standby
 from tidepool.checkpoint.store import CopyStore
+from tidepool.checkpoint.tables.arrays import BLOCK_PAGES, PAGE, Array
 from tidepool.model.job import Checkpoint
 
 JOB = "1"

@@ -21,8 +21,8 @@ from pathlib import Path
 import tidepool.host.server  # noqa: F401
 from drills.bench.datapath import JOB, push
 from drills.bench.gauges import resident_mib
-from tidepool.checkpoint.arrays import BLOCK, PAGE
 from tidepool.checkpoint.store import CopyStore
+from tidepool.checkpoint.tables.arrays import BLOCK, PAGE
 from tidepool.host.lending import footprint
 from tidepool.model.job import Checkpoint
 

@@ -21,13 +21,14 @@ from tests.checkpoint.copy_helpers import (
     save,
     write_at,
 )
-from tidepool.checkpoint import codec, messages, transfer
-from tidepool.checkpoint.entries import MAX_ENTRIES, Entry, Kind
+from tidepool.checkpoint import transfer
+from tidepool.checkpoint.disk.version import Table
 from tidepool.checkpoint.errors import BadCopy
-from tidepool.checkpoint.manifest import Document, Manifest
-from tidepool.checkpoint.restore import restore
+from tidepool.checkpoint.restore.directory import restore
+from tidepool.checkpoint.tables.entries import MAX_ENTRIES, Entry, Kind
+from tidepool.checkpoint.tables.manifest import Document, Manifest
 from tidepool.checkpoint.tree import remove_tree
-from tidepool.checkpoint.version import Table
+from tidepool.checkpoint.wire import codec, messages
 from tidepool.model.host_messages import TransferFault
 from tidepool.model.job import Checkpoint
 

@@ -11,8 +11,8 @@ from pathlib import Path
 import pytest
 
 from tests.checkpoint.copy_helpers import JOB, MIB, PAGE, describe, new_store, noise, restored, save, write_at
-from tidepool.checkpoint import capture, entries, spill
 from tidepool.checkpoint.errors import TooLarge
+from tidepool.checkpoint.tables import entries, spill
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.model.errors import TidepoolError
 
@@ -156,7 +156,7 @@ def test_a_tree_deeper_than_any_path_or_descriptor_limit(runner, work, tmp_path,
 
 @pytest.mark.parametrize("limit", ["MAX_ENTRIES", "MAX_BLOCKS"])
 def test_a_directory_past_a_limit_is_refused_and_left_as_it_was(runner, work, monkeypatch, limit):
-    monkeypatch.setattr(capture, limit, 10)
+    monkeypatch.setattr(scan, limit, 10)
     (work / "folder").mkdir()
     for index in range(11):
         (work / f"folder/{index}").write_text("x")

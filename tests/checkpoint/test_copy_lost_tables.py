@@ -14,7 +14,8 @@ from contextlib import nullcontext, suppress
 import pytest
 
 from tests.checkpoint.copy_helpers import JOB, PAGE, attempt, describe, new_store, noise, restored, write_at
-from tidepool.checkpoint import head_start, spill, survey
+from tidepool.checkpoint.capture import head_start, survey
+from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tree import remove_tree
 
 BLOCK = 16 * PAGE

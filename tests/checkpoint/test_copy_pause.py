@@ -24,7 +24,7 @@ from tests.checkpoint.copy_helpers import (
     write_at,
 )
 from tidepool import process_tree
-from tidepool.checkpoint import compare, crew, head_start, survey, sweeper
+from tidepool.checkpoint.capture import compare, crew, head_start, survey, sweeper
 from tidepool.checkpoint.errors import BadCopy
 
 SEEDS = range(int(os.environ.get("TIDEPOOL_TEST_SEEDS", 25)) // 2)

@@ -9,9 +9,9 @@ import traceback
 import pytest
 
 from tests.checkpoint.copy_helpers import JOB, PAGE, describe, flip, new_store, noise, push, save, write_at
-from tidepool.checkpoint import heap
+from tidepool.checkpoint.disk import heap
 from tidepool.checkpoint.errors import BadCopy
-from tidepool.checkpoint.manifest import Manifest
+from tidepool.checkpoint.tables.manifest import Manifest
 
 
 class Disk:

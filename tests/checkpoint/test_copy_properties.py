@@ -16,15 +16,19 @@ from tests.checkpoint.copy_helpers import (
     restored,
     write_at,
 )
-from tidepool.checkpoint import capture, codec, patching, shelf, spill
-from tidepool.checkpoint.heap import punch_hole
+from tidepool.checkpoint.capture import scan
+from tidepool.checkpoint.disk import shelf
+from tidepool.checkpoint.disk.heap import punch_hole
+from tidepool.checkpoint.restore import patching
+from tidepool.checkpoint.tables import spill
+from tidepool.checkpoint.wire import codec
 
 SEEDS = int(os.environ.get("TIDEPOOL_TEST_SEEDS", 25))
 AS_IF_LARGE = [
     (spill, "LARGE_BYTES", 512),
     (spill, "SPAN_BYTES", 1000),
     (spill, "SPAN_ROWS", 23),
-    (capture, "_JOIN_PARTS", 2),
+    (scan, "_JOIN_PARTS", 2),
     (shelf, "_FOLD_ROWS", 3),
     (codec, "_MAX_DICTIONARY_BYTES", 1500),
 ]

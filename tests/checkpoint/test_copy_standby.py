@@ -19,9 +19,9 @@ from tests.checkpoint.copy_helpers import (
     save,
     write_at,
 )
-from tidepool.checkpoint import standby
+from tidepool.checkpoint.disk.version import Reader
 from tidepool.checkpoint.errors import BadCopy
-from tidepool.checkpoint.version import Reader
+from tidepool.checkpoint.restore import standby
 
 SIZE = 2 * MIB
 
@@ -167,7 +167,7 @@ def test_a_state_of_small_files_gets_no_standby(runner, work):
 
 
 def test_too_many_large_files_get_no_standby_and_restore_exactly(runner, work, tmp_path, monkeypatch):
-    monkeypatch.setattr("tidepool.checkpoint.standby.MAX_FILES", 1)
+    monkeypatch.setattr("tidepool.checkpoint.restore.standby.MAX_FILES", 1)
     (work / "one").write_bytes(noise(MIB))
     assert runner.keep_standby(JOB, save(runner, work, 1))
     (work / "two").write_bytes(noise(MIB, 1))

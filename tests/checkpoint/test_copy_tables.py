@@ -7,7 +7,9 @@ import numpy as np
 import pytest
 
 from tests.checkpoint.copy_helpers import noise
-from tidepool.checkpoint import arrays, messages, spill, survey, tag_sets
+from tidepool.checkpoint.capture import survey, tag_sets
+from tidepool.checkpoint.tables import arrays, spill
+from tidepool.checkpoint.wire import messages
 from tidepool.model.job import Checkpoint
 
 

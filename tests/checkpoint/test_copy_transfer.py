@@ -21,8 +21,9 @@ from tests.checkpoint.copy_helpers import (
     save,
     write_at,
 )
-from tidepool.checkpoint import codec, shifts, transfer
+from tidepool.checkpoint import transfer
 from tidepool.checkpoint.exchange import Bounds
+from tidepool.checkpoint.wire import codec, shifts
 from tidepool.model.host_messages import TransferFault
 from tidepool.model.job import Checkpoint
 

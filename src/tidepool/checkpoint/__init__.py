@@ -1,4 +1,10 @@
 """Capturing, keeping and moving checkpoints. See docs/formats/copy-store.md.
 
 Start at `store.CopyStore` and `transfer`. Importing those two does not import numpy.
+
+    a capture   store -> capture/ -> disk/
+    a push      transfer -> exchange -> wire/ -> the other host's disk/
+    a restore   store -> restore/
+
+All of them rest on tables/.
 """

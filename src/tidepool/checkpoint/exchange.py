@@ -10,16 +10,17 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from tidepool.checkpoint import codec, spill
-from tidepool.checkpoint.arrays import PAGE, Array, np
-from tidepool.checkpoint.arrival import Arrival
-from tidepool.checkpoint.delta_file import DeltaWriter, read_frames, read_offer
+from tidepool.checkpoint.disk.shelf import JobShelf, Standing
+from tidepool.checkpoint.disk.version import Reader, record_bytes
 from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom, Outgrown
-from tidepool.checkpoint.manifest import Manifest
-from tidepool.checkpoint.messages import MAX_HAVE, Frame, Have, Offer, Outline, Want
-from tidepool.checkpoint.shelf import JobShelf, Standing
 from tidepool.checkpoint.store import CopyStore
-from tidepool.checkpoint.version import Reader, record_bytes
+from tidepool.checkpoint.tables import spill
+from tidepool.checkpoint.tables.arrays import PAGE, Array, np
+from tidepool.checkpoint.tables.manifest import Manifest
+from tidepool.checkpoint.wire import codec
+from tidepool.checkpoint.wire.arrival import Arrival
+from tidepool.checkpoint.wire.delta_file import DeltaWriter, read_frames, read_offer
+from tidepool.checkpoint.wire.messages import MAX_HAVE, Frame, Have, Offer, Outline, Want
 from tidepool.model.formats import Format
 from tidepool.model.ids import JobId
 from tidepool.model.job import Checkpoint

@@ -9,16 +9,16 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from tidepool import durable
-from tidepool.checkpoint import spill
-from tidepool.checkpoint.arrival import BrokenArrivals
-from tidepool.checkpoint.compare import warm_up
+from tidepool.checkpoint.capture.compare import warm_up
+from tidepool.checkpoint.capture.pause import Capture
+from tidepool.checkpoint.capture.seal import Sealed, seal
+from tidepool.checkpoint.disk.room import Room, full_disk_as_no_room
+from tidepool.checkpoint.disk.shelf import JobShelf, Standing
 from tidepool.checkpoint.errors import BadCopy, NoCopy
-from tidepool.checkpoint.pause import Capture
-from tidepool.checkpoint.restore import restore
-from tidepool.checkpoint.room import Room, full_disk_as_no_room
-from tidepool.checkpoint.seal import Sealed, seal
-from tidepool.checkpoint.shelf import JobShelf, Standing
-from tidepool.checkpoint.standby import Standbys
+from tidepool.checkpoint.restore.directory import restore
+from tidepool.checkpoint.restore.standby import Standbys
+from tidepool.checkpoint.tables import spill
+from tidepool.checkpoint.wire.arrival import BrokenArrivals
 from tidepool.model.errors import TidepoolError
 from tidepool.model.formats import Format
 from tidepool.model.ids import JOB_ID_PATTERN, JobId

@@ -11,12 +11,13 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import asynccontextmanager, suppress
 from typing import Protocol, TypeVar, TypeVarTuple
 
-from tidepool.checkpoint import messages, spill
+from tidepool.checkpoint.disk.room import full_disk_as_no_room
 from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom, Outgrown, TransferError
 from tidepool.checkpoint.exchange import Bounds, Receiver, Sender
-from tidepool.checkpoint.messages import Done, End, Frame, Have, Message, Offer, Refuse, Want
-from tidepool.checkpoint.room import full_disk_as_no_room
 from tidepool.checkpoint.store import CopyStore
+from tidepool.checkpoint.tables import spill
+from tidepool.checkpoint.wire import messages
+from tidepool.checkpoint.wire.messages import Done, End, Frame, Have, Message, Offer, Refuse, Want
 from tidepool.model.errors import TidepoolError
 from tidepool.model.host_messages import TransferFault
 from tidepool.model.ids import JobId

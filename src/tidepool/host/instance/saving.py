@@ -6,8 +6,8 @@ from contextlib import ExitStack
 import msgspec
 
 from tidepool.checkpoint import store
+from tidepool.checkpoint.capture.head_start import worth_sweeping
 from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom
-from tidepool.checkpoint.head_start import worth_sweeping
 from tidepool.host.core import effects, events
 from tidepool.host.instance.workplace import Workplace
 from tidepool.host.runtime.interface import OutputPositions, Sandbox

@@ -7,7 +7,7 @@ import time
 from collections.abc import Awaitable, Callable
 from typing import assert_never
 
-from tidepool.checkpoint.compare import warm_up
+from tidepool.checkpoint.capture.compare import warm_up
 from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.core import effects, events

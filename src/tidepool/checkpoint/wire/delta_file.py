@@ -12,11 +12,12 @@ from io import BufferedReader
 from pathlib import Path
 
 from tidepool import durable
-from tidepool.checkpoint import messages, spill
+from tidepool.checkpoint.disk.version import Draft, read_next
 from tidepool.checkpoint.errors import BadCopy
-from tidepool.checkpoint.manifest import digest_of
-from tidepool.checkpoint.messages import MAX_OFFER_BYTES, Encoding, Frame, Message, Offer, Outline
-from tidepool.checkpoint.version import Draft, read_next
+from tidepool.checkpoint.tables import spill
+from tidepool.checkpoint.tables.manifest import digest_of
+from tidepool.checkpoint.wire import messages
+from tidepool.checkpoint.wire.messages import MAX_OFFER_BYTES, Encoding, Frame, Message, Offer, Outline
 
 _NUMBER_BYTES = 8
 _CHECKSUM_BYTES = 16

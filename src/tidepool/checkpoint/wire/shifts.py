@@ -9,11 +9,11 @@ from __future__ import annotations
 import threading
 from dataclasses import dataclass
 
-from tidepool.checkpoint import spill
-from tidepool.checkpoint.arrays import BLOCK_PAGES, PAGE, Array, find, np
-from tidepool.checkpoint.manifest import Manifest
-from tidepool.checkpoint.messages import MAX_REFERENCE_ROWS
-from tidepool.checkpoint.version import Reader
+from tidepool.checkpoint.disk.version import Reader
+from tidepool.checkpoint.tables import spill
+from tidepool.checkpoint.tables.arrays import BLOCK_PAGES, PAGE, Array, find, np
+from tidepool.checkpoint.tables.manifest import Manifest
+from tidepool.checkpoint.wire.messages import MAX_REFERENCE_ROWS
 
 _WORD = 8
 _ANCHOR_BYTES = 32

@@ -11,9 +11,9 @@ from typing import Annotated
 
 from msgspec import Meta, Raw, Struct, msgpack
 
-from tidepool.checkpoint import spill
-from tidepool.checkpoint.arrays import Array, np
 from tidepool.checkpoint.errors import TooLarge
+from tidepool.checkpoint.tables import spill
+from tidepool.checkpoint.tables.arrays import Array, np
 from tidepool.model.limits import MAX_FILES
 
 MAX_ENTRIES = MAX_FILES + 1  # the directory itself is one

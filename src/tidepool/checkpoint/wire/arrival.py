@@ -5,13 +5,13 @@ from __future__ import annotations
 import threading
 from collections.abc import Callable
 
-from tidepool.checkpoint import spill
-from tidepool.checkpoint.arrays import PAGE, Array, np
-from tidepool.checkpoint.delta_file import DeltaWriter
-from tidepool.checkpoint.manifest import Manifest
-from tidepool.checkpoint.messages import Offer
-from tidepool.checkpoint.shelf import JobShelf
-from tidepool.checkpoint.version import Reader, Table
+from tidepool.checkpoint.disk.shelf import JobShelf
+from tidepool.checkpoint.disk.version import Reader, Table
+from tidepool.checkpoint.tables import spill
+from tidepool.checkpoint.tables.arrays import PAGE, Array, np
+from tidepool.checkpoint.tables.manifest import Manifest
+from tidepool.checkpoint.wire.delta_file import DeltaWriter
+from tidepool.checkpoint.wire.messages import Offer
 from tidepool.model.job import Checkpoint
 
 MAX_BROKEN = 8  # kept at once; the oldest goes first

@@ -21,9 +21,9 @@ from functools import partial
 from io import BufferedRWPair
 from typing import Any, NamedTuple
 
-from tidepool.checkpoint.arrays import BLOCK
-from tidepool.checkpoint.survey import READ_FLAGS, Names, folders, is_large, open_regular
-from tidepool.checkpoint.tag_sets import TAG_BYTES, TagSet
+from tidepool.checkpoint.capture.survey import READ_FLAGS, Names, folders, is_large, open_regular
+from tidepool.checkpoint.capture.tag_sets import TAG_BYTES, TagSet
+from tidepool.checkpoint.tables.arrays import BLOCK
 
 LENGTH_BYTES = 4  # before each answer
 _MAX_MAPPINGS = 256  # each takes a descriptor

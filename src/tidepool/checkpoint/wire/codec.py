@@ -12,14 +12,14 @@ from itertools import islice
 
 import zstandard
 
-from tidepool.checkpoint import spill
-from tidepool.checkpoint.arrays import PAGE, Array, batches, np, to_flags, to_masks
-from tidepool.checkpoint.entries import MAX_MANIFEST_BYTES
+from tidepool.checkpoint.disk.version import Draft, Reader, Table
 from tidepool.checkpoint.errors import BadCopy
-from tidepool.checkpoint.manifest import Manifest
-from tidepool.checkpoint.messages import MAX_FRAME_ROWS, Encoding, Frame, Offer, Outline, encode
-from tidepool.checkpoint.shifts import ShiftFinder
-from tidepool.checkpoint.version import Draft, Reader, Table
+from tidepool.checkpoint.tables import spill
+from tidepool.checkpoint.tables.arrays import PAGE, Array, batches, np, to_flags, to_masks
+from tidepool.checkpoint.tables.entries import MAX_MANIFEST_BYTES
+from tidepool.checkpoint.tables.manifest import Manifest
+from tidepool.checkpoint.wire.messages import MAX_FRAME_ROWS, Encoding, Frame, Offer, Outline, encode
+from tidepool.checkpoint.wire.shifts import ShiftFinder
 
 FRAME_PAGES = 256
 _SAMPLE_STRIDE = 17  # shares no factor with the strides that arrays tend to have

@@ -16,10 +16,10 @@ import msgspec
 from blake3 import blake3
 from msgspec import Meta, Raw, Struct
 
-from tidepool.checkpoint import spill
-from tidepool.checkpoint.arrays import BLOCK, BLOCK_PAGES, PAGE, Array, block_pages, find, np, to_flags
-from tidepool.checkpoint.entries import MAX_BLOCKS, Entries, Entry, Kind
 from tidepool.checkpoint.errors import BadCopy
+from tidepool.checkpoint.tables import spill
+from tidepool.checkpoint.tables.arrays import BLOCK, BLOCK_PAGES, PAGE, Array, block_pages, find, np, to_flags
+from tidepool.checkpoint.tables.entries import MAX_BLOCKS, Entries, Entry, Kind
 from tidepool.model.formats import Format
 from tidepool.model.ids import JobId
 from tidepool.model.job import Checkpoint

@@ -5,7 +5,8 @@ from __future__ import annotations
 import os
 from dataclasses import dataclass
 
-from tidepool.checkpoint.arrays import (
+from tidepool.checkpoint.disk.heap import punch_hole, write_pages
+from tidepool.checkpoint.tables.arrays import (
     BLOCK,
     BLOCK_PAGES,
     PAGE,
@@ -15,10 +16,9 @@ from tidepool.checkpoint.arrays import (
     find,
     np,
 )
-from tidepool.checkpoint.entries import Kind
-from tidepool.checkpoint.heap import punch_hole, write_pages
-from tidepool.checkpoint.manifest import Manifest
-from tidepool.checkpoint.spill import spans
+from tidepool.checkpoint.tables.entries import Kind
+from tidepool.checkpoint.tables.manifest import Manifest
+from tidepool.checkpoint.tables.spill import spans
 
 LARGE_FILE_BYTES = 256 * 1024  # for a smaller one, making the file costs more than reading its content
 

@@ -17,14 +17,15 @@ from io import BytesIO
 from pathlib import Path
 from typing import Any
 
-from tidepool.checkpoint import spill, survey, sweeper, tag_sets
-from tidepool.checkpoint.arrays import BLOCK, Array, np
-from tidepool.checkpoint.compare import data_positions
-from tidepool.checkpoint.entries import MAX_BLOCKS, MAX_FILE_BYTES
-from tidepool.checkpoint.survey import Names, Survey
-from tidepool.checkpoint.sweeper import LENGTH_BYTES, Identity, Listed
-from tidepool.checkpoint.tag_sets import TAG_BYTES
-from tidepool.checkpoint.version import Draft
+from tidepool.checkpoint.capture import survey, sweeper, tag_sets
+from tidepool.checkpoint.capture.compare import data_positions
+from tidepool.checkpoint.capture.survey import Names, Survey
+from tidepool.checkpoint.capture.sweeper import LENGTH_BYTES, Identity, Listed
+from tidepool.checkpoint.capture.tag_sets import TAG_BYTES
+from tidepool.checkpoint.disk.version import Draft
+from tidepool.checkpoint.tables import spill
+from tidepool.checkpoint.tables.arrays import BLOCK, Array, np
+from tidepool.checkpoint.tables.entries import MAX_BLOCKS, MAX_FILE_BYTES
 from tidepool.model.limits import MAX_FILES
 
 TAG_TYPE = f"S{TAG_BYTES}"

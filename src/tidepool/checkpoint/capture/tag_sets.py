@@ -7,7 +7,7 @@ A match astride two tags is as unlikely as two blocks with one tag.
 import mmap
 from collections import defaultdict
 
-from tidepool.checkpoint.arrays import Array, np
+from tidepool.checkpoint.tables.arrays import Array, np
 
 TAG_BYTES = 16
 _BUCKETS = 2**16

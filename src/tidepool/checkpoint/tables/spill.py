@@ -25,7 +25,7 @@ from weakref import WeakSet, finalize
 
 from msgspec import msgpack
 
-from tidepool.checkpoint.arrays import Array, np
+from tidepool.checkpoint.tables.arrays import Array, np
 
 log = logging.getLogger(__name__)
 

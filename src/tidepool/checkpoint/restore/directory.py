@@ -11,11 +11,11 @@ from functools import partial
 from itertools import islice
 from pathlib import Path
 
-from tidepool.checkpoint.arrays import PAGE, Array, in_parallel, np
-from tidepool.checkpoint.entries import Entry, Kind
-from tidepool.checkpoint.heap import write_all, write_pages
+from tidepool.checkpoint.disk.heap import write_all, write_pages
+from tidepool.checkpoint.disk.version import READ_PAGES, Reader
+from tidepool.checkpoint.tables.arrays import PAGE, Array, in_parallel, np
+from tidepool.checkpoint.tables.entries import Entry, Kind
 from tidepool.checkpoint.tree import remove_tree
-from tidepool.checkpoint.version import READ_PAGES, Reader
 from tidepool.files.cursor import Cursor
 from tidepool.model.errors import Code, TidepoolError
 

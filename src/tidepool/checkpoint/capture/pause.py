@@ -8,14 +8,14 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from tidepool.checkpoint.capture import Scan
-from tidepool.checkpoint.compare import Base, Comparer
-from tidepool.checkpoint.crew import Crew
+from tidepool.checkpoint.capture.compare import Base, Comparer
+from tidepool.checkpoint.capture.crew import Crew
+from tidepool.checkpoint.capture.head_start import HeadStart, worth_sweeping
+from tidepool.checkpoint.capture.scan import Scan
+from tidepool.checkpoint.disk.room import full_disk_as_no_room
+from tidepool.checkpoint.disk.shelf import JobShelf, Standing
 from tidepool.checkpoint.errors import BadCopy, NoRoom
-from tidepool.checkpoint.head_start import HeadStart, worth_sweeping
-from tidepool.checkpoint.room import full_disk_as_no_room
-from tidepool.checkpoint.shelf import JobShelf, Standing
-from tidepool.checkpoint.spill import Watch
+from tidepool.checkpoint.tables.spill import Watch
 from tidepool.model.job import Checkpoint
 
 log = logging.getLogger(__name__)

@@ -8,14 +8,24 @@ from functools import partial
 
 import msgspec
 
-from tidepool.checkpoint import codec, spill
-from tidepool.checkpoint.arrays import BLOCK_PAGES, PAGE, Array, batches, in_parallel, np, to_flags, to_masks
-from tidepool.checkpoint.capture import Scan
-from tidepool.checkpoint.compare import Blocks
-from tidepool.checkpoint.delta_file import DeltaWriter
-from tidepool.checkpoint.entries import require_fits
+from tidepool.checkpoint.capture.compare import Blocks
+from tidepool.checkpoint.capture.scan import Scan
+from tidepool.checkpoint.disk.shelf import JobShelf
+from tidepool.checkpoint.disk.version import READ_PAGES, Draft, Reader, gets_new_home
 from tidepool.checkpoint.errors import BadCopy, TooLarge
-from tidepool.checkpoint.manifest import (
+from tidepool.checkpoint.tables import spill
+from tidepool.checkpoint.tables.arrays import (
+    BLOCK_PAGES,
+    PAGE,
+    Array,
+    batches,
+    in_parallel,
+    np,
+    to_flags,
+    to_masks,
+)
+from tidepool.checkpoint.tables.entries import require_fits
+from tidepool.checkpoint.tables.manifest import (
     DIGEST_BYTES,
     MAX_EXTRA_BYTES,
     NAME_BYTES,
@@ -25,8 +35,8 @@ from tidepool.checkpoint.manifest import (
     hash_blocks,
     place_keys,
 )
-from tidepool.checkpoint.shelf import JobShelf
-from tidepool.checkpoint.version import READ_PAGES, Draft, Reader, gets_new_home
+from tidepool.checkpoint.wire import codec
+from tidepool.checkpoint.wire.delta_file import DeltaWriter
 from tidepool.model.formats import Format
 from tidepool.model.ids import JobId
 from tidepool.model.job import Checkpoint

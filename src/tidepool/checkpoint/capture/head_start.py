@@ -12,15 +12,16 @@ import os
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
-from tidepool.checkpoint import spill, survey
-from tidepool.checkpoint.arrays import BLOCK, BLOCK_PAGES, PAGE, Array, batches, find, in_parallel, np
-from tidepool.checkpoint.compare import CHUNK_PAGES, Blocks, Comparer, are_zeros, data_positions
-from tidepool.checkpoint.crew import TAG_TYPE, Crew, Staged
-from tidepool.checkpoint.entries import MAX_BLOCKS, MAX_FILE_BYTES
+from tidepool.checkpoint.capture import survey
+from tidepool.checkpoint.capture.compare import CHUNK_PAGES, Blocks, Comparer, are_zeros, data_positions
+from tidepool.checkpoint.capture.crew import TAG_TYPE, Crew, Staged
+from tidepool.checkpoint.capture.survey import Names, Survey
+from tidepool.checkpoint.capture.sweeper import Identity, tagger
 from tidepool.checkpoint.errors import BadCopy
-from tidepool.checkpoint.manifest import place_keys
-from tidepool.checkpoint.survey import Names, Survey
-from tidepool.checkpoint.sweeper import Identity, tagger
+from tidepool.checkpoint.tables import spill
+from tidepool.checkpoint.tables.arrays import BLOCK, BLOCK_PAGES, PAGE, Array, batches, find, in_parallel, np
+from tidepool.checkpoint.tables.entries import MAX_BLOCKS, MAX_FILE_BYTES
+from tidepool.checkpoint.tables.manifest import place_keys
 from tidepool.model.limits import MAX_FILES
 
 MIN_BYTES = 48 * 2**20  # less work does not pay for starting a process

@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from itertools import islice
 from pathlib import Path
 
-from tidepool.checkpoint.arrays import BLOCK
+from tidepool.checkpoint.tables.arrays import BLOCK
 
 LARGE_FILE_BYTES = 16 * 2**20  # from here on, sweepers share a file and keep it mapped
 MAX_LARGE_FILES = 8192  # each costs the agent memory and time; only sparse ones can be so many

@@ -12,10 +12,10 @@ import msgspec
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
-from tidepool.checkpoint import spill
-from tidepool.checkpoint.arrays import np
-from tidepool.checkpoint.entries import MAX_BLOCKS, MAX_MANIFEST_BYTES
 from tidepool.checkpoint.errors import BadCopy
+from tidepool.checkpoint.tables import spill
+from tidepool.checkpoint.tables.arrays import np
+from tidepool.checkpoint.tables.entries import MAX_BLOCKS, MAX_MANIFEST_BYTES
 from tidepool.model.host_messages import TransferFault
 from tidepool.model.job import Checkpoint
 

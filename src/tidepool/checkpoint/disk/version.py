@@ -16,12 +16,12 @@ from typing import Self
 import msgspec
 
 from tidepool import durable
-from tidepool.checkpoint import spill
-from tidepool.checkpoint.arrays import BLOCK_PAGES, PAGE, Array, batches, block_pages, np
+from tidepool.checkpoint.disk.heap import Claim, Heap
+from tidepool.checkpoint.disk.room import Reservation, Room
 from tidepool.checkpoint.errors import BadCopy
-from tidepool.checkpoint.heap import Claim, Heap
-from tidepool.checkpoint.manifest import DIGEST_BYTES, Manifest, digest_of
-from tidepool.checkpoint.room import Reservation, Room
+from tidepool.checkpoint.tables import spill
+from tidepool.checkpoint.tables.arrays import BLOCK_PAGES, PAGE, Array, batches, block_pages, np
+from tidepool.checkpoint.tables.manifest import DIGEST_BYTES, Manifest, digest_of
 
 READ_PAGES = 256  # at a time, by one thread
 _REWRITE_PAGES = BLOCK_PAGES // 2  # from here on, writing a block anew is no dearer than folding it later

@@ -16,8 +16,9 @@ from contextlib import suppress
 from dataclasses import dataclass
 from functools import reduce
 
-from tidepool.checkpoint import spill
-from tidepool.checkpoint.arrays import (
+from tidepool.checkpoint.disk.version import Draft, Reader, Table, gets_new_home
+from tidepool.checkpoint.tables import spill
+from tidepool.checkpoint.tables.arrays import (
     BLOCK,
     BLOCK_PAGES,
     PAGE,
@@ -29,9 +30,8 @@ from tidepool.checkpoint.arrays import (
     in_parallel,
     np,
 )
-from tidepool.checkpoint.entries import Kind
-from tidepool.checkpoint.manifest import place_keys
-from tidepool.checkpoint.version import Draft, Reader, Table, gets_new_home
+from tidepool.checkpoint.tables.entries import Kind
+from tidepool.checkpoint.tables.manifest import place_keys
 
 CHUNK_BLOCKS = 60  # compared at a time by one thread
 CHUNK_PAGES = CHUNK_BLOCKS * BLOCK_PAGES

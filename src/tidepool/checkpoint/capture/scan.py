@@ -15,15 +15,16 @@ from array import array
 from contextlib import closing
 from pathlib import Path
 
-from tidepool.checkpoint import spill, tree
-from tidepool.checkpoint.arrays import BLOCK, PAGE, Array, np
-from tidepool.checkpoint.compare import CHUNK_PAGES, Blocks, Comparer, data_positions
-from tidepool.checkpoint.crew import TAG_TYPE, Sweep
-from tidepool.checkpoint.entries import MAX_BLOCKS, MAX_ENTRIES, MODE_BITS, Entry, Kind, NewEntries
+from tidepool.checkpoint import tree
+from tidepool.checkpoint.capture.compare import CHUNK_PAGES, Blocks, Comparer, data_positions
+from tidepool.checkpoint.capture.crew import TAG_TYPE, Sweep
+from tidepool.checkpoint.capture.head_start import HeadStart
+from tidepool.checkpoint.capture.sweeper import Listed
+from tidepool.checkpoint.capture.tag_sets import TAG_BYTES
 from tidepool.checkpoint.errors import NoRoom, TooLarge
-from tidepool.checkpoint.head_start import HeadStart
-from tidepool.checkpoint.sweeper import Listed
-from tidepool.checkpoint.tag_sets import TAG_BYTES
+from tidepool.checkpoint.tables import spill
+from tidepool.checkpoint.tables.arrays import BLOCK, PAGE, Array, np
+from tidepool.checkpoint.tables.entries import MAX_BLOCKS, MAX_ENTRIES, MODE_BITS, Entry, Kind, NewEntries
 from tidepool.files.cursor import open_file
 
 log = logging.getLogger(__name__)

@@ -17,20 +17,27 @@ from dataclasses import dataclass
 from itertools import count
 from pathlib import Path
 
-from tidepool.checkpoint import patching
-from tidepool.checkpoint.arrays import (
+from tidepool.checkpoint.disk.heap import WriteBehind, write_pages
+from tidepool.checkpoint.disk.room import Reservation, Room
+from tidepool.checkpoint.disk.version import Reader, read_whole
+from tidepool.checkpoint.errors import BadCopy, NoRoom
+from tidepool.checkpoint.restore import patching
+from tidepool.checkpoint.restore.patching import (
+    LargeFile,
+    differences,
+    large_files,
+    pair,
+    read_blocks,
+    write_blocks,
+)
+from tidepool.checkpoint.tables.arrays import (
     BLOCK_PAGES,
     PAGE,
     np,
 )
-from tidepool.checkpoint.errors import BadCopy, NoRoom
-from tidepool.checkpoint.heap import WriteBehind, write_pages
-from tidepool.checkpoint.manifest import Manifest
-from tidepool.checkpoint.patching import LargeFile, differences, large_files, pair, read_blocks, write_blocks
-from tidepool.checkpoint.room import Reservation, Room
-from tidepool.checkpoint.spill import pieces, shed_now_and_then
+from tidepool.checkpoint.tables.manifest import Manifest
+from tidepool.checkpoint.tables.spill import pieces, shed_now_and_then
 from tidepool.checkpoint.tree import remove_tree
-from tidepool.checkpoint.version import Reader, read_whole
 from tidepool.model.ids import JobId
 from tidepool.model.job import Checkpoint
 

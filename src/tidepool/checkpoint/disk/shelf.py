@@ -16,13 +16,9 @@ from enum import Enum
 from pathlib import Path
 
 from tidepool import durable
-from tidepool.checkpoint import spill
-from tidepool.checkpoint.arrays import BLOCK_PAGES, Array, block_pages, np
-from tidepool.checkpoint.errors import BadCopy, NoCopy
-from tidepool.checkpoint.heap import Claim, Heap, PageFile, highest
-from tidepool.checkpoint.manifest import Manifest
-from tidepool.checkpoint.room import Reservation, Room
-from tidepool.checkpoint.version import (
+from tidepool.checkpoint.disk.heap import Claim, Heap, PageFile, highest
+from tidepool.checkpoint.disk.room import Reservation, Room
+from tidepool.checkpoint.disk.version import (
     READ_PAGES,
     Draft,
     Reader,
@@ -31,6 +27,10 @@ from tidepool.checkpoint.version import (
     record_bytes,
     write_record,
 )
+from tidepool.checkpoint.errors import BadCopy, NoCopy
+from tidepool.checkpoint.tables import spill
+from tidepool.checkpoint.tables.arrays import BLOCK_PAGES, Array, block_pages, np
+from tidepool.checkpoint.tables.manifest import Manifest
 from tidepool.model.ids import JobId
 from tidepool.model.job import Checkpoint
 

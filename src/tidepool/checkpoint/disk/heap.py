@@ -13,8 +13,9 @@ import os
 import threading
 from pathlib import Path
 
-from tidepool.checkpoint import spill
-from tidepool.checkpoint.arrays import (
+from tidepool.checkpoint.errors import BadCopy
+from tidepool.checkpoint.tables import spill
+from tidepool.checkpoint.tables.arrays import (
     BLOCK,
     BLOCK_PAGES,
     PAGE,
@@ -25,7 +26,6 @@ from tidepool.checkpoint.arrays import (
     to_flags,
     to_masks,
 )
-from tidepool.checkpoint.errors import BadCopy
 
 log = logging.getLogger(__name__)
 
