@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from tests.checkpoint.copy_helpers import JOB, MIB, PAGE, describe, new_store, noise, restored, save, write_at
+from tidepool.checkpoint.capture import scan
 from tidepool.checkpoint.errors import TooLarge
 from tidepool.checkpoint.tables import entries, spill
 from tidepool.checkpoint.tree import remove_tree
