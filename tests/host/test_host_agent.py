@@ -20,6 +20,7 @@ from tidepool.host.lending import owner
 from tidepool.host.memory import Known
 from tidepool.host.runtime.process import ProcessRuntime
 from tidepool.host.vault import VaultClient
+from tidepool.host.vault_line import VaultLine
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import Peer
 from tidepool.model.host_messages import (
@@ -288,7 +289,7 @@ async def test_inputs_come_from_a_nearby_host_that_was_told_to_share_them(pool, 
         from_vault.append(path)
         return packed.blob(path.partition("?")[0].rpartition("/")[2])
 
-    monkeypatch.setattr(VaultClient, "_request", vault)
+    monkeypatch.setattr(VaultLine, "request", vault)
     site, spec = await pool.controller(), replace(SPEC, inputs=packed.bundle)
     first, invited, uninvited, rationed = [await pool.start(name, site) for name in "abcd"]
 
@@ -315,13 +316,14 @@ async def test_only_the_index_of_the_inputs_is_fetched_to_tell_what_has_changed(
     (tmp_path / "given/data").write_text("given")
     packed = pack_results(tmp_path / "given").packed
 
-    class Vault(VaultClient):
-        async def _request(self, method, path, body=None):
-            digest = path.partition("?")[0].rpartition("/")[2]
-            assert digest not in {part.digest for part in read_manifest(packed.bundle, packed.blob).data}
-            return packed.blob(digest)
+    async def request(method, path, body=None):
+        digest = path.partition("?")[0].rpartition("/")[2]
+        assert digest not in {part.digest for part in read_manifest(packed.bundle, packed.blob).data}
+        return packed.blob(digest)
 
-    inputs = Inputs(tmp_path / "cache", None, Vault(None, None), None)
+    vault = VaultClient(None, None)
+    vault.line.request = request
+    inputs = Inputs(tmp_path / "cache", None, vault, None)
     index = await inputs.index(Prepare("7", QUEUED, replace(SPEC, inputs=packed.bundle)))
     assert [entry.path for entry in index] == [b"data"]
 

@@ -15,7 +15,8 @@ from tidepool.broker.backup.folder import Backup, BackupFolder
 from tidepool.broker.backup.summary import Summary, summarise
 from tidepool.broker.core.schema import ONLY, Halt, Snapshot, Table
 from tidepool.broker.ledger.etcd import OPEN, RECORDS
-from tidepool.broker.ledger.gateway import Gateway, Unanswered, get
+from tidepool.broker.ledger.gateway import Gateway, get
+from tidepool.broker.ledger.hedge import Unanswered
 from tidepool.broker.ledger.interface import Record
 from tidepool.broker.peers import read_roster
 from tidepool.broker.replication.process import client_endpoint, make_credentials
