@@ -62,3 +62,5 @@ the seal. Under load the next write now serves as it, so a busy leader makes one
 writes where it waited for four. Neither change showed in `waits submissions` on a loaded machine.
 Moving etcd's lead did show in failovers: each death of the leading broker then included an election, and submissions stopped for
 2.7 s where they had for 1.7. The 5 s matters more, so it went.
+
+[A third look](cost-of-a-call.md) tried other clients, and let a run of quick commits stay on the loop.
