@@ -51,11 +51,15 @@ class Incidents:
                     yield f"{history.job} {left}: {old['ended']}; its successor {since}"
 
     def slow_restores(self, restarts: Iterable[Restart]) -> Iterator[str]:
-        """Each with the servers that were under a fault meanwhile, and what its sampled statuses said."""
+        """Each with its lost trials, the servers that were down meanwhile, and its sampled reasons."""
         for each in sorted(restarts, key=lambda each: each.stopped - each.again):
             if each.again - each.stopped > SLOW_SECONDS:
                 statuses = (s for s in self._statuses[each.job] if each.stopped < s.at < each.again)
-                causes = [*self._servers_down(each), *dict.fromkeys(filter(None, map(_reason, statuses)))]
+                causes = [
+                    *self._lost_trials(each),
+                    *self._servers_down(each),
+                    *dict.fromkeys(filter(None, map(_reason, statuses))),
+                ]
                 took = f"{each.again - each.stopped:.1f} s after {each.fault or 'no fault'}"
                 yield f"{each.job} ran again {took} at {self._when(each.stopped)}: {'; '.join(causes)}"
 
@@ -75,6 +79,12 @@ class Incidents:
                     yield first, status.at - first.at
                     first = status
             yield first, self._end - first.at
+
+    def _lost_trials(self, restart: Restart) -> Iterator[str]:
+        for history in self._histories:
+            for each in history.instances if history.job == restart.job else ():
+                if each["on_trial"] and restart.stopped < each["started_at"] < restart.again:
+                    yield f"a trial that began after {each['started_at'] - restart.stopped:.1f} s was lost"
 
     def _servers_down(self, restart: Restart) -> Iterator[str]:
         for node in self._begin.nodes:

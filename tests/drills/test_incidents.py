@@ -55,9 +55,11 @@ def test_a_slow_restore_is_told_with_the_servers_that_were_down_and_the_reasons_
         record.Fault(True, Action.PAUSE, "servers", ("broker1",), at=10),
         record.Fault(False, Action.PAUSE, "servers", ("broker1",), at=50),
         status(63, "restoring", "Being rescued."),
+        record.History("7", [{"on_trial": True, "started_at": 73}], at=99),
     )
-    spans = ((5, 8), (20, 53), (60, 67))
+    spans = ((5, 8), (20, 53), (60, 67), (70, 76))
     assert list(found.slow_restores(Restart("7", "kill", *span) for span in spans)) == [
         "7 ran again 33.0 s after kill at 20 s: broker1 was down",
         "7 ran again 7.0 s after kill at 60 s: Being rescued.",
+        "7 ran again 6.0 s after kill at 70 s: a trial that began after 3.0 s was lost",
     ]
