@@ -7,11 +7,12 @@ from collections import Counter
 import pytest
 
 from tidepool.broker.core.uplinks import Shares, Way
-from tidepool.broker.vault import routes, uplinks
+from tidepool.broker.vault import peers, routes, uplinks
 from tidepool.broker.vault.questions import ReadResults
+from tidepool.broker.vault.shelf import VaultShelf
 from tidepool.client import transport
 from tidepool.client import vault as user_vault
-from tidepool.client.vault import upload_inputs
+from tidepool.client.vault import fetch_results, upload_inputs
 from tidepool.files import blobs
 from tidepool.files.blobs import PART_BYTES, BlobFolder
 from tidepool.files.results import pack_results
@@ -137,6 +138,38 @@ async def test_a_copy_that_is_on_its_way_is_not_fetched_as_well(three, tmp_path)
     digest, _ = blobs.encode(DATA)
     assert blobs.decode(digest, await vault.read_bundle_blob(grant, digest)) == DATA
     assert asked.is_set() and not [path for method, path in paths if method == "GET" and digest in path]
+
+
+async def test_a_paced_blob_may_take_longer_than_a_deadline_either_way(three, monkeypatch):
+    async def admit(lane, size):
+        await asyncio.sleep(0.05)  # twice for each of 17 pieces
+
+    monkeypatch.setattr(uplinks.Pacer, "admit", admit)
+    monkeypatch.setattr(peers, "BLOB_SECONDS", 1.0)
+    place(three, b1="south", b2="west", b3="south")
+    (to_b2,) = three.running["b1"].peers.among({"b2": three.members["b2"]})
+    (to_b3,) = three.running["b1"].peers.among({"b3": three.members["b3"]})
+    shelf, (digest, blob) = VaultShelf.of_job("ada", "1"), blobs.encode(DATA)
+    await to_b3.put(shelf, digest, blob)
+    assert await asyncio.gather(to_b2.put(shelf, digest, blob), to_b3.get(shelf, digest)) == [None, blob]
+
+
+async def test_downloads_that_wait_for_an_uplink_hold_up_no_user(one, gate, monkeypatch, tmp_path):
+    monkeypatch.setattr(routes, "DOWNLOADS", 1)
+    await one.stop("b1")
+    await one.start("b1")
+    (tmp_path / "job").mkdir()
+    (tmp_path / "job/data").write_bytes(DATA)
+    bundle = await one.as_user(upload_inputs, [(".", tmp_path / "job")])
+    host, ended, starting = one.host(), one.run_job(), one.run_job(inputs=bundle)
+    one.end(ended, results=await host.upload_results(ended, 1, pack_results(tmp_path / "job").packed))
+    place(one, b1="south")
+    gate.open.clear()
+    download = asyncio.create_task(host.download_inputs(starting, bundle, BlobFolder(tmp_path / "cache")))
+    await gate.asked.wait()
+    assert await one.as_user(fetch_results, ended, one.record(ended).results, tmp_path / "out") == ["data"]
+    gate.open.set()
+    await download
 
 
 async def test_a_small_blob_passes_a_queue_of_large_ones():

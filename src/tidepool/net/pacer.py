@@ -43,6 +43,13 @@ class Pieces:
     def __len__(self) -> int:
         return len(self._body)
 
+    def telling(self, moved: Callable[[], None]) -> "Pieces":
+        async def admit(size: int) -> None:
+            await self._admit(size)
+            moved()
+
+        return Pieces(self._body, admit)
+
     async def __aiter__(self) -> AsyncIterator[bytes]:
         for start in range(0, len(self._body), PIECE_BYTES):
             piece = self._body[start : start + PIECE_BYTES]

@@ -20,7 +20,7 @@ from tidepool.broker.core.settings import Clock, Settings
 from tidepool.broker.core.sites import Sites
 from tidepool.broker.core.storage import Storage
 from tidepool.broker.core.survey import Surveyor
-from tidepool.broker.core.uplinks import Uplinks
+from tidepool.broker.core.uplinks import UplinkDivider
 from tidepool.broker.core.usage import Meter
 from tidepool.broker.notary import Notary
 from tidepool.model.job import Stamp
@@ -80,7 +80,7 @@ class BrokerCore:
         )
         self.surveyor = Surveyor(self.reports, jobs, histories, queue, accounts, directory, clock)
         self.drainer = Drainer(members, directory, jobs, dispatcher)
-        self.uplinks = Uplinks(members, postings, dispatcher, clock)
+        self.uplinks = UplinkDivider(members, postings, dispatcher, clock)
         self.meter = Meter(snapshot, outbox, jobs, directory, clock)
         if not self.halted:
             self.control.finish_sweeps()

@@ -30,7 +30,7 @@ class Shares(Struct, frozen=True):
     campuses: dict[str, CampusName]  # of the brokers
 
 
-class Uplinks:
+class UplinkDivider:
     def __init__(self, members: Members, postings: Postings, dispatcher: Dispatcher, clock: Clock) -> None:
         self._members = members
         self._postings = postings

@@ -13,6 +13,7 @@ from tidepool.net.pacer import PIECE_BYTES, Pieces
 
 STALL_SECONDS = 15.0
 BODY_SECONDS = 300.0
+PACED_STALL_SECONDS = 60.0
 
 
 async def send_blob(vault: Reach[Vault], request: web.Request, blob: bytes) -> web.StreamResponse:
@@ -42,12 +43,13 @@ def length_of(request: web.Request) -> int:
     return request.content_length
 
 
-async def body_of(request: web.Request) -> bytes:
+async def body_of(request: web.Request, *, paced: bool = False) -> bytes:
+    """Another broker's may be `paced`, and then takes as long as the uplinks make it."""
     chunks, left = [], length_of(request)
     try:
-        async with asyncio.timeout(BODY_SECONDS):
+        async with asyncio.timeout(None if paced else BODY_SECONDS):
             while left:
-                async with asyncio.timeout(STALL_SECONDS):
+                async with asyncio.timeout(PACED_STALL_SECONDS if paced else STALL_SECONDS):
                     chunks.append(await request.content.readexactly(min(left, PIECE_BYTES)))
                 left -= len(chunks[-1])
     except (ConnectionError, TimeoutError, asyncio.IncompleteReadError, web.RequestPayloadError):

@@ -57,9 +57,8 @@ class _Peer:
 
     async def put(self, request: web.Request) -> web.Response:
         self._admit(request)
-        await self._vault(
-            Vault.on_disk, Disk.put, _shelf(request), request.match_info["digest"], await body_of(request)
-        )
+        shelf, digest = _shelf(request), request.match_info["digest"]
+        await self._vault(Vault.on_disk, Disk.put, shelf, digest, await body_of(request, paced=True))
         return json_response({})
 
     async def ask(self, request: web.Request) -> web.Response:

@@ -3,6 +3,7 @@
 import asyncio
 import re
 import time
+from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection
 from contextlib import asynccontextmanager, nullcontext, suppress
 from functools import partial
@@ -33,11 +34,12 @@ from tidepool.model.job import Stream
 from tidepool.model.limits import check_job_id
 from tidepool.model.problem import Problem
 from tidepool.net.calls import Reach
-from tidepool.net.http import bearer_token, json_response, require_member
+from tidepool.net.http import bearer_token, json_response, peer_identity, require_member
 from tidepool.net.identity import Role
 
 LARGE_UPLOADS = 64
 DOWNLOADS = 128
+TURNS_A_CAMPUS = 32  # of each of those. Its hosts' may be long, and must not hold up users or other campuses.
 REASSURE_SECONDS = 1.5
 LEAVE_SECONDS = 240.0  # less than a host waits, or the uplinks' room would go to those that have given up
 
@@ -75,13 +77,23 @@ async def _ping(started_at: float, request: web.Request) -> web.Response:
     return json_response(time.monotonic() - started_at)
 
 
+class _Turns:
+    def __init__(self, for_users: int) -> None:
+        self._users = asyncio.Semaphore(for_users)
+        self._campuses: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(TURNS_A_CAMPUS))
+
+    def of(self, request: web.Request) -> asyncio.Semaphore:
+        member = peer_identity(request)
+        return self._campuses[member.campus] if member else self._users
+
+
 class _Public:
     """Who asks is settled before a body is read."""
 
     def __init__(self, vault: Reach[Vault]) -> None:
         self._vault = vault
-        self._uploads = asyncio.Semaphore(LARGE_UPLOADS)
-        self._downloads = asyncio.Semaphore(DOWNLOADS)
+        self._uploads = _Turns(LARGE_UPLOADS)
+        self._downloads = _Turns(DOWNLOADS)
 
     async def offer_inputs(self, request: web.Request) -> web.Response:
         token = bearer_token(request)
@@ -108,7 +120,7 @@ class _Public:
 
     async def get_small_results(self, request: web.Request) -> web.Response:
         grant, _ = await self._vault(Vault.grant, _for_owner(request))
-        async with self._downloads:
+        async with self._downloads.of(request):
             return json_response(await self._vault(Vault.read_small_bundle, grant))
 
     async def get_inputs(self, request: web.Request) -> web.StreamResponse:
@@ -134,9 +146,9 @@ class _Public:
         stream, digest = Stream(request.match_info["stream"]), request.match_info["digest"]
         other = _number(request, "other")
         async with self._upload(request) as blob:
-            return json_response(
-                await self._vault(Vault.put_segment, grant, brokers, stream, digest, blob, other)
-            )
+            storing = self._vault(Vault.put_segment, grant, brokers, stream, digest, blob, other)
+            is_paced = len(blob) > wire.UNPACED_BYTES
+            return json_response(await (self._patiently(request, storing) if is_paced else storing))
 
     async def offer_results(self, request: web.Request) -> web.Response:
         grant, brokers = await self._for_runner(request)
@@ -149,7 +161,8 @@ class _Public:
         bundle, digest = request.match_info["bundle"], request.match_info["digest"]
         output = _number(request, "output")
         async with self._upload(request) as blob:
-            await self._vault(Vault.put_results_part, grant, brokers, bundle, digest, blob, output)
+            storing = self._vault(Vault.put_results_part, grant, brokers, bundle, digest, blob, output)
+            await self._patiently(request, storing)
         return json_response({})
 
     async def _for_runner(self, request: web.Request) -> tuple[Grant, Brokers]:
@@ -158,12 +171,12 @@ class _Public:
 
     @asynccontextmanager
     async def _upload(self, request: web.Request) -> AsyncIterator[bytes]:
-        async with self._uploads if length_of(request) > wire.LARGE_BLOB_BYTES else nullcontext():
+        async with self._uploads.of(request) if length_of(request) > wire.LARGE_BLOB_BYTES else nullcontext():
             yield await body_of(request)
 
     async def _download(self, request: web.Request, question: Question) -> web.StreamResponse:
         grant, _ = await self._vault(Vault.grant, question)
-        async with self._downloads:
+        async with self._downloads.of(request):
             reading = self._vault(Vault.read_bundle_blob, grant, request.match_info["digest"])
             return await send_blob(self._vault, request, await self._patiently(request, reading))
 
