@@ -62,5 +62,7 @@ the seal. Under load the next write now serves as it, so a busy leader makes one
 writes where it waited for four. Neither change showed in `waits submissions` on a loaded machine.
 Moving etcd's lead did show in failovers: each death of the leading broker then included an election, and submissions stopped for
 2.7 s where they had for 1.7. The 5 s matters more, so it went.
+Leaving it to chance was not enough. At 4,000 hosts the two leads fell together in one rehearsal and probably the other: the term was taken after 2.2 and 2.6 s
+and not 1.5, and the slowest save took 5.3 and 5.03 s. So the lead is now moved *away* from the leading broker, and every write pays for the extra hop.
 
 [A third look](cost-of-a-call.md) tried other clients, and let a run of quick commits stay on the loop.

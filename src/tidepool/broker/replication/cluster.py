@@ -110,6 +110,9 @@ class Cluster:
     async def remove(self, member: Member) -> None:
         await self.gateway.ask_once("cluster/member/remove", {"ID": str(member.id)}, _Members)
 
+    async def hand_lead_to(self, member: Member) -> None:
+        await self.gateway.ask_once("maintenance/transfer-leadership", {"targetID": str(member.id)}, object)
+
     async def clear_seat(self, seat: Address, view: View) -> None:
         """Does nothing if its broker has taken it again since `view`."""
         key = SEATS + seat.encode()

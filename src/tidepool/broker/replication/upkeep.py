@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import random
 import time
 from collections import Counter
 from contextlib import suppress
@@ -19,6 +20,7 @@ SPACE_SECONDS = 30.0
 DEFRAGMENT_SECONDS = 300.0
 DEFRAGMENT_FROM_BYTES = 64 << 20  # of waste
 IDLE_LEARNER_ROUNDS = 6
+DOUBLE_LEAD_ROUNDS = 10  # of calm, since a move holds up writes for a moment
 
 log = logging.getLogger(__name__)
 
@@ -32,6 +34,7 @@ class Upkeep:
         self._own = own
         self._peers = peers
         self._idle_rounds: Counter[int] = Counter()
+        self._double_lead_rounds = 0
 
     async def run(self) -> NoReturn:
         space_tended_at = time.monotonic()
@@ -45,7 +48,9 @@ class Upkeep:
 
     async def tend_members(self) -> None:
         if not (view := await self._view_if_leading()):
+            self._double_lead_rounds = 0
             return
+        await self._shed_double_lead(view)
         if member := self._to_remove(view):
             log.info("Removing the member at %s from the ledger's cluster", member.broker)
             await self._own.remove(member)
@@ -76,6 +81,19 @@ class Upkeep:
                 await member.gateway.ask_once("maintenance/defragment", {}, object, DEFRAGMENT_SECONDS)
         for alarm in full:
             await gateway.ask_once("maintenance/alarm", {**alarm, "action": "DEACTIVATE"}, object)
+
+    async def _shed_double_lead(self, view: View) -> None:
+        """If both leads fell with one machine, etcd would have to elect before the brokers could."""
+        reports = self._peers.reports
+        heirs = [
+            each for each in view.members if each.broker in reports and reports[each.broker].standing.voting
+        ]
+        is_calm = len(heirs) == len(view.members) - 1 >= 2
+        self._double_lead_rounds = self._double_lead_rounds + 1 if self._peers.leading and is_calm else 0
+        if self._double_lead_rounds >= DOUBLE_LEAD_ROUNDS:
+            self._double_lead_rounds, heir = 0, random.choice(heirs)
+            await self._own.hand_lead_to(heir)
+            log.info("The member at %s now leads etcd, so that one loss cannot take both leads", heir.broker)
 
     async def _view_if_leading(self) -> View | None:
         status = await self._own.status()
