@@ -9,7 +9,8 @@ from tidepool.host.runtime.init.calls import NAMES, NATIVE, SECOND_ARGUMENT, lib
 SIGINFO_BYTES = 128
 CONT, SYSCALL, GETEVENTMSG, GETSIGINFO, GETREGSET, SETREGSET = 7, 24, 0x4201, 0x4202, 0x4204, 0x4205
 SEIZE, INTERRUPT, LISTEN, PEEKSIGINFO, GET_SYSCALL_INFO = 0x4206, 0x4207, 0x4208, 0x4209, 0x420E
-USER_TIME, SYSTEM_TIME, STARTED, EXIT_STATUS = 14, 15, 22, 52  # columns of /proc/*/stat
+PARENT, USER_TIME, SYSTEM_TIME, THREADS, STARTED = 4, 14, 15, 20, 22  # columns of /proc/*/stat
+CAUGHT, EXIT_SIGNAL, EXIT_STATUS = 34, 38, 52
 _AT_CALL_ENTRY, _AT_CALL_EXIT, _AT_FILTER = 1, 2, 3
 _GENERAL_REGISTERS = 1
 _OWN_QUEUE, _SHARED_QUEUE = 0, 1
@@ -49,12 +50,21 @@ class Thread:
             return int(result)
         return Call(info.raw) if kind in (_AT_CALL_ENTRY, _AT_FILTER) else None
 
-    def set_second_argument(self, value: int) -> None:
-        registers = (ctypes.c_uint64 * 64)()
+    def registers(self) -> list[int]:
+        """Empty if the thread has gone."""
+        registers = (ctypes.c_int64 * 64)()
         vector = (ctypes.c_uint64 * 2)(ctypes.addressof(registers), ctypes.sizeof(registers))
-        if self.ask(GETREGSET, _GENERAL_REGISTERS, vector) == 0:
+        return [] if self.ask(GETREGSET, _GENERAL_REGISTERS, vector) else registers[: vector[1] // 8]
+
+    def set_registers(self, values: list[int]) -> None:
+        registers = (ctypes.c_int64 * len(values))(*values)
+        vector = (ctypes.c_uint64 * 2)(ctypes.addressof(registers), ctypes.sizeof(registers))
+        self.ask(SETREGSET, _GENERAL_REGISTERS, vector)
+
+    def set_second_argument(self, value: int) -> None:
+        if registers := self.registers():
             registers[SECOND_ARGUMENT] = value
-            self.ask(SETREGSET, _GENERAL_REGISTERS, vector)
+            self.set_registers(registers)
 
     def arriving_signal(self) -> bytes:
         info = ctypes.create_string_buffer(SIGINFO_BYTES)
@@ -74,6 +84,10 @@ class Thread:
     def memory(self, address: int, length: int) -> bytes:
         with open(f"/proc/{self.id}/mem", "rb", buffering=0) as memory:
             return os.pread(memory.fileno(), length, address)
+
+    def buffers(self, address: int, count: int) -> list[tuple[int, int]]:
+        """The address and length of each in a vector."""
+        return list(struct.iter_unpack("QQ", self.memory(address, 16 * count)))
 
     def field(self, file: str, name: str) -> str:
         """Raises FileNotFoundError if the procfs file has no such line."""

@@ -9,9 +9,9 @@ A signal reaches a thread in one of three ways:
 import ctypes
 import os
 import signal
-import struct
 from contextlib import suppress
 
+from tidepool.host.runtime.init.resumption import Resumptions
 from tidepool.host.runtime.init.signals import SIGNALFD_INFO, TERMINATIONS, OwnKills, first_from_outside
 from tidepool.host.runtime.init.thread import (
     CONT,
@@ -43,6 +43,7 @@ class Tracer:
         if Thread(job).ask(SEIZE, None, OPTIONS):
             raise OSError(ctypes.get_errno(), f"ptrace is refused: {os.strerror(ctypes.get_errno())}")
         self._own_kills = OwnKills()
+        self._resumptions = Resumptions()
         self._calls: dict[int, Call] = {}  # by thread: those whose result is awaited
         self._followed: set[int] = set()  # threads that hold a signalfd for a termination
         self._has_signalfds = False
@@ -60,7 +61,9 @@ class Tracer:
         if event == STOP and number != signal.SIGTRAP:
             thread.ask(LISTEN)
         else:
-            stops_at_calls = thread.id in self._calls or thread.id in self._followed
+            stops_at_calls = (
+                thread.id in self._calls or thread.id in self._followed or thread.id in self._resumptions
+            )
             thread.ask(
                 SYSCALL if stops_at_calls else CONT, None, 0 if event or number == CALL_STOP else number
             )
@@ -70,6 +73,9 @@ class Tracer:
         """Before it is reaped. A SIGKILL that comes during another stop may leave no stop at the exit."""
         self._calls.pop(thread.id, None)
         self._followed.discard(thread.id)
+        self._resumptions.forget(thread)
+        with suppress(OSError):
+            self._resumptions.expect_sigchld(thread)
         return self._killed(thread) if was_killed else None
 
     def dying(self) -> int | None:
@@ -81,33 +87,45 @@ class Tracer:
         return None
 
     def _killed(self, thread: Thread) -> int | None:
-        return None if self._own_kills.explain(thread) else signal.SIGKILL
+        is_all_killed = any(map(_kills_all, self._calls.values()))
+        return None if is_all_killed or self._own_kills.explain(thread) else signal.SIGKILL
 
     def _examine(self, thread: Thread, number: int, event: int) -> int | None:
         if event == FILTER or number == CALL_STOP:
             seen = thread.call_or_result()
             if isinstance(seen, Call):
                 self._begin(thread, seen, is_filtered=event == FILTER)
-            elif seen is not None and (call := self._calls.pop(thread.id, None)):
-                return self._finish(thread, call, seen)
+            elif seen is not None:
+                return self._returned(thread, seen)
         elif event == EXIT:
+            self._resumptions.forget(thread)
             was_killed = thread.event_message() == signal.SIGKILL
             return self._killed(thread) if was_killed else first_from_outside(thread.pending_signals())
         elif event == STOP:  # at its birth, among other times
             self._follow_if_it_reads_signals(thread)
+            self._resumptions.interrupted(thread)
         elif event:
             self._own_kills.born(thread.event_message())
+        elif outside := first_from_outside(thread.arriving_signal()):
+            return outside
         else:
-            return first_from_outside(thread.arriving_signal())
+            self._resumptions.interrupted(thread, number)
         return None
 
     def _begin(self, thread: Thread, call: Call, is_filtered: bool) -> None:
         if is_filtered and call.name in KILLS:
             self._own_kills.note(thread, call.name, call.first)
-            return
+            if not _kills_all(call):
+                return
         self._calls[thread.id] = call
         if is_filtered and call.name in WAITS and call.is_native and not call.arguments[1]:
             thread.set_second_argument(call.stack - SPARE_STACK)  # it does not ask who the sender is
+
+    def _returned(self, thread: Thread, result: int) -> int | None:
+        call = self._calls.pop(thread.id, None)
+        with suppress(OSError):  # its descriptor has been closed, say
+            self._resumptions.returned(thread, result)
+        return self._finish(thread, call, result) if call else None
 
     def _finish(self, thread: Thread, call: Call, result: int) -> int | None:
         if call.name in WAITS:
@@ -120,6 +138,8 @@ class Tracer:
             for sibling in thread.siblings():
                 if sibling.id not in self._followed:
                     sibling.ask(INTERRUPT)
+        elif _kills_all(call):  # those too that were born as it began
+            self._own_kills.note(thread, call.name, call.first)
         elif call.name == "execve":
             self._follow_if_it_reads_signals(thread)
         return first_from_outside(thread.pending_signals())  # of which `sigpending` or `poll` may have told
@@ -141,11 +161,15 @@ class Tracer:
             self._followed.discard(thread.id)
 
 
+def _kills_all(call: Call) -> bool:
+    return (call.name, call.first, call.arguments[1]) == ("kill", -1, signal.SIGKILL)
+
+
 def _read_by(thread: Thread, call: Call, length: int) -> bytes:
     _, address, count = call.arguments
     if call.name == "read":
         return thread.memory(address, length)
     data = b""
-    for start, room in struct.iter_unpack("QQ", thread.memory(address, 16 * count)):
+    for start, room in thread.buffers(address, count):
         data += thread.memory(start, min(room, length - len(data)))
     return data

@@ -1,0 +1,87 @@
+"""Tracing and freezing must not cut short a call that an undisturbed process would have finished."""
+
+import hashlib
+import platform
+
+import pytest
+
+from tidepool.model.job import Cause, Outcome
+
+pytestmark = pytest.mark.skipif(platform.machine() != "x86_64", reason="only there are calls carried on")
+
+DATA = hashlib.shake_128().digest(1_000_000)
+OPENING = f"""
+import ctypes, hashlib, os, select, signal, socket, subprocess, threading, time
+libc, data = ctypes.CDLL(None), hashlib.shake_128().digest({len(DATA)})
+ours, theirs = socket.socketpair()
+def slowly(step):
+    '''Runs it in a child, while other children end.'''
+    for turn in range(20):
+        if not os.fork(): ours.close(); theirs.close(); time.sleep(turn / 100); os._exit(0)
+    if not os.fork(): ours.close(); step(); os._exit(0)
+    theirs.close()
+def read():
+    got = b""
+    while part := theirs.recv(40_000): got += part; time.sleep(0.01)
+    print(hashlib.sha1(got).hexdigest(), flush=True)
+def write():
+    for start in range(0, len(data), 40_000): theirs.sendall(data[start:][:40_000]); time.sleep(0.01)
+def finish():
+    ours.close()
+    while libc.wait(None) > 0: pass
+parts = [data[:7], b"", data[7:600_000], data[600_000:]]
+"""
+BUSY = "threading.Thread(target=lambda: [subprocess.run('true') for _ in range(100)], daemon=True).start()\n"
+TRANSFERS = {
+    "write": "slowly(read); assert os.write(ours.fileno(), data) == len(data)",
+    "writev": "slowly(read); assert os.writev(ours.fileno(), parts) == len(data)",
+    "send": "slowly(read); assert ours.send(data) == len(data)",
+    "sendmsg": "slowly(read); assert ours.sendmsg(parts) == len(data)",
+    "recv": "slowly(write); print(hashlib.sha1(ours.recv(len(data), socket.MSG_WAITALL)).hexdigest())",
+    "recvmsg": "slowly(write)\n"
+    "print(hashlib.sha1(ours.recvmsg(len(data), 0, socket.MSG_WAITALL)[0]).hexdigest())",
+    "beside a thread that spawns": f"slowly(read)\n{BUSY}assert ours.send(data) == len(data)",
+    "with a signalfd": "slowly(read); libc.signalfd(-1, (1 << 14).to_bytes(128, 'little'), 0)\n"
+    "assert ours.send(data) == len(data)",
+}
+
+
+async def output_of(job):
+    assert await job.finish() == Outcome(Cause.EXITED, 0), job.launch.stderr.read_text()
+    return job.stdout.strip()
+
+
+@pytest.mark.parametrize("call", TRANSFERS)
+async def test_a_childs_end_does_not_cut_a_transfer_short(start, call):
+    job = await start(["python3", "-c", f"{OPENING}{TRANSFERS[call]}\nfinish()"])
+    assert await output_of(job) == hashlib.sha1(DATA).hexdigest()
+
+
+async def test_a_checkpoint_does_not_cut_a_transfer_short(start):
+    offers = "def offer():\n    for _ in range(5): time.sleep(0.02); os.write(3, b'x'); os.read(3, 1)\n"
+    source = "slowly(lambda: (offer(), read())); assert ours.send(data) == len(data); finish()"
+    job = await start(["python3", "-c", OPENING + offers + source])
+    for _ in range(5):
+        await job.reach_safe_point()
+        assert await job.sandbox.freeze() and await job.sandbox.stayed_frozen()
+        await job.sandbox.resume()
+    assert await output_of(job) == hashlib.sha1(DATA).hexdigest()
+
+
+EXPECTATIONS = {
+    "a handler still cuts it short": "signal.signal(signal.SIGALRM, lambda *_: None)\n"
+    "slowly(lambda: time.sleep(99)); signal.setitimer(0, 0.3); print(0 < ours.send(data) < len(data))",
+    "so does a reader that leaves": "slowly(lambda: time.sleep(0.3)); print(0 < ours.send(data) < len(data))",
+    "a wait goes on": "slowly(lambda: time.sleep(0.3)); poll = select.epoll(); poll.register(ours, 1)\n"
+    "print(libc.epoll_wait(poll.fileno(), ctypes.create_string_buffer(16), 1, -1) == 1)",
+    "an endless device fills the buffer": "slowly(int); source = os.open('/dev/urandom', 0)\n"
+    "print(all(len(os.read(source, 10**7)) == 10**7 for _ in range(5)))",
+    "datagrams stay apart": "libc.signalfd(-1, (1 << 14).to_bytes(128, 'little'), 0)\n"
+    "a, b = socket.socketpair(type=socket.SOCK_DGRAM); a.send(b'1'); a.send(b'2')\n"
+    "print(b.recv(9, socket.MSG_WAITALL) == b'1')",
+}
+
+
+@pytest.mark.parametrize("case", EXPECTATIONS)
+async def test_other_calls_end_as_they_would_anywhere(start, case):
+    assert await output_of(await start(["python3", "-c", OPENING + EXPECTATIONS[case]])) == "True"
