@@ -206,6 +206,26 @@ async def test_whole_blobs_from_a_thin_campus_fit_any_ten_seconds(monkeypatch):
     assert 9 * rate < fullest < 11.5 * rate
 
 
+@pytest.mark.parametrize("is_told", [True, False])
+async def test_a_vault_that_has_just_started_waits_for_its_shares_but_not_for_ever(
+    gate, monkeypatch, is_told
+):
+    monkeypatch.setattr(uplinks, "FIRST_SHARES_SECONDS", 60 if is_told else 0.1)
+    links, answer = uplinks.Uplinks("b1"), asyncio.Future()
+    asking = asyncio.create_task(
+        links.keep_shares(lambda using: answer if not answer.done() else asyncio.Future())
+    )
+    await asyncio.sleep(0)
+    body = links.body_for("b2", DATA)
+    if is_told:
+        answer.set_result(
+            Shares(tuple((way, n) for n, way in enumerate(WAYS)), {"b1": "north", "b2": "south"})
+        )
+    assert b"".join([piece async for piece in body]) == DATA
+    assert gate.megabytes == ({Way("north", False): 1, Way("south", True): 1} if is_told else {})
+    asking.cancel()
+
+
 async def test_a_follower_gets_its_shares_from_the_leader(three):
     three.core.members.add(Member("b2", Role.BROKER, "south", address="b2:1"))
     shares = await three.running["b2"].authority.shares((Way("south", True),))

@@ -6,7 +6,6 @@ Between brokers the sender keeps the pace, and between a broker and a host the b
 import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import nullcontext, suppress
-from functools import partial
 from itertools import product
 from typing import NoReturn
 
@@ -19,6 +18,7 @@ from tidepool.net.pacer import PIECE_BYTES, Pacer, Pieces
 BURST_SECONDS = 0.4  # so that on an idle link a small upload waits for nothing
 HARMLESS_BURST_SECONDS = 0.75
 IDLE_ASK_SECONDS = 5.0
+FIRST_SHARES_SECONDS = 3.0
 
 
 class _Lane:
@@ -29,7 +29,7 @@ class _Lane:
 
 
 class Uplinks:
-    """Until a leader has told it its shares, it paces nothing. Without a leader it keeps the last."""
+    """It waits a little for its first shares, and paces nothing if none come. It keeps the last."""
 
     def __init__(self, me: str) -> None:
         self._me = me
@@ -38,24 +38,33 @@ class Uplinks:
         self._used: set[Way] = set()  # since it last asked
         self._claimed: set[Way] = set()
         self._unclaimed = asyncio.Event()
+        self._begun = asyncio.Event()
+        self._begun.set()
 
     @property
     def is_holding_back(self) -> bool:
         return any(lane.turn.locked() for lane in self._lanes.values())
 
     def body_for(self, broker: str, blob: bytes) -> bytes | Pieces:
-        campus = self._campuses.get(broker, "")
-        return (
-            Pieces(blob, partial(self.send, campus)) if self._ways(campus, len(blob), sending=True) else blob
+        async def admit(size: int) -> None:
+            await self._begun.wait()
+            await self.send(self._campuses.get(broker, ""), size)
+
+        may_cross = (
+            self._ways(self._campuses.get(broker, ""), len(blob), sending=True) or not self._begun.is_set()
         )
+        return Pieces(blob, admit) if may_cross and len(blob) > UNPACED_BYTES else blob
 
     async def send(self, campus: CampusName, size: int) -> None:
         """Returns once one piece may go."""
+        if size > UNPACED_BYTES:
+            await self._begun.wait()
         for way in self._ways(campus, size, sending=True):
             await self._pass(way, size)
 
     async def receive(self, campus: CampusName, size: int) -> None:
         """Returns once a whole blob may come. Large ones queue, and the first takes turns with the small."""
+        await self._begun.wait()
         if not (ways := self._ways(campus, size, sending=False)):
             return
         async with self._lanes[ways[0]].large_turn if size > LARGE_BLOB_BYTES else nullcontext():
@@ -66,6 +75,8 @@ class Uplinks:
                 pacer.charge(max(0, size - int(pacer.rate * HARMLESS_BURST_SECONDS)))
 
     async def keep_shares(self, ask: Callable[[tuple[Way, ...]], Awaitable[Shares]]) -> NoReturn:
+        self._begun.clear()
+        asyncio.get_running_loop().call_later(FIRST_SHARES_SECONDS, self._begun.set)
         while True:
             self._unclaimed.clear()
             self._claimed = self._used | {way for way, lane in self._lanes.items() if lane.turn.locked()}
@@ -84,6 +95,7 @@ class Uplinks:
             if way not in self._lanes:
                 self._lanes[way] = _Lane(rate)
             self._lanes[way].pacer.rate = rate
+        self._begun.set()
 
     def _ways(self, campus: CampusName, size: int, *, sending: bool) -> tuple[Way, ...]:
         """The far one first, so that the queue for a thin uplink holds up no other campus."""
