@@ -42,7 +42,7 @@ class Process(msgspec.Struct, frozen=True):
 
     @property
     def is_paused(self) -> bool:
-        return _living_fields(self.pid)[:1] == ["T"]
+        return _living_fields(self.pid)[:1] in (["T"], ["t"])  # a job's processes are traced
 
     def send(self, number: signal.Signals) -> None:
         if self.is_alive:
