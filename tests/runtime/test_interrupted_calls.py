@@ -37,6 +37,11 @@ TRANSFERS = {
     "writev": "slowly(read); assert os.writev(ours.fileno(), parts) == len(data)",
     "send": "slowly(read); assert ours.send(data) == len(data)",
     "sendmsg": "slowly(read); assert ours.sendmsg(parts) == len(data)",
+    "sendfile": "file = os.memfd_create('data'); os.write(file, data); slowly(read)\n"
+    "assert os.sendfile(ours.fileno(), file, 0, 2 * len(data)) == len(data)",
+    "a pipe": "out, into = os.pipe(); "
+    "theirs = type('Pipe', (), {'close': int, 'recv': lambda n: os.read(out, n)})\n"
+    "ours = open(into, 'wb', 0); slowly(read); assert ours.write(data) == len(data)",
     "recv": "slowly(write); print(hashlib.sha1(ours.recv(len(data), socket.MSG_WAITALL)).hexdigest())",
     "recvmsg": "slowly(write)\n"
     "print(hashlib.sha1(ours.recvmsg(len(data), 0, socket.MSG_WAITALL)[0]).hexdigest())",
@@ -76,6 +81,25 @@ EXPECTATIONS = {
     "print(libc.epoll_wait(poll.fileno(), ctypes.create_string_buffer(16), 1, -1) == 1)",
     "an endless device fills the buffer": "slowly(int); source = os.open('/dev/urandom', 0)\n"
     "print(all(len(os.read(source, 10**7)) == 10**7 for _ in range(5)))",
+    "so does getrandom": "slowly(int); print(all(len(os.getrandom(10**7)) == 10**7 for _ in range(5)))",
+    "a timeout is not early, and does come": f"{BUSY.replace('range(100)', 'iter(int, 1)')}began = "
+    "time.time()\n"
+    "found = libc.epoll_wait((poll := select.epoll()).fileno(), ctypes.create_string_buffer(16), 1, 200)\n"
+    "print(found == 0 and time.time() > began + 0.2)",
+    "a handler ends a wait": "signal.signal(signal.SIGALRM, lambda *_: None); slowly(int); "
+    "signal.setitimer(0, 0.4)\n"
+    "print(libc.epoll_wait((poll := select.epoll()).fileno(), ctypes.create_string_buffer(16), 1, -1) == -1)",
+    "so does one that only the wait lets in": "signal.signal(14, lambda *_: None); "
+    "signal.pthread_sigmask(0, {14})\n"
+    "slowly(int); signal.setitimer(0, 0.4); found, poll = ctypes.create_string_buffer(16), select.epoll()\n"
+    "print(libc.epoll_pwait(poll.fileno(), found, 1, -1, bytes(128)) == -1 and "
+    "signal.pthread_sigmask(0, []) == {14})",
+    "a semaphore is awaited": "set = libc.semget(0, 1, 0o600)\n"
+    "slowly(lambda: (time.sleep(0.3), libc.semop(set, bytes([0, 0, 1, 0, 0, 0]), 1)))\n"
+    "print(libc.semop(set, bytes([0, 0, 255, 255, 0, 0]), 1) == 0)",
+    "a signal is awaited": "signal.pthread_sigmask(0, {15}); "
+    "slowly(lambda: (time.sleep(0.3), os.kill(2, 15)))\n"
+    "print(libc.sigwaitinfo((1 << 14).to_bytes(128, 'little'), None) == 15)",
     "datagrams stay apart": "libc.signalfd(-1, (1 << 14).to_bytes(128, 'little'), 0)\n"
     "a, b = socket.socketpair(type=socket.SOCK_DGRAM); a.send(b'1'); a.send(b'2')\n"
     "print(b.recv(9, socket.MSG_WAITALL) == b'1')",

@@ -105,6 +105,13 @@ OWN_KILLS = {
     "kill": f"{CHILD}child.kill(); print(child.wait())",
     "a group": f"{CHILD}os.killpg(child.pid, 9); print(child.wait())",
     "everything": f"{CHILD}os.kill(-1, 9); print(child.wait())",
+    "everything, as it forks": "for _ in range(40):\n"
+    "    child = subprocess.Popen('while :; do /bin/true & /bin/true; done', shell=True)\n"
+    "    time.sleep(0.005); os.kill(-1, 9); code = child.wait()\nprint(code)",
+    "a timer": "if not os.fork():\n    timer, event = ctypes.c_void_p(), (ctypes.c_int * 16)(0, 0, 9)\n"
+    "    libc.timer_create(1, event, ctypes.byref(timer))\n"
+    "    libc.timer_settime(timer, 0, (ctypes.c_long * 4)(0, 0, 0, 1000), None); "
+    "pause()\nprint(-os.wait()[1])",
     "a pidfd": f"{CHILD}pidfd_send_signal(os.pidfd_open(child.pid), 9); print(child.wait())",
     "left as a zombie": f"{CHILD}child.kill()\n"
     "print(-os.waitid(os.P_PID, child.pid, os.WEXITED | os.WNOWAIT).si_status, flush=True); os._exit(0)",

@@ -26,6 +26,7 @@ _NUMBERS = {  # on x86_64; on aarch64 and riscv64; in a 32-bit x86 program
     "sigtimedwait": (128, 137, 177),
     "sigtimedwait_time64": (None, None, 421),
     "tgkill": (234, 131, 270),
+    "timer_create": (222, 107, 259),
     "tkill": (200, 130, 238),
 }
 # Each machine's own architecture, its column above, and which of its registers holds a second argument.
@@ -53,6 +54,7 @@ _RULES: list[tuple[str, dict[int, int], int]] = [
     *((name, {}, _TRACE) for name in ("signalfd", "signalfd4")),
     # SIGKILL names no sender, so the job's own are noted as they are sent.
     *((name, {1: _KILL}, _TRACE) for name in ("kill", "tkill", "sigqueue", "pidfd_send_signal")),
+    ("timer_create", {}, _TRACE),
     ("tgkill", {2: _KILL}, _TRACE),
     ("prctl", {0: PR_SET_PDEATHSIG, 1: _KILL}, _TRACE),
     ("prctl", {0: PR_SET_DUMPABLE, 1: 0}, _PRETEND),  # it would hide the process's memory and descriptors

@@ -113,6 +113,10 @@ class Tracer:
         return None
 
     def _begin(self, thread: Thread, call: Call, is_filtered: bool) -> None:
+        if is_filtered and call.name == "timer_create":
+            if (event := call.arguments[1]) and thread.memory(event + 8, 1)[0] == signal.SIGKILL:
+                self._own_kills.note(thread, "kill", thread.id)
+            return
         if is_filtered and call.name in KILLS:
             self._own_kills.note(thread, call.name, call.first)
             if not _kills_all(call):
