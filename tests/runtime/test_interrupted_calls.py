@@ -1,13 +1,12 @@
 """Tracing and freezing must not cut short a call that an undisturbed process would have finished."""
 
 import hashlib
-import platform
+import shutil
+import subprocess
 
 import pytest
 
 from tidepool.model.job import Cause, Outcome
-
-pytestmark = pytest.mark.skipif(platform.machine() != "x86_64", reason="only there are calls carried on")
 
 DATA = hashlib.shake_128().digest(1_000_000)
 OPENING = f"""
@@ -109,3 +108,57 @@ EXPECTATIONS = {
 @pytest.mark.parametrize("case", EXPECTATIONS)
 async def test_other_calls_end_as_they_would_anywhere(start, case):
     assert await output_of(await start(["python3", "-c", OPENING + EXPECTATIONS[case]])) == "True"
+
+
+IN_C = """
+#define _GNU_SOURCE
+#include <sys/epoll.h>
+#include <sys/mman.h>
+#include <sys/sendfile.h>
+#include <sys/socket.h>
+#include <sys/uio.h>
+#include <sys/wait.h>
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+#define SIZE 1000000
+char data[SIZE], got[SIZE];
+int main(void) {
+    int ends[2], file = memfd_create("data", 0), status;
+    for (int at = 0; at < SIZE; at++) data[at] = at % 251;
+    struct iovec parts[] = {{data, 7}, {data + 7, SIZE - 7}};
+    struct msghdr message = {.msg_iov = parts, .msg_iovlen = 2};
+    struct epoll_event event;
+    write(file, data, SIZE); lseek(file, 0, SEEK_SET);
+    socketpair(AF_UNIX, SOCK_STREAM, 0, ends);
+    for (int way = 0; way < 7; way++) {
+        for (int turn = 1; turn < 4; turn++) if (!fork()) { usleep(turn * 10000); _exit(0); }
+        int peer = fork();
+        if (!peer && way == 5) {
+            write(ends[1], data, 9); usleep(60000); _exit(write(ends[1], data + 9, SIZE - 9) < 0);
+        }
+        if (!peer && way == 6) _exit(0);
+        if (!peer) {
+            usleep(60000); recv(ends[1], got, SIZE, MSG_WAITALL); _exit(!!memcmp(got, data, SIZE));
+        }
+        long done = way == 0 ? write(ends[0], data, SIZE) : way == 1 ? writev(ends[0], parts, 2)
+            : way == 2 ? send(ends[0], data, SIZE, 0) : way == 3 ? sendmsg(ends[0], &message, 0)
+            : way == 4 ? sendfile(ends[0], file, NULL, SIZE)
+            : way == 5 ? recv(ends[0], got, SIZE, MSG_WAITALL) - !!memcmp(got, data, SIZE)
+            : SIZE + epoll_wait(epoll_create1(0), &event, 1, 60);
+        if (done != SIZE) return printf("way %d gave %ld", way, done), 0;
+        if (waitpid(peer, &status, 0) != peer || status) return printf("way %d garbled it", way), 0;
+    }
+    puts("whole");
+}
+"""
+
+
+@pytest.mark.skipif(not shutil.which("gcc"), reason="needs gcc")
+@pytest.mark.parametrize("bits", [64, 32])
+async def test_a_program_in_c_has_its_calls_carried_on(start, tmp_path, bits):
+    (work := tmp_path / "built").mkdir()
+    command = ["gcc", f"-m{bits}", "-x", "c", "-", "-o", work / "program"]
+    if subprocess.run(command, input=IN_C.encode(), check=False).returncode and bits == 32:
+        pytest.skip("needs gcc-multilib")
+    assert await output_of(await start(["./program"], work=work)) == "whole"

@@ -3,7 +3,6 @@
 import asyncio
 import ctypes
 import os
-import platform
 import shutil
 import signal
 import subprocess
@@ -165,7 +164,6 @@ os.execv(sys.executable, [sys.executable, "-m", "tidepool.host.runtime"])
 """
 
 
-@pytest.mark.skipif(platform.machine() != "x86_64", reason="the numbers are x86's")
 @pytest.mark.parametrize(("call", "number"), [("ptrace", "101"), ("seccomp", "317")])
 def test_a_host_that_cannot_watch_takes_no_jobs_and_names_the_fix(call, number):
     done = subprocess.run(

@@ -464,6 +464,12 @@ async def test_a_failed_probe_names_the_apparmor_step_where_it_applies(tmp_path,
         await process.ProcessRuntime().probe(tmp_path)
 
 
+async def test_a_probe_refuses_a_machine_on_which_tracing_would_cut_writes_short(tmp_path, monkeypatch):
+    monkeypatch.setattr(process.platform, "machine", lambda: "aarch64")
+    with pytest.raises(TidepoolError, match=r"it is aarch64\. Only on x86_64"):
+        await process.ProcessRuntime().probe(tmp_path)
+
+
 async def test_a_probe_refuses_a_folder_that_jobs_could_read():
     with pytest.raises(TidepoolError, match="jobs can read"):
         await process.ProcessRuntime().probe(Path("/usr/local/tidepool"))

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import platform
 import shutil
 import tempfile
 from collections.abc import Awaitable, Callable
@@ -83,6 +84,11 @@ class ProcessRuntime:
 
 
 def _check_machine(folder: Path) -> None:
+    if platform.machine() != "x86_64":
+        raise _unfit(
+            f"it is {platform.machine()}. Only on x86_64 can the sandbox trace a job and keep its writes "
+            "from being cut short. The machine can still be a server, or submit with `--architecture x86_64`."
+        )
     if not shutil.which("bwrap"):
         raise _unfit("bubblewrap is not installed. Install it with `sudo apt install bubblewrap`.")
     if not os.path.exists(bubblewrap.PYTHON):

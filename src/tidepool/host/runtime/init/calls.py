@@ -6,37 +6,49 @@ import os
 import signal
 import struct
 
-I386, X86_64, AARCH64, RISCV64 = 0x40000003, 0xC000003E, 0xC00000B7, 0xC00000F3  # as seccomp names them
-_NUMBERS = {  # on x86_64; on aarch64 and riscv64; in a 32-bit x86 program
-    "execve": (59, 221, None),
-    "io_uring_setup": (425, 425, 425),
-    "ioprio_set": (251, 30, None),
-    "keyctl": (250, 219, None),
-    "kill": (62, 129, 37),
-    "pidfd_send_signal": (424, 424, 424),
-    "prctl": (157, 167, 172),
-    "preadv2": (327, 286, None),
-    "read": (0, 63, None),
-    "readv": (19, 65, None),
-    "seccomp": (317, 277, None),
-    "signalfd": (282, None, 321),
-    "signalfd4": (289, 74, 327),
-    "sigpending": (127, 136, 176),
-    "sigqueue": (129, 138, 178),
-    "sigtimedwait": (128, 137, 177),
-    "sigtimedwait_time64": (None, None, 421),
-    "tgkill": (234, 131, 270),
-    "timer_create": (222, 107, 259),
-    "tkill": (200, 130, 238),
+X86_64, I386 = ARCHITECTURES = 0xC000003E, 0x40000003  # as seccomp names them
+_NUMBERS = {  # in a 64-bit program, and in a 32-bit one
+    "epoll_pwait": (281, 319),
+    "epoll_pwait2": (441, None),
+    "epoll_wait": (232, 256),
+    "execve": (59, None),
+    "getrandom": (318, 355),
+    "io_uring_setup": (425, 425),
+    "ioprio_set": (251, None),
+    "keyctl": (250, None),
+    "kill": (62, 37),
+    "pidfd_send_signal": (424, 424),
+    "prctl": (157, 172),
+    "preadv2": (327, None),
+    "read": (0, 3),
+    "readv": (19, None),
+    "recvfrom": (45, 371),
+    "recvmsg": (47, 372),
+    "seccomp": (317, None),
+    "semop": (65, None),
+    "semtimedop": (220, None),
+    "sendfile": (40, 187),
+    "sendfile64": (None, 239),
+    "sendmsg": (46, 370),
+    "sendto": (44, 369),
+    "signalfd": (282, 321),
+    "signalfd4": (289, 327),
+    "sigpending": (127, 176),
+    "sigqueue": (129, 178),
+    "sigtimedwait": (128, 177),
+    "sigtimedwait_time64": (None, 421),
+    "socketcall": (None, 102),
+    "tgkill": (234, 270),
+    "timer_create": (222, 259),
+    "tkill": (200, 238),
+    "write": (1, 4),
+    "writev": (20, 146),
 }
-# Each machine's own architecture, its column above, and which of its registers holds a second argument.
-_MACHINES = {"x86_64": (X86_64, 0, 13), "aarch64": (AARCH64, 1, 1), "riscv64": (RISCV64, 1, 11)}
-NATIVE, _COLUMN, SECOND_ARGUMENT = _MACHINES[os.uname().machine]
 NAMES = {
     (architecture, number): name
-    for architecture, column in ((NATIVE, _COLUMN), (I386, 2))
     for name, numbers in _NUMBERS.items()
-    if (number := numbers[column]) is not None
+    for architecture, number in zip(ARCHITECTURES, numbers, strict=True)
+    if number is not None
 }
 
 PR_SET_PDEATHSIG, PR_SET_DUMPABLE = 1, 4
@@ -64,8 +76,14 @@ _RULES: list[tuple[str, dict[int, int], int]] = [
 libc = ctypes.CDLL(None, use_errno=True)
 
 
+def number_of(name: str, architecture: int) -> int:
+    number = _NUMBERS[name][ARCHITECTURES.index(architecture)]
+    assert number is not None
+    return number
+
+
 def call(name: str, *arguments: object) -> int:
-    return int(libc.syscall(_NUMBERS[name][_COLUMN], *arguments))
+    return int(libc.syscall(number_of(name, X86_64), *arguments))
 
 
 def install_filter() -> None:
@@ -85,7 +103,7 @@ def install_filter() -> None:
 def _rule(architecture: int, number: int, values: dict[int, int], action: int) -> bytes:
     tests = [(_NUMBER_AT, number), (_ARCHITECTURE_AT, architecture)]
     tests += [(_ARGUMENTS_AT + 8 * index, value) for index, value in values.items()]
-    if architecture != NATIVE and NAMES[architecture, number].startswith("signalfd"):
+    if architecture == I386 and NAMES[architecture, number].startswith("signalfd"):
         action = _REFUSE  # the tracer cannot follow a 32-bit program's reads
     code = _step(_RETURN, action)
     for offset, value in reversed(tests):

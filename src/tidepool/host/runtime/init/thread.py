@@ -4,15 +4,16 @@ import ctypes
 import os
 import struct
 
-from tidepool.host.runtime.init.calls import NAMES, NATIVE, SECOND_ARGUMENT, libc
+from tidepool.host.runtime.init.calls import I386, NAMES, X86_64, libc
 
 SIGINFO_BYTES = 128
-CONT, SYSCALL, GETEVENTMSG, GETSIGINFO, GETREGSET, SETREGSET = 7, 24, 0x4201, 0x4202, 0x4204, 0x4205
+CONT, GETREGS, SETREGS, SYSCALL, GETEVENTMSG, GETSIGINFO = 7, 12, 13, 24, 0x4201, 0x4202
 SEIZE, INTERRUPT, LISTEN, PEEKSIGINFO, GET_SYSCALL_INFO = 0x4206, 0x4207, 0x4208, 0x4209, 0x420E
 PARENT, USER_TIME, SYSTEM_TIME, THREADS, STARTED = 4, 14, 15, 20, 22  # columns of /proc/*/stat
 CAUGHT, EXIT_SIGNAL, EXIT_STATUS = 34, 38, 52
 _AT_CALL_ENTRY, _AT_CALL_EXIT, _AT_FILTER = 1, 2, 3
-_GENERAL_REGISTERS = 1
+_REGISTERS = 27
+ARGUMENTS = {X86_64: (14, 13, 12, 7, 9, 8), I386: (5, 11, 12, 13, 14, 4)}  # the registers of a call's
 _OWN_QUEUE, _SHARED_QUEUE = 0, 1
 _PEEKED_AT_ONCE = 16
 
@@ -25,7 +26,7 @@ class Call:
     def __init__(self, info: bytes) -> None:
         architecture, self.stack, number, *self.arguments = struct.unpack_from("4xI8xQQ3Q", info)
         self.name = NAMES.get((architecture, number), "")
-        self.is_native = architecture == NATIVE
+        self.is_native = architecture == X86_64
         self.first = ctypes.c_int(self.arguments[0]).value  # a pid or a descriptor
 
 
@@ -51,20 +52,18 @@ class Thread:
         return Call(info.raw) if kind in (_AT_CALL_ENTRY, _AT_FILTER) else None
 
     def registers(self) -> list[int]:
-        """Empty if the thread has gone."""
-        registers = (ctypes.c_int64 * 64)()
-        vector = (ctypes.c_uint64 * 2)(ctypes.addressof(registers), ctypes.sizeof(registers))
-        return [] if self.ask(GETREGSET, _GENERAL_REGISTERS, vector) else registers[: vector[1] // 8]
+        registers = (ctypes.c_int64 * _REGISTERS)()
+        if self.ask(GETREGS, None, registers):
+            raise ProcessLookupError
+        return registers[:]
 
     def set_registers(self, values: list[int]) -> None:
-        registers = (ctypes.c_int64 * len(values))(*values)
-        vector = (ctypes.c_uint64 * 2)(ctypes.addressof(registers), ctypes.sizeof(registers))
-        self.ask(SETREGSET, _GENERAL_REGISTERS, vector)
+        self.ask(SETREGS, None, (ctypes.c_int64 * _REGISTERS)(*values))
 
     def set_second_argument(self, value: int) -> None:
-        if registers := self.registers():
-            registers[SECOND_ARGUMENT] = value
-            self.set_registers(registers)
+        registers = self.registers()
+        registers[ARGUMENTS[X86_64][1]] = value
+        self.set_registers(registers)
 
     def arriving_signal(self) -> bytes:
         info = ctypes.create_string_buffer(SIGINFO_BYTES)
@@ -84,10 +83,6 @@ class Thread:
     def memory(self, address: int, length: int) -> bytes:
         with open(f"/proc/{self.id}/mem", "rb", buffering=0) as memory:
             return os.pread(memory.fileno(), length, address)
-
-    def buffers(self, address: int, count: int) -> list[tuple[int, int]]:
-        """The address and length of each in a vector."""
-        return list(struct.iter_unpack("QQ", self.memory(address, 16 * count)))
 
     def field(self, file: str, name: str) -> str:
         """Raises FileNotFoundError if the procfs file has no such line."""

@@ -9,6 +9,7 @@ A signal reaches a thread in one of three ways:
 import ctypes
 import os
 import signal
+import struct
 from contextlib import suppress
 
 from tidepool.host.runtime.init.resumption import Resumptions
@@ -174,6 +175,6 @@ def _read_by(thread: Thread, call: Call, length: int) -> bytes:
     if call.name == "read":
         return thread.memory(address, length)
     data = b""
-    for start, room in thread.buffers(address, count):
+    for start, room in struct.iter_unpack("QQ", thread.memory(address, 16 * count)):
         data += thread.memory(start, min(room, length - len(data)))
     return data
