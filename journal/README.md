@@ -14,6 +14,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [ledger](ledger.md), [old-disks](old-disks.md) | SQLite and etcd, and members that return with an old or empty disk |
 | | [cost-of-a-call](cost-of-a-call.md) | Fewer calls to etcd, quicker takeovers and commands, and why the seal stays |
 | | [vault](vault.md), [vault-process](vault-process.md) | Inputs, output and results; their own process, and packs |
+| | [uplinks](uplinks.md) | How the vaults share the uplinks with checkpoints |
 | | [client](client.md), [web-page](web-page.md) | The API, the commands and the page |
 | | [check](check.md) | Whether a job resumes, before it is submitted |
 | Host | [host-agent](host-agent.md), [sandbox](sandbox.md), [virtual-machines](virtual-machines.md) | Running a job |

@@ -1,0 +1,84 @@
+# Sharing an uplink with the vault
+
+**Problem.** No link may pass its budget in any 10 s. With 4,000 real agents, uplinks reached 188 to 201%, which is all that the line carries.
+Controllers booked checkpoints at both ends, but the vault's traffic only at the host's.
+
+**Outcome.** The vaults pace themselves by what checkpoints leave, at both campuses ([the manual](../docs/scheduling.md#the-vaults-share-of-an-uplink)).
+The same rehearsal then peaked at 87%. One overrun is left: [etcd's catch-up](#what-is-left).
+
+## Where the bytes were
+
+The simulator had blamed inputs that leave a broker's campus. The real record showed the first broker's way out at 201% and the other two
+brokers' ways in at 150 to 160%, while the three campuses without a broker reached 65% at most. So it was mostly the copies between brokers,
+which the simulator left out. Its own 182% was partly a fault of its own: compiled, `is` between tuples is always false, so it
+sent even a campus's traffic with its own broker over the uplink. With another seed, the old product's first hours gave 164% with that fault, and 147% without.
+
+`drills/scenarios/uplinks.toml` shows the overrun on 60 hosts in two minutes.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| The broker's controller books each download and copy | A round trip through the leader before every start, and copies and catching up belong to no job. Not built. |
+| A fixed half of the uplink for the vault | The simplest. But it halves an upload, and a restore between campuses, on a link that is otherwise idle. Not built. |
+| A window of 10 s, with bytes counted until they have arrived | Exact. But a dead peer's requests would hold it for a minute, and small blobs would wait up to 10 s. Not built. |
+| Read an upload slowly | A crowd's 200 KB each fits in the sockets' buffers, so it holds nobody back. Hence `Expect: 100-continue`. |
+| **The vaults take what checkpoints leave** | Chosen. Controllers give up nothing, and add one figure to a message that they already send. The news is up to 0.25 s late, which costs 2% of a window. |
+
+Controllers still book a job's inputs and results, which now only makes room: those bookings are not reported as taken. On a campus with a broker,
+inputs no longer book the uplink. They book an imagined link of the broker's, or twenty labs would each be granted a rate that one server cannot give.
+
+## What the real drill taught
+
+Seed 1, one run each, on a machine that was often short of CPU. Every answer was right.
+
+| Step | Busiest 10 s | Uplinks, GB a kept job hour | The run took |
+|---|--:|--:|--:|
+| Before (4dd07d3) | 199% | 1.4 | 116 s |
+| Pay for a whole blob at the far uplink, then at the near one, then send it | 124% | 1.4 | 184 s |
+| Pay at both, a piece at a time | 98% | 1.5 | 180 s |
+| Send copies in pieces too, and await one that is on its way | 93% | 1.2 | 153 s |
+| Tell a waiting client to go on waiting | 124% | 0.83 | 114 s |
+| A lull after a host's whole part | 92% | 0.83 | 136 s |
+
+We had expected pacing alone to be the work. But two timers took a paced link for a dead one, and each answered with more bytes.
+
+- **A job starts as soon as two brokers have its inputs.** The third then fetched the part that was on its way to it, and after 0.5 s fetched it
+  from the other broker as well. It now asks whether anybody is sending it.
+- **A user's client gave up after 5 s of silence,** and sent the part to the next broker, which copied it twice more. The broker now says
+  `100 Continue` while it waits for the links. Released clients skip that, and it renews their deadline.
+
+Without that waste the results came sooner, and parts of 3 MB from hosts to three brokers met on a 20 Mbit/s uplink. A host's part comes whole, as
+an interim answer cannot carry a rate to it. The lull bounds that, and costs up to half of the throughput where a part is several seconds' worth.
+
+A review then found that eight copies which shared a thin uplink all passed their 60 s together, for ever. Deadlines now begin anew with each
+piece, and a real pool on 8 Mbit/s uplinks finishes, at 97%. A run with faults reached 110% as a restarted vault's first second went unpaced,
+so it now waits for its first shares.
+
+## Before and after
+
+Real, with the parent of 5b2a28b and with 44dff4f, alternately. The drill is all inputs and results, so lost time is mostly the wait for links, and the old product used twice its share of them.
+
+| Drill, seed | Busiest 10 s | Uplinks, GB a kept job hour | Lost time |
+|---|--:|--:|--:|
+| `uplinks`, 2 | 197%; 97% | 1.2; 0.85 | 37%; 40% |
+| `uplinks`, 3 | 197%; 94% | 1.2; 0.85 | 50%; 40% |
+| `uplinks-faults`, 2 | 188%; 92% | 1.1; 0.86 | 30%; 43% |
+| The hour's rehearsal: 4,000 agents, 585a95b and d658bb8, the second stopped after 13 of 17 minutes | 201%; 87% | | |
+
+From submitting to running, with three brokers, four campuses and idle links, the median of 15 was 0.21 and 0.23 s before and 0.22 and 0.26 s after with 100 KiB
+of inputs. With 2 MiB it was 0.29 and 0.31 s, and 0.29 and 0.36 s. With none, which the change does not touch, it ranged from 0.09 to 0.23 s, so the busy machine hides any difference.
+
+| Simulated, seed 5, before; after | Busiest 10 s | Lost time | Of that, starts and ends |
+|---|--:|--:|--:|
+| `reference`, its first two hours | 147%; 80% | 1.30%; 1.09% | 1.06; 0.84 |
+| `small-full`, six hours | 218%; 95% | 4.26%; 3.36% | 1.18; 0.21 |
+| `hour-calm`, 40 minutes | 85%; 80% | 0.87%; 0.85% | 0.40; 0.38 |
+
+The old simulator had no copies between brokers, which is why it saw nothing wrong with the hour.
+
+## What is left
+
+With seed 3, `uplinks-faults` reached 143% and 171% of a 40 Mbit/s uplink's budget as a killed broker came back. The sockets' counters showed why:
+its seat in the ledger had been given up, and etcd sent the new member 22 MB at the line's rate, beside the vault's catching up. etcd has no setting for that rate,
+so pacing it needs a proxy between the members. Those bytes are 4% of a window at 1 Gbit/s, and a larger ledger sends more.
