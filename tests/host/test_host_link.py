@@ -155,3 +155,27 @@ async def test_a_host_with_a_standby_asks_for_fewer_answers_until_it_loses_it(se
         while await asks_of_eight() != 8:
             pass
     assert link.is_connected
+
+
+async def test_a_dial_to_the_silent_controller_does_not_hold_up_asking_the_other_again(served, monkeypatch):
+    link, _, channel, home, other = served
+    dial, hung = line.Line.dial, []
+
+    async def dial_unless_home(http, address, seconds, **options):
+        if address != home.address:
+            return await dial(http, address, seconds, **options)
+        hung.append(asyncio.Future())
+        return await hung[-1]
+
+    monkeypatch.setattr(line.Line, "dial", dial_unless_home)
+    monkeypatch.setattr(pulse, "SILENCE_SECONDS", 0.1)
+    channel.send(Welcome(1, (home.address, other.address), ()))
+    async with asyncio.timeout(20):
+        for _ in range(2):
+            (await other.calls.get()).send(TurnAway("It is not mine yet.", home.address))
+        again = await other.calls.get()
+        monkeypatch.setattr(pulse, "SILENCE_SECONDS", 30.0)
+        again.send(Welcome(2, (other.address,), ()))
+        await until(lambda: link.is_connected)
+        await until(lambda: hung[0].cancelled())
+    assert len(hung) == 1

@@ -69,6 +69,7 @@ class Link:
         self._serving: Line | None = None
         self._parting: TurnAway | None = None  # of the controller that served, until it has been heeded
         self._search: asyncio.Task[None] | None = None
+        self._redial: asyncio.Task[object] | None = None  # of the silent controller, beside the search
         self._latest: Address | None = None
         self._alone_since = time.monotonic()
         self._ask_brokers_at = 0.0
@@ -130,9 +131,9 @@ class Link:
     def _review(self) -> None:
         """Searches exactly while no controller is heard."""
         if self.is_connected or not self._is_wanted:
-            if self._search:
-                self._search.cancel()
-                self._search = None
+            for task in filter(None, (self._search, self._redial)):
+                task.cancel()
+            self._search = self._redial = None
         elif self._search is None:
             self._alone_since = time.monotonic()
             self._search = self._tasks.create_task(self._keep_searching())
@@ -173,6 +174,11 @@ class Link:
             if address in tried or (self._awaits_summons and address != self._latest):
                 continue
             tried.add(address)
+            if reached_any and self._serving and address == self._serving.address:
+                # If it is dead, another is about to be given the campus, and must be asked again soon.
+                if self._redial is None or self._redial.done():
+                    self._redial = self._tasks.create_task(self._visit(address))
+                continue
             reached, parting = await self._visit(address)
             reached_any |= reached
             if elsewhere := await self._heed(parting):
