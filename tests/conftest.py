@@ -8,6 +8,7 @@ import uvloop
 from tidepool.local.bring_up import bring_up
 from tidepool.local.plan import Plan, new_plan, regular_fleet
 from tidepool.local.pool import LocalPool
+from tidepool.net import pacer
 
 os.environ["TIDEPOOL_NO_KVM"] = "1"  # every host that a test starts inherits it
 
@@ -41,6 +42,25 @@ def start_pool(tmp_path):
 def pool(start_pool):
     """One campus with three labs of one host each: the least that can save a checkpoint."""
     return start_pool()
+
+
+@pytest.fixture
+def pacers_clock(monkeypatch):
+    """Every pacer's time passes only as it sleeps, which takes a little longer than it asks."""
+
+    class Clock:
+        now = 0.0
+
+        def monotonic(self):
+            return self.now
+
+        async def sleep(self, seconds):
+            self.now += seconds + 0.001
+
+    clock = Clock()
+    monkeypatch.setattr(pacer, "time", clock)
+    monkeypatch.setattr(pacer, "asyncio", clock)
+    return clock
 
 
 @pytest.fixture

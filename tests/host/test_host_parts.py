@@ -14,7 +14,6 @@ from tidepool.host.tasks import in_thread
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.host_messages import MAX_TAIL_BYTES, Welcome
 from tidepool.model.job import Head, Output, SegmentReceipt, Stamp, Stream
-from tidepool.net import pacer as pacing
 from tidepool.net.pacer import Pacer
 
 
@@ -98,27 +97,15 @@ async def test_a_cancelled_caller_waits_for_its_thread():
     assert task.cancelled()
 
 
-async def test_the_pacer_keeps_to_a_rate_that_changes(monkeypatch):
-    class Clock:
-        now = 0.0
-
-        def monotonic(self):
-            return self.now
-
-        async def sleep(self, seconds):
-            self.now += seconds + 0.001
-
-    clock = Clock()
-    monkeypatch.setattr(pacing, "time", clock)
-    monkeypatch.setattr(pacing, "asyncio", clock)
+async def test_the_pacer_keeps_to_a_rate_that_changes(pacers_clock):
     pacer = Pacer(1000)
     for _ in range(101):
         await pacer.admit(100)
-    assert clock.now == pytest.approx(10, abs=0.1)
+    assert pacers_clock.now == pytest.approx(10, abs=0.1)
     pacer.rate = 100
     for _ in range(10):
         await pacer.admit(100)
-    assert clock.now == pytest.approx(20, abs=0.1)
+    assert pacers_clock.now == pytest.approx(20, abs=0.1)
 
 
 class VanishedPeer:

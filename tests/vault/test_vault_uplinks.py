@@ -20,7 +20,6 @@ from tidepool.files.wire import UNPACED_BYTES
 from tidepool.host import vault as host_vault
 from tidepool.host import vault_line
 from tidepool.model.views import Member, Role
-from tidepool.net import pacer
 from tidepool.net.pacer import Pieces
 
 SIZE = 1 << 20
@@ -184,24 +183,13 @@ async def test_a_small_blob_passes_a_queue_of_large_ones():
     assert passed.index(2 * UNPACED_BYTES) < 7
 
 
-async def test_whole_blobs_from_a_thin_campus_fit_any_ten_seconds(monkeypatch):
-    class Clock:
-        now = 0.0
-
-        def monotonic(self):
-            return self.now
-
-        async def sleep(self, seconds):
-            self.now += seconds + 0.001
-
-    clock, rate, came = Clock(), 1 << 20, []
-    monkeypatch.setattr(pacer, "time", clock)
-    monkeypatch.setattr(pacer, "asyncio", clock)
+async def test_whole_blobs_from_a_thin_campus_fit_any_ten_seconds(pacers_clock):
+    rate, came = 1 << 20, []
     links = uplinks.Uplinks("b1")
     links.take(Shares(tuple((way, rate) for way in WAYS), {"b1": "north"}))
     for size in random.Random(0).choices([PART_BYTES, 200_000], [1, 20], k=500):
         await links.receive("south", size)
-        came.append((clock.now, size))
+        came.append((pacers_clock.now, size))
     fullest = max(sum(size for at, size in came if since <= at < since + 10) for since, _ in came)
     assert 9 * rate < fullest < 11.5 * rate
 
