@@ -54,7 +54,7 @@ as they tried controllers at random.
 | Resume TLS sessions | Not built. Python cannot share ticket keys between processes, so it does nothing for a dead controller. |
 | Runners and holders dial first | Not built by itself. Half the hosts run a job and most others hold one, so it spares few. |
 | Keep a silent connection while looking for another | Built. A host sends no more beats on it, or a waking controller would read 40 from each. |
-| An idle connection to a standby, on which the host says hello when it likes | Not built. The host learns of a death before the standby does, would be turned away, and lose the connection. |
+| An idle connection to a standby controller, on which the host says hello when it likes | Not built. The host learns of a death before the standby does, would be turned away, and lose the connection. |
 | The same, but the standby calls | Built. It also paces the hellos, calls runners and holders first, and works for a planned move. |
 
 The successor used to be the controller with the fewest campuses and then the first name, which gave the biggest campus to the

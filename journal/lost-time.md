@@ -9,7 +9,7 @@ reshuffles who is hit by which fault, so **single runs differ by about 0.02 by c
 
 | Step | Lost | Pauses | Redone | Fetching | Start and end |
 |---|--:|--:|--:|--:|--:|
-| Deltas, an interval for each job, warm standbys, trials; a pause of 0.4 to 1.4 s | 0.94 | 0.28 | 0.37 | 0.02 | 0.18 |
+| Deltas, an interval for each job, warm [standbys](standbys.md), trials; a pause of 0.4 to 1.4 s | 0.94 | 0.28 | 0.37 | 0.02 | 0.18 |
 | Save just before class changes | 0.91 | 0.28 | 0.36 | 0.02 | 0.17 |
 | A pause of 0.15 to 0.23 s, and unused allowances go to other jobs | 0.74 | 0.11 | 0.35 | 0.02 | 0.17 |
 | Inputs go first and double their sharers; the one-lab campus is used last; small saves overtake | 0.57 | 0.11 | 0.29 | 0.02 | 0.08 |

@@ -18,7 +18,7 @@ On thin links they changed 45 times.
 | Slices, side by side (below) | About a third of the time on three cores |
 
 What is left is flat, and waits on memory: looking up a dictionary or a field is a quarter of it. So it follows the machine's load.
-An hour of the reference pool took 28 s beside 15 busy processes, and 60 s beside 45 (with standbys, which add an event a save).
+An hour of the reference pool took 28 s beside 15 busy processes, and 60 s beside 45 (with holders' standbys, which add an event a save).
 The policies added since then make a save dearer again, about 0.65 ms on the reference pool.
 So a day takes about 17 minutes on one core, and the aim is met only with slices: three for the reference pool, and more for *Full*.
 [The manual](../docs/simulator.md#speed) has today's times.

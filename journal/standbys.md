@@ -1,5 +1,7 @@
 # Standbys
 
+These are holders' written-out copies. Standby controllers are in [control-plane-scale](control-plane-scale.md).
+
 ## The problem
 In the simulated pool a job ran again 18 s after a power-off at the median, against a target of 10. Of that, 15 s was a holder
 reading, verifying and writing out 3 GB at 200 MB/s. Rule 6 wants a private, verified copy before the takeover, so the work can
