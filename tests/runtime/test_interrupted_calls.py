@@ -28,12 +28,15 @@ def write():
 def finish():
     ours.close()
     while libc.wait(None) > 0: pass
+vector = (ctypes.c_char_p * 2)(data, len(data))
 parts = [data[:7], b"", data[7:600_000], data[600_000:]]
 """
 BUSY = "threading.Thread(target=lambda: [subprocess.run('true') for _ in range(100)], daemon=True).start()\n"
 TRANSFERS = {
     "write": "slowly(read); assert os.write(ours.fileno(), data) == len(data)",
     "writev": "slowly(read); assert os.writev(ours.fileno(), parts) == len(data)",
+    "pwritev2": "slowly(read)\n"
+    "assert libc.pwritev2(ours.fileno(), vector, 1, ctypes.c_long(-1), 0) == len(data)",
     "send": "slowly(read); assert ours.send(data) == len(data)",
     "sendmsg": "slowly(read); assert ours.sendmsg(parts) == len(data)",
     "sendfile": "file = os.memfd_create('data'); os.write(file, data); slowly(read)\n"
@@ -81,10 +84,13 @@ EXPECTATIONS = {
     "an endless device fills the buffer": "slowly(int); source = os.open('/dev/urandom', 0)\n"
     "print(all(len(os.read(source, 10**7)) == 10**7 for _ in range(5)))",
     "so does getrandom": "slowly(int); print(all(len(os.getrandom(10**7)) == 10**7 for _ in range(5)))",
-    "a timeout is not early, and does come": f"{BUSY.replace('range(100)', 'iter(int, 1)')}began = "
-    "time.time()\n"
-    "found = libc.epoll_wait((poll := select.epoll()).fileno(), ctypes.create_string_buffer(16), 1, 200)\n"
-    "print(found == 0 and time.time() > began + 0.2)",
+    "a timeout is the program's to work out": "slowly(int); found = ctypes.create_string_buffer(16)\n"
+    "print(libc.epoll_wait((poll := select.epoll()).fileno(), found, 1, 60_000) == -1)",
+    "a descriptor is not dropped": "def send():\n"
+    "    theirs.send(b'1234'); time.sleep(0.3); socket.send_fds(theirs, [b'5678'], [0])\n"
+    "slowly(send); got, control = b'', []\nwhile len(got) < 8:\n"
+    "    part, more, *_ = ours.recvmsg(8 - len(got), 99, socket.MSG_WAITALL); got += part; control += more\n"
+    "print(len(control) == 1)",
     "a handler ends a wait": "signal.signal(signal.SIGALRM, lambda *_: None); slowly(int); "
     "signal.setitimer(0, 0.4)\n"
     "print(libc.epoll_wait((poll := select.epoll()).fileno(), ctypes.create_string_buffer(16), 1, -1) == -1)",
@@ -128,16 +134,18 @@ int main(void) {
     for (int at = 0; at < SIZE; at++) data[at] = at % 251;
     struct iovec parts[] = {{data, 7}, {data + 7, SIZE - 7}};
     struct msghdr message = {.msg_iov = parts, .msg_iovlen = 2};
-    struct epoll_event event;
+    struct epoll_event event = {EPOLLIN};
     write(file, data, SIZE); lseek(file, 0, SEEK_SET);
     socketpair(AF_UNIX, SOCK_STREAM, 0, ends);
+    int poll = epoll_create1(0);
+    epoll_ctl(poll, EPOLL_CTL_ADD, ends[0], &event);
     for (int way = 0; way < 7; way++) {
         for (int turn = 1; turn < 4; turn++) if (!fork()) { usleep(turn * 10000); _exit(0); }
         int peer = fork();
         if (!peer && way == 5) {
             write(ends[1], data, 9); usleep(60000); _exit(write(ends[1], data + 9, SIZE - 9) < 0);
         }
-        if (!peer && way == 6) _exit(0);
+        if (!peer && way == 6) { usleep(60000); _exit(write(ends[1], data, 1) < 0); }
         if (!peer) {
             usleep(60000); recv(ends[1], got, SIZE, MSG_WAITALL); _exit(!!memcmp(got, data, SIZE));
         }
@@ -145,7 +153,7 @@ int main(void) {
             : way == 2 ? send(ends[0], data, SIZE, 0) : way == 3 ? sendmsg(ends[0], &message, 0)
             : way == 4 ? sendfile(ends[0], file, NULL, SIZE)
             : way == 5 ? recv(ends[0], got, SIZE, MSG_WAITALL) - !!memcmp(got, data, SIZE)
-            : SIZE + epoll_wait(epoll_create1(0), &event, 1, 60);
+            : SIZE - 1 + epoll_wait(poll, &event, 1, -1);
         if (done != SIZE) return printf("way %d gave %ld", way, done), 0;
         if (waitpid(peer, &status, 0) != peer || status) return printf("way %d garbled it", way), 0;
     }
@@ -154,11 +162,57 @@ int main(void) {
 """
 
 
+# Threads that race with a resumed write: by setting and clearing a handler, and by executing a program.
+RACES = """
+#include <pthread.h>
+#include <signal.h>
+#include <stdio.h>
+#include <sys/wait.h>
+#include <unistd.h>
+#define SIZE 1000000
+unsigned char data[SIZE + 251], got[5000];
+int ends[2];
+void handle(int number) { getppid(); }
+void *toggle(void *none) {
+    for (;;) { signal(SIGWINCH, handle); usleep(100); signal(SIGWINCH, SIG_DFL); usleep(100); }
+}
+void *pester(void *first) { for (;;) { pthread_kill((pthread_t)first, SIGWINCH); usleep(50); } }
+void *execute(void *delay) { usleep((long)delay); execl("/bin/true", "true", NULL); return NULL; }
+int main(void) {
+    pthread_t thread;
+    int status, reader;
+    for (int at = 0; at < sizeof data; at++) data[at] = at % 251;
+    for (long turn = 0; turn < 100; turn++) {
+        if (!fork()) {
+            pipe(ends);
+            pthread_create(&thread, 0, execute, (void *)(1000 + turn * 30));
+            for (;;) write(ends[1], data, SIZE);
+        }
+        if (wait(&status) < 0 || status) return printf("a new program ended with %d", status), 0;
+    }
+    pipe(ends);
+    if (!(reader = fork())) {
+        close(ends[1]);
+        for (long seen = 0, count; (count = read(ends[0], got, sizeof got)) > 0;)
+            for (int at = 0; at < count; at++) if (got[at] != seen++ % 251) _exit(1);
+        _exit(0);
+    }
+    pthread_create(&thread, 0, toggle, 0);
+    pthread_create(&thread, 0, pester, (void *)pthread_self());
+    close(ends[0]);
+    for (long sent = 0, count; sent < 100 * SIZE; sent += count > 0 ? count : 0)
+        count = write(ends[1], data + sent % 251, SIZE);
+    close(ends[1]);
+    puts(waitpid(reader, &status, 0) == reader && !status ? "whole" : "garbled");
+}
+"""
+
+
 @pytest.mark.skipif(not shutil.which("gcc"), reason="needs gcc")
-@pytest.mark.parametrize("bits", [64, 32])
-async def test_a_program_in_c_has_its_calls_carried_on(start, tmp_path, bits):
+@pytest.mark.parametrize(("source", "bits"), [(IN_C, 64), (IN_C, 32), (RACES, 64)], ids=["64", "32", "races"])
+async def test_a_program_in_c_has_its_calls_carried_on(start, tmp_path, source, bits):
     (work := tmp_path / "built").mkdir()
-    command = ["gcc", f"-m{bits}", "-x", "c", "-", "-o", work / "program"]
-    if subprocess.run(command, input=IN_C.encode(), check=False).returncode and bits == 32:
+    command = ["gcc", f"-m{bits}", "-pthread", "-x", "c", "-", "-o", work / "program"]
+    if subprocess.run(command, input=source.encode(), check=False).returncode and bits == 32:
         pytest.skip("needs gcc-multilib")
     assert await output_of(await start(["./program"], work=work)) == "whole"

@@ -7,17 +7,18 @@ wakes, and its blocked `write` returns early, which many programs would not noti
 import errno
 import os
 import signal
-import time
 
 from tidepool.host.runtime.init.returning import Returning
 from tidepool.host.runtime.init.thread import CAUGHT, EXIT_SIGNAL, INTERRUPT, PARENT, THREADS, Thread
 
-_FOR_ONE_BUFFER = {"writev": "write", "sendmsg": "sendto", "recvmsg": "recvfrom"}
+_FOR_ONE_BUFFER = {"writev": "write", "pwritev2": "write", "sendmsg": "sendto", "recvmsg": "recvfrom"}
 _SENDFILES = ("sendfile", "sendfile64")
 _TRANSFERS = {"read", "getrandom", *_SENDFILES, *_FOR_ONE_BUFFER, *_FOR_ONE_BUFFER.values()}
+_NO_OFFSET = 2**64 - 1
 _MSG_PEEK, _MSG_WAITALL = 0x2, 0x100
 _ENDLESS_DEVICES = ("/dev/zero", "/dev/random", "/dev/urandom")
 _STREAMS = (b"UNIX-STREAM\0", b"TCP\0", b"TCPv6\0")
+_IGNORED_BY_DEFAULT = (signal.SIGCHLD, signal.SIGCONT, signal.SIGURG, signal.SIGWINCH)
 _INTERRUPTIONS = (-errno.EINTR, -512)  # the second is the kernel's own ERESTARTSYS
 # Waits that the kernel does not restart, each with the argument that is its timeout.
 _WAITS = {
@@ -31,28 +32,15 @@ _WAITS = {
 
 
 class _Wait:
-    """How long it had waited is unknown. So it never times out early, but may take three times as long."""
-
     def __init__(self, call: Returning) -> None:
         self._call, self._result = call, call.result
-        timeout = 0 if (index := _WAITS[call.name]) is None else call.arguments[index]
-        self._deadline = float("inf")
-        if call.name in ("epoll_wait", "epoll_pwait"):
-            if not timeout >> 31 & 1:
-                self._deadline = time.monotonic() + (timeout & 0xFFFFFFFF) / 1e3
-        elif timeout:
-            seconds, nanoseconds = call.words(timeout, 2)
-            self._deadline = time.monotonic() + seconds + nanoseconds / 1e9
 
     def go_on(self, result: int) -> bool:
         """Takes the result of the last attempt, and says whether it has set up another."""
-        if result == -errno.EINTR:
-            if time.monotonic() < self._deadline:
-                self._call.turn_into(self._call.name)
-                return True
-            result = 0 if self._call.name.startswith("epoll") else -errno.EAGAIN
         self._result = result
-        return False
+        if result == -errno.EINTR:
+            self._call.turn_into(self._call.name)
+        return result == -errno.EINTR
 
     def end(self) -> None:
         self._call.end_with(self._result)
@@ -100,12 +88,15 @@ class Resumptions:
     def forget(self, thread: Thread) -> None:
         self._calls.pop(thread.id, None)
 
-    def interrupted(self, thread: Thread, number: int = 0) -> None:
-        """By that signal, or by a stop. A handler finds the call ended, as it would anywhere."""
+    def stopped(self, thread: Thread) -> None:
         if thread.id not in self:
             self._take_up(thread)
-        if number and thread.id in self and int(thread.field("status", "SigCgt"), 16) >> number - 1 & 1:
-            self._calls.pop(thread.id).end()
+
+    def signalled(self, thread: Thread, number: int) -> None:
+        """If a call is still to go on after this, no signal but SIGSTOP may be passed to the thread."""
+        self.stopped(thread)
+        if thread.id in self and number != signal.SIGSTOP and not _is_ignored(thread, number):
+            self._calls.pop(thread.id).end()  # a handler finds it ended, as it would anywhere
 
     def returned(self, thread: Thread, result: int) -> None:
         """From a call. This stop takes the place of any interruption that was to come."""
@@ -126,12 +117,25 @@ class Resumptions:
     def _take_up(self, thread: Thread) -> None:
         call = Returning(thread)
         rest: _Wait | _Transfer | None = None
-        if call.result == -errno.EINTR and call.name in _WAITS:
+        if call.result == -errno.EINTR and call.name in _WAITS and _has_no_timeout(call):
             rest = _Wait(call)
         elif call.result > 0 and call.name in _TRANSFERS:
             rest = _transfer_of(call)
         if rest and rest.go_on(call.result):
             self._calls[thread.id] = rest
+
+
+def _is_ignored(thread: Thread, number: int) -> bool:
+    caught, ignored = (
+        int(thread.field("status", mask), 16) >> number - 1 & 1 for mask in ("SigCgt", "SigIgn")
+    )
+    return bool(ignored or (number in _IGNORED_BY_DEFAULT and not caught))
+
+
+def _has_no_timeout(wait: Returning) -> bool:
+    """Only the program knows how much of one is left, and event loops work that out after EINTR."""
+    timeout = 0 if (index := _WAITS[wait.name]) is None else wait.arguments[index]
+    return bool(timeout >> 31 & 1) if wait.name in ("epoll_wait", "epoll_pwait") else not timeout
 
 
 def _transfer_of(call: Returning) -> _Transfer | None:
@@ -142,6 +146,10 @@ def _transfer_of(call: Returning) -> _Transfer | None:
     path = f"/proc/{call.thread.id}/fd/{descriptor & 0xFFFFFFFF}"
     if call.name in _SENDFILES:
         return None if os.readlink(path).startswith("pipe:") else _Transfer(call, [(0, call.arguments[3])])
+    if call.name == "pwritev2" and (call.arguments[3] != _NO_OFFSET or call.arguments[5]):
+        return None
+    if call.name == "recvmsg" and call.words(address, 5)[4]:
+        return None  # it asks for control messages, which a plain call would drop
     if call.name in ("sendmsg", "recvmsg"):
         flags, (address, count) = count, call.words(address, 4)[2:]
     if call.name == "read" and os.readlink(path) not in _ENDLESS_DEVICES:

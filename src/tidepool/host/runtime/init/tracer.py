@@ -27,9 +27,10 @@ from tidepool.host.runtime.init.thread import (
     processes,
 )
 
-FORK, VFORK, CLONE, EXIT, FILTER, STOP = 1, 2, 3, 6, 7, 128  # ptrace's events
+FORK, VFORK, CLONE, EXEC, EXIT, FILTER, STOP = 1, 2, 3, 4, 6, 7, 128  # ptrace's events
 MARK_CALL_STOPS, DIE_WITH_TRACER = 1, 1 << 20
-OPTIONS = sum(1 << event for event in (FORK, VFORK, CLONE, EXIT, FILTER)) | MARK_CALL_STOPS | DIE_WITH_TRACER
+EVENTS = (FORK, VFORK, CLONE, EXEC, EXIT, FILTER)
+OPTIONS = sum(1 << event for event in EVENTS) | MARK_CALL_STOPS | DIE_WITH_TRACER
 CALL_STOP = signal.SIGTRAP | 0x80
 SPARE_STACK = 256  # below the stack pointer, and below the 128 bytes that x86 functions may use there
 WAITS = ("sigtimedwait", "sigtimedwait_time64")
@@ -66,15 +67,13 @@ class Tracer:
                 thread.id in self._calls or thread.id in self._followed or thread.id in self._resumptions
             )
             thread.ask(
-                SYSCALL if stops_at_calls else CONT, None, 0 if event or number == CALL_STOP else number
+                SYSCALL if stops_at_calls else CONT, None, 0 if event else self._to_pass_on(thread, number)
             )
         return None
 
     def dead(self, thread: Thread, was_killed: bool) -> int | None:
         """Before it is reaped. A SIGKILL that comes during another stop may leave no stop at the exit."""
-        self._calls.pop(thread.id, None)
-        self._followed.discard(thread.id)
-        self._resumptions.forget(thread)
+        self._forget(thread)
         with suppress(OSError):
             self._resumptions.expect_sigchld(thread)
         return self._killed(thread) if was_killed else None
@@ -87,6 +86,16 @@ class Tracer:
                     return signal.SIGKILL
         return None
 
+    def _forget(self, thread: Thread) -> None:
+        self._calls.pop(thread.id, None)
+        self._followed.discard(thread.id)
+        self._resumptions.forget(thread)
+
+    def _to_pass_on(self, thread: Thread, number: int) -> int:
+        """An ignored signal is dropped here, or a handler set just now would run inside the resumed call."""
+        is_dropped = thread.id in self._resumptions and number != signal.SIGSTOP
+        return 0 if is_dropped or number == CALL_STOP else number
+
     def _killed(self, thread: Thread) -> int | None:
         is_all_killed = any(map(_kills_all, self._calls.values()))
         return None if is_all_killed or self._own_kills.explain(thread) else signal.SIGKILL
@@ -98,19 +107,22 @@ class Tracer:
                 self._begin(thread, seen, is_filtered=event == FILTER)
             elif seen is not None:
                 return self._returned(thread, seen)
+        elif event == EXEC:  # any thread that does it takes the first one's number
+            self._forget(Thread(thread.event_message()))
+            self._forget(thread)
+            self._follow_if_it_reads_signals(thread)
         elif event == EXIT:
-            self._resumptions.forget(thread)
             was_killed = thread.event_message() == signal.SIGKILL
             return self._killed(thread) if was_killed else first_from_outside(thread.pending_signals())
         elif event == STOP:  # at its birth, among other times
             self._follow_if_it_reads_signals(thread)
-            self._resumptions.interrupted(thread)
+            self._resumptions.stopped(thread)
         elif event:
             self._own_kills.born(thread.event_message())
         elif outside := first_from_outside(thread.arriving_signal()):
             return outside
         else:
-            self._resumptions.interrupted(thread, number)
+            self._resumptions.signalled(thread, number)
         return None
 
     def _begin(self, thread: Thread, call: Call, is_filtered: bool) -> None:
@@ -145,8 +157,6 @@ class Tracer:
                     sibling.ask(INTERRUPT)
         elif _kills_all(call):  # those too that were born as it began
             self._own_kills.note(thread, call.name, call.first)
-        elif call.name == "execve":
-            self._follow_if_it_reads_signals(thread)
         return first_from_outside(thread.pending_signals())  # of which `sigpending` or `poll` may have told
 
     def _waited_for(self, thread: Thread, call: Call, number: int) -> int | None:
