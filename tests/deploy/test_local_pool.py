@@ -92,7 +92,11 @@ def test_faults_take_a_hosts_jobs_with_it_and_spare_the_servers(start_pool, tide
     assert [node.state for node in pool.ps()] == ["running", "running", "paused"]
     assert "not stopped" in tidepool("local", "wipe", pool.path, "lab1", check=False).stderr
     tidepool("local", "resume", pool.path, "lab1")
-    assert not any(process.is_paused for process in family)
+    assert "T" not in [process_tree.read_fields(f"/proc/{each.pid}/status")["State"][0] for each in family]
+    deadline = time.monotonic() + 10
+    while any(process.is_paused for process in family):  # a traced one stops again to be handed its SIGCONT
+        assert time.monotonic() < deadline
+        time.sleep(0.01)
 
     assert "called lab9" in tidepool("local", "kill", pool.path, "lab1", "lab9", check=False).stderr
     assert family[0].is_alive
