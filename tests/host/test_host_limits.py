@@ -125,7 +125,8 @@ def test_libraries_that_were_paged_out_take_less_memory_and_still_work():
         from tidepool import process_tree
         from tidepool.host.lending import footprint
         def resident():
-            return int(process_tree.read_fields("/proc/self/status")["RssFile"].split()[0])
+            fields = process_tree.read_fields("/proc/self/status")
+            return sum(int(fields[kind].split()[0]) for kind in ("RssFile", "RssShmem"))  # on disk; on tmpfs
         needed = footprint.library_mappings()
         import numpy
         before = resident()
