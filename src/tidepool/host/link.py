@@ -34,7 +34,6 @@ from tidepool.node.servers import ask_for_servers
 
 log = logging.getLogger(__name__)
 
-HASTY_DIAL_SECONDS = 0.25
 FAREWELL_SECONDS = 1.0
 NEEDS_PERSON_SECONDS = 30.0
 ASK_BROKERS_EVERY_SECONDS = 5.0
@@ -208,11 +207,8 @@ class Link:
 
     async def _visit(self, address: Address) -> tuple[bool, TurnAway]:
         """Whether it was reached, and why it does not serve. A welcome cancels this, but not the talk."""
-        # A silent controller that wakes is heard on the open line, so dialling it must not delay its heir.
-        is_watched = self._serving is not None and address == self._latest
-        is_hasty = is_watched and self._alone_for() < SILENCE_SECONDS
         try:
-            line = await Line.dial(self._http, address, HASTY_DIAL_SECONDS if is_hasty else self._patience())
+            line = await Line.dial(self._http, address, self._patience())
         except TidepoolError as error:
             parting = TurnAway(error.message, needs_person=error.code is Code.UNKNOWN_FORMAT)
             self._complain(address, parting)
