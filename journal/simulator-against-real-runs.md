@@ -188,6 +188,18 @@ each running again within 3.5 s, and its uplinks carried 1.5 MB a kept job hour.
 the load all differ, so the gain cannot be put down to any one. Its jobs spent 8,983 s in all being restored from a checkpoint,
 725 s from their inputs, and 7,971 s on trial while their old host was silent.
 
+## A lead on `storm`'s slow ends
+Results that have not arrived 0.3 s after a job's end must queue for a grant of half the path, so two of a campus move at a time, however small.
+Simulated results of 100 KB always beat that, and real ones in a crowd may not. With seed 76421 at 69d8076, and each upload made to begin late:
+
+| Late by | 0 | 0.4 s | 1 s |
+|---|--:|--:|--:|
+| Simulated lost time | 1.85% | 2.13% | 2.38% |
+| The same, with 5 s of grace and so no queue | | 1.98% | 2.22% |
+
+So the queue adds 0.4 s to a job when a turn takes 0.05 s. Real turns include a commit and its messages, which take no simulated time. It would
+take turns of about 0.4 s to explain 3.7 s, and they were not measured. The gap stays unexplained.
+
 ## Earlier single runs, on a busy machine
 Every answer was right in all of them.
 
