@@ -17,7 +17,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [uplinks](uplinks.md) | How the vaults share the uplinks with checkpoints |
 | | [client](client.md), [web-page](web-page.md) | The API, the commands and the page |
 | | [check](check.md) | Whether a job resumes, before it is submitted |
-| Host | [host-agent](host-agent.md), [sandbox](sandbox.md), [virtual-machines](virtual-machines.md) | Running a job |
+| Host | [host-agent](host-agent.md), [sandbox](sandbox.md), [outside-signals](outside-signals.md), [virtual-machines](virtual-machines.md) | Running a job |
 | | [owners](owners.md) | Lending only while idle, and owners' limits |
 | | [delta-format](delta-format.md), [copy-store](copy-store.md), [pause](pause.md) | Capturing, sending and keeping a checkpoint |
 | | [save-latency](save-latency.md), [standbys](standbys.md) | Quicker saves, and restores that are ready beforehand |

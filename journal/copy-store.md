@@ -64,6 +64,21 @@ names, and the sweepers' listings, unmarshalled all at once. Entries now stay as
 are a sorted array of hashes, and listings sort as bytes. That gave 201 MiB. It was a wrong guess that this was enough: with names of 190 bytes
 a seal took 311, until a capture's entries were spilled too and the manifest was joined from pieces. Root hashes are the same as before.
 
+### Both limits at once
+With 48 GiB and 249,000 files an agent reached 277 MiB, and its sweepers 1,130. A thread that sampled resident memory and each worker's
+line every 4 ms showed where.
+
+| What held it | Now |
+|---|---|
+| Each sweeper had every tag in a Python set, at about 100 bytes each. | One table in shared memory, bucketed by a tag's first two bytes and searched with `find`. |
+| Each listed a whole folder before taking its share. | They list 256 entries at a time. |
+| Turning tags into blocks made a dozen arrays of 8 MB. | It goes span by span. A first capture fell from 258 MiB to 178. |
+| msgpack copied 35 MB of hashes, once for the manifest and again for each offer. | Long strings of bytes are joined in a mapped file. The bytes are the same. |
+| Freed arrays stayed in the heap, as glibc raises its threshold for mapping to fit them. | A fixed threshold, and a trim each second while there are mapped tables. |
+
+It was a wrong guess that the first three would do: a second seal still took 286 MiB. Pauses at 64 MiB and with 50,000 files were 9 to 14
+and 156 ms afterwards, against 9 to 11 and 148, in one busy run each. The lookup was not timed apart.
+
 ### A table that loses a page
 We took a lost page to end in a hash mismatch. A test that zeroes each kind of table at each stage showed otherwise: a capture's
 zeroed slots read as holes, and are then hashed as such, so the save was wrong and verified.

@@ -103,4 +103,4 @@ was recorded as a success. All six test programs showed it. A tracer hears only 
 | Follow each such thread for 2,000 calls, and further only if it asks for signals | Chosen: 0.1 s, once, for the others. |
 | Also follow 100 of the others' calls each second, and look at any SIGTERM that is pending | Chosen. Giving up for good missed every program that blocks the signal, starts slowly and then polls. |
 
-[jobs.md](../docs/jobs.md#ends-and-limits) lists what still goes unseen.
+That left gaps, and [was replaced](outside-signals.md).

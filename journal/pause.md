@@ -102,7 +102,6 @@ Besides the tests in CI, 600 seeds of hostile changes, many made during the head
 - The steady pause is the time to read the state once. Only more cores have shortened it.
 - A safe point that is not due has no head start, and compares in the pause if there is a base. So does a directory that is more
   than 32 deep, has a file that the agent's user may not read, or has more than doubled in small files since the head start.
-- Each sweeper holds every known tag, at about 100 bytes for each 64 KiB of state.
 - The job is told that a checkpoint is due 1 to 6 s later. Staged blocks can take as much disk as the state, for a moment.
 - The test VM delays write-back for ten minutes and has fast memory and AES units. No real desktop has been measured.
 

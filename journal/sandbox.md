@@ -26,12 +26,12 @@ by 0.25 s, so a shutdown that reached the job a second before the agent made hal
 | A longer wait | No length is enough, and every job pays it. |
 | Ask systemd whether it is stopping | Misses a logout, a stopped service and other init systems. |
 | The sandbox's init as a witness | Chosen. Whatever signals every process signals it too, and a sender outside the sandbox shows as pid 0. |
-| Trace every process | Not tried: every fork would stop for the tracer, and no job could use a debugger. |
-| Trace those that catch SIGTERM | Chosen, for a signal to one process alone, as from `earlyoom` or a task manager. Each signal to a traced process costs 53 µs instead of 8 µs. |
+| Trace every process | Put off: every fork would stop for the tracer, and no job could use a debugger. [Chosen later](outside-signals.md). |
+| Trace those that catch SIGTERM | Chosen until 0.3.0, for a signal to one process alone, as from `earlyoom` or a task manager. Each signal to a traced process costs 53 µs instead of 8 µs. |
 
 Tracing was then tried on ordinary jobs, each frozen and thawed as it ran: a shell that forked 1,500 times, job control,
 four threads under a 2 kHz timer, and Node. All ended as they do untraced. But a program stayed traced after `exec`, so a
-shell's `trap ... EXIT` made LeakSanitizer fail in it. Tracing now ends at `exec`.
+shell's `trap ... EXIT` made LeakSanitizer fail in it. Tracing then ended at `exec`.
 
 The short wait stays, for a narrower reason: a sweep of signals may kill a child, and its parent exit, just before the
 sweep reaches the witness. The slot is already free and the upload under way during it.

@@ -1,0 +1,65 @@
+# Signals from outside
+
+Rule 12 says that a kill from outside is no end of the job's own. Version 0.2.0 looked ten times a second for processes that
+took SIGTERM, and traced those. Its manual admitted three gaps, in each of which half-done work could pass for a success.
+
+Writing tests for them showed that the class was wider. `worker | tee log` exits with 0 when `earlyoom` kills the worker, and
+`worker || exit 1` turned the same kill into the job's failure. A signal sent by `tgkill` or `sigqueue` was never a stranger's.
+Of the first 32 tests in `tests/runtime/test_outside_signals.py`, 21 fail on 4dd07d3.
+
+## Options
+Only the last was built. The rest fell on paper.
+
+| Option | Verdict |
+|---|---|
+| Make job processes unable to be signalled | Root and `earlyoom` may signal anything, and a user owns their user namespaces. |
+| A sentinel that shares the signal | Only a thread of the same process does, and a static program cannot be given one. |
+| Watch the senders, with BPF, audit or tracepoints | Needs privileges that an agent may lack. |
+| No tracer: keep SIGTERM blocked, and act out the job's own signals by seccomp notification | Running a handler still takes ptrace, and `sigprocmask` is a hot call. |
+| Attach at a seccomp notification, when a handler is set | Closes the windows, but not a child's death. A signal can also make a notified call fail with EINTR. |
+| Trace from birth, with a filter for the calls that take a signal undelivered | Chosen. There is no window, no polling and no guess. |
+
+So the wish to be rid of ptrace was not met: nothing else tells an unprivileged process that a handler is about to run.
+
+- **SIGKILL names no sender.** The filter notes the job's own as they are sent, and any other is a stranger's. The victim is
+  judged as it begins to exit, while its pipes are open. Judged at its death, its reader could have offered a safe point first.
+- **A note must outlive its process.** A zombie that its parent never reaps is reported again as an orphan. The first version
+  took that for a stranger's kill, in 53 of 250 runs of one test.
+- **A debugger is not lent a process.** While it held one, the filtered calls would fail with ENOSYS, and a `sigwait` that
+  fails looks much like a request to stop.
+- **A freeze stops the tracer first,** which then cannot spread a stop over threads, or let a child out of `vfork`. So each thread
+  is sent its own SIGSTOP, and the tracer is woken for a parent that is stuck.
+
+## The cure made a wrong answer of its own
+The kernel discards an ignored signal, unless its target is traced. We knew that this made `epoll_wait` fail, and thought no
+further. A review found that any child's end also cut its parent's blocked `write` short: `python3 -u` printed 65,537 bytes of a
+million, and exited with 0.
+
+| Option | Verdict |
+|---|---|
+| Keep SIGCHLD blocked for the job | Every mask that the job saves and restores would have to be edited. |
+| Reap a child only when its parent waits | The tracer can no longer wait for any process, and another thread may be the one that is woken. |
+| Stop at every large write | Two stops for each 8 KB that Python writes to a file. |
+| Rewind the call, run its rest, and add up the counts | Chosen. |
+
+That also mended a fault of 0.2.0, whose freezes cut writes short: in four runs of 30 writes under checkpoints, 3 to 13 were
+short then, and none now. A second review found five more faults in the rewinding.
+
+| Fault | Cure |
+|---|---|
+| A handler that was set after the tracer had looked ran inside the rewound call, and garbled the stream. | The tracer drops the signal that it has found ignored. |
+| A thread's `exec` took over the first thread's saved registers: 26 of 346 children crashed. | Stop at `exec`, and forget both. |
+| A wait restarted with its whole timeout made `asyncio.sleep(2)` take 3.8 s. | Such waits fail with EINTR, which event loops expect. We had thought a late timeout the lesser harm. |
+| The rest of a `recvmsg` dropped a descriptor. | It returns short instead. |
+| A signal wakes one thread and another takes it, so the first never stops. | For a child's end, which the tracer itself announces, all the parent's threads are stopped. **For other ignored signals there is none:** 74 of 410 raw writes were short under a flood of SIGWINCH, against none on 4dd07d3. |
+
+arm64 and riscv put a call's result where its first argument was, so the descriptor is gone when the tracer looks. Neither had
+ever run a job. They are now refused, as is a host that forbids ptrace or seccomp.
+
+## Costs
+[jobs.md](../docs/jobs.md#ends-and-limits) has the figures. A job that computes is cheaper than it was, since process 1 sleeps until
+something happens: the ten looks a second took 0.4% of a core. Each start costs about 20 ms more, as process 1 compiles more code. A job that
+starts many threads or programs pays for several stops at each. The worst is a parent with many threads, all of which stop at a child's end:
+with 300 idle ones, a child cost 17.9 ms against 3.0.
+
+It also lists what still goes unseen, and what a job may notice.
