@@ -77,3 +77,14 @@ def test_a_runner_lost_with_the_leader_is_tried_elsewhere_as_soon_as_there_is_a_
     pool.until(lambda: pool.leader)
     pool.until(lambda: len(pool.starts(job)) == 2, 4)
     assert pool.runner(job) is runner
+
+
+def test_a_new_controller_counts_the_asked_interval_from_the_last_save():
+    pool = Pool(grid("north", 4, 2))
+    job = pool.saved_job(TINY, checkpoint_every=15.0)
+    pool.until_saved(job, 20)
+    controller = pool.controllers["north-site"]
+    pool.run(8)
+    controller.process.kill()
+    controller.start()
+    pool.until_saved(job, 11)
