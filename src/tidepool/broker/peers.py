@@ -78,6 +78,7 @@ class BrokerPeers:
         self._session = session
         self._refusals: Counter[Address] = Counter()
         self._misses: Counter[Address] = Counter()
+        self._objecting: set[Address] = set()  # whose own reason for giving no report has been logged
 
     def brokers(self) -> dict[str, Address]:
         """Every current broker. Until it has heard a roster, a broker that joined knows only addresses."""
@@ -164,12 +165,16 @@ class BrokerPeers:
         except (OSError, aiohttp.ClientError, TidepoolError) as error:
             self._callers.discard(address)
             self._misses[address] += 1
-            if self._misses[address] == 1:
+            objects = isinstance(error, TidepoolError)
+            if self._misses[address] == 1 or (objects and address not in self._objecting):
                 log.warning("No report from the broker at %s: %s", address, str(error) or "it is silent")
+            if objects:
+                self._objecting.add(address)
             if isinstance(getattr(error, "os_error", None), ConnectionRefusedError):
                 self._refusals[address] += 1
             return None
         del self._misses[address], self._refusals[address]
+        self._objecting.discard(address)
         self._adopt(report.roster)
         return report
 
