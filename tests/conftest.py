@@ -18,6 +18,11 @@ def pytest_asyncio_loop_factories(config, item):
     return {"uvloop": uvloop.new_event_loop}
 
 
+def pytest_collection_modifyitems(items):
+    """The slowest by far goes first, or the other workers would end up waiting for it."""
+    items.sort(key=lambda item: item.path.name != "test_vm_pool.py")
+
+
 @pytest.fixture
 def start_pool(tmp_path):
     """`start_pool(campuses=1, labs=3, hosts_per_lab=1, brokers=1)` gives a ready `LocalPool`.
