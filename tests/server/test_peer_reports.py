@@ -1,12 +1,12 @@
 from contextlib import asynccontextmanager
 from types import SimpleNamespace
 
-from tidepool.broker.peers import BrokerPeers
+from tidepool.broker.peers import RETIRED, BrokerPeers
 
 
 async def test_a_broker_that_was_down_and_then_objects_has_its_reason_logged_once(tmp_path, caplog):
     async def reason():
-        return "The pool was restored from a backup"
+        return RETIRED
 
     @asynccontextmanager
     async def post(url, **options):
@@ -19,3 +19,5 @@ async def test_a_broker_that_was_down_and_then_objects_has_its_reason_logged_onc
     for is_up in (False, False, True, True):  # noqa: B007
         assert not await peers.survey()
     assert [message.rpartition(": ")[2] for message in caplog.messages] == ["Cannot connect", await reason()]
+    peers.say("If that disk is gone for good, go on without it.")
+    assert peers.standing.waiting == RETIRED

@@ -21,6 +21,7 @@ from tidepool.net.identity import Role, tls_name
 from tidepool.node.folder import Folder
 
 PATH = "/peers"
+RETIRED = "The pool was restored from a backup without you. Stop, and erase this folder."
 REPLICATED_FROM = 3  # two members would stop when either did, which is worse than one
 SURVEY_SECONDS = 0.25
 ANSWER_SECONDS = 1.0
@@ -78,7 +79,7 @@ class BrokerPeers:
         self._session = session
         self._refusals: Counter[Address] = Counter()
         self._misses: Counter[Address] = Counter()
-        self._objecting: set[Address] = set()  # whose own reason for giving no report has been logged
+        self._objections: dict[Address, str] = {}  # their own reasons for giving no report
 
     def brokers(self) -> dict[str, Address]:
         """Every current broker. Until it has heard a roster, a broker that joined knows only addresses."""
@@ -119,6 +120,8 @@ class BrokerPeers:
 
     def say(self, waiting: str) -> None:
         """What this broker waits for, in its log and to its clients."""
+        if waiting and any(RETIRED in objection for objection in self._objections.values()):
+            waiting = RETIRED  # any advice on going on without the others would make a second pool
         if waiting and waiting != self.standing.waiting:
             log.warning("%s", waiting)
         self.amend(waiting=waiting)
@@ -166,15 +169,15 @@ class BrokerPeers:
             self._callers.discard(address)
             self._misses[address] += 1
             objects = isinstance(error, TidepoolError)
-            if self._misses[address] == 1 or (objects and address not in self._objecting):
+            if self._misses[address] == 1 or (objects and address not in self._objections):
                 log.warning("No report from the broker at %s: %s", address, str(error) or "it is silent")
             if objects:
-                self._objecting.add(address)
+                self._objections[address] = str(error)
             if isinstance(getattr(error, "os_error", None), ConnectionRefusedError):
                 self._refusals[address] += 1
             return None
         del self._misses[address], self._refusals[address]
-        self._objecting.discard(address)
+        self._objections.pop(address, None)
         self._adopt(report.roster)
         return report
 

@@ -106,10 +106,7 @@ class Broker:
 
     async def _answer_peer(self, request: web.Request) -> web.Response:
         if require_member(request, Role.BROKER).name in self._retired:
-            raise TidepoolError(
-                Code.FORBIDDEN,
-                "The pool was restored from a backup without you. Stop, and erase this folder.",
-            )
+            raise TidepoolError(Code.FORBIDDEN, peers.RETIRED)
         return await self._peers.answer(request)
 
     async def _status(self, _: web.Request) -> web.Response:
