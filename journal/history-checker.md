@@ -155,6 +155,102 @@ After the last fixes, every scenario ran again, six at a time: seeds from 301 ar
 At 9634432 the simulation passed seeds 810000 to 812999, and 22434. `drills.upgrade --old e820cf2` passed beside the first six runs, with 47 jobs.
 After each stop, every long job had saved again in 4.0 to 5.8 s.
 
+### After the last fix of 0.2.0
+
+At 9ad1b80, which changed how brokers read committed output, `servers` 901, `mayhem` 902 and `upkeep` 903 ran once each, side by side
+and beside the test suite, at loads of 6 to 62 on 32 cores, with uncapped links. Every check held over 141 faults, 168 finished jobs,
+82 restores, 9,793 reads of output and 9,200 holders' claims; after a lone fault, the slowest submission took 3.0 s and the slowest save 4.4 s.
+
+At 2a4c634, which ends only the channel when a ping cannot be answered, `servers` 911 and `mayhem` 912 ran once each, side by side,
+at loads of 1 to 21 on 32 cores, with uncapped links; `upkeep` was not repeated. Every check held over 80 faults, 110 finished jobs,
+34 restores, 6,640 reads of output and 6,326 holders' claims; after a lone fault, the slowest submission took 3.0 s (3.1 s by the drill's
+own measure) and the slowest save 3.6 s. Neither run aims at the unanswered ping itself.
+
+### The fourth round
+
+0.3.0 moved the vault into a child process and packed its small blobs, and the checker had never looked at a vault. A fourth tester added five
+scenarios and six checks, most from the format's page.
+
+- **A second reader of the vault,** as of the store. Reading output through the API cannot tell one copy from three.
+- **Faults on the child are the runner's,** not an errand's. The broker is meant to exit, and only the runner can start it again. The exit is
+  still recorded, and judged: with an error, at once after a kill, and after 15 s of a pause, give or take 3.
+- **Rot hits only a shelf that is the same on all three brokers,** so that a sound copy always exists, and any loss is the product's.
+- **"No vault lags" is checked at the moment when it becomes true,** which is when an administrator would act on it. That found finding 22.
+- **A control.** `signals` was also run on d301b0f, before every process was traced. 38 of its 45 signalled jobs failed the check.
+
+A second reading of the older fault tests found them weaker since packs: all print a few bytes, so none rotted, lost, scrubbed, collected or synced
+a job's blob that has a file of its own. Twelve now run both ways (316dd60). The other changes to 0.2.0's fault tests were as strict as before.
+
+Two to five runs at a time, on a machine that other work kept full. Seeds from 2001 came after the product was frozen.
+
+| Scenario | Seed | Product | Load | Faults | Jobs | Restores | Claims | Save, s | Result |
+|---|--:|---|--:|--:|--:|--:|--:|--:|---|
+| mayhem | 1001 | d301b0f | 34 | 70 | 48 | 37 | 2,580 | 19.3 | Held |
+| servers | 1002 | d301b0f | 34 | 10 | 59 | 0 | 3,811 | 4.5 | Held |
+| one-broker | 1004 | d301b0f | 139 | 17 | 28 | 0 | 1,563 | 3.4 | Held |
+| upkeep | 1003 | d301b0f | 135 | 58 | 36 | 41 | 2,312 | 20.7 | Held |
+| vaults | 1011 | e4c981b | 137 | 9 | 48 | 0 | 2,993 | 19.9 | **Missed**, finding 19 |
+| wipes | 1012 | e4c981b | 137 | 30 | 61 | 15 | 2,425 | 4.6 | **A leak**, finding 20 |
+| rot | 1013 | e4c981b | 137 | 33 | 68 | 14 | 2,386 | 7.3 | **Not mended**, finding 21 |
+| blackout | 1005 | d301b0f | 136 | 2 | 28 | 0 | 1,245 | 6.1 | Held |
+| hosts | 1006 | d301b0f | 113 | 64 | 36 | 61 | 2,403 | | Held |
+| signals | 1021 | 8efd6ac | 84 | 12 | 31 | 7 | 1,951 | 3.8 | Held |
+| paced | 1022 | 8efd6ac | 82 | 30 | 85 | 6 | 2,732 | 10.1 | Held |
+| servers | 1031 | 028c040 | 54 | 10 | 57 | 0 | 3,527 | 3.8 | Held |
+| deposed | 1032 | 028c040 | 56 | 7 | 47 | 0 | 2,432 | 13.9 | Held |
+| rot | 1013 | d658bb8 | 65 | 33 | 84 | 22 | 2,609 | 6.3 | Held |
+| vaults | 1011 | d658bb8 | 64 | 9 | 59 | 0 | 3,349 | 4.1 | **Said to be level**, finding 22 |
+| silent | 1033 | 028c040 | 58 | 11 | 57 | 0 | 3,414 | 4.4 | Held |
+| wipes | 1012 | d658bb8 | 49 | 30 | 90 | 14 | 3,294 | 1.7 | Held |
+| cut-off | 1042 | cb80137 | 59 | 3 | 44 | 0 | 2,135 | 8.2 | Held |
+| large-campus | 1041 | cb80137 | 63 | 4 | 123 | 0 | 6,810 | 6.3 | **Missed**, finding 23 |
+| standbys | 1043 | cb80137 | 62 | 23 | 4 | 18 | 506 | 1.9 | Held |
+| last-copy | 1045 | cb80137 | 46 | 6 | 5 | 1 | 672 | | Held; one job rightly held |
+| vaults | 1011 | 48c2dc1 | 48 | 9 | 62 | 0 | 3,815 | 3.9 | Held |
+| rescues | 1044 | cb80137 | 46 | 39 | 17 | 16 | 571 | 35.9 | Held |
+| signals | 1021 | d301b0f, as a control | 43 | 12 | 31 | 6 | 1,891 | 4.2 | **P2**, as it should |
+| mayhem | 1046 | cb80137 | 45 | 70 | 46 | 35 | 2,592 | 21.5 | Held |
+| drafts | 1047 | cb80137 | 47 | 64 | 17 | 39 | 110 | | Held |
+| hosts | 1048 | cb80137 | 39 | 64 | 43 | 61 | 2,869 | | Held |
+| deposed | 1052 | bca4b57 | 39 | 7 | 46 | 0 | 2,650 | 7.6 | Held |
+| mayhem | 1053 | bca4b57 | 39 | 70 | 49 | 42 | 2,796 | 21.4 | Held |
+| servers | 1051 | bca4b57 | 39 | 10 | 62 | 0 | 3,473 | 3.9 | Held |
+| large-campus | 1041 | 4dd07d3, as a control | 46 | 4 | 127 | 0 | 7,592 | 5.1 | **Missed**, finding 23 |
+| servers | 2002 | 69d8076 | 145 | 10 | 58 | 0 | 1,946 | 5.7 | **Missed**, findings 24 and 25 |
+| vaults | 2001 | 69d8076 | 143 | 9 | 58 | 0 | 2,228 | 6.8 | **Missed**, finding 24 |
+| large-campus | 1041 | 69d8076 | 140 | 4 | 118 | 0 | 4,903 | 3.6 | Held |
+| wipes | 2003 | 69d8076 | 99 | 30 | 88 | 13 | 2,937 | 2.5 | Held |
+| mayhem | 2005 | 8c26920 | 96 | 68 | 43 | 33 | 2,231 | 16.8 | Held |
+| rot | 2004 | 8c26920 | 95 | 33 | 78 | 8 | 2,852 | 2.9 | Held |
+| paced | 2007 | 8c26920 | 61 | 30 | 93 | 9 | 3,074 | 1.4 | Held |
+| silent | 2006 | 8c26920 | 61 | 11 | 53 | 0 | 3,459 | 4.5 | Held |
+| upkeep | 2008 | 8c26920 | 57 | 63 | 50 | 39 | 2,941 | 10.7 | Held |
+| hosts | 2009 | 8c26920 | 38 | 64 | 44 | 56 | 2,754 | | Held |
+| deposed | 2010 | 8c26920 | 38 | 7 | 48 | 0 | 2,774 | 5.2 | Held |
+| signals | 2012 | 8c26920 | 75 | 12 | 32 | 5 | 1,889 | 2.0 | Held |
+| one-broker | 2013 | 8c26920 | 75 | 17 | 38 | 0 | 1,884 | 3.0 | Held |
+| large-campus | 2011 | 8c26920 | 67 | 4 | 122 | 0 | 7,118 | 5.1 | **Missed**, finding 25 |
+| blackout | 2015 | 8c26920 | 49 | 2 | 29 | 0 | 1,414 | 3.5 | Held |
+| cut-off | 2014 | 8c26920 | 50 | 3 | 42 | 0 | 2,542 | 8.7 | Held |
+| standbys | 2017 | 8c26920 | 41 | 23 | 4 | 18 | 541 | 9.6 | Held |
+| rescues | 2016 | 8c26920 | 42 | 41 | 17 | 23 | 580 | 31.1 | Held |
+| last-copy | 2019 | 8c26920 | 42 | 6 | 5 | 1 | 672 | | Held; one job rightly held |
+| drafts | 2018 | 8c26920 | 42 | 64 | 14 | 33 | 105 | | Held; one job rightly held |
+| power | 2020 | 8c26920 | 46 | 0 | 86 | 0 | 5,594 | | Held |
+| servers | 2002 | ab1f901 | 76 | 10 | 61 | 0 | 3,198 | 3.7 | Held |
+| vaults | 2001 | ab1f901 | 77 | 9 | 61 | 0 | 3,699 | 2.5 | Held |
+| large-campus | 2011 | ab1f901 | 79 | 4 | 120 | 0 | 7,259 | 3.5 | Held |
+| mayhem | 2024 | ab1f901 | 132 | 70 | 38 | 33 | 1,812 | 20.9 | Held |
+| mayhem | 3003 | 6843caa | 132 | 70 | 40 | 37 | 1,809 | 40.2 | Held |
+| large-campus | 1041 | ab1f901 | 126 | 4 | 118 | 0 | 6,086 | 5.8 | **Missed**, finding 26 |
+| servers | 3001 | 6843caa | 130 | 10 | 53 | 0 | 2,838 | 3.4 | Held |
+| vaults | 3002 | 6843caa | 129 | 9 | 57 | 0 | 3,058 | 2.7 | Held |
+| signals | 3005 | 6843caa | 66 | 13 | 34 | 5 | 1,894 | 1.3 | Held |
+| upkeep | 3004 | 6843caa | 66 | 62 | 51 | 39 | 2,832 | 15.6 | Held |
+
+The simulation passed seeds 900000 to 900399, 901000 to 901399, 910000 to 912999 at 69d8076, and 920000 to 921999 at ab1f901; 1,400 of
+them with `--upkeep`. Upgrades from 4dd07d3 passed at 028c040, 8c26920 and 6843caa. One from e820cf2 to 8c26920 failed: finding 27.
+
 ## Findings
 
 1. After a leader went silent, two or three jobs in ten saved 2 to 3 s later than the rest, once at 5.04 s. A host that a follower
@@ -190,17 +286,36 @@ After each stop, every long job had saved again in 4.0 to 5.8 s.
 14. 0.1.0 could answer a stale read from a deposed leader, and `deposed` was written to show that. It did not, in seven cuts. The guess is that a
     leader under load always has a write waiting, behind which its reads wait too. So the fix rests on `server/test_ledger_contract`.
     Before its first run, `deposed` was left out of the 5 s, which is promised for a death or a pause.
-15. Open, and harmless: when a client hangs up early, a broker may log uvloop's traceback "the handler is closed".
+15. Open, and harmless: when a client hangs up early, a broker may log uvloop's traceback "the handler is closed". So may a host.
 16. Taking, verifying and restoring a backup each cost 5 s for every million jobs in arrays, even cancelled ones, and the witness adds a million
     every 10 s. Alone, two such arrays took a backup from 0.7 s to 11 s. The witness's 30 s stayed as it was, and f49053f fixed the backup.
 17. The checker's fault. A checkpoint was saved in two labs, its runner was reclaimed, and that host later replaced a paused holder, with a copy
     that verified. The check still took it for the runner. A former runner now counts, but only once the checkpoint has been shown as saved
     without it. A second reader judged that as strict, and the same record passes.
 18. Open: after 2 of 21 cuts of a leader from the other brokers alone, a job's next save took 13.5 s, as it did twice in 0.1.0. Nothing promises better.
+19. With the leader's vault paused alone, saves stopped for the whole pause: 6.7, 11.6 and 19.9 s. The other vaults' questions reached the
+    leader's core only through its child. Since 0cbd027 they go straight there, and the same seed took 2.6 s.
+20. After wipes, one broker kept a segment that was never committed, for good. Another had pushed it back just after a trim, and the
+    shelf was then the size that had been noted as trimmed. Fixed in 0cbd027.
+21. Four rotten packs were not mended 60 s after the run's end. The tester took that for the check's fault, since the manual gave a scrub no
+    time, and allowed ten minutes (8171bdd). A second reader refused that as less strict. It was undone, and 0cbd027 made the scrub quicker.
+22. All three brokers said that no vault lagged, while a paused one lacked four finished jobs. Only a write that *failed* counted, and these
+    were hanging. Finding 19 had hidden this, as no job could end during the pause. Fixed in d56dedc.
+23. A controller lost power 8 s after the campus's own had woken, so hosts had no standby yet. Those that the heir turned away spent a second
+    dialling the dead one, and a save took 6.3 s. 0.2.0 took 5.1 s with that seed. Fixed in 688b309 and 8c26920.
+24. Two runs side by side missed the 5 s once each, at loads of about 160, with tasks waiting for the disk 63% of the time. In `vaults` (6.8 s)
+    the other run stalled in the same seconds with no fault at all. In `servers` (5.7 s) the controllers were back after 2.5 s, and one job's next capture
+    came 2.7 s later. The guess was that the job had no CPU. Finding 25 may explain a second of it. Both seeds held at ab1f901, at half the load.
+25. With finding 23 fixed, a job still took 5.1 s, while saves around the fault were 1.0 s apart. The slowest jobs were those with no save in flight:
+    a new controller began each inherited job's interval afresh. Since ab1f901 it counts `checkpoint_every` from the last save, and that seed took 3.5 s.
+26. Open: at ab1f901 and a load of 150, the seed of finding 23 missed again, with one job at 5.8 s and the rest by 3.7 s. That job had started 0.2 s before
+    the power-off. Its runner was served after 2.6 s, and its first copy took 3.2 s more, while idle hosts were still arriving. The cause is not known.
+27. An upgrade from 0.1.0 got every answer right, and failed on the traceback that a broker of 0.1.0 logs for a write that meets its stop. The drill was left
+    as strict. Open: in that run two jobs' saves took 13 s, after a lab was restarted undrained in the second that its campus changed controllers.
 
 ## Every promise, and what covers it
 
-Read from the README and the manual of 0.2.0. *History* is this checker, with the scenarios that bear on it. *Chaos* is the simulation.
+Read from the README and the manual of 0.3.0. *History* is this checker, with the scenarios that bear on it. *Chaos* is the simulation.
 Other names are under `tests/`. Figures of speed and size are measured, not promised, and are left out.
 
 | Page | Promise | Covered by |
@@ -220,12 +335,17 @@ Other names are under `tests/`. Figures of speed and size are measured, not prom
 | | Rule 9: a deposed leader answers no read | History, `deposed`, `servers`; `server/test_group_commit`, `server/test_ledger_contract` |
 | | Rules 1, 5, 6 and 7: guarded changes, deletion, takeovers, one start | Chaos, at every step; History sees only their effects |
 | | Rule 13: restores come first | `site/test_site_restoring` |
-| | Rule 14: the vault keeps what is referred to; quotas | `vault/`; History fetches every result, but never collects or fills a quota |
+| | Rule 14: the vault keeps what is referred to; quotas | History, `wipes`, `paced` and `rot`; `vault/`. The ledger's reserve by `vault/` alone. |
 | | Rule 15: clones; a ledger that went back halts | `acceptance/test_boundaries`, `acceptance/test_lost_servers`; chaos |
+| vault | A majority has each write; rule 2 | History, all, on the disks; syncs by `vault/test_vault_service` and `power` |
+| | A read is never short or wrong, and mends; a scrub mends the rest | History, `rot`; torn appends and bad sectors by `vault/test_vault_pack` |
+| | An empty vault serves and catches up; `brokers --wait` means that none lacks a file | History, `wipes`, `paced`, `vaults`, `mayhem` and `servers`; an old disk by `vault/test_vault_replication` |
+| | A broker exits with a vault that is dead or silent for 15 s; the 5 s holds meanwhile | History, `vaults`; `server/test_vault_process` |
+| | A vault of version 1 opens | `drills.upgrade`; `vault/test_vault_pack` |
 | scheduling | A draft is never shown as saved, or resumed from unless saved; numbers only rise | History, `rescues` and `drafts`; chaos; `site/test_site_drafts` |
 | | A draft's work is shown as at risk | History, all; `site/test_site_drafts` |
 | | Neighbours' copies before a rush; moves before a lab closes | Chaos and the simulator. No real run is long enough to learn a rush. |
-| | Links stay within their budgets | The drills' "Peak links"; `policy/test_policy_rationing` |
+| | Links stay within their budgets | The drills' "Peak links", in `uplinks` and `paced`, which no check judges; `policy/test_policy_rationing`, `vault/test_vault_uplinks` |
 | copy-store | A version keeps files, links, modes and times; a crash leaves it whole or absent | `checkpoint/`; History for one plain file |
 | | A restore from a standby is exact | History, `standbys`; `checkpoint/test_copy_standby` |
 | | A head start misses no change | History, `standbys` and `power`; `checkpoint/test_copy_pause` |
@@ -242,17 +362,8 @@ Other names are under `tests/`. Figures of speed and size are measured, not prom
 | commands, api | A key gives one job; a cancel is final; a follower sees each byte once | History, all |
 | | `hold`, `release`, `rerun`, `remove`; a refusal changes nothing; limits | `api/`, `broker_core/`, `acceptance/test_failing_jobs` |
 | | Broken uploads and downloads resume | `client/test_cut_transfers` |
-| jobs | The sandbox; limits on memory and disk; exit 85; an outside SIGTERM | `runtime/`, `acceptance/test_boundaries`, `drills.programs` |
+| jobs | The sandbox; limits on memory and disk; exit 85 | `runtime/`, `acceptance/test_boundaries`, `drills.programs` |
+| | Any of five signals from outside, to any process, is a kill and uses no retry | History, `signals`; other ways of taking them by `runtime/test_outside_signals` |
+| | Calls that tracing or a freeze cuts short are carried on, with the listed exceptions | `runtime/test_interrupted_calls` alone |
 | vms | The same promises for a guest | `vm/`, `drills.bench.vms`. Not History, and never under KVM. |
 | deploy | Users see only their own; a host speaks only for itself; revocation | `api/`, `acceptance/test_boundaries`, `deploy/test_real_deployment` |
-
-## After the last fix
-
-At 9ad1b80, which changed how brokers read committed output, `servers` 901, `mayhem` 902 and `upkeep` 903 ran once each, side by side
-and beside the test suite, at loads of 6 to 62 on 32 cores, with uncapped links. Every check held over 141 faults, 168 finished jobs,
-82 restores, 9,793 reads of output and 9,200 holders' claims; after a lone fault, the slowest submission took 3.0 s and the slowest save 4.4 s.
-
-At 2a4c634, which ends only the channel when a ping cannot be answered, `servers` 911 and `mayhem` 912 ran once each, side by side,
-at loads of 1 to 21 on 32 cores, with uncapped links; `upkeep` was not repeated. Every check held over 80 faults, 110 finished jobs,
-34 restores, 6,640 reads of output and 6,326 holders' claims; after a lone fault, the slowest submission took 3.0 s (3.1 s by the drill's
-own measure) and the slowest save 3.6 s. Neither run aims at the unanswered ping itself.
