@@ -3,7 +3,7 @@
     python -m drills.bench.datapath [--mib 64] [--tools] [--scratch DIR] [PATTERN...]
 
 A runner and a holder share one process and one disk, with a pipe in memory between them. Both restores are
-checked against the working directory. It needs disk for five times the state, and rsync, zstd and tar.
+checked against the working directory. It needs disk for six times the state, and rsync, zstd and tar.
 """
 
 import argparse
