@@ -312,6 +312,9 @@ them with `--upkeep`. Upgrades from 4dd07d3 passed at 028c040, 8c26920 and 6843c
     the power-off. Its runner was served after 2.6 s, and its first copy took 3.2 s more, while idle hosts were still arriving. The cause is not known.
 27. An upgrade from 0.1.0 got every answer right, and failed on the traceback that a broker of 0.1.0 logs for a write that meets its stop. The drill was left
     as strict. Open: in that run two jobs' saves took 13 s, after a lab was restarted undrained in the second that its campus changed controllers.
+28. Open at 6843caa: simulation seed 922372 with `--upkeep` never ends, because a controller loops within one instant. A move off a thin uplink books the slot
+    of the holder abroad, which makes the move look pointless; abandoning it frees the slot, and it is wanted again. The simulation has no limit on a step's
+    time, so it printed nothing, and the hang was noticed by chance. In a trial, staying put for a second after a withdrawn move let 922000 to 922999 pass.
 
 ## Every promise, and what covers it
 
