@@ -144,5 +144,47 @@ than the noise.
 | Its `history` | 0.54, 0.56, 0.41 s | 0.20, 0.28, 0.17 s |
 | Its `fetch` | 3.6, 4.3, 3.4 s | 1.3, 1.3, 1.3 s |
 
-[Quiet runs](../docs/performance.md#beside-the-baseline-real) of a later commit replaced these. They found a lone client of one broker
-slower than the baseline, and the whole commands slower at both commits than here.
+## Beside the baseline, on a quiet machine
+`python -m drills.bench.waits submissions arrays sweep start` at 486d5ac and at the tag [`baseline`](baseline.md), taking turns
+three times, quiet. Times are each run's median, except those of `sweep`, which are single. A change is named only where the ranges do not overlap.
+
+| Measure | `baseline` | 486d5ac | Change | Target |
+|---|---|---|---|---|
+| Submissions a second from one client, 1 broker | 845, 912, 928 | 746, 739, 790 | **18% fewer** | 1,000: **miss** |
+| The same, 3 brokers | 126, 156, 149 | 142, 180, 163 | | 1,000: **miss** |
+| From 48 clients, 1 broker | 2,359, 2,918, 2,864 | 2,413, 2,342, 2,813 | | 3,000: **miss** |
+| Their p99, ms | 33, 26, 30 | 31, 32, 29 | | 50 |
+| From 48 clients, 3 brokers | 1,570, 1,880, 1,572 | 1,906, 2,110, 2,100 | 34% more | 3,000: **miss** |
+| Their p99, ms | 55, 52, 53 | 54, 57, 53 | | 50: **miss** |
+| `submit_many`, 1 broker | 12,912, 19,502, 17,043 | 15,074, 17,235, 20,607 | | |
+| The same, 3 brokers | 4,298, 4,616, 4,086 | 3,769, 4,634, 4,621 | | |
+| Submit to running, 1 broker, ms | 69, 65, 62 (197) | 60, 64, 61 (119) | | 250 |
+| The same, 3 brokers | 86, 80, 79 (313) | 77, 82, 76 (326) | | 250 |
+| `submit --array 100000`, s | 0.33, 0.29, 0.33 (0.40) | 0.27, 0.27, 0.26 (0.36) | 18% shorter | 0.5 |
+| `status` with 1,000,000 queued, s | 0.294, 0.297, 0.250 (0.43) | 0.241, 0.251, 0.254 (0.30) | | 0.25: **missed twice** |
+| The same for one array | 0.346, 0.253, 0.263 (0.37) | 0.244, 0.294, 0.239 (0.33) | | |
+| The same for one of its jobs | 0.327, 0.266, 0.261 (0.35) | 0.254, 0.253, 0.252 (0.35) | 5% shorter | |
+| `sweep`: `logs` of an array of 300, s | 1.02, 0.83, 0.98 | 0.93, 0.88, 1.06 | | |
+| Its `history` | 0.66, 0.52, 0.51 | 0.27, 0.25, 0.25 | 52% shorter | |
+| Its `fetch` | 3.99, 3.50, 3.51 | 1.39, 1.42, 1.59 | 60% shorter | |
+
+The "18% fewer" was very likely noise: six later runs of 4dd07d3 made 752 to 917 a second. The whole commands were slow at both commits because
+Python had no bytecode there, and compiled the package at every start. With bytecode they take half as long.
+
+## Every call, with a long past
+At 469cb6c, with 4,000 hosts and a load of 22, after `month`. `calls` then times 56 commands, API calls and client methods, for a user with 6,300 finished jobs. 36 took 0.25 s or less. The slowest
+were `logs` of an array of 2,369 (0.77 s), `status --all` (0.71 s), `status --tasks --json` (0.63 s) and `history` of that array (0.52 s).
+With 200 hosts and a short past, all took 0.28 s or less (1a11ec6, load 28).
+
+On the biggest campus alone (`--hosts 20000 --campuses 1` with a shorter warm-up, 15a69b8, load 40), the user's 9,700 jobs finished in
+about 30 s, and no call took over 0.52 s. Earlier commits stalled there, and `calls` has not been run again with all 20,000 hosts.
+
+## Loading the vault
+`drills.bench.traffic` has to give each ending job a half-hour's output in a run of minutes. More segments with each save would have multiplied the
+uploads sixfold, so those jobs upload their past first, and end at a common signal. Users keep to the clock, or a slow pool would lighten its own load.
+
+- *Equal intervals make a steady rate.* They did not: 2,000 jobs that start together save in waves. An upload's median was 2.4 s with waves, and 0.05 s
+  with uneven intervals. The first saves are still a wave, so a short warm-up (`--segments 20`) gives worse figures than a long one.
+- *A slow run is the product's.* Perhaps not. One of three final runs fell behind while its vaults used *less* CPU than in the others, and the VM's cores
+  waited for their host. It is reported all the same, since there is so little in hand that a slower machine would do the same.
+- etcd's own leader used 76 to 86% of a core. `GOMAXPROCS=2` brought it to 61% in one run; [sharing commits](cost-of-a-call.md) brought it under 50%, and was kept instead.
