@@ -45,4 +45,6 @@ def wanted_move(job: Job, runner: Host, desk: Desk) -> Move | None:
 
 def _is_better_abroad(job: Job, desk: Desk) -> bool:
     too_thin = job.slowed_by is desk.fleet.uplink.outward and job.interval > desk.tuning.thin_interval_seconds
-    return too_thin and any(t.has_slot_for(job.spec, job.record.needs) for t in job.targets if not t.local)
+    is_booked = job.attempt is not None and not job.attempt.host.local  # so that slot is no longer free
+    has_slot = (each.has_slot_for(job.spec, job.record.needs) for each in job.targets if not each.local)
+    return too_thin and (is_booked or any(has_slot))
