@@ -12,6 +12,7 @@ from drills.chaos.layout import random_layout
 from drills.chaos.upkeep import Upkeep
 from drills.chaos.users import Users
 from drills.chaos.verdict import Broken, require
+from drills.chaos.watchdog import watchdog
 from drills.chaos.world import World
 from tidepool.site.campus import RESYNC_SECONDS
 
@@ -20,6 +21,7 @@ REPAIR_SECONDS = 150.0
 SAVE_SECONDS = 600.0
 FINISH_SECONDS = 4000.0  # enough for the longest workload on a pool of one slot
 QUIET_SECONDS = 10.0
+SEED_CPU_SECONDS = 60.0  # a seed takes about one
 
 
 @dataclass
@@ -40,7 +42,8 @@ def run_seed(seed: int, trace: Callable[[str], None] | None = None, *, upkeep: b
     world.log(world.layout)
     promise = how = ""
     try:
-        _run(world, random, old_ledger=seed % 10 == 9, upkeep=upkeep)
+        with watchdog(SEED_CPU_SECONDS):
+            _run(world, random, old_ledger=seed % 10 == 9, upkeep=upkeep)
     except Broken as broken:
         promise, how = broken.promise, str(broken)
     except Exception:

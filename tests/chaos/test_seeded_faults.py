@@ -39,3 +39,15 @@ def test_a_backward_range_is_refused():
 def test_nor_is_one_broken_among_drains_and_class_changes(seed):
     result = run_seed(seed, upkeep=True)
     assert not result.promise, result.how
+
+
+def test_a_controller_that_loops_within_one_instant_fails_its_seed(monkeypatch):
+    def loop_for_ever(*_):
+        while True:
+            pass
+
+    monkeypatch.setattr("drills.chaos.trial.SEED_CPU_SECONDS", 0.5)
+    monkeypatch.setattr("tidepool.site.campus.CampusCore._settle", loop_for_ever)
+    result = run_seed(1)
+    assert (result.seed, result.promise) == (1, "hang")
+    assert "loop_for_ever" in result.how
