@@ -207,9 +207,36 @@ int main(void) {
 }
 """
 
+# It waits in a write, while a handled signal and an ignored one arrive together.
+TWO_SIGNALS = r"""
+#include <signal.h>
+#include <stdio.h>
+#include <unistd.h>
+char full[65536];
+volatile int handled;
+void handle(int number, siginfo_t *info, void *context) { handled++; }
+int main(void) {
+    int ends[2], parent = getpid();
+    struct sigaction action = {.sa_sigaction = handle, .sa_flags = SA_SIGINFO | SA_RESTART};
+    sigaction(SIGUSR1, &action, 0);
+    pipe(ends);
+    write(ends[1], full, sizeof full);
+    if (!fork()) {
+        for (int turn = 0; turn < 20; turn++) { usleep(9000); kill(parent, SIGUSR1); kill(parent, SIGWINCH); }
+        read(ends[0], full, sizeof full);
+        _exit(0);
+    }
+    puts(write(ends[1], full, 100) == 100 && handled ? "whole" : "short");
+}
+"""
+
 
 @pytest.mark.skipif(not shutil.which("gcc"), reason="needs gcc")
-@pytest.mark.parametrize(("source", "bits"), [(IN_C, 64), (IN_C, 32), (RACES, 64)], ids=["64", "32", "races"])
+@pytest.mark.parametrize(
+    ("source", "bits"),
+    [(IN_C, 64), (IN_C, 32), (RACES, 64), (TWO_SIGNALS, 32)],
+    ids=["64", "32", "races", "two signals"],
+)
 async def test_a_program_in_c_has_its_calls_carried_on(start, tmp_path, source, bits):
     (work := tmp_path / "built").mkdir()
     command = ["gcc", f"-m{bits}", "-pthread", "-x", "c", "-", "-o", work / "program"]

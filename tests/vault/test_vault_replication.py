@@ -327,3 +327,17 @@ async def test_a_request_that_a_broker_took_before_losing_power_is_sent_again(on
     await one.stop("b1")
     await one.start("b1")
     assert await asyncio.wait_for(printing, 50)
+
+
+async def test_a_pack_that_cannot_be_opened_does_not_end_the_scrub(one, monkeypatch):
+    for _ in range(2):
+        await one.print(one.host(), one.run_job(), b"hello")
+    replicas, tried = one.running["b1"].replicas, []
+
+    def refuse(shelf):
+        tried.append(shelf)
+        raise PermissionError
+
+    monkeypatch.setattr(replicas.disk, "damage_in_pack", refuse)
+    await scrub(replicas, rest_factor=0)
+    assert len(set(tried)) == 2

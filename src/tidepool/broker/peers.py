@@ -21,7 +21,7 @@ from tidepool.net.identity import Role, tls_name
 from tidepool.node.folder import Folder
 
 PATH = "/peers"
-RETIRED = "The pool was restored from a backup without you. Stop, and erase this folder."
+RETIRED = "The pool was restored from a backup without you. Stop, and move this folder aside."
 REPLICATED_FROM = 3  # two members would stop when either did, which is worse than one
 SURVEY_SECONDS = 0.25
 ANSWER_SECONDS = 1.0
@@ -175,6 +175,8 @@ class BrokerPeers:
                 self._objections[address] = str(error)
             if isinstance(getattr(error, "os_error", None), ConnectionRefusedError):
                 self._refusals[address] += 1
+            if not objects and self.is_dead(address):
+                self._objections.pop(address, None)
             return None
         del self._misses[address], self._refusals[address]
         self._objections.pop(address, None)

@@ -92,12 +92,15 @@ class _Damage(NamedTuple):
 def _inspect(disk: Disk, known_damage: dict[VaultShelf, int]) -> Iterator[_Damage | None]:
     """One finding for each file."""
     for shelf in disk.shelves():
-        if (damaged_bytes := disk.damage_in_pack(shelf)) > known_damage.get(shelf, 0):
-            known_damage[shelf] = damaged_bytes
-            yield _Damage(shelf, None)
+        try:
+            for digest in disk.unpacked(shelf):
+                yield _Damage(shelf, digest) if disk.is_damaged(shelf, digest) else None
+            if (damaged_bytes := disk.damage_in_pack(shelf)) > known_damage.get(shelf, 0):
+                known_damage[shelf] = damaged_bytes
+                yield _Damage(shelf, None)
+        except OSError as error:
+            log.error("Cannot check %s: %s", shelf, error)
         yield None
-        for digest in disk.unpacked(shelf):
-            yield _Damage(shelf, digest) if disk.is_damaged(shelf, digest) else None
 
 
 def _for_a_while(findings: Iterator[_Damage | None]) -> list[_Damage | None]:

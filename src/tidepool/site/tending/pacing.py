@@ -48,7 +48,7 @@ def _due_at(job: Job, desk: Desk) -> float:
     usual = job.safe_at + job.interval
     saved, asked = job.record.saved, job.spec.checkpoint_every
     if asked and saved and job.pause_seconds is None and saved.checkpoint.epoch == job.record.epoch:
-        # Another controller saw that save, and `safe_at` is only when this one met the job.
+        # If another controller saw that save, `safe_at` is only when this one met the job.
         usual = min(usual, saved.captured_at - desk.wall_offset + asked)
     rush = desk.rushes.next_after(desk.now)
     if rush > usual + 2 * job.interval or job.slowed_by:
