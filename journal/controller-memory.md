@@ -16,4 +16,8 @@ which we did not prove, is that uvloop takes 256 KiB for each TLS read and shrin
 
 With 30 real hosts and 12 short jobs at a time, a controller's resident heap grew by 0.25 MiB a minute before, over 3 minutes.
 With the trim it grew by 0.07 MiB a minute in the first 3, and by 0.02 in the next 13. The heap's address range still grows by
-0.2 MB a minute, but those pages are not resident. The long soak has not been repeated with the trim.
+0.2 MB a minute, but those pages are not resident.
+
+The two-hour soak of 4dd07d3 bore that out: 46.0 MiB at minute 10, 47.0 at minute 80, and 46.9 at the end. Agents looked like a second leak,
+at 0.03 MiB a minute for 80 minutes, and we said so too early: their mean then stayed between 42.2 and 42.5. The broker's heap was 107 MiB, against 48 in the
+soak before. Between them, idle connections came to be kept for ten minutes, and it held about 600 files open; that cause was not proved.
