@@ -72,6 +72,20 @@ def test_another_controller_takes_a_dead_one_s_campus_and_saves_go_on():
     assert len(pool.starts(job)) == 1
 
 
+@pytest.mark.parametrize("moment", range(8))
+def test_a_first_save_does_not_wait_for_a_campus_that_lost_the_same_controller(moment):
+    pool = Pool((*grid("north", 3, 8), *grid("south", 3, 2)))
+    north, south = pool.controllers["north-site"], pool.controllers["south-site"]
+    north.process.kill()
+    pool.run(8)
+    north.start()
+    pool.run(8 + moment / 2)  # of the idle hosts' beats
+    job = pool.submit(checkpoint_every=1.0)
+    pool.until_state(job, "running")
+    south.process.kill(silently=True)
+    pool.until_saved(job, 3.5)
+
+
 def test_a_crowd_that_reconnects_slowly_is_not_declared_dead():
     pool = Pool(grid("north", 6, 20))
     array = pool.submit(replace(LONG, safe_every=0), array=60)

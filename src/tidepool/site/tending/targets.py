@@ -13,6 +13,8 @@ from tidepool.site.transfers import Transfers
 HOLDERS = 2
 CHEAP_COPY_SECONDS = 0.2  # such a holder is replaced even by a controller that doubts itself,
 FAILOVER_SECONDS = 1.5  # once most hosts have had time to find that
+GATHERING_SECONDS = 3.0  # after a campus's first host is back, until each of its labs has one
+LOOK_AGAIN_SECONDS = 0.1
 
 
 class Targets:
@@ -34,6 +36,8 @@ class Targets:
             desk.wake(job, desk.now + RETRY_SECONDS)
         elif job.proposal is None and not self._transfers.of(job):
             self._improve(job, runner, kept)
+        elif desk.now < desk.doubts.back_at + GATHERING_SECONDS:
+            self._bring_home(job, runner, kept)
         if kept != job.targets:
             self._set(
                 job, sorted(kept, key=lambda host: (not host.local, host.lab.link.outward.pressure)), runner
@@ -87,6 +91,14 @@ class Targets:
         has_time = job.size / kept[0].links[0].inward.budget < job.interval / 2
         if is_steady and has_time and self._lacks_free_slot(job, kept):
             kept[-1] = self._free_holder(job, runner, kept[:-1]) or kept[-1]
+
+    def _bring_home(self, job: Job, runner: Host | None, kept: list[Host]) -> None:
+        """A holder abroad that was chosen before our labs were back may have lost its controller too."""
+        for index, host in enumerate(kept):
+            if not host.local and not host.has_base(job.id):
+                others = kept[:index] + kept[index + 1 :]
+                kept[index] = self._chooser.holder(job, runner, others, nearer_than=ABROAD) or host
+                self._desk.wake(job, self._desk.now + LOOK_AGAIN_SECONDS)
 
     def _lacks_free_slot(self, job: Job, kept: list[Host]) -> bool:
         """Whether a restore would have to fetch its copy, though there are slots to spare."""
