@@ -1,7 +1,8 @@
 # The hour: 4,000 real agents on many machines
 
 Emulated hosts had shown the leading broker at 7% of a core with 4,000 hosts. But their jobs print nothing, so the vault was idle.
-The question was what real agents would find. They found the brokers. [The manual](../docs/drills.md#the-hour) has the figures.
+The question was what real agents would find. They found the brokers, and it took two rounds to get an hour through.
+[The manual](../docs/drills.md#the-hour) has the last run's figures.
 
 ## How to run on many machines
 
@@ -9,8 +10,9 @@ The question was what real agents would find. They found the brokers. [The manua
 |---|---|
 | One runner that commands every machine | It needs a channel of its own, which shares the network that the drill cuts, and dies with the power. |
 | **Each machine plays the seeded trace by the clock** | Chosen. A machine that lost power reads the time and catches up. The cost: no fault can aim at a job's runner, and a cut must come from outside. |
-| A network namespace for each agent | The machines drop packets for addresses that are not their own. So one host's power-off is a freeze, and lab links are not capped. |
-| A machine for each lab | Small labs get as many jobs and copies as large ones, so their disks would fill. A campus's hosts are dealt out, except for the lab that loses power. |
+| A network namespace for each agent | The machines drop packets for addresses that are not their own. So one host's power-off is a freeze, and hosts' links are not capped. |
+| A campus's hosts dealt out among equal machines | Used in the first round, for fear that small labs' disks would fill: they get as many jobs and copies as large ones. It leaves a lab no link to cap. |
+| **A machine for each lab** | Chosen in the second. The fear was unfounded: a lab gets about 40 jobs whatever its size, and the fullest disk had 11.5 GB. A machine's cap is now its lab's. It costs 80 machines and 239 cores, against 57 and 220. |
 
 The witness read every job four times a second, which at 2,000 jobs is 8,000 requests a second. Now it does so for 18 small *sentinels* that
 save every second, and samples the rest. Only sentinels can time a stall, since other jobs save every 20 to 100 s. In a storm the links
@@ -24,12 +26,15 @@ was put down to the witness. That run failed the 5 s too: one sentinel took 6.7 
 
 ## Power loss
 
-| Run, seed 514762, 19 cuts | Result |
+| Run of 19 cuts; at first, seed 514762 | Result |
 |---|---|
 | 13b665b | Void, by two faults of the harness. The first broker's folder was copied without a sync, and the first cut took it; the other two carried on. And P1 failed: a survey after a cut blamed a host for a copy that it had rightly dropped 22 saves earlier. |
 | 31eb1ae | Held. A survey now excuses a host only if `status` had shown a later save without it before its cut. Another reader accepted that change. |
+| 585a95b, seed 532824 | Held, with output in packs. But after all the servers' cut one job made no save in 17 s, as one had at 31eb1ae. No check covers that, and the next cut took its log. The code suggested an upload that waited on a dead connection, while its restarted broker answered pings. |
+| 688b309, seed 525590 | Held. With that fixed (d56dedc), the slowest save after the same cut took 5.5 s. But after a broker and a controller were cut together, three times of six it took 6.8 to 11.2 s. |
+| 6843caa, seed 300087 | Held. After those six cuts it took 4.9 s at most. |
 
-## The rehearsal: swamped by handshakes
+## The first rehearsal: swamped by handshakes
 
 Six minutes at full size, at 0e21058. At 50 to 75 saves a second the leader used 72 to 90% of a core. When 400 jobs ended together, and again
 after a 40 s pause, all three brokers sat at 100% for minutes, 30 to 47% of it in TLS handshakes. Each accepted 50 to 170 connections a
@@ -45,7 +50,7 @@ took more than another minute to clear. A cancelled request closes its connectio
 keeps its connections, as the product's client does, and the witness keeps at most 128 requests open at a broker. The scenario and the
 checks' limits stayed. Whether the brokers now survive a crowd of clients as impatient as the old one has not been tested.
 
-## The hour: swamped at the ends
+## The first hour: swamped at the ends
 
 At 30e6f8f the brokers accepted one or two connections a second, and the guess was that the trouble was over. But the leader still used 80%
 of a core, on a flat profile. The pool held 2,000 to 2,420 jobs for 29 minutes, through the storm, the leader's death, the lab and the stampede.
@@ -81,3 +86,58 @@ successor led after 2.2 s and not 4.5, and all 4,418 jobs succeeded. Two things 
 
 The report counts one restore with no fault on its runner: that epoch was granted 90 ms after its host had been killed. Two of the three
 strandings came in the stampede. For jobs that were not read in time, "running again" ends at the start that their history gives.
+
+## The first round's figures
+
+57 VMs, with lab links uncapped. The leader's one core was the limit: it spent 60 to 85% on 90 saves a second and the client, and it alone served output.
+
+| Real, seed 808898 | `hour`, at 30e6f8f | `hour-short` (27 minutes), at 56e2890 | Target |
+|---|---|---|---|
+| Jobs, of 4,418 | 2,408 right; 3 whose `fetch` gave up; 2,007 not judged, as the run was stopped at minute 60 | All succeeded; **only 505 could be read in time**, all right. After the leader was killed, 3,889 more were read and right; 24 were not tried again. | All right |
+| Lost time of those read in time; before the wave of ends | **10.5%**; 1.1% | 3.1%; 0.6% | |
+| Restores; stranded | 1,847; 0 | 920; 3 | |
+| 300 hosts lose power, to running again | 38 jobs, median 3.2 s, p99 **10.1 s** | 39 jobs, median 2.8 s, p99 **8.6 s** | 8 s at p99 |
+| 420 hosts are killed at once: 210 jobs | Median 1.0 s, p99 14.2 s | Median 0.6 s, p99 12.6 s | |
+| One host loses power | Median 3.3 s, p99 **93 s** | Median 3.0 s, p99 **41 s** | 5 s at p99 |
+| The leader loses power in the storm: a submission; the first save; the slowest sentinel's | 4.9 s; **6.1 s; 13.3 s** | 2.6 s; 3.0 s; **5.6 s** | 5 s |
+| The biggest campus's controller is killed: the same | 0.5 s; 0.5 s; 3.7 s | 0.5 s; 0.9 s; **11.0 s**, with another down | 5 s |
+| The servers pause for 40 s: the same, from their waking | 0.7 s; 0.6 s; 5.7 s | 0.3 s; 0.1 s; 5.7 s | |
+| Jobs interrupted by a server's fault, or by a campus's cut alone | 0 | 0 | 0 |
+| Elections that no fault caused | **13** | 0 | |
+| Uplinks: all bytes; the busiest 10 s, of its budget | 10.8 GB; **193%** | 6.5 GB; **188%** | 100% |
+| A broker: mean share of a core; its peak; most memory | 54 to 66%; **129%**; 1.8 GB | 49 to 78%; **118%**; 3.3 GB | 70% |
+| Its etcd member | 16 to 20%; 51%; 176 MB | 12 to 21%; 53%; 156 MB | 70% |
+| A controller | 9 to 39%; **95%**; 431 MB | 11 to 35%; **96%**; 245 MB | 70% |
+| The checker: copies read; holders' claims tested | 42,169; 14,669 | 16,354; 5,323 | |
+| P1, P3 and P4, on the jobs that were read | Held | Held | |
+| P2 | Broken by the three fetches | Held | |
+| Progress | Broken: the leader's stall, and unfinished jobs | Broken: the leader's stall, unread jobs, and the crash | |
+
+## The second round's rehearsals
+
+[The vault got a process of its own](vault-process.md), and [a share of each uplink](uplinks.md). Starting 4,000 agents afresh takes 70 s, so
+four short runs fitted into 45 minutes, each of a newer commit. All had the hour's pool, churn, storm and seed, and a real cut of the leader.
+Their jobs were too short to have the hour's 65 segments, so 60 of them saved every 5 s. That made up to 155 saves a second, against the hour's 100.
+
+| Commit | Also had | New leader | Slowest sentinel's save | Busiest uplink |
+|---|---|--:|--:|--:|
+| 585a95b, 17 minutes | The lab's cut, the stampede, and ends at 8 to 16 a second | 3.0 s | **5.3 s** | **201%** |
+| d658bb8, stopped at 13 | The same | 3.2 s | **5.03 s** | 87% |
+| 625c69e, stopped at 7 | The servers' pause, a campus's cut, a controller's death | 2.6 s | 3.8 s | 90% |
+| 5613971, stopped at 2 | | 1.9 s | 3.6 s | |
+
+The first settled the old question: all 4,418 jobs were read and right, with no needless election, and the leader's core stayed under 55%.
+What was left was the 5 s. The election and the ledger's load took three of them, and the logs showed where the rest went.
+
+| Where the time went | How it showed | Change |
+|---|---|---|
+| Uploads of output were refused during the election, and their hosts backed off | No capture was logged for 3 s, and then a double rate for 2 s. The first guess, that controllers were slow to order saves, was wrong: that line is logged after the upload. | They wait at the vault (0cbd027). 243 saves then came in half a second. |
+| A host with no upload under way found its broker dead only afterwards, in 1.5 s | Sentinels of the leader's campus had a second gap | A small upload moves sooner (3005fb2) |
+| etcd's leader died with the brokers' | The term was taken after 2.1 to 2.6 s, though the silence that frees it is 1.5 s | They are kept on different machines (0bfccf3). It was then taken after 1.6 and 1.7 s. |
+
+The slowest sentinel is still one whose save committed in the last moment before the cut. It has nothing waiting, so it begins a whole save after the election.
+
+Two faults of the harness were found by reading, before any run. The gauges told a broker's children apart by their order. And a player that was
+started again after the leader's cut found no leader, so it would have started that broker at once. The cuts are now timed by a step that sleeps
+until the moment, and came within 1.2 s of the freeze. One fault was found late: the client adds its 300 users before it begins, which takes up to
+45 s. Its jobs then arrive late against the faults: by 2, 8, 19 and 33 s in these four runs, and 6 s in the hour. So the last two cuts met a younger storm.
