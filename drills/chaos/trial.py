@@ -63,6 +63,8 @@ def _run(world: World, random: Random, *, old_ledger: bool, upkeep: bool) -> Non
     faults.stop()
     if old_ledger:
         rollback.expect_halt_and_recover(world)
+        if isinstance(faults, Upkeep):
+            faults.end_revived_drains()
     else:
         _expect_none(world, "repair", lambda: audit.unrepaired(world, users), REPAIR_SECONDS)
         lines = {ticket: len(run.lines) for ticket, run in world.oracle.runs.items()}

@@ -13,6 +13,7 @@ class Upkeep(Faults):
     def __init__(self, world: World, random: Random) -> None:
         super().__init__(world, random)
         self.host_faults += [self.drain, self.rush] * 6  # so that most seeds draw them
+        self._ended_drains: set[str] = set()  # before any old ledger came back
 
     def drain(self) -> None:
         desktop = self._pick().desktop
@@ -29,6 +30,12 @@ class Upkeep(Faults):
                 campus.desk.rushes.expect(controller.process.now + seconds)
         world.clock.after(seconds, self._strike, self._begin_class, [])
 
+    def end_revived_drains(self) -> None:
+        """An old ledger brings back the drains of its day, and only an administrator can end them again."""
+        for view in self._world.ledger.reread().drainer.views():
+            if view.name in self._ended_drains:
+                self._world.clients.spawn(self._set_drained, view.name, False)
+
     def _begin_class(self) -> None:
         lab = self._victim("a class begins").desktop.lab
         for machine in self._world.machines.values():
@@ -37,6 +44,12 @@ class Upkeep(Faults):
                 self._later(machine.start)
 
     async def _drain_for(self, name: str, seconds: float) -> None:
-        await self._administer(lambda core: core.drainer.set(name, True))
+        await self._set_drained(name, True)
+        self._ended_drains.discard(name)
         await sleep(seconds)
-        await self._administer(lambda core: core.drainer.set(name, False))
+        await self._set_drained(name, False)
+        if not self._world.oracle.ledger_went_back:
+            self._ended_drains.add(name)
+
+    async def _set_drained(self, name: str, drained: bool) -> None:
+        await self._administer(lambda core: core.drainer.set(name, drained))
