@@ -26,6 +26,8 @@ REPEAT_SECONDS = 30.0
 # Orders are dropped while the other campus finds a new leader, or its hosts a new controller.
 FAILOVER_RETRY_SECONDS = 0.4
 FAILOVER_SECONDS = 6.0
+SECOND_BID_SECONDS = 15.0
+CRAWL_SECONDS = 4 * SECOND_BID_SECONDS  # a shorter transfer would gain little by a second bid
 
 
 @dataclass(slots=True, eq=False)
@@ -52,6 +54,7 @@ class Transfers:
         self._breaks: dict[JobId, int] = {}
         self._needs: dict[JobId, int] = {}  # the size to order, after a push that outgrew its order
         self._busy: dict[JobId, tuple[int, float]] = {}  # refusals by another campus, and when to ask again
+        self._bid_again: set[JobId] = set()
         self._reserved: dict[Job, Flow[Cargo]] = {}
         self._id_prefix = f"{desk.random.getrandbits(48):x}"
         self._numbers = count()
@@ -101,6 +104,10 @@ class Transfers:
                 self._forgive(job)
                 self._close(shipment, tell=not (source.local and target.local))
             elif not (source.in_touch and target.in_touch) or job.record.has_outlived(shipment.checkpoint):
+                self.cancel(shipment)
+            elif self._is_worth_a_second_bid(shipment):
+                self._bid_again.add(job.id)
+                del self._busy[job.id]
                 self.cancel(shipment)
             else:
                 self._hasten(shipment)
@@ -173,6 +180,14 @@ class Transfers:
         self._breaks.pop(job.id, None)
         self._needs.pop(job.id, None)
         self._busy.pop(job.id, None)
+        self._bid_again.discard(job.id)
+
+    def _is_worth_a_second_bid(self, shipment: Shipment) -> bool:
+        """Refusals lowered its rate, which cannot change, though the other campus may have room by now."""
+        flow, job = shipment.flow, shipment.job.id
+        is_lowered = flow.fixed and job in self._busy and job not in self._bid_again
+        is_due = self._desk.now >= shipment.first_ordered_at + SECOND_BID_SECONDS
+        return is_lowered and is_due and flow.size > flow.rate * CRAWL_SECONDS
 
     def _cost(self, job: Job, source: Host, target: Host) -> tuple[bool, float]:
         seconds = max((link.owed_bytes + job.size) / link.budget for link in path(source, target))
