@@ -1,7 +1,7 @@
 # The hour: 4,000 real agents on many machines
 
 Emulated hosts had shown the leading broker at 7% of a core with 4,000 hosts. But their jobs print nothing, so the vault was idle.
-The question was what real agents would find. They found the brokers, and it took two rounds to get an hour through.
+The question was what real agents would find. They found the brokers, and it took two rounds to get every job through an hour.
 [The manual](../docs/drills.md#the-hour) has the last run's figures.
 
 ## How to run on many machines
@@ -139,5 +139,25 @@ The slowest sentinel is still one whose save committed in the last moment before
 
 Two faults of the harness were found by reading, before any run. The gauges told a broker's children apart by their order. And a player that was
 started again after the leader's cut found no leader, so it would have started that broker at once. The cuts are now timed by a step that sleeps
-until the moment, and came within 1.2 s of the freeze. One fault was found late: the client adds its 300 users before it begins, which takes up to
+until the moment, and came within 1.6 s of the freeze. One fault was found late: the client adds its 300 users before it begins, which takes up to
 45 s. Its jobs then arrive late against the faults: by 2, 8, 19 and 33 s in these four runs, and 6 s in the hour. So the last two cuts met a younger storm.
+
+## The second hour: every job right, and one check broken
+
+At 688b309, with the scenario, seed, client and limits of the first. It was run once. The wave of ends that had swamped the brokers left the leader at half
+a core and the vaults at 65 to 76%, and a job was fetched and checked 0.9 s after its end. Sentinels, with 3,000 segments each, were about as quick. A vault's memory followed
+its open connections, at about a quarter of a megabyte each, and stayed near 600 MB.
+
+**`status` understated the work at risk, 44 times, for seven jobs.** Two that were traced had been captured 40 and 14 ms before the servers froze. They committed 41 and 44 s
+later, and then showed 0.4 and 4.9 s at risk. A save's age is passed on as a span of time, so that no two clocks are compared. It therefore leaves out
+the time that a message waits for a frozen process. The rehearsal of that pause had been stopped early, and the checker refuses a run that has no end. So it was never put to this check at full size.
+
+| Other finding | Cause |
+|---|---|
+| 12 jobs were stranded in the stampede, against 3 and 4 in the rehearsals | Nine had their runner and both holders among the 420 killed, and three among those and the paused. A fault in placement was suspected, but no pair of holders served more than two jobs. Of 5,000 other draws of 420 hosts against the same placements, the mean took 2.3 jobs and two took nine. So it appears to be chance. |
+| One host's power-off: p99 32 s | 28 of 1,009 met a server's fault or their campus's cut, and waited a median of 28 s. Of the rest, 51 took over 5 s. The storm's jobs, which rewrite all their state, took a median of 8.3 s. |
+| After the servers' pause, sentinels saved and then had a gap of up to 10 s | Not traced. One's push was refused by its holder, and waited. Nothing is promised here, but the first hour's slowest took 5.7 s, and this one's 11.6 s. |
+| The returning broker's vault used over a core for a minute | It was catching up. The rehearsals' took half as long, with less to compare. Nothing stalled. |
+| The storm's jobs were checked up to 22 s after their ends | 400 ended within a minute, on two brokers. The drill runs only eight `fetch` commands at once, so some of that wait is its own. |
+| The report counts two restores with no fault on their runner | Their epochs were granted 0.03 and 0.21 s after the moment at which their hosts were killed. |
+| The report gives the cut-off campus a submission of 360 s | An artefact. The cut was recorded 0.8 s late, after its probe had been answered in 0.1 s, so the report took the next fault's probe. The manual has the witness's figure. |
