@@ -178,3 +178,27 @@ def test_a_host_that_is_asked_for_a_copy_that_it_lacks_says_what_it_has():
     rollback.expect_halt_and_recover(pool)
     pool.until(lambda: pool.leader)
     pool.until_state(job, "held")
+
+
+@pytest.mark.parametrize("late", ["report", "save"])
+def test_a_save_that_waited_out_a_pause_of_the_servers_keeps_the_time_of_its_safe_point(late):
+    pool = Pool(grid("north", 3, 2))
+    job = pool.saved_job(checkpoint_every=2.0)
+    first = pool.call(lambda core: core.storage.record(job).saved)
+    controller = pool.controllers["north-site"]
+    [campus] = controller.core._campuses.values()
+    its = campus.desk.jobs[job]
+    is_ready = (lambda: its.changing) if late == "save" else (lambda: not its.proposal)
+    assert pool.run_until(is_ready, 10, step=0.0001)
+    for server in servers(pool):
+        server.process.pause()
+    pool.run(40)
+    for server in servers(pool):
+        server.process.resume()
+    for _ in range(200):
+        pool.run(0.01)
+        saved = its.record.saved
+        assert saved.captured_at - first.captured_at == pytest.approx(
+            saved.ran_seconds - first.ran_seconds, abs=1
+        )
+    assert saved != first

@@ -20,6 +20,7 @@ class Save(Message, frozen=True):
     proposal: Proposal
     holders: tuple[HostName, ...]
     age: float = 0.0  # seconds since its safe point
+    sent_at: float | None = None  # wall clock, for people only: a paused broker reads it late
 
 
 class Draft(Message, frozen=True):

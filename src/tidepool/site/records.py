@@ -68,7 +68,8 @@ class Records:
                 job.started_at = desk.now - instance.ran_seconds
                 saved_since = record.saved is not None and record.saved.checkpoint.epoch == instance.epoch
                 job.safe_at = desk.now if saved_since else job.started_at
-            elif instance.epoch:  # a pause of the host stops the instance's clock, and not ours
+            elif instance.epoch and not desk.doubts.is_behind(desk.now):
+                # A pause of the host stops the instance's clock, and not ours. Ours only ages the report.
                 job.started_at = desk.now - instance.ran_seconds
         elif instance:
             on_trial = record.trial is not None and instance.ticket == record.trial.ticket

@@ -142,7 +142,7 @@ class Changes:
                 self._clock.wall,
                 proposal.end,
                 proposal.ran_seconds,
-                save.age,
+                save.age + max(0.0, self._clock.wall - (save.sent_at or self._clock.wall)),
             ),
             holders=save.holders,
             former_holders=(),

@@ -47,7 +47,8 @@ class Copies:
             if proposal.receipts:  # a draft may have been saved since it was captured
                 proposal = replace(proposal, receipts=beyond(job.record.output, proposal.receipts))
             holders = tuple(host.name for host in vouched[:MOST_HOLDERS])
-            desk.change(job, Save(proposal, holders, max(0.0, desk.now - job.captured_at)))
+            age = max(0.0, desk.now - job.captured_at)
+            desk.change(job, Save(proposal, holders, age, desk.now + desk.wall_offset))
             return True
         if not sources:
             return False
