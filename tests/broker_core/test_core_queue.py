@@ -178,6 +178,20 @@ def test_the_reason_for_a_wait_follows_its_cause(pool):
     assert pool.status(job).reason.startswith("waiting for a site controller")
 
 
+def test_drained_hosts_are_not_called_busy(pool):
+    pool.report("north", *NORTH)
+    pool.report("south", *SOUTH, slots=0)
+    for host in NORTH:
+        pool.core.drainer.set(host, True)
+    job = pool.submit()
+    assert pool.status(job).reason == "waiting for a free slot (12 hosts: 6 busy, 6 drained)"
+    for host in SOUTH:
+        pool.core.drainer.set(host, True)
+    assert pool.status(job).reason == "waiting for a suitable host that is not drained (12 hosts: 12 drained)"
+    pool.core.drainer.set(SOUTH[0], False)
+    assert pool.status(job).reason == "waiting for a free slot (12 hosts: 1 busy, 11 drained)"
+
+
 def test_status_says_how_much_work_is_at_risk(pool):
     job = pool.running()
     pool.wait(600)

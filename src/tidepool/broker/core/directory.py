@@ -61,7 +61,7 @@ class Demand(Struct, frozen=True, cache_hash=True):
 @dataclass
 class CampusHosts:
     labs: set[LabName] = field(default_factory=set)
-    census: Counter[tuple[Offer | None, HostState]] = field(default_factory=Counter)
+    census: Counter[tuple[Offer | None, HostState, bool]] = field(default_factory=Counter)  # last: is drained
     slots: int = 0  # of ready hosts
     free_slots: int = 0
     free: dict[Offer, dict[HostName, Room]] = field(default_factory=dict)  # lent hosts with a free slot
@@ -86,7 +86,7 @@ class CampusHosts:
             self.misfits.add(demand)
 
     def count(self, line: HostInfo, change: int, is_drained: bool) -> None:
-        tally(self.census, (line.offer, line.state), change)
+        tally(self.census, (line.offer, line.state, is_drained), change)
         offer, room = line.offer, line.room
         if line.state is not HostState.READY or offer is None or room is None:
             return

@@ -226,7 +226,7 @@ class Reports:
         served = plan.name in self._dispatcher.intakes
         intake = self._dispatcher.intakes.get(plan.name) or Intake()
         states: Counter[str] = Counter()
-        for (_, state), count in hosts.census.items():
+        for (_, state, _), count in hosts.census.items():
             states[self.state_as_known(plan.name, state).value] += count
         return CampusView(
             name=plan.name,

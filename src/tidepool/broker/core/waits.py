@@ -33,7 +33,9 @@ class Waits:
         if not hosts["free"] and not hosts["busy"]:
             if hosts["short of memory, disk or cores"]:
                 return "waiting for room on a suitable host"
-            return "waiting for a site controller" if hosts[_OUT_OF_REACH] else "waiting for a suitable host"
+            if hosts[_OUT_OF_REACH]:
+                return "waiting for a site controller"
+            return "waiting for a suitable host" + (" that is not drained" if hosts["drained"] else "")
         if restores := self._dispatcher.waiting_restores:
             return f"waiting behind {counted(restores, 'restore')}, which get free slots first"
         if hosts["free"]:
@@ -48,13 +50,15 @@ class Waits:
         hosts: Counter[str] = Counter()
         for name, campus in self._directory.campuses.items():
             served = name in self._dispatcher.intakes
-            for (offer, state), count in campus.census.items():
+            for (offer, state, is_drained), count in campus.census.items():
                 if state is HostState.REVOKED:
                     continue
                 if offer is None:
                     hosts["never connected"] += count
                 elif not demand.met_by(offer):
                     hosts["too small" if demand.suited_by(offer) else "unsuitable"] += count
+                elif is_drained:
+                    hosts["drained"] += count
                 elif not served:
                     hosts[_OUT_OF_REACH] += count
                 elif state is not HostState.READY:
