@@ -180,25 +180,48 @@ def test_a_host_that_is_asked_for_a_copy_that_it_lacks_says_what_it_has():
     pool.until_state(job, "held")
 
 
+def controlled(pool, job):
+    [campus] = pool.controllers["north-site"].core._campuses.values()
+    return campus.desk.jobs[job]
+
+
 @pytest.mark.parametrize("late", ["report", "save"])
-def test_a_save_that_waited_out_a_pause_of_the_servers_keeps_the_time_of_its_safe_point(late):
+@pytest.mark.parametrize("paused", ["controllers", "brokers", "both"])
+def test_a_save_that_waited_for_a_paused_server_keeps_the_time_of_its_safe_point(late, paused):
     pool = Pool(grid("north", 3, 2))
     job = pool.saved_job(checkpoint_every=2.0)
-    first = pool.call(lambda core: core.storage.record(job).saved)
-    controller = pool.controllers["north-site"]
-    [campus] = controller.core._campuses.values()
-    its = campus.desk.jobs[job]
-    is_ready = (lambda: its.changing) if late == "save" else (lambda: not its.proposal)
-    assert pool.run_until(is_ready, 10, step=0.0001)
-    for server in servers(pool):
+    its, runner = controlled(pool, job), pool.runner(job)
+    first = its.record.saved
+    is_in_flight = {
+        "report": lambda: its.due and its.due[1] == its.record.next_number,
+        "save": lambda: its.changing,
+    }
+    assert pool.run_until(is_in_flight[late], 10, step=0.0001)
+    asleep = servers(pool) if paused == "both" else list(getattr(pool, paused).values())
+    for server in asleep:
         server.process.pause()
     pool.run(40)
-    for server in servers(pool):
+    for server in asleep:
         server.process.resume()
-    for _ in range(200):
+    for _ in range(500):
         pool.run(0.01)
         saved = its.record.saved
-        assert saved.captured_at - first.captured_at == pytest.approx(
-            saved.ran_seconds - first.ran_seconds, abs=1
-        )
+        worked = saved.ran_seconds - first.ran_seconds
+        assert saved.captured_at - first.captured_at == pytest.approx(worked, abs=1)
     assert saved != first
+    assert pool.runner(job) is runner
+
+
+def test_a_pause_of_the_runner_soon_stops_counting_as_work_at_risk():
+    pool = Pool(grid("north", 3, 2))
+    job = pool.saved_job(checkpoint_every=2.0)
+    runner = pool.runner(job)
+    asleep = [runner, *(server.process for server in servers(pool))]  # so that nobody takes the job
+    for each in asleep:
+        each.pause()
+    pool.run(40)
+    for each in asleep:
+        each.resume()
+    pool.run(8)
+    assert pool.status(job).epoch == 1
+    assert pool.status(job).at_risk_seconds < 4

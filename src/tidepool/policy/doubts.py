@@ -33,10 +33,6 @@ class Doubts:
         """The controller has lagged, or a crowd is connecting, so a healthy host may not be heard."""
         self._busy_until = now + self._tuning.settle_seconds
 
-    def is_behind(self, now: float) -> bool:
-        """Whether what it reads now may have been sent long ago."""
-        return now < self._busy_until
-
     def host_arrived(self, now: float) -> None:
         """While hosts are still arriving, the rest may be behind them."""
         settle = self._tuning.settle_seconds

@@ -11,6 +11,8 @@ from tidepool.model.spec import JobSpec
 from tidepool.policy.links import Link
 from tidepool.site.fleet import Host, Lab
 
+BURST_SECONDS = 1.0  # reports that are read closer together may have been held up together
+
 
 @dataclass(slots=True)
 class Attempt:
@@ -37,6 +39,8 @@ class Job:
 
         # The runner
         self.started_at: float | None = None
+        self.started_before: float | None = None  # `started_at`, before the latest burst of reports
+        self.burst_at = -inf
         self.safe_at = now  # when the work that is not saved began
         self.saved_at = -inf
         self.lost_at: float | None = None  # when it went, if a save of its work is being finished
@@ -89,9 +93,16 @@ class Job:
     def is_saving_draft(self) -> bool:
         return self.draft is not None and self.proposal is self.draft
 
+    def follow_clock(self, ran_seconds: float, now: float) -> None:
+        """A pause of the host stops the instance's clock, and not ours."""
+        if now >= self.burst_at + BURST_SECONDS:
+            self.started_before, self.burst_at = self.started_at, now
+        self.started_at = now - ran_seconds
+
     def time_of(self, proposal: Proposal) -> float:
-        """When the runner captured it."""
-        return (self.started_at or 0.0) + proposal.ran_seconds
+        """When the runner captured it. A late report looks like a pause of the host, so that takes two."""
+        starts = [start for start in (self.started_at, self.started_before) if start is not None]
+        return min(starts, default=0.0) + proposal.ran_seconds
 
     def propose_draft(self) -> None:
         self.proposal, self.captured_at, self.is_drafting = self.draft, self.drafted_at, False

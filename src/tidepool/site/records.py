@@ -68,9 +68,8 @@ class Records:
                 job.started_at = desk.now - instance.ran_seconds
                 saved_since = record.saved is not None and record.saved.checkpoint.epoch == instance.epoch
                 job.safe_at = desk.now if saved_since else job.started_at
-            elif instance.epoch and not desk.doubts.is_behind(desk.now):
-                # A pause of the host stops the instance's clock, and not ours. Ours only ages the report.
-                job.started_at = desk.now - instance.ran_seconds
+            elif instance.epoch:
+                job.follow_clock(instance.ran_seconds, desk.now)
         elif instance:
             on_trial = record.trial is not None and instance.ticket == record.trial.ticket
             behind |= not instance.epoch if on_trial else bool(instance.epoch)
@@ -103,7 +102,7 @@ class Records:
         if record.runner != old.runner:
             promoted = old.trial is not None and old.trial == record.runner
             job.safe_at = (promoted and job.trial_started_at) or desk.now
-            job.started_at = job.safe_at if record.runner else None
+            job.started_at = job.started_before = job.safe_at if record.runner else None
             job.proposal = job.moving_since = job.lost_at = None
             job.trial_failed, job.draft_interval = False, 0.0
         if record.trial != old.trial:
