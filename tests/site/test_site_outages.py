@@ -216,12 +216,13 @@ def test_a_pause_of_the_runner_soon_stops_counting_as_work_at_risk():
     pool = Pool(grid("north", 3, 2))
     job = pool.saved_job(checkpoint_every=2.0)
     runner = pool.runner(job)
-    asleep = [runner, *(server.process for server in servers(pool))]  # so that nobody takes the job
-    for each in asleep:
-        each.pause()
+    runner.pause(clock_too=True)
+    for server in servers(pool):  # so that nobody takes the job
+        server.process.pause()
     pool.run(40)
-    for each in asleep:
-        each.resume()
+    runner.resume()
+    for server in servers(pool):
+        server.process.resume()
     pool.run(8)
     assert pool.status(job).epoch == 1
     assert pool.status(job).at_risk_seconds < 4
