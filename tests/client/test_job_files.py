@@ -3,13 +3,14 @@ import platform
 import subprocess
 import sys
 
+import msgspec
 import pytest
 
 from tidepool.client import TidepoolError
 from tidepool.client.inputs import input_sources
 from tidepool.client.job_file import JobFile, read_job_file
 from tidepool.client.slips import slips_in
-from tidepool.model.spec import GIB, JobSpec, architecture_name
+from tidepool.model.spec import GIB, JobSpec
 
 FULL = """\
 command = ["python3", "données.py", 7]
@@ -61,10 +62,11 @@ def test_every_key_reaches_the_spec(read):
     )
 
 
-def test_a_command_alone_gets_the_default_size_and_this_architecture(read):
+def test_a_command_alone_gets_the_default_size_and_the_architecture_of_hosts(read, monkeypatch):
+    monkeypatch.setattr(platform, "machine", lambda: "arm64")
     spec = read('command = ["true"]').spec()
     assert (spec.memory, spec.disk) == (2 * GIB, 6 * GIB)
-    assert spec.architecture == architecture_name(platform.machine())
+    assert msgspec.to_builtins(spec)["architecture"] == "x86_64"  # spelt out, for an older broker
 
 
 @pytest.mark.parametrize("line_end", ["\r\n", "\r"])

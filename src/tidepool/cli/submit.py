@@ -12,7 +12,7 @@ from tidepool.cli.text import note, print_json
 from tidepool.client.job_file import JobFile, read_job_file, signal_name
 from tidepool.client.slips import slips_in
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.spec import VM, architecture_name
+from tidepool.model.spec import HOST_ARCHITECTURE, VM, architecture_name
 
 _COMMAND = "tidepool.command"
 
@@ -68,7 +68,7 @@ def _variable(text: str) -> tuple[str, str]:
 @click.option("--disk", type=SIZE, help="Default: 6GB.")
 @click.option("--cores", type=int, metavar="N", help="Default: 1.")
 @click.option("--label", "--labels", "labels", multiple=True, help="Run only on hosts with this label.")
-@click.option("--architecture", type=architecture_name, metavar="NAME", help="Default: this machine's.")
+@click.option("--architecture", type=architecture_name, metavar="NAME", help=f"Default: {HOST_ARCHITECTURE}.")
 @click.option("--time-limit", type=DURATION, help="Of running, over all its instances.")
 @click.option("--retries", type=int, metavar="N", help="After its own failures. A lost host uses none.")
 @click.option("--checkpoint-every", type=DURATION, help="By default the pool chooses.")

@@ -1,7 +1,5 @@
 """What a researcher asks for. Sizes are bytes and durations seconds, here and everywhere."""
 
-import platform
-
 from msgspec import Struct, field
 
 from tidepool.model.flavours import Flavour
@@ -10,6 +8,7 @@ from tidepool.model.ids import Digest
 GIB = 1 << 30
 CHECKPOINT_EXIT_CODE = 85
 VM = "vm"
+HOST_ARCHITECTURE = "x86_64"  # the only one that the sandbox runs on
 _LINUX_NAMES = {"amd64": "x86_64", "x86-64": "x86_64", "arm64": "aarch64"}
 
 
@@ -46,7 +45,8 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     disk: int = 6 * GIB
     cores: int = 1
     labels: tuple[str, ...] = ()
-    architecture: str = field(default_factory=lambda: architecture_name(platform.machine()))
+    # A factory's value is always sent and stored, and older versions would take their own machine's.
+    architecture: str = field(default_factory=lambda: HOST_ARCHITECTURE)
     time_limit: float | None = None
     retries: int = 0
     checkpoint_every: float | None = None

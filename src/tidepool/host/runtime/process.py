@@ -17,7 +17,7 @@ from tidepool.host.runtime.sandbox import ProcessSandbox
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JobId
 from tidepool.model.job import Cause, Outcome
-from tidepool.model.spec import JobSpec
+from tidepool.model.spec import HOST_ARCHITECTURE, JobSpec
 
 APPARMOR_SWITCH = Path("/proc/sys/kernel/apparmor_restrict_unprivileged_userns")
 APPARMOR_FIX = (
@@ -84,10 +84,10 @@ class ProcessRuntime:
 
 
 def _check_machine(folder: Path) -> None:
-    if platform.machine() != "x86_64":
+    if platform.machine() != HOST_ARCHITECTURE:
         raise _unfit(
             f"it is {platform.machine()}. Only on x86_64 can the sandbox trace a job and keep its writes "
-            "from being cut short. The machine can still be a server, or submit with `--architecture x86_64`."
+            "from being cut short. The machine can still be a server, or submit jobs."
         )
     if not shutil.which("bwrap"):
         raise _unfit("bubblewrap is not installed. Install it with `sudo apt install bubblewrap`.")
