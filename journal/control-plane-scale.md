@@ -54,8 +54,8 @@ as they tried controllers at random.
 | Resume TLS sessions | Not built. Python cannot share ticket keys between processes, so it does nothing for a dead controller. |
 | Runners and holders dial first | Not built by itself. Half the hosts run a job and most others hold one, so it spares few. |
 | Keep a silent connection while looking for another | Built. A host sends no more beats on it, or a waking controller would read 40 from each. |
-| An idle connection to a standby controller, on which the host says hello when it likes | Not built. The host learns of a death before the standby does, would be turned away, and lose the connection. |
-| The same, but the standby calls | Built. It also paces the hellos, calls runners and holders first, and works for a planned move. |
+| An idle connection to a deputy controller, on which the host says hello when it likes | Not built. The host learns of a death before the deputy does, would be turned away, and lose the connection. |
+| The same, but the deputy calls | Built. It also paces the hellos, calls runners and holders first, and works for a planned move. |
 
 The successor used to be the controller with the fewest campuses and then the first name, which gave the biggest campus to the
 second biggest's. It now goes by hosts.
@@ -64,10 +64,10 @@ Keeping connections was not enough. With 8,000 hosts, the first try at the pause
 needless starts. The log showed why: each controller's timer for the broker ran out as it woke, all six left, and the broker gave each
 one's campus to the next to leave. Controllers now count silence in their own beats, and a broker that finds it was paused waits
 2 s for those that leave. The same trial then saw 32 hellos, saves after 1.0 s, and no needless start. The controller's death
-went from 10,687 hellos and 8.1 s, with half the standby connections lost to that shuffle, to 2,918 and 2.4 s for 2,800 hosts.
+went from 10,687 hellos and 8.1 s, with half the deputy connections lost to that shuffle, to 2,918 and 2.4 s for 2,800 hosts.
 
 The price is a second connection for every host, and so about twice the controllers' memory. The chaos pools model the kept
-connection but are too small for standbys, which have tests of their own and the emulated runs.
+connection but are too small for deputies, which have tests of their own and the emulated runs.
 
 ## A crowded broker's slow turns
 With 4,000 real agents, a frozen leader's controllers were back only after 5.5 s. Later, with no fault, a follower deposed the busy

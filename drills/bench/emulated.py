@@ -40,7 +40,7 @@ from drills.bench.imitation import BRIEF, WAITING, Sighting
 from drills.bench.trials import parse_trials, parser_of
 from tidepool.broker.leadership import TRIM_SECONDS
 from tidepool.local.pool import LocalPool
-from tidepool.model.host_messages import STANDBY_SPREAD_SECONDS
+from tidepool.model.host_messages import DEPUTY_SPREAD_SECONDS
 from tidepool.model.ids import JobId
 from tidepool.model.job import JobState
 from tidepool.model.spec import JobSpec
@@ -195,8 +195,8 @@ class Bench:
         return {f"leader's {name}": pid for name, pid in family.items()}
 
     def _come_to_rest(self) -> None:
-        """Hosts take up to this long to connect to a standby."""
-        time.sleep(STANDBY_SPREAD_SECONDS)
+        """Hosts take up to this long to connect to a deputy."""
+        time.sleep(DEPUTY_SPREAD_SECONDS)
 
     def _queue(self, user: str, count: int, singles: int) -> None:
         with connect(self.pool, user) as client:

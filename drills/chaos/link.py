@@ -30,7 +30,7 @@ _decode_down = msgspec.msgpack.Decoder(ToHost).decode
 
 
 class Link:
-    """The pools here are too small to have standbys."""
+    """The pools here are too small to have deputies."""
 
     def __init__(self, agent: "Agent") -> None:
         self.visits: list[Visit] = []

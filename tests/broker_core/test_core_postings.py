@@ -1,35 +1,38 @@
-"""Standbys, and campuses that stay where they are."""
+"""Deputies, and campuses that stay where they are."""
 
+import msgspec
 import pytest
 
 from tests.broker_core.harness import Pool
+from tidepool.broker.core.schema import Appointment
 from tidepool.model import site_messages as site
+from tidepool.model.host_messages import Welcome
 from tidepool.model.views import Member, Role
 
 SITES = ("north", "south", "west")
 
 
-def connect(pool, *campuses, can_stand_by=True):
+def connect(pool, *campuses, can_deputise=True):
     for campus in campuses:
-        hello = site.SiteHello(f"{campus}:1", None, can_stand_by)
+        hello = site.SiteHello(f"{campus}:1", None, can_deputise)
         pool.links[campus] = pool.core.sites.connect(f"{campus}-site", hello)
         pool.flush()
 
 
 def postings(pool):
-    return {each.campus: (each.address, each.standby) for each in pool.roster.postings}
+    return {each.campus: (each.address, each.deputy) for each in pool.roster.postings}
 
 
 @pytest.fixture
 def pool():
     """West has a controller and no hosts."""
-    pool = Pool(standby_from_hosts=4)
+    pool = Pool(deputy_from_hosts=4)
     pool.core.members.add(Member("west-site", Role.SITE, "west"))
     connect(pool, *SITES)
     return pool
 
 
-def test_a_campus_goes_to_its_standby_and_then_its_own_controller_stands_by(pool):
+def test_a_campus_goes_to_its_deputy_and_then_its_own_controller_is_deputy(pool):
     assert postings(pool)["north"] == ("north:1", "west:1")
     pool.disconnect("north")
     connect(pool, "north")
@@ -42,12 +45,12 @@ def test_a_controller_that_waits_for_its_own_campus_is_not_taken_for_an_idle_one
     assert postings(pool) == {"north": ("north:1", "west:1"), "south": ("north:1", "south:1")}
 
 
-def test_a_controller_of_an_older_version_is_no_standby(pool):
-    connect(pool, "south", "west", can_stand_by=False)
+def test_a_controller_of_an_older_version_is_no_deputy(pool):
+    connect(pool, "south", "west", can_deputise=False)
     assert postings(pool) == {"north": ("north:1", None), "south": ("south:1", "north:1")}
 
 
-def test_a_new_leader_moves_no_standby_while_the_controllers_return(pool):
+def test_a_new_leader_moves_no_deputy_while_the_controllers_return(pool):
     before = postings(pool)
     pool.restart()
     for campus in ("south", "west", "north"):
@@ -66,7 +69,7 @@ def test_controllers_that_left_while_the_broker_was_paused_keep_their_campuses(p
 
 
 def appointments(pool):
-    return [(each.campus, each.generation, each.address, each.standby) for each in pool.roster.postings]
+    return [(each.campus, each.generation, each.address, each.deputy) for each in pool.roster.postings]
 
 
 def lag(pool, seconds):
@@ -106,3 +109,16 @@ def test_a_finished_job_leaves_no_invitation(pool):
     assert pool.core._jobs.invited
     pool.end(job)
     assert not pool.core._jobs.invited
+
+
+@pytest.mark.parametrize(
+    ("record", "name", "value"),
+    [
+        (Appointment("north", 1, "north:1", True, deputy="south:1"), "standby", "south:1"),
+        (site.Posting("north", 1, "north:1", True, deputy="south:1"), "standby", "south:1"),
+        (Welcome(1, (), (), deputy="south:1"), "standby", "south:1"),
+        (site.SiteHello("south:1", None, can_deputise=True), "can_stand_by", True),
+    ],
+)
+def test_a_deputy_is_sent_and_stored_by_the_name_that_older_versions_know(record, name, value):
+    assert msgspec.to_builtins(record)[name] == value

@@ -260,7 +260,7 @@ async def test_a_peer_is_let_in_only_for_an_order_that_names_it(pool, monkeypatc
 
 
 async def test_a_host_follows_a_redirection_and_keeps_its_job(pool):
-    first, second = await pool.controller(), await pool.controller("standby")
+    first, second = await pool.controller(), await pool.controller("deputy")
     host = await pool.start("a", first)
     record = await host.run(QUEUED)
     await host.reaches(Phase.RUNNING)

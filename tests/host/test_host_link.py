@@ -59,7 +59,7 @@ async def hears(channel, kind):
 @pytest.fixture
 async def served(tmp_path, monkeypatch):
     """A link that `home` has welcomed, its host, that connection, and the two controllers."""
-    monkeypatch.setattr(line, "STANDBY_SPREAD_SECONDS", 0.01)
+    monkeypatch.setattr(line, "DEPUTY_SPREAD_SECONDS", 0.01)
     async with AsyncExitStack() as stack:
         pool, sites = Pool(tmp_path, stack), (Site(), Site())
         for number, site in enumerate(sites):
@@ -97,24 +97,24 @@ async def test_a_silent_controller_that_speaks_again_keeps_its_connection(served
 
 
 async def test_a_summons_moves_the_host_on_the_idle_connection_and_ends_the_old_one(served):
-    _, host, channel, home, standby = served
-    channel.send(Welcome(1, (home.address, standby.address), (), standby=standby.address))
-    idle = await standby.idle_calls.get()
+    _, host, channel, home, deputy = served
+    channel.send(Welcome(1, (home.address, deputy.address), (), deputy=deputy.address))
+    idle = await deputy.idle_calls.get()
     idle.send(Ask("unwelcomed"))
-    idle = await standby.idle_calls.get()
+    idle = await deputy.idle_calls.get()
     idle.send(Summons())
     await hears(idle, Hello)
-    idle.send(Welcome(2, (standby.address,), ()))
+    idle.send(Welcome(2, (deputy.address,), ()))
     await until(lambda: channel.closed)
     idle.send(Ask("7"))
     assert await host.orders.get() == Ask("7")
-    assert standby.calls.empty()
+    assert deputy.calls.empty()
 
 
-async def test_a_standby_with_an_older_generation_is_not_obeyed(served):
-    link, host, channel, home, standby = served
-    channel.send(Welcome(3, (home.address,), (), standby=standby.address))
-    idle = await standby.idle_calls.get()
+async def test_a_deputy_with_an_older_generation_is_not_obeyed(served):
+    link, host, channel, home, deputy = served
+    channel.send(Welcome(3, (home.address,), (), deputy=deputy.address))
+    idle = await deputy.idle_calls.get()
     idle.send(Summons())
     await hears(idle, Hello)
     for message in (Welcome(2, (), ()), Ask("stale")):
@@ -126,19 +126,19 @@ async def test_a_standby_with_an_older_generation_is_not_obeyed(served):
 
 
 async def test_an_absent_host_keeps_neither_connection(served):
-    link, _, channel, home, standby = served
-    channel.send(Welcome(1, (home.address,), (), standby=standby.address))
-    idle = await standby.idle_calls.get()
+    link, _, channel, home, deputy = served
+    channel.send(Welcome(1, (home.address,), (), deputy=deputy.address))
+    idle = await deputy.idle_calls.get()
     link.set_present(False)
     await until(lambda: channel.closed and idle.closed)
     link.set_present(True)
     await hears(await home.calls.get(), Hello)
 
 
-async def test_a_host_with_a_standby_asks_for_fewer_answers_until_it_loses_it(served, monkeypatch):
-    link, _, channel, home, standby = served
+async def test_a_host_with_a_deputy_asks_for_fewer_answers_until_it_loses_it(served, monkeypatch):
+    link, _, channel, home, deputy = served
     monkeypatch.setattr(pulse, "BUSY_BEAT_SECONDS", 0.01)
-    channel.send(Welcome(1, (home.address, standby.address), (), standby=standby.address))
+    channel.send(Welcome(1, (home.address, deputy.address), (), deputy=deputy.address))
 
     async def asks_of_eight():
         while not channel.heard.empty():
@@ -148,7 +148,7 @@ async def test_a_host_with_a_standby_asks_for_fewer_answers_until_it_loses_it(se
         return sum(beat.wants_answer for beat in beats)
 
     async with asyncio.timeout(30):
-        await standby.idle_calls.get()
+        await deputy.idle_calls.get()
         while await asks_of_eight() != 2:
             pass
         channel.send(Welcome(1, (home.address,), ()))

@@ -1,4 +1,4 @@
-"""A connection to a controller that tasks can hand on, and the idle one that a host keeps to a standby."""
+"""A connection to a controller that tasks can hand on, and the idle one that a host keeps to a deputy."""
 
 import asyncio
 import random
@@ -10,7 +10,7 @@ from typing import Self
 import aiohttp
 
 from tidepool.model.errors import TidepoolError
-from tidepool.model.host_messages import STANDBY_SPREAD_SECONDS, FromHost, Summons, ToHost
+from tidepool.model.host_messages import DEPUTY_SPREAD_SECONDS, FromHost, Summons, ToHost
 from tidepool.model.ids import Address
 from tidepool.net.channel import Channel, connect
 from tidepool.net.http import CONNECT_SECONDS
@@ -39,7 +39,7 @@ class Line:
         await self._stack.aclose()
 
 
-class Standby:
+class Deputy:
     """Shakes hands ahead of time with the controller that would take over, and waits to be summoned."""
 
     def __init__(
@@ -66,7 +66,7 @@ class Standby:
 
     async def _keep(self, address: Address) -> None:
         while True:
-            await asyncio.sleep(random.uniform(0, STANDBY_SPREAD_SECONDS))
+            await asyncio.sleep(random.uniform(0, DEPUTY_SPREAD_SECONDS))
             with suppress(TidepoolError):
                 await self._wait_on(await Line.dial(self._http, address, CONNECT_SECONDS, idle=True))
 

@@ -15,7 +15,7 @@ from typing import Protocol
 
 import aiohttp
 
-from tidepool.host.line import Line, Standby
+from tidepool.host.line import Deputy, Line
 from tidepool.host.memory import Memory
 from tidepool.host.pulse import Pulse
 from tidepool.model.errors import Code, TidepoolError
@@ -37,7 +37,7 @@ log = logging.getLogger(__name__)
 FAREWELL_SECONDS = 1.0
 NEEDS_PERSON_SECONDS = 30.0
 ASK_BROKERS_EVERY_SECONDS = 5.0
-SUMMONS_SECONDS = 10.0  # for a standby to call, before the other controllers are troubled
+SUMMONS_SECONDS = 10.0  # for a deputy to call, before the other controllers are troubled
 ABSENT = "the host serves nothing while it is not lent"
 
 
@@ -62,7 +62,7 @@ class Link:
         self._first_brokers = first_brokers
         self._near_brokers: Sequence[Address] = ()
         self._tasks = asyncio.TaskGroup()
-        self._standby = Standby(http, self._tasks, self._greet)
+        self._deputy = Deputy(http, self._tasks, self._greet)
         self._suggested: Sequence[Address] = ()  # by a broker, since the last welcome
         self._greeted: dict[Line, Pulse] = {}  # each has had a hello, so every report goes to all
         self._serving: Line | None = None
@@ -123,7 +123,7 @@ class Link:
         return self._running and self._present and not self._closing.is_set()
 
     def _hang_up(self, reason: str) -> None:
-        self._standby.move_to(None)
+        self._deputy.move_to(None)
         for line in self._greeted:
             line.channel.close(reason)
 
@@ -157,7 +157,7 @@ class Link:
 
     @property
     def _awaits_summons(self) -> bool:
-        return self._standby.is_ready and self._alone_for() < SUMMONS_SECONDS
+        return self._deputy.is_ready and self._alone_for() < SUMMONS_SECONDS
 
     async def _try_each(self, first: Address | None) -> bool:
         """Returns whether any controller could be reached."""
@@ -219,7 +219,7 @@ class Link:
         self._idle.clear()
         line.channel.send(self._host.hello())
         self._greeted[line] = Pulse(
-            line.channel, lambda: self._host.is_busy, lambda: self._standby.is_ready, self._review
+            line.channel, lambda: self._host.is_busy, lambda: self._deputy.is_ready, self._review
         )
         return self._tasks.create_task(self._converse(line))
 
@@ -260,7 +260,7 @@ class Link:
         pulse = self._greeted[line]
         pulse.sparing = welcome.sparing
         self._near_brokers = welcome.near_brokers
-        self._standby.move_to(welcome.standby)
+        self._deputy.move_to(welcome.deputy)
         if line is self._serving:
             return
         log.info("Served by the controller at %s", line.address)

@@ -16,7 +16,7 @@ from tidepool.net.channel import Channel
 
 WELCOME_SECONDS = 10.0
 OWN_PAUSE_SECONDS = 0.25  # a timer that is this late shows that the silence was ours
-ASK_EVERY_WITH_STANDBY = 4  # beats: answers are much of a controller's work, and the standby calls if it dies
+ASK_EVERY_WITH_DEPUTY = 4  # beats: answers are much of a controller's work, and the deputy calls if it dies
 
 
 class Pulse:
@@ -26,7 +26,7 @@ class Pulse:
         self,
         channel: Channel[ToHost, FromHost],
         is_busy: Callable[[], bool],
-        has_standby: Callable[[], bool],
+        has_deputy: Callable[[], bool],
         on_change: Callable[[], None],
     ) -> None:
         """`on_change` is called when `is_silent` has changed."""
@@ -34,12 +34,12 @@ class Pulse:
         self._on_change = on_change
         self._channel = channel
         self._is_busy = is_busy
-        self._has_standby = has_standby
+        self._has_deputy = has_deputy
         self._loop = asyncio.get_running_loop()
         self._next_beat: asyncio.TimerHandle | None = None
         self._deadline: asyncio.TimerHandle | None = None
         self._idling = False
-        self._unasked = ASK_EVERY_WITH_STANDBY  # beats since one asked for an answer
+        self._unasked = ASK_EVERY_WITH_DEPUTY  # beats since one asked for an answer
         self.sparing = False  # ask every second time, and so notice a silent controller a second later
         self._expect(WELCOME_SECONDS)
 
@@ -52,7 +52,7 @@ class Pulse:
             self._next_beat.cancel()
         self._idling = not self._is_busy()
         interval = IDLE_BEAT_SECONDS if self._idling else BUSY_BEAT_SECONDS
-        every = ASK_EVERY_WITH_STANDBY if self._has_standby() else 2 if self.sparing else 1
+        every = ASK_EVERY_WITH_DEPUTY if self._has_deputy() else 2 if self.sparing else 1
         asks = self._idling or self._unasked + 1 >= every
         self._unasked = 0 if asks else self._unasked + 1
         self._channel.send(Beat(interval, asks))

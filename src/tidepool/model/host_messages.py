@@ -6,7 +6,7 @@ Reports and orders describe states, not steps, so any of them may be repeated or
 from enum import StrEnum
 from typing import TypeAlias
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from tidepool.model.fleet import Offer, Peer, Room
 from tidepool.model.ids import Address, Digest, HostName, JobId, RunId, Ticket
@@ -16,7 +16,7 @@ from tidepool.model.spec import JobSpec
 BUSY_BEAT_SECONDS = 1.0  # for a host with an instance or a copy
 IDLE_BEAT_SECONDS = 4.0
 SILENCE_SECONDS = 2.0  # how late a beat, or the answer to one, may be
-STANDBY_SPREAD_SECONDS = 60.0  # over which the hosts of a campus connect to its standby
+DEPUTY_SPREAD_SECONDS = 60.0  # over which the hosts of a campus connect to its deputy
 UNGRANTED_RATE = 1 << 20
 MAX_TAIL_BYTES = 64 * 1024
 
@@ -118,12 +118,13 @@ class Welcome(Message, frozen=True):
     brokers: tuple[Address, ...]  # for the vault
     stamp: Stamp | None = None  # of the write that made that generation, to show to a ledger that lacks it
     sparing: bool = False  # it has so many hosts that only every second busy beat should ask for an answer
-    standby: Address | None = None  # the controller that would take over, to keep an idle connection to
+    # The controller that would take over, to keep an idle connection to.
+    deputy: Address | None = field(default=None, name="standby")
     near_brokers: tuple[Address, ...] = ()  # on the host's own campus, and so to be preferred
 
 
 class Summons(Message, frozen=True):
-    """Sent only on an idle connection to a standby: it has been given the campus, and asks for a hello."""
+    """Sent only on an idle connection to a deputy: it has been given the campus, and asks for a hello."""
 
 
 class TurnAway(Message, frozen=True):

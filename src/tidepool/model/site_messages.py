@@ -2,6 +2,8 @@
 
 from typing import TypeAlias
 
+from msgspec import field
+
 from tidepool.model.fleet import CampusPlan, HostInfo
 from tidepool.model.host_messages import Beat, JobOrder, JobReport, Message
 from tidepool.model.ids import Address, CampusName, HostName, JobId, LabName, Ticket
@@ -176,7 +178,7 @@ CampusOrder: TypeAlias = Assign | Plans | JobNews | Directory | Heard | Tell
 class SiteHello(Message, frozen=True):
     address: Address  # where hosts reach this controller
     stamp: Stamp | None  # the highest that it has seen
-    can_stand_by: bool = False
+    can_deputise: bool = field(default=False, name="can_stand_by")
 
 
 class FromCampus(Message, frozen=True):
@@ -199,7 +201,7 @@ class Posting(Message, frozen=True):
     generation: int
     address: Address  # of its controller
     yours: bool
-    standby: Address | None = None  # of the controller that would be given it next
+    deputy: Address | None = field(default=None, name="standby")  # the controller that would be given it next
     brokers: tuple[Address, ...] = ()  # those that stand on the campus
 
 

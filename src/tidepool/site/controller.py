@@ -97,7 +97,7 @@ class ControllerCore:
 
     def greet_broker(self) -> SiteHello:
         """The first message of each connection to the leader."""
-        return SiteHello(self._address, self._stamp or self._shown, can_stand_by=True)
+        return SiteHello(self._address, self._stamp or self._shown, can_deputise=True)
 
     def broker_lost(self, now: float) -> None:
         self._generations.clear()
@@ -129,7 +129,7 @@ class ControllerCore:
                     if info.state is HostState.REVOKED and (session := self._sessions.get(info.name)):
                         self._dismiss(session, REVOKED)
 
-    def host_stands_by(self, connection: Connection, name: HostName, campus: CampusName) -> None:
+    def host_awaits_summons(self, connection: Connection, name: HostName, campus: CampusName) -> None:
         """It says nothing until it is summoned."""
         if not self._may_serve(campus):
             self._effects.append(ToConnection(connection, self._redirect(campus)))
@@ -286,7 +286,7 @@ class ControllerCore:
 
     def _may_serve(self, campus: CampusName) -> bool:
         return any(
-            p.campus == campus and (p.yours or p.standby == self._address) for p in self._roster.postings
+            p.campus == campus and (p.yours or p.deputy == self._address) for p in self._roster.postings
         )
 
     def _give_up(self, name: CampusName) -> None:
@@ -323,9 +323,9 @@ class ControllerCore:
     def _welcome(self, campus: CampusName) -> Welcome:
         generation, stamp = self._appointed[campus]
         sparing = len(self._open) > MANY_HOSTS
-        controllers, brokers, standbys = _told_to_hosts(self._roster)
+        controllers, brokers, deputies = _told_to_hosts(self._roster)
         near = next((each.brokers for each in self._roster.postings if each.campus == campus), ())
-        return Welcome(generation, controllers, brokers, stamp, sparing, standbys.get(campus), near)
+        return Welcome(generation, controllers, brokers, stamp, sparing, deputies.get(campus), near)
 
     def _dismiss(self, session: Session, farewell: TurnAway) -> None:
         if session.is_open:
@@ -337,8 +337,8 @@ class ControllerCore:
 def _told_to_hosts(
     roster: Roster,
 ) -> tuple[tuple[Address, ...], tuple[Address, ...], dict[CampusName, Address]]:
-    standbys = {each.campus: each.standby for each in roster.postings if each.yours and each.standby}
-    return roster.controllers, roster.brokers, standbys
+    deputies = {each.campus: each.deputy for each in roster.postings if each.yours and each.deputy}
+    return roster.controllers, roster.brokers, deputies
 
 
 def _later(known: Stamp | None, other: Stamp | None) -> Stamp | None:

@@ -123,7 +123,7 @@ class Controller:
         async with accept(request, FromHost, SMALL_FRAME_BYTES, SMALL_FRAME_BYTES) as channel:
             try:
                 if idle:
-                    self._core.host_stands_by(channel, channel.peer.name, channel.peer.campus)
+                    self._core.host_awaits_summons(channel, channel.peer.name, channel.peer.campus)
                     self._stirred.set()
                 await self._listen_to_host(channel, None if idle else HELLO_SECONDS)
             except TimeoutError:

@@ -1,4 +1,4 @@
-"""The idle connections of hosts whose campus this controller stands by for, and calling them in."""
+"""The idle connections of hosts whose campus this controller is deputy for, and calling them in."""
 
 from collections import defaultdict, deque
 from collections.abc import Iterable, Iterator

@@ -15,7 +15,7 @@ from tidepool.broker.core.outbox import LinkId, Outbox
 from tidepool.broker.core.schema import Appointment, Snapshot, Table
 from tidepool.broker.core.settings import Clock, Settings
 from tidepool.model.fleet import CampusPlan
-from tidepool.model.host_messages import STANDBY_SPREAD_SECONDS
+from tidepool.model.host_messages import DEPUTY_SPREAD_SECONDS
 from tidepool.model.ids import Address, CampusName, task_of
 from tidepool.model.site_messages import (
     SITE_BEAT_SECONDS,
@@ -34,7 +34,7 @@ class Controller:
     address: Address
     link: LinkId
     since: float
-    can_stand_by: bool
+    can_deputise: bool
 
 
 def _least_loaded(controllers: Iterable[Controller], loads: Counter[str]) -> Controller:
@@ -107,7 +107,7 @@ class Postings:
                 self._appoint(campus, controller)
                 announce = True
         if not self._awaited:  # or each controller's return to a new leader would move thousands of hosts
-            announce |= self._name_standbys()
+            announce |= self._name_deputies()
         if announce:
             self._announce()
 
@@ -130,32 +130,32 @@ class Postings:
         if appointment is None or appointment.controller not in self.connected:
             if not self.connected or (appointment and appointment.controller in self._awaited):
                 return None
-            standby = [c for c in self.connected.values() if appointment and c.address == appointment.standby]
-            return _least_loaded(standby or local or self.connected.values(), self._loads())
+            deputy = [c for c in self.connected.values() if appointment and c.address == appointment.deputy]
+            return _least_loaded(deputy or local or self.connected.values(), self._loads())
         current = self.connected[appointment.controller]
         if current.home != campus:
             wait = self._settings.homecoming_seconds if appointment.has_been_home else 0.0
-            wait += STANDBY_SPREAD_SECONDS if appointment.standby and wait else 0.0
+            wait += DEPUTY_SPREAD_SECONDS if appointment.deputy and wait else 0.0
             for controller in local:
                 if self._clock.now >= controller.since + wait:
                     return controller
         return current if current.address != appointment.address else None
 
-    def _name_standbys(self) -> bool:
+    def _name_deputies(self) -> bool:
         """Gives each big campus its own controller if it is away from it, and otherwise the least loaded."""
         loads, changed = self._loads(), False
         for each in self.connected.values():  # one that has just returned is not idle for long
             if (home := self.appointments.get(each.home)) and not self._is_at_home(each.home, home):
                 loads[each.name] += self._size(each.home)
         for campus in sorted(self.appointments, key=lambda campus: (-self._size(campus), campus)):
-            appointment, standby = self.appointments[campus], None
-            able = [c for c in self.connected.values() if c.can_stand_by and c.name != appointment.controller]
-            if able and self._size(campus) >= self._settings.standby_from_hosts:
+            appointment, deputy = self.appointments[campus], None
+            able = [c for c in self.connected.values() if c.can_deputise and c.name != appointment.controller]
+            if able and self._size(campus) >= self._settings.deputy_from_hosts:
                 chosen = _least_loaded([each for each in able if each.home == campus] or able, loads)
                 loads[chosen.name] += self._size(campus)
-                standby = chosen.address
-            if self.connected and standby != appointment.standby:
-                self._post(campus, replace(appointment, standby=standby))
+                deputy = chosen.address
+            if self.connected and deputy != appointment.deputy:
+                self._post(campus, replace(appointment, deputy=deputy))
                 changed = True
         return changed
 
@@ -170,7 +170,7 @@ class Postings:
         return loads
 
     def _size(self, campus: CampusName) -> int:
-        """Its hosts, rounded down to a power of two so that an enrolment seldom moves a standby."""
+        """Its hosts, rounded down to a power of two so that an enrolment seldom moves a deputy."""
         hosts = self._directory.campuses.get(campus)
         return 1 << ((hosts.census.total() if hosts else 0) >> 1).bit_length()
 
@@ -208,7 +208,7 @@ class Postings:
                 each.generation,
                 each.address,
                 each.controller == reader.name,
-                each.standby,
+                each.deputy,
                 self._members.brokers(campus),
             )
             for campus, each in sorted(self.appointments.items())

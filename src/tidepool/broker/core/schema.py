@@ -6,7 +6,7 @@ from enum import StrEnum
 from typing import TypeVar
 
 import msgspec
-from msgspec import Struct
+from msgspec import Struct, field
 
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
@@ -80,7 +80,7 @@ class Appointment(Struct, frozen=True):
     generation: int
     address: Address
     has_been_home: bool  # whether a controller on that campus has ever served it
-    standby: Address | None = None  # of the controller that its hosts keep idle connections to
+    deputy: Address | None = field(default=None, name="standby")  # its hosts keep idle connections to it
 
 
 class Inputs(Struct, frozen=True):

@@ -85,7 +85,7 @@ class Sites:
                 self._members.add(replace(member, address=hello.address))
             now = self._clock.now
             self._postings.arrive(
-                Controller(name, member.campus, hello.address, link, now, hello.can_stand_by)
+                Controller(name, member.campus, hello.address, link, now, hello.can_deputise)
             )
         return link
 

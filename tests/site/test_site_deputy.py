@@ -1,4 +1,4 @@
-"""A controller that stands by for the campus north, played by hand."""
+"""A controller that is deputy for the campus north, played by hand."""
 
 from random import Random
 
@@ -24,17 +24,17 @@ def sent(core, now=0.0):
     return [each for each in core.drain(now, now) if isinstance(each, ToConnection)]
 
 
-def standing_by():
+def deputising():
     core = ControllerCore("me", Tuning(), Random(0), 0.0)
-    post(core, Posting("north", 1, "home", yours=False, standby="me"))
+    post(core, Posting("north", 1, "home", yours=False, deputy="me"))
     for name in NAMES:
-        core.host_stands_by(name, name, "north")
+        core.host_awaits_summons(name, name, "north")
     assert not sent(core)
     return core
 
 
 def test_runners_and_holders_are_summoned_first_and_absent_hosts_hold_nobody_up():
-    core, needed = standing_by(), [NAMES[299], NAMES[150], NAMES[5]]
+    core, needed = deputising(), [NAMES[299], NAMES[150], NAMES[5]]
     runner = Placement(needed[0], "ticket", 1)
     record = JobRecord(
         "1", "ada", 1, JobState.RUNNING, SLOT, campus="north", runner=runner, holders=needed[1:]
@@ -49,16 +49,16 @@ def test_runners_and_holders_are_summoned_first_and_absent_hosts_hold_nobody_up(
 
 
 def test_waiting_hosts_are_sent_on_when_another_controller_gets_their_campus():
-    core = standing_by()
+    core = deputising()
     post(core, Posting("north", 2, "third", yours=False))
-    core.host_stands_by("late", NAMES[0], "north")
+    core.host_awaits_summons("late", NAMES[0], "north")
     assert {each.connection: each.message.try_instead for each in sent(core)} == dict.fromkeys(
         [*NAMES, "late"], "third"
     )
 
 
 def test_a_host_has_one_place():
-    core = standing_by()
-    core.host_stands_by("again", NAMES[0], "north")
+    core = deputising()
+    core.host_awaits_summons("again", NAMES[0], "north")
     [(connection, message)] = sent(core)
     assert (connection, type(message)) == (NAMES[0], TurnAway)
