@@ -100,9 +100,10 @@ def locked(path: Path, holder: str = "A node") -> Iterator[None]:
         yield
 
 
-def _log_unless_only_a_lost_peer(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-    """uvloop calls it fatal when TLS has something to say to a peer that has gone, as after a long pause."""
-    if context["message"] != "Fatal error on SSL protocol" or not context["transport"].is_closing():
+def log_unless_only_a_dropped_dial(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """uvloop calls it fatal when a dial is given up just as its handshake ends, as after a long pause."""
+    is_closed = str(context.get("exception")).endswith("the handler is closed")  # `is_closing()` denies it
+    if context["message"] != "Fatal error on SSL protocol" or not is_closed:
         loop.default_exception_handler(context)
 
 
@@ -117,7 +118,7 @@ def _collect_now_and_then() -> None:
 
 
 def _tend_loop(*, is_server: bool) -> None:
-    asyncio.get_running_loop().set_exception_handler(_log_unless_only_a_lost_peer)
+    asyncio.get_running_loop().set_exception_handler(log_unless_only_a_dropped_dial)
     if is_server:  # an agent trims itself more often
         asyncio.get_running_loop().call_later(COLLECT_SECONDS, _collect_now_and_then)
 
