@@ -69,6 +69,10 @@ went from 10,687 hellos and 8.1 s, with half the deputy connections lost to that
 The price is a second connection for every host, and so about twice the controllers' memory. The chaos pools model the kept
 connection but are too small for deputies, which have tests of their own and the emulated runs.
 
+The redial of a silent controller, which runs beside the search, used to ignore the successor that it named. An ordinary failover loses
+nothing by that: the redial begins only once another controller has answered, and that one is asked again within a second. It matters
+when the other's roster is stale and the successor is new to the host, which then had only the brokers to ask. The name is now kept.
+
 ## A crowded broker's slow turns
 With 4,000 real agents, a frozen leader's controllers were back only after 5.5 s. Later, with no fault, a follower deposed the busy
 leader, and a healthy controller lost its campus. A survivor had logged "another term has begun", so we guessed that the first

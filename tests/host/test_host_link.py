@@ -57,23 +57,31 @@ async def hears(channel, kind):
 
 
 @pytest.fixture
-async def served(tmp_path, monkeypatch):
-    """A link that `home` has welcomed, its host, that connection, and the two controllers."""
-    monkeypatch.setattr(line, "DEPUTY_SPREAD_SECONDS", 0.01)
+async def sites(tmp_path):
+    """The pool, and three controllers that listen."""
     async with AsyncExitStack() as stack:
-        pool, sites = Pool(tmp_path, stack), (Site(), Site())
+        pool, sites = Pool(tmp_path, stack), (Site(), Site(), Site())
         for number, site in enumerate(sites):
             app = web.Application()
             app.router.add_get("/{path}", site.serve)
             tls = server_context(pool.enrol(Role.SITE, f"site{number}").credentials)
             site.address = f"127.0.0.1:{await stack.enter_async_context(serve(app, '127.0.0.1:0', tls))}"
+        yield pool, *sites
+
+
+@pytest.fixture
+async def served(tmp_path, monkeypatch, sites):
+    """A link that `home` has welcomed, its host, that connection, and two controllers."""
+    monkeypatch.setattr(line, "DEPUTY_SPREAD_SECONDS", 0.01)
+    pool, home, other, _ = sites
+    async with AsyncExitStack() as stack:
         memory, host = Memory(tmp_path / "known.json"), Host()
-        memory.accept(Welcome(1, (sites[0].address,), ()))
+        memory.accept(Welcome(1, (home.address,), ()))
         tls = client_context(pool.enrol(Role.HOST, "a").credentials)
         link = Link(await stack.enter_async_context(client_session(tls)), memory, (), host)
         running = asyncio.create_task(link.keep_connected())
-        channel = await sites[0].calls.get()
-        yield link, host, channel, *sites
+        channel = await home.calls.get()
+        yield link, host, channel, home, other
         await link.close()
         await running
 
@@ -179,3 +187,20 @@ async def test_a_dial_to_the_silent_controller_does_not_hold_up_asking_the_other
         await until(lambda: link.is_connected)
         await until(lambda: hung[0].cancelled())
     assert len(hung) == 1
+
+
+async def test_a_silent_controller_that_names_an_unknown_successor_is_heeded(served, sites, monkeypatch):
+    _, _, channel, home, other = served
+    successor = sites[-1]
+
+    async def turn_away(site, instead):
+        while True:
+            (await site.calls.get()).send(TurnAway("It is not mine.", instead.address))
+
+    monkeypatch.setattr(pulse, "SILENCE_SECONDS", 0.1)
+    channel.send(Welcome(1, (home.address, other.address), ()))
+    async with asyncio.timeout(20), asyncio.TaskGroup() as tasks:
+        refusing = [tasks.create_task(turn_away(*pair)) for pair in ((other, home), (home, successor))]
+        await hears(await successor.calls.get(), Hello)
+        for task in refusing:
+            task.cancel()

@@ -63,12 +63,12 @@ class Link:
         self._near_brokers: Sequence[Address] = ()
         self._tasks = asyncio.TaskGroup()
         self._deputy = Deputy(http, self._tasks, self._greet)
-        self._suggested: Sequence[Address] = ()  # by a broker, since the last welcome
+        self._suggested: Sequence[Address] = ()  # by a broker or a redial, since the last welcome
         self._greeted: dict[Line, Pulse] = {}  # each has had a hello, so every report goes to all
         self._serving: Line | None = None
         self._parting: TurnAway | None = None  # of the controller that served, until it has been heeded
         self._search: asyncio.Task[None] | None = None
-        self._redial: asyncio.Task[object] | None = None  # of the silent controller, beside the search
+        self._redial: asyncio.Task[None] | None = None  # of the silent controller, beside the search
         self._latest: Address | None = None
         self._alone_since = time.monotonic()
         self._ask_brokers_at = 0.0
@@ -176,13 +176,19 @@ class Link:
             if reached_any and self._serving and address == self._serving.address:
                 # If it is dead, another is about to be given the campus, and must be asked again soon.
                 if self._redial is None or self._redial.done():
-                    self._redial = self._tasks.create_task(self._visit(address))
+                    self._redial = self._tasks.create_task(self._visit_aside(address))
                 continue
             reached, parting = await self._visit(address)
             reached_any |= reached
             if elsewhere := await self._heed(parting):
                 waiting.insert(0, elsewhere)
         return reached_any
+
+    async def _visit_aside(self, address: Address) -> None:
+        """Leaves what it learns to the search's next round."""
+        _, parting = await self._visit(address)
+        if parting.try_instead and parting.try_instead not in self._suggested:
+            self._suggested = (parting.try_instead, *self._suggested)
 
     async def _heed(self, parting: TurnAway) -> Address | None:
         if parting.needs_person:
