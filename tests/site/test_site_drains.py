@@ -47,6 +47,18 @@ def test_a_job_stays_on_a_drained_host_until_there_is_another_slot():
     pool.until(lambda: pool.runner(job) is not runner)
 
 
+def test_a_restore_that_has_only_drained_hosts_says_so():
+    pool = Pool(grid("north", 3, 1))
+    job = pool.saved_job()
+    holders = pool.holders(job)
+    for holder in holders:
+        drain(pool, holder.node)
+    pool.runner(job).power_off()
+    pool.until(lambda: "Waiting for a suitable host that is not drained" in pool.status(job).reason)
+    drain(pool, holders[0].node, False)
+    pool.until(lambda: pool.status(job).state == "running")
+
+
 def test_saves_are_spaced_to_respect_an_owners_limit_on_writes():
     daily = 86400 * MIB // 20
     pool = Pool(tuple(dataclasses.replace(desktop, daily_writes=daily) for desktop in grid("north", 3, 1)))

@@ -94,12 +94,20 @@ class Restoration:
         soonest = min((until for until in job.shunned.values() if until > desk.now), default=inf)
         desk.wake(job, min(soonest, desk.now + RECHECK_SECONDS))
         if job.is_restore:
-            lack = "a free slot, which it gets before any new job" if self.waiting[job] else "a suitable host"
-            desk.note(job, self._restoring(job), f"Waiting for {lack}.")
+            desk.note(job, self._restoring(job), f"Waiting for {self._lack(job)}.")
         elif desk.now >= job.waiting_since + HAND_BACK_SECONDS:
             desk.change(job, HandBack())
         else:
             desk.wake(job, job.waiting_since + HAND_BACK_SECONDS)
+
+    def _lack(self, job: Job) -> str:
+        lack = "a suitable host"
+        for host in self._desk.fleet.hosts.values() if self.waiting[job] else ():
+            if host.in_touch and host.could_run(job.spec, job.record.needs):
+                if not host.drained:
+                    return "a free slot, which it gets before any new job"
+                lack = "a suitable host that is not drained"
+        return lack
 
     def _stop_waiting(self, job: Job) -> None:
         job.waiting_since = None
