@@ -7,11 +7,12 @@ from operator import mul
 from typing import Any, Protocol
 
 from drills.scenario import Scenario
-from drills.simulator.accounts import HOUR, Account, Accounts, Part
+from drills.simulator.accounts import HOUR, Account, Accounts, Part, Restore
 from drills.simulator.wires import Wires
 
 LENGTH_CLASSES = ((0, 4), (4, 12), (12, 1000))  # in hours
 EVERYDAY_CAUSES = ("churn", "pause", "class-change", "move")
+LARGE_OUTAGE_JOBS = 100  # outages that hit so many are also reported by themselves
 
 
 class Simulation(Protocol):
@@ -118,9 +119,23 @@ def saves_of(jobs: list[Account], kind: str) -> dict[str, float]:
     }
 
 
-def restores_after(accounts: Accounts, cause: str) -> dict[str, float | None]:
+def restores_after(accounts: Accounts, cause: str) -> dict[str, Any]:
     restores = [restore for restore in accounts.restores if restore.cause == cause]
-    found: dict[str, float | None] = {
+    if cause in EVERYDAY_CAUSES:
+        return _waits(restores)
+    exposures = [(at, seconds) for why, at, seconds in accounts.exposures if why == cause]
+    jobs_hit = Counter(restore.outage_at for restore in restores)
+    found = _outages(restores, [seconds for _, seconds in exposures])
+    if large := {at for at, jobs in jobs_hit.items() if jobs >= LARGE_OUTAGE_JOBS}:
+        found["large_outages"] = _outages(
+            [restore for restore in restores if restore.outage_at in large],
+            [seconds for at, seconds in exposures if at in large],
+        )
+    return found
+
+
+def _waits(restores: list[Restore]) -> dict[str, Any]:
+    return {
         "count": len(restores),
         "stranded": sum(restore.stranded for restore in restores),
         "down_seconds_p50": percentile((restore.down_seconds for restore in restores), 50),
@@ -128,15 +143,17 @@ def restores_after(accounts: Accounts, cause: str) -> dict[str, float | None]:
         "redone_seconds_p50": percentile((restore.redone_seconds for restore in restores), 50),
         "redone_seconds_p99": percentile((restore.redone_seconds for restore in restores), 99),
     }
-    if cause not in EVERYDAY_CAUSES:
-        exposures = [seconds for why, _, seconds in accounts.exposures if why == cause]
-        jobs_hit = Counter(restore.outage_at for restore in restores).values()
-        found["outages"] = len(jobs_hit)
-        found["jobs_hit_least"], found["jobs_hit_p50"] = min(jobs_hit), percentile(jobs_hit, 50)
-        found["outages_that_hit_100_jobs"] = sum(jobs >= 100 for jobs in jobs_hit)
-        found["two_labs_seconds_p95"] = percentile(exposures, 95)
-        found["two_labs_seconds_max"] = percentile(exposures, 100)
-    return found
+
+
+def _outages(restores: list[Restore], exposed_seconds: list[float]) -> dict[str, Any]:
+    jobs_hit = Counter(restore.outage_at for restore in restores).values()
+    return _waits(restores) | {
+        "outages": len(jobs_hit),
+        "jobs_hit_least": min(jobs_hit),
+        "jobs_hit_p50": percentile(jobs_hit, 50),
+        "two_labs_seconds_p95": percentile(exposed_seconds, 95),
+        "two_labs_seconds_max": percentile(exposed_seconds, 100),
+    }
 
 
 def balance(accounts: Accounts, scenario: Scenario) -> dict[str, dict[str, float]]:

@@ -6,10 +6,11 @@ import pytest
 from msgspec.structs import replace
 
 from drills.scenario import Action, Churn, Fault, Load, read_scenario
+from drills.simulator.accounts import Accounts, Restore
 from drills.simulator.baselines.plans import PLANS
 from drills.simulator.baselines.pool import BaselinePool
 from drills.simulator.costs import Costs
-from drills.simulator.figures import play
+from drills.simulator.figures import play, restores_after
 from drills.simulator.pool import Pool
 from tidepool.policy.tuning import Tuning
 
@@ -69,3 +70,14 @@ def test_labs_that_go_at_once_count_as_one_outage():
     accounts, figures = simulate(replace(CALM, duration=700.0, faults=faults))
     found = figures["restores"]["labs-at-once"]
     assert (found["outages"], found["jobs_hit_least"]) == (1, len(accounts.restores))
+
+
+def test_outages_that_hit_100_jobs_are_also_reported_apart():
+    accounts = Accounts()
+    accounts.restores = [Restore("lab", 10.0, 5.0, 1.0, False)] * 100
+    accounts.restores += [Restore("lab", 20.0, 50.0, 1.0, True)] * 99
+    accounts.exposures = [("lab", 10.0, 60.0), ("lab", 20.0, 600.0)]
+    found = restores_after(accounts, "lab")
+    keys = ("outages", "stranded", "down_seconds_p99", "two_labs_seconds_max")
+    assert [found[key] for key in keys] == [2, 99, 50.0, 600.0]
+    assert [found["large_outages"][key] for key in keys] == [1, 0, 5.0, 60.0]
