@@ -32,7 +32,7 @@ class NodeProcess:
         return self._process.poll()
 
     def freeze(self) -> None:
-        """A job that its agent has stopped for a capture is left out, so that `thaw` does not wake it."""
+        """Leaves out a tracer that is stopped for a capture. While it stays so, no SIGCONT wakes its job."""
         if self._process.pid in self._frozen or self.exit_code is not None:
             return
         for pid in _tree(self._process.pid):

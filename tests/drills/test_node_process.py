@@ -1,0 +1,42 @@
+"""A drill's freeze of a whole node, around a real sandbox. Run as a script, this file is that node."""
+
+import asyncio
+import sys
+import time
+from pathlib import Path
+
+from drills.bench.sandbox import OFFERING, OPENING, running
+from drills.real.processes import NodeProcess
+
+
+async def be_a_node(folder):
+    async with running("python3", "-c", OPENING + OFFERING.format(threads=3)) as (sandbox, _):
+        sandbox.set_wanted(True)
+        await sandbox.next_event()
+        assert await sandbox.freeze()
+        (folder / "ready").touch()
+        await asyncio.to_thread(until, (folder / "thawed").exists)
+        print("stayed frozen" if await sandbox.stayed_frozen() else "ran")
+
+
+def until(condition):
+    deadline = time.monotonic() + 30
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.01)
+
+
+def test_a_thaw_leaves_alone_a_job_that_is_frozen_for_a_capture(tmp_path):
+    node = NodeProcess(
+        [sys.executable, "-m", "tests.drills.test_node_process", str(tmp_path)], tmp_path / "log"
+    )
+    until((tmp_path / "ready").exists)
+    node.freeze()
+    node.thaw()
+    (tmp_path / "thawed").touch()
+    node.wait_until_gone()
+    assert (tmp_path / "log").read_text() == "stayed frozen\n"
+
+
+if __name__ == "__main__":
+    asyncio.run(be_a_node(Path(sys.argv[1])))
