@@ -18,9 +18,12 @@ def test_silence_counts_for_nothing_while_a_crowd_connects(callers, is_restored,
     pool.runner(job).pause()
     for machine in crowd:
         machine.start()
-    pool.run(5)
+    states = set()  # how long a trial lasts depends on when the job last saved
+    for _ in range(100):
+        pool.run(0.05)
+        states.add(pool.status(job).state)
     assert (len(pool.starts(job)) == 2) is is_restored
-    assert (pool.status(job).state == "restoring") is is_restored
+    assert states == ({"running", "restoring"} if is_restored else {"running"})
     pool.until(lambda: len(pool.starts(job)) == 2)
 
 

@@ -187,8 +187,10 @@ def controlled(pool, job):
 
 @pytest.mark.parametrize("late", ["report", "save"])
 @pytest.mark.parametrize("paused", ["controllers", "brokers", "both"])
-def test_a_save_that_waited_for_a_paused_server_keeps_the_time_of_its_safe_point(late, paused):
+@pytest.mark.parametrize("clock_error", [0, -600, 600])
+def test_a_save_that_waited_for_a_paused_server_keeps_the_time_of_its_safe_point(late, paused, clock_error):
     pool = Pool(grid("north", 3, 2))
+    pool.wall_errors["north-site"] = clock_error
     job = pool.saved_job(checkpoint_every=2.0)
     its, runner = controlled(pool, job), pool.runner(job)
     first = its.record.saved
@@ -209,6 +211,7 @@ def test_a_save_that_waited_for_a_paused_server_keeps_the_time_of_its_safe_point
         worked = saved.ran_seconds - first.ran_seconds
         assert saved.captured_at - first.captured_at == pytest.approx(worked, abs=1)
     assert saved != first
+    assert pool.status(job).at_risk_seconds < 4
     assert pool.runner(job) is runner
 
 

@@ -22,7 +22,7 @@ class Save(Message, frozen=True):
     proposal: Proposal
     holders: tuple[HostName, ...]
     age: float = 0.0  # seconds since its safe point
-    sent_at: float | None = None  # wall clock, for people only: a paused broker reads it late
+    sent_at: float | None = None  # at the earliest, by the leader's wall clock: it may be read late
 
 
 class Draft(Message, frozen=True):
@@ -194,6 +194,7 @@ class ToCampus(Message, frozen=True):
     generation: int
     stamp: Stamp  # of the write that made all this durable
     items: tuple[CampusOrder, ...]
+    wall: float | None = None  # the leader's, so that no two machines' clocks are ever compared
 
 
 class Posting(Message, frozen=True):

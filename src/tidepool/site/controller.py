@@ -122,7 +122,9 @@ class ControllerCore:
         if self._generations.get(name) != message.generation:
             return
         self._stamp = _later(self._stamp, message.stamp)
-        self._campuses[name].from_broker(message.items, message.stamp, now)
+        campus = self._campuses[name]
+        campus.desk.leader_offset = None if message.wall is None else message.wall - now
+        campus.from_broker(message.items, message.stamp, now)
         for item in message.items:
             if isinstance(item, Assign | Directory):
                 for info in item.hosts:

@@ -30,6 +30,7 @@ class Desk:
         self.random = random
         self.now = now
         self.wall_offset = 0.0  # the wall clock less `now`
+        self.leader_offset: float | None = None  # the same for the leader's, less its last message's delay
         self.fleet = Fleet(campus, Plans(()))
         self.reliability = Reliability(now)
         self.timetable = Timetable(self.fleet.plans)

@@ -129,6 +129,7 @@ class Changes:
         if len({holder.lab for holder in self._holders(save.holders)}) < 2:
             raise RefusedError("the holders are not in two labs")
         growth = self._check_chain(record, proposal.receipts, proposal.output)
+        on_the_way = 0.0 if save.sent_at is None else max(0.0, self._clock.wall - save.sent_at)
         new = replace(
             record,
             version=record.version + 1,
@@ -142,7 +143,7 @@ class Changes:
                 self._clock.wall,
                 proposal.end,
                 proposal.ran_seconds,
-                save.age + max(0.0, self._clock.wall - (save.sent_at or self._clock.wall)),
+                save.age + on_the_way,
             ),
             holders=save.holders,
             former_holders=(),

@@ -50,7 +50,7 @@ class BrokerCore:
         snapshot = Snapshot(pairs)
         queue: FairQueue[Demand] = FairQueue()
         clock = self._clock = Clock(now, wall)
-        outbox = self._outbox = Outbox(snapshot, term, notary)
+        outbox = self._outbox = Outbox(snapshot, term, notary, clock)
         accounts = self.accounts = Accounts(snapshot, outbox, settings.default_quota, queue.set_shares)
         members = self.members = Members(snapshot, outbox)
         directory = Directory(snapshot, outbox, members.of_role(Role.HOST), members.drained)

@@ -9,6 +9,7 @@ from typing import TypeAlias
 import msgspec
 
 from tidepool.broker.core.schema import FORMAT_KEY, ONLY, Halt, Snapshot, Table
+from tidepool.broker.core.settings import Clock
 from tidepool.broker.notary import Notary
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
@@ -46,7 +47,8 @@ class _Parcel:
 
 
 class Outbox:
-    def __init__(self, snapshot: Snapshot, term: str, notary: Notary) -> None:
+    def __init__(self, snapshot: Snapshot, term: str, notary: Notary, clock: Clock) -> None:
+        self._clock = clock
         self._term = term
         self._notary = notary
         self._terms = dict(snapshot.rows(Table.TERM, int))
@@ -159,7 +161,7 @@ class Outbox:
         batch = self._batch
         if self._post:
             stamp = self.stamp()
-            batch.messages = [(link, _stamped(item, stamp)) for link, item in self._post]
+            batch.messages = [(link, _stamped(item, stamp, self._clock.wall)) for link, item in self._post]
         if batch.writes:
             self._sequence = self._terms[self._term] = self._sequence + 1
             self.put(Table.TERM.key(self._term), self._sequence)
@@ -173,7 +175,7 @@ class Outbox:
         self._parcels: dict[CampusName, _Parcel] = {}
 
 
-def _stamped(item: Roster | _Parcel, stamp: Stamp) -> ToSite:
+def _stamped(item: Roster | _Parcel, stamp: Stamp, wall: float) -> ToSite:
     if isinstance(item, Roster):
         return item
-    return ToCampus(item.campus, item.generation, stamp, tuple(item.items))
+    return ToCampus(item.campus, item.generation, stamp, tuple(item.items), wall)

@@ -48,7 +48,8 @@ class Copies:
                 proposal = replace(proposal, receipts=beyond(job.record.output, proposal.receipts))
             holders = tuple(host.name for host in vouched[:MOST_HOLDERS])
             age = max(0.0, desk.now - job.captured_at)
-            desk.change(job, Save(proposal, holders, age, desk.now + desk.wall_offset))
+            sent_at = None if desk.leader_offset is None else desk.now + desk.leader_offset
+            desk.change(job, Save(proposal, holders, age, sent_at))
             return True
         if not sources:
             return False
