@@ -10,17 +10,24 @@ import pytest
 
 ROOT = Path(__file__).parents[1]
 SOURCE = ROOT / "src" / "tidepool"
-MODULES = {
-    ".".join(path.relative_to(SOURCE.parent).with_suffix("").parts).removesuffix(".__init__"): path
-    for path in sorted(SOURCE.rglob("*.py"))
-}
+
+
+def modules_in(package):
+    return {
+        ".".join(path.relative_to(package.parent).with_suffix("").parts).removesuffix(".__init__"): path
+        for path in sorted(package.rglob("*.py"))
+    }
+
+
+MODULES = modules_in(SOURCE)
+DRILLS = modules_in(ROOT / "drills")
 
 CORES = ("model", "policy", "broker.core", "broker.replication.cold_start", "site.controller", "host.core")
 # A name with a dot allows only that part of its module.
 WITHOUT_IO = {
     *("__future__", "bisect", "collections", "contextlib", "dataclasses", "enum", "fractions", "functools"),
     *("heapq", "hmac", "itertools", "logging", "math", "operator", "re", "statistics", "typing", "zlib"),
-    *("datetime", "pathlib.PurePosixPath", "platform", "random.Random", "signal", "zoneinfo"),
+    *("datetime", "pathlib.PurePosixPath", "random.Random", "signal", "zoneinfo"),
     *("blake3", "msgspec", "zstandard"),
 }
 
@@ -29,7 +36,7 @@ WITHOUT_IO = {
 def imports_of(module):
     """Dotted names, those imported inside functions included."""
     names = set()
-    for node in ast.walk(ast.parse(MODULES[module].read_text())):
+    for node in ast.walk(ast.parse((MODULES | DRILLS)[module].read_text())):
         if isinstance(node, ast.Import):
             names.update(alias.name for alias in node.names)
         elif isinstance(node, ast.ImportFrom):
@@ -42,9 +49,9 @@ def is_under(name, parent):
     return f"{name}.".startswith(f"{parent}.")
 
 
-def ours_in(module):
-    ours = (name for name in imports_of(module) if is_under(name, "tidepool"))
-    return {name if name in MODULES else name.rpartition(".")[0] for name in ours}
+def ours_in(module, modules=MODULES):
+    ours = (name for name in imports_of(module) if is_under(name, module.partition(".")[0]))
+    return {name if name in modules else name.rpartition(".")[0] for name in ours}
 
 
 def package_of(module):
@@ -91,5 +98,6 @@ def test_imports_run_down_the_table():
     assert not wrong
 
 
-def test_no_modules_import_each_other_in_a_circle():
-    TopologicalSorter({module: ours_in(module) for module in MODULES}).prepare()
+@pytest.mark.parametrize("modules", [MODULES, DRILLS], ids=["tidepool", "drills"])
+def test_no_modules_import_each_other_in_a_circle(modules):
+    TopologicalSorter({module: ours_in(module, modules) for module in modules}).prepare()

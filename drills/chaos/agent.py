@@ -1,18 +1,16 @@
-"""One run of a host's shell around `HostCore`."""
+"""One run of a host's agent: passes events to its core, and the core's effects to its parts."""
 
-from collections.abc import Callable
 from math import inf
-from typing import TYPE_CHECKING, assert_never
+from typing import assert_never
 
-from msgspec.structs import replace
-
-from drills.chaos.disk import SHARING, Key
+from drills.chaos.hardware import Hardware
 from drills.chaos.link import Link
 from drills.chaos.peers import Peers
 from drills.chaos.process import sleep
-from drills.chaos.program import State
+from drills.chaos.servers import Servers
+from drills.chaos.shell import Shell
 from drills.chaos.worker import Worker
-from tidepool.host.core import HostCore, effects, events
+from tidepool.host.core import effects, events
 from tidepool.host.memory import WRITE_EVERY_SECONDS
 from tidepool.model.host_messages import (
     AskTail,
@@ -26,31 +24,20 @@ from tidepool.model.host_messages import (
     TransferFailed,
     Vitals,
 )
-from tidepool.model.job import Stamp
-
-if TYPE_CHECKING:
-    from drills.chaos.machine import Machine
-    from drills.chaos.world import World
 
 
-class Agent:
-    def __init__(self, world: "World", machine: "Machine") -> None:
-        self.world = world
-        self.machine = machine
-        self.disk = disk = machine.disk
-        self.known = disk.known
-        self.process = world.new_process(machine.node)
-        self.jobs = world.new_process(machine.node)  # which a pause of the agent may leave running
+class Agent(Shell):
+    def __init__(self, world: Servers, machine: Hardware) -> None:
+        super().__init__(world, machine)
         self.workers: dict[str, Worker] = {}
         self._alarm_at = inf
-        left = [(key, state) for key in list(disk.written) if (state := disk.verify(key))]
-        disk.sync()
-        copies = [(job, events.Copy(checkpoint, state.size, 0)) for (job, checkpoint), state in left]
-        desktop = machine.desktop
-        self.core = HostCore(desktop.name, world.new_id("run"), desktop.offer, self.process.now, copies)
         self.peers = Peers(self)
         self.link = Link(self)
         self.process.spawn(self._keep_written)
+
+    @property
+    def executing(self) -> int:
+        return sum(worker.run.is_executing for worker in self.workers.values())
 
     def obey(self, order: JobOrder) -> None:
         if isinstance(order, News | Prepare) and order.record:
@@ -62,41 +49,12 @@ class Agent:
         elif not isinstance(order, ShareInputs | Drain | AskTail):
             self.tell(order)
 
-    def witness(self, stamp: Stamp | None) -> None:
-        if stamp and (self.known.stamp is None or stamp.sequence > self.known.stamp.sequence):
-            self.known = replace(self.known, stamp=stamp)
-
     def tell(self, event: events.Event) -> None:
         for effect in self.core.handle(event, self.process.now):
             self._do(effect)
         if (moment := self.core.next_wake) < self._alarm_at:
             self._alarm_at = moment
             self.process.after(max(moment - self.process.now, 0.001), self._wake, moment)
-
-    def read(self, key: Key) -> State | None:
-        """Any reader may find a copy rotten, and the core is then told."""
-        was_there = key in self.disk.written
-        state = self.disk.verify(key)
-        if was_there and state is None:
-            self.world.note("a rotten copy was found", self.machine.node, key)
-            self.tell(events.CopyDamaged(*key))
-        return state
-
-    def has_room_for(self, job: str, size: int, counts: Callable[[Key], bool] = lambda key: True) -> bool:
-        """As the store judges it. Each copy of a job after its first shares most of its blocks."""
-        used, jobs = 0, set()
-        kept = [(key[0], state.size) for key, state in self.disk.written.items() if counts(key)]
-        for each, whole in [*kept, (job, size)]:
-            used += whole // SHARING if each in jobs else whole
-            jobs.add(each)
-        return not self.disk.is_full and used <= self.core.offer.total.disk - self.core.instance_bytes
-
-    async def keep(self, key: Key, state: State) -> events.Copy | None:
-        """None if the copy was deleted before it was synced."""
-        self.disk.written[key] = state
-        await sleep(self.world.random.uniform(0.001, 0.2))
-        self.disk.sync()
-        return events.Copy(key[1], state.size, state.size // SHARING) if key in self.disk.written else None
 
     def _do(self, effect: effects.Effect) -> None:
         match effect:

@@ -1,11 +1,12 @@
-"""The ledger, and a broker's shell around `BrokerCore`: leadership, group commit and controllers' links."""
+"""A broker's shell around `BrokerCore`: leadership, group commit and controllers' links."""
 
 from collections.abc import Callable
 from functools import partial
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from drills.chaos.network import End
 from drills.chaos.process import Process, Reply, sleep
+from drills.chaos.stage import Stage
 from drills.chaos.vault import NOTARY
 from tidepool.broker.core import Batch, BrokerCore, LinkId
 from tidepool.broker.reign import TICK_SECONDS
@@ -13,43 +14,14 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.host_messages import Beat
 from tidepool.model.site_messages import SILENT_BEATS, SITE_BEAT_SECONDS, FromCampus, FromSite, SiteHello
 
-if TYPE_CHECKING:
-    from drills.chaos.world import World
-
 LEDGER = "ledger"
 LEASE_SECONDS = 2.0
 WRITE_PATIENCE_SECONDS = 2.0
 UNAVAILABLE = TidepoolError(Code.UNAVAILABLE, "No leader answered.")
 
 
-class Ledger:
-    """Linearisable, with every write guarded by its term."""
-
-    def __init__(self, on_write: Callable[[Batch], None]) -> None:
-        self.pairs: dict[str, bytes] = {}
-        self.term = ""
-        self.lease_ends = 0.0
-        self.doubtful_share = 0.0  # of writes whose outcome the broker never learns
-        self._on_write = on_write
-
-    def reread(self) -> BrokerCore:
-        """What a new leader would know."""
-        return BrokerCore(self.pairs.items(), "reader", NOTARY, now=0.0, wall=0.0)
-
-    def write(self, term: str, batch: Batch) -> bool:
-        if term != self.term:
-            return False
-        for key, value in batch.writes.items():
-            if value is None:
-                self.pairs.pop(key, None)
-            else:
-                self.pairs[key] = value
-        self._on_write(batch)
-        return True
-
-
 class Broker:
-    def __init__(self, world: "World", name: str) -> None:
+    def __init__(self, world: Stage, name: str) -> None:
         self.name = name
         self.reign: Reign | None = None
         self._world = world
@@ -84,7 +56,7 @@ class Broker:
 
 
 class Reign:
-    def __init__(self, world: "World", process: Process) -> None:
+    def __init__(self, world: Stage, process: Process) -> None:
         self.term = world.ledger.term
         self.is_over = False
         self.core = BrokerCore(

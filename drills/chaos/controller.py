@@ -1,31 +1,31 @@
 """A site controller's shell around `ControllerCore`: its sockets, timers and probes."""
 
+from collections.abc import Mapping
 from functools import partial
 from math import inf
 from random import Random
-from typing import TYPE_CHECKING, cast
+from typing import cast
 
 import msgspec
 
 from drills.chaos.broker import Broker
 from drills.chaos.network import End
 from drills.chaos.process import Reply, sleep
+from drills.chaos.stage import Stage
 from tidepool.model.host_messages import Beat, FromHost, Hello, TurnAway
 from tidepool.model.site_messages import SITE_BEAT_SECONDS, SITE_SILENCE_SECONDS, FromCampus, FromSite, ToSite
 from tidepool.site.controller import ControllerCore, Probe, ToConnection
 from tidepool.site.server import PROBE_SECONDS, REDIAL_SECONDS, REPROBE_SECONDS
-
-if TYPE_CHECKING:
-    from drills.chaos.world import World
 
 _decode_up = msgspec.msgpack.Decoder(FromSite).decode
 _decode_down = msgspec.msgpack.Decoder(ToSite).decode
 
 
 class Controller:
-    def __init__(self, world: "World", name: str) -> None:
+    def __init__(self, world: Stage, name: str, brokers: Mapping[str, Broker]) -> None:
         self.name = name
         self._world = world
+        self._brokers = brokers
         self.start()
 
     def start(self) -> None:
@@ -39,7 +39,7 @@ class Controller:
         self._drain_at = inf
         self._stir()
         process.spawn(self._beat)
-        for broker in world.brokers.values():
+        for broker in self._brokers.values():
             process.spawn(self._dial, broker)
 
     def accept(self, end: End) -> None:
@@ -89,7 +89,7 @@ class Controller:
             was_open = end.is_open
             await sleep(2 * network.delay(self.name, machine.node))
             answers = machine.is_dialable and network.joins(self.name, machine.node)
-            accepted = answers and machine.agent is not None
+            accepted = answers and machine.port is not None
             if not answers:
                 await sleep(PROBE_SECONDS)
             refused = answers and not accepted and not was_open

@@ -1,12 +1,11 @@
 """A host's connection to its controller, with the agent's own order of tries, waits and heartbeats."""
 
-from typing import TYPE_CHECKING
-
 import msgspec
 from msgspec.structs import replace
 
 from drills.chaos.network import End
 from drills.chaos.process import Reply, Task, sleep
+from drills.chaos.shell import Shell
 from tidepool.host.core import events
 from tidepool.host.link import ASK_BROKERS_EVERY_SECONDS, NEEDS_PERSON_SECONDS
 from tidepool.host.pulse import OWN_PAUSE_SECONDS, WELCOME_SECONDS
@@ -22,9 +21,6 @@ from tidepool.model.host_messages import (
     Welcome,
 )
 
-if TYPE_CHECKING:
-    from drills.chaos.agent import Agent
-
 _decode_up = msgspec.msgpack.Decoder(FromHost).decode
 _decode_down = msgspec.msgpack.Decoder(ToHost).decode
 
@@ -32,7 +28,7 @@ _decode_down = msgspec.msgpack.Decoder(ToHost).decode
 class Link:
     """The pools here are too small to have deputies."""
 
-    def __init__(self, agent: "Agent") -> None:
+    def __init__(self, agent: Shell) -> None:
         self.visits: list[Visit] = []
         self.complaint = ""  # the last that needs a person
         self._agent = agent
@@ -126,7 +122,7 @@ class Link:
         end = await self._world.network.dial(self._process, controller, patience, _decode_up, _decode_down)
         if end is None:
             return None
-        self.visits.append(Visit(self._agent, end))
+        self.visits.append(Visit(self._agent, self, end))
         return await self.visits[-1].parting
 
     def _alone(self) -> float:
@@ -134,16 +130,17 @@ class Link:
 
 
 class Visit:
-    def __init__(self, agent: "Agent", end: End) -> None:
+    def __init__(self, agent: Shell, link: Link, end: End) -> None:
         self.end = end
         self.is_served = self.is_silent = False
         self.parting: Reply[TurnAway] = Reply()
         self._agent = agent
+        self._link = link
         self._process = agent.process
         self._beats = 0
         self._is_idling = False
         self._deadline: float | None = None
-        end.on_message, end.on_close = self._hear, lambda: agent.link.part_with(self, TurnAway(""))
+        end.on_message, end.on_close = self._hear, lambda: link.part_with(self, TurnAway(""))
         hello = agent.core.hello(1, agent.known.generation, agent.known.stamp, self._process.now)
         end.send(replace(hello, can_stock=True))
         self._expect(WELCOME_SECONDS)
@@ -157,7 +154,7 @@ class Visit:
         if isinstance(message, TurnAway):
             if message.revoked:
                 agent.tell(events.Revoked())
-            agent.link.part_with(self, message)
+            self._link.part_with(self, message)
             self.end.close()
         elif isinstance(message, Welcome):
             if message.generation < agent.known.generation:
@@ -168,13 +165,13 @@ class Visit:
             if not self.is_served:
                 self.is_served, self._deadline = True, None
                 self._beat(self._beats)
-                agent.link.settle_with(self)
+                self._link.settle_with(self)
         elif self.is_served:
             self._deadline = None
             if self.is_silent:
                 self.is_silent = False
                 self._beat(self._beats)
-                agent.link.review()
+                self._link.review()
             if not isinstance(message, Beat | Summons):
                 agent.obey(message)
         return None
@@ -201,6 +198,6 @@ class Visit:
             self._expect(SILENCE_SECONDS / 2)
         elif self.is_served:
             self.is_silent = True
-            self._agent.link.review()
+            self._link.review()
         else:
             self.end.abort()

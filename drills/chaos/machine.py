@@ -1,40 +1,30 @@
 """A lent desktop, and the things that can happen to it."""
 
-from typing import TYPE_CHECKING
-
 from drills.chaos.agent import Agent
 from drills.chaos.disk import Disk, Key
+from drills.chaos.hardware import Hardware
 from drills.chaos.layout import Desktop
+from drills.chaos.servers import Servers
 from tidepool.host.core import events
 from tidepool.model.job import Cause, Outcome
 
-if TYPE_CHECKING:
-    from drills.chaos.world import World
 
-
-class Machine:
-    def __init__(self, world: "World", desktop: Desktop, node: str) -> None:
-        """`node` is its place on the network, which differs from its name only for a clone."""
-        self.desktop = desktop
-        self.node = node
-        self.disk = Disk()
+class Machine(Hardware):
+    def __init__(self, world: Servers, desktop: Desktop, node: str) -> None:
+        super().__init__(desktop, node)
         self.agent: Agent | None = None
-        self.is_dialable = desktop.dialable
-        self.is_lent = True
-        self.is_revoked = False
-        self.trouble: Cause | None = None  # how every start on it fails
-        self.has_been_broken = False  # so that it may be benched
         self._world = world
 
     def start(self) -> None:
         self._world.network.unpowered.discard(self.node)
         if self.agent is None:
             self.agent = Agent(self._world, self)
+            self.port = self.agent.peers
             self.lend(self.is_lent)
 
     def kill(self, *, silently: bool = False) -> None:
         if agent := self.agent:
-            self.agent = None
+            self.agent = self.port = None
             self._befall("its agent ended")
             for worker in agent.workers.values():
                 worker.run.mishap, worker.run.is_executing = "its agent ended", False

@@ -5,13 +5,15 @@ It believes no report. It knows what is on every disk, and what every instance b
 
 from collections import defaultdict
 from math import inf
-from typing import TYPE_CHECKING
 
 import msgspec
 
 from drills.chaos.disk import Key
+from drills.chaos.hardware import Hardware
 from drills.chaos.layout import Desktop
-from drills.chaos.program import Lines, Run, State, digest_of
+from drills.chaos.program import Lines, State, digest_of
+from drills.chaos.run import Run
+from drills.chaos.stage import Stage
 from drills.chaos.verdict import require
 from tidepool.broker.core import Batch
 from tidepool.model.fleet import HostState
@@ -21,10 +23,6 @@ from tidepool.model.job import FINAL_STATES, Cause, Checkpoint, JobRecord, JobSt
 from tidepool.model.site_messages import Directory, JobNews, ToCampus
 from tidepool.site.controller import CLONE
 
-if TYPE_CHECKING:
-    from drills.chaos.machine import Machine
-    from drills.chaos.world import World
-
 ALL_COPIES_GONE = "Every copy of checkpoint"
 WAITS_FOR_SLOT = "Waiting for a free slot"
 SHUNNED_SECONDS = 70.0
@@ -32,7 +30,7 @@ _decode_record = msgspec.msgpack.Decoder(JobRecord | None).decode
 
 
 class Oracle:
-    def __init__(self, world: "World") -> None:
+    def __init__(self, world: Stage) -> None:
         self.records: dict[JobId, JobRecord] = {}  # the latest, kept after a removal too
         self.runs: dict[str, Run] = {}
         self.hosts_are_sound = False  # only servers fail, so nothing may interrupt a job
@@ -57,14 +55,14 @@ class Oracle:
     def output(self, record: JobRecord) -> Lines:
         return self._world.vault.read(record.id, record.output.stdout)
 
-    def keepers(self, key: Key) -> list["Machine"]:
+    def keepers(self, key: Key) -> list[Hardware]:
         """The machines that would have the checkpoint, intact, after a loss of power."""
         machines = self._world.machines.values()
         return [
             m for m in machines if m.disk.written.get(key) == m.disk.synced.get(key) == self._captures[key][1]
         ]
 
-    def before_damage(self, machine: "Machine", keys: list[Key]) -> None:
+    def before_damage(self, machine: Hardware, keys: list[Key]) -> None:
         """A copy that is destroyed between its vouch and the commit is beyond anyone's knowledge."""
         self._damaged.update((machine.desktop.name, key) for key in keys if self._is_whole(machine, key))
 
@@ -108,7 +106,8 @@ class Oracle:
             suits, "placement", f"{run.job} was given to {run.machine.node}, which does not suit it"
         )
 
-    def starting(self, run: Run) -> None:
+    def starting(self, run: Run, executing: int) -> None:
+        """`executing` counts the instances on its host, itself included."""
         job, machine = run.job, run.machine
         self._world.log(machine.node, "starts", job, "epoch", run.epoch, "at line", len(run.lines))
         grant = self._grants.get((job, run.epoch))
@@ -119,9 +118,6 @@ class Oracle:
         self._started.add((job, run.epoch))
         truth = self._captures[job, run.origin][1].lines if run.origin else ()
         require(run.began_with == truth, "P2", f"{job} started from a corrupt copy on {machine.node}")
-        executing = (
-            sum(worker.run.is_executing for worker in machine.agent.workers.values()) if machine.agent else 0
-        )
         require(executing <= machine.desktop.slots, "slots", f"{machine.node} runs more than it offers")
 
     def uploading(self, run: Run, epoch: int) -> None:
@@ -135,7 +131,7 @@ class Oracle:
     def captured(self, run: Run, checkpoint: Checkpoint, state: State) -> None:
         self._captures[run.job, checkpoint] = (run, state)
 
-    def dropping(self, machine: "Machine", key: Key) -> None:
+    def dropping(self, machine: Hardware, key: Key) -> None:
         self._world.log(machine.node, "deletes", key)
         self._dropped.add(key)
         record = self.records[key[0]]
@@ -174,7 +170,7 @@ class Oracle:
     def _require(self, holds: object, promise: str, how: str) -> None:
         require(holds or self.ledger_went_back, promise, how)
 
-    def _is_whole(self, machine: "Machine", key: Key) -> bool:
+    def _is_whole(self, machine: Hardware, key: Key) -> bool:
         return machine.disk.written.get(key) == self._captures[key][1]
 
     def _check_change(self, old: JobRecord, new: JobRecord) -> None:

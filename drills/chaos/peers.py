@@ -1,25 +1,23 @@
 """Copies on their way between hosts. Each end acts only on its own order, and gives up on its own."""
 
 from dataclasses import dataclass
-from typing import TYPE_CHECKING
 
 from drills.chaos import disk
 from drills.chaos.process import sleep
 from drills.chaos.program import State
+from drills.chaos.shell import Shell
 from tidepool.host.core.events import TransferEnded
 from tidepool.host.peers import DIAL_SECONDS
 from tidepool.host.pipe import STALL_SECONDS
 from tidepool.model.host_messages import Transfer, TransferFault
-
-if TYPE_CHECKING:
-    from drills.chaos.agent import Agent
 
 POLL_SECONDS = 0.5
 
 
 @dataclass(eq=False)
 class Session:
-    agent: "Agent"
+    agent: Shell
+    peers: "Peers"
     order: Transfer
     is_sending: bool
     rate: int
@@ -28,23 +26,25 @@ class Session:
 
     @property
     def is_current(self) -> bool:
-        return self.agent.process.alive and self.agent.peers.sessions.get(self.order.id) is self
+        return self.agent.process.alive and self.peers.sessions.get(self.order.id) is self
 
     def end(self, fault: TransferFault | None) -> None:
         if self.is_current:
-            del self.agent.peers.sessions[self.order.id]
+            del self.peers.sessions[self.order.id]
             self.agent.tell(TransferEnded(self.order.job, self.order.id, fault))
 
 
 class Peers:
-    def __init__(self, agent: "Agent") -> None:
+    def __init__(self, agent: Shell) -> None:
         self.sessions: dict[str, Session] = {}
         self._agent = agent
         self._world = agent.world
 
     def begin(self, order: Transfer, *, sending: bool) -> None:
         process = self._agent.process
-        self.sessions[order.id] = session = Session(self._agent, order, sending, order.rate, process.now)
+        self.sessions[order.id] = session = Session(
+            self._agent, self, order, sending, order.rate, process.now
+        )
         process.spawn(self._run, session)
 
     def set_rate(self, transfer_id: str, rate: int) -> None:
@@ -66,9 +66,9 @@ class Peers:
         dials = (order.target.address is not None or order.source.address is None) == session.is_sending
         machine = self._world.machines[peer.address or peer.name]
         while session.is_current and session.other is None:
-            agent = machine.agent
-            in_reach = agent is not None and self._can_talk(agent) and machine.is_dialable
-            other = agent.peers.sessions.get(order.id) if agent and dials and in_reach else None
+            peers = machine.port if isinstance(machine.port, Peers) else None
+            in_reach = peers is not None and self._can_talk(peers._agent) and machine.is_dialable
+            other = peers.sessions.get(order.id) if peers and dials and in_reach else None
             if other and other.other is None and other.is_sending != session.is_sending:
                 session.other, other.other = other, session
             elif process.now > session.heard_at + (DIAL_SECONDS if dials else STALL_SECONDS):
@@ -119,7 +119,7 @@ class Peers:
             session.heard_at = now
         return TransferFault.BROKEN if now > session.heard_at + STALL_SECONDS else None
 
-    def _can_talk(self, other: "Agent") -> bool:
+    def _can_talk(self, other: Shell) -> bool:
         return other.process.is_running and self._world.network.joins(
             self._agent.machine.node, other.machine.node
         )

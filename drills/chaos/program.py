@@ -1,18 +1,14 @@
 """Imitated jobs. No two instances print the same line, so a splice of two histories always shows."""
 
-from dataclasses import dataclass
-from typing import TYPE_CHECKING, Any, TypeAlias
+from typing import Any, TypeAlias
 
 import msgspec
 from blake3 import blake3
 from msgspec import Struct
 
 from drills.chaos.layout import MIB, SLOT
-from tidepool.model.job import Checkpoint, Outcome, Output
+from tidepool.model.job import Outcome, Output
 from tidepool.model.spec import JobSpec
-
-if TYPE_CHECKING:
-    from drills.chaos.machine import Machine
 
 Lines: TypeAlias = tuple[str, ...]
 
@@ -54,23 +50,6 @@ class State(Struct, frozen=True):
     @property
     def root(self) -> str:
         return digest_of(self)
-
-
-@dataclass(eq=False)
-class Run:
-    """What really became of one ticket, whatever its host reports."""
-
-    job: str
-    ticket: str
-    machine: "Machine"
-    program: Program
-    origin: Checkpoint | None
-    began_with: Lines = ()
-    lines: Lines = ()
-    epoch: int = 0
-    is_executing: bool = False
-    fate: Outcome | None = None  # how its command really ended
-    mishap: str = ""  # what happened to it from outside
 
 
 def digest_of(value: object) -> str:

@@ -10,8 +10,9 @@ from drills.chaos.layout import MIB, SLOT
 from drills.chaos.oracle import ALL_COPIES_GONE
 from drills.chaos.process import sleep
 from drills.chaos.program import Program, digest_of
+from drills.chaos.servers import USERS
 from drills.chaos.verdict import require
-from drills.chaos.world import USERS, World
+from drills.chaos.world import World
 from tidepool.broker.core import BrokerCore
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JobId, submission_of

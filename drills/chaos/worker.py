@@ -1,10 +1,12 @@
 """Does what a host's core orders for one instance, and runs the imitated job."""
 
 from collections.abc import Callable, Coroutine
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from drills.chaos.process import Reply, Task, sleep
-from drills.chaos.program import LINE_BYTES, Lines, Program, Run, State, digest_of
+from drills.chaos.program import LINE_BYTES, Lines, Program, State, digest_of
+from drills.chaos.run import Run
+from drills.chaos.shell import Shell
 from drills.chaos.vault import NOTARY
 from tidepool.broker.core import BrokerCore
 from tidepool.broker.vault.questions import Answer, ReadInputs, WriteForJob
@@ -16,15 +18,12 @@ from tidepool.model.errors import TidepoolError
 from tidepool.model.job import Cause, Checkpoint, Ending, Outcome, Output, Proposal, SegmentReceipt
 from tidepool.model.spec import Bundle
 
-if TYPE_CHECKING:
-    from drills.chaos.agent import Agent
-
 PAUSE_SECONDS = 0.01
 PREPARE_SECONDS = (0.01, 0.05, 0.3, 2.0)
 
 
 class Worker:
-    def __init__(self, agent: "Agent", effect: effects.MakeCandidate) -> None:
+    def __init__(self, agent: Shell, effect: effects.MakeCandidate) -> None:
         self._agent = agent
         self._world = agent.world
         self._order = order = effect.order
@@ -43,7 +42,7 @@ class Worker:
         match effect:
             case effects.Start():
                 self.run.epoch, self.run.is_executing = effect.epoch, True
-                self._world.oracle.starting(self.run)
+                self._world.oracle.starting(self.run, self._agent.executing)
                 self._command = self._agent.jobs.spawn(self._execute)
             case effects.Continue():
                 self._may_go_on.give(None)

@@ -1,0 +1,19 @@
+"""What is true of a lent desktop, whether or not an agent runs on it."""
+
+from drills.chaos.disk import Disk
+from drills.chaos.layout import Desktop
+from tidepool.model.job import Cause
+
+
+class Hardware:
+    def __init__(self, desktop: Desktop, node: str) -> None:
+        """`node` is its place on the network, which differs from its name only for a clone."""
+        self.desktop = desktop
+        self.node = node
+        self.disk = Disk()
+        self.port: object = None  # what answers its peers, while its agent runs
+        self.is_dialable = desktop.dialable
+        self.is_lent = True
+        self.is_revoked = False
+        self.trouble: Cause | None = None  # how every start on it fails
+        self.has_been_broken = False  # so that it may be benched

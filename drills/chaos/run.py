@@ -1,0 +1,24 @@
+"""An instance, as the oracle knows it."""
+
+from dataclasses import dataclass
+
+from drills.chaos.hardware import Hardware
+from drills.chaos.program import Lines, Program
+from tidepool.model.job import Checkpoint, Outcome
+
+
+@dataclass(eq=False)
+class Run:
+    """What really became of one ticket, whatever its host reports."""
+
+    job: str
+    ticket: str
+    machine: Hardware
+    program: Program
+    origin: Checkpoint | None
+    began_with: Lines = ()
+    lines: Lines = ()
+    epoch: int = 0
+    is_executing: bool = False
+    fate: Outcome | None = None  # how its command really ended
+    mishap: str = ""  # what happened to it from outside

@@ -1,0 +1,70 @@
+"""What the parts of a host's agent share: its core, its processes and its disk."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from drills.chaos.disk import SHARING, Key
+from drills.chaos.hardware import Hardware
+from drills.chaos.process import sleep
+from drills.chaos.program import State
+from drills.chaos.servers import Servers
+from tidepool.host.core import HostCore, events
+from tidepool.model.host_messages import JobOrder
+from tidepool.model.job import Stamp
+
+
+class Shell(ABC):
+    def __init__(self, world: Servers, machine: Hardware) -> None:
+        self.world = world
+        self.machine = machine
+        self.disk = disk = machine.disk
+        self.known = disk.known
+        self.process = world.new_process(machine.node)
+        self.jobs = world.new_process(machine.node)  # which a pause of the agent may leave running
+        left = [(key, state) for key in list(disk.written) if (state := disk.verify(key))]
+        disk.sync()
+        copies = [(job, events.Copy(checkpoint, state.size, 0)) for (job, checkpoint), state in left]
+        desktop = machine.desktop
+        self.core = HostCore(desktop.name, world.new_id("run"), desktop.offer, self.process.now, copies)
+
+    @abstractmethod
+    def obey(self, order: JobOrder) -> None: ...
+
+    @abstractmethod
+    def tell(self, event: events.Event) -> None: ...
+
+    @property
+    @abstractmethod
+    def executing(self) -> int:
+        """How many instances' commands really run."""
+
+    def witness(self, stamp: Stamp | None) -> None:
+        if stamp and (self.known.stamp is None or stamp.sequence > self.known.stamp.sequence):
+            self.known = replace(self.known, stamp=stamp)
+
+    def read(self, key: Key) -> State | None:
+        """Any reader may find a copy rotten, and the core is then told."""
+        was_there = key in self.disk.written
+        state = self.disk.verify(key)
+        if was_there and state is None:
+            self.world.note("a rotten copy was found", self.machine.node, key)
+            self.tell(events.CopyDamaged(*key))
+        return state
+
+    def has_room_for(self, job: str, size: int, counts: Callable[[Key], bool] = lambda key: True) -> bool:
+        """As the store judges it. Each copy of a job after its first shares most of its blocks."""
+        used, jobs = 0, set()
+        kept = [(key[0], state.size) for key, state in self.disk.written.items() if counts(key)]
+        for each, whole in [*kept, (job, size)]:
+            used += whole // SHARING if each in jobs else whole
+            jobs.add(each)
+        return not self.disk.is_full and used <= self.core.offer.total.disk - self.core.instance_bytes
+
+    async def keep(self, key: Key, state: State) -> events.Copy | None:
+        """None if the copy was deleted before it was synced."""
+        self.disk.written[key] = state
+        await sleep(self.world.random.uniform(0.001, 0.2))
+        self.disk.sync()
+        return events.Copy(key[1], state.size, state.size // SHARING) if key in self.disk.written else None
