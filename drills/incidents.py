@@ -1,11 +1,11 @@
 """Why jobs of a finished run were stranded, restarted or kept waiting: python -m drills.incidents DIR."""
 
 import re
-import sys
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from itertools import pairwise
-from pathlib import Path
+
+import click
 
 from drills import record
 from drills.figures import Restart, restarts
@@ -109,8 +109,10 @@ def _reason(status: record.Status) -> str:
     return re.sub(r"\d+", "N", _HOSTS.sub("HOST", status.view["reason"]))
 
 
-def main() -> None:
-    events = record.read_record(Path(sys.argv[1]))
+@click.command()
+@click.argument("events", metavar="DIR", type=record.record_named)
+def main(events: list[Event]) -> None:
+    """Say why jobs of the run that wrote DIR were stranded, restarted or kept waiting."""
     incidents = Incidents(events)
     slow = incidents.slow_restores(restarts(events))
     waited = [f"{seconds} s in all: {reason}" for reason, seconds in incidents.waits().most_common()]

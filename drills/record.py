@@ -184,5 +184,18 @@ def read_record(folder: Path) -> list[Event]:
     return msgspec.json.Decoder(Event).decode_lines((folder / RECORD_FILE).read_bytes())
 
 
+def record_named(folder: str) -> list[Event]:
+    """As the type of a command's argument, so that a wrong folder is a usage error."""
+    try:
+        events = read_record(Path(folder))
+    except OSError as error:
+        raise ValueError(f"{error.filename}: {error.strerror}. Name the folder that a run wrote.") from None
+    except msgspec.DecodeError as error:
+        raise ValueError(f"{folder}/{RECORD_FILE} is not a run's record: {error}.") from None
+    if len(only(Begin, events)) != 1:
+        raise ValueError(f"{folder}/{RECORD_FILE} does not say how a run began.")
+    return events
+
+
 def only(kind: type[E], events: list[Event]) -> list[E]:
     return [event for event in events if isinstance(event, kind)]

@@ -1,7 +1,6 @@
 """Prints a finished run's figures: python -m drills.report DIR."""
 
-import sys
-from pathlib import Path
+import click
 
 from drills import record
 from drills.figures import Figures, figures_of
@@ -49,6 +48,12 @@ def _seconds(value: float | None) -> str:
     return "for ever" if value is None else f"{value:.2f} s"
 
 
+@click.command()
+@click.argument("events", metavar="DIR", type=record.record_named)
+def main(events: list[Event]) -> None:
+    """Print the figures of the run that wrote DIR."""
+    click.echo(describe(events, figures_of(events)))
+
+
 if __name__ == "__main__":
-    recorded = record.read_record(Path(sys.argv[1]))
-    print(describe(recorded, figures_of(recorded)))
+    main()

@@ -4,13 +4,12 @@ import re
 from collections import defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
-from pathlib import Path
 from statistics import fmean, median
 
 import click
 
 from drills import record
-from drills.record import Event, only, read_record
+from drills.record import Event, only
 
 SETTLED_STEP = 40  # by then a job has made up for the time that it took to make its state
 SLIGHT_SECONDS = 0.005  # a step that is later than this was held up by more than a safe point
@@ -18,11 +17,11 @@ OUTAGE_SECONDS = 2.0
 
 
 @click.command()
-@click.argument("folder", type=click.Path(exists=True, file_okay=False, path_type=Path))
-def main(folder: Path) -> None:
+@click.argument("events", metavar="FOLDER", type=record.record_named)
+def main(events: list[Event]) -> None:
     """Print each cost in seconds, over the jobs of the record in FOLDER."""
     costs: defaultdict[str, list[float]] = defaultdict(list)
-    for name, seconds in _costs(read_record(folder)):
+    for name, seconds in _costs(events):
         costs[name].append(seconds)
     for name, values in sorted(costs.items()):
         click.echo(f"{name:22} mean {fmean(values):.5f}  median {median(values):.5f}  of {len(values)}")
