@@ -1,8 +1,8 @@
 """Imitated hosts, thousands to a process.
 
 Each enrols for itself, and has the product's own core, heartbeats and TLS connection. Only the work is
-imitated: a job prints nothing and never ends, unless it is BRIEF, and a transfer is a wait at the granted
-rate at both ends.
+imitated: a job prints nothing and never ends, unless it is BRIEF or BROKEN, and a transfer is a wait at the
+granted rate at both ends.
 """
 
 import asyncio
@@ -57,6 +57,7 @@ PAUSE_SECONDS, SEAL_SECONDS, PREPARE_SECONDS, STEP_SECONDS = 0.015, 0.05, 0.15, 
 LENT = Resources(2 * GIB, 50 * GIB, 1)
 RARE_LABEL = "rare"
 BRIEF = ("brief",)  # the command of a job that succeeds at once
+BROKEN = ("broken",)  # and of one that fails at once
 WAITING = JobSpec(("true",), labels=(RARE_LABEL,))
 ENROLMENTS_AT_ONCE = 4
 
@@ -171,8 +172,9 @@ class ImitatedHost:
                 self._copies.discard((job, checkpoint))
 
     def _start(self, order: Prepare, ticket: Ticket, epoch: int) -> None:
-        if order.spec.command == BRIEF:
-            self._later(0, self._tell, events.Stopped(order.job, ticket, Outcome(Cause.EXITED, 0)))
+        if order.spec.command in (BRIEF, BROKEN):
+            outcome = Outcome(Cause.EXITED, int(order.spec.command == BROKEN))
+            self._later(0, self._tell, events.Stopped(order.job, ticket, outcome))
         else:
             origin = order.record.checkpoint
             self._note("start", order.job, epoch, origin.number if origin else 0)
