@@ -51,3 +51,20 @@ only if the ping fails and another broker answers. That took 1.7 s.
 On a real pool of three brokers, with a job saving every second, the leader was paused, killed and paused again. Two more
 saves had been committed 2.0, 2.0 and 3.3 s later, and the job's output was exact. The killed broker was wiped, and had
 its 600 MB back about 4 s after its vault restarted.
+
+## One bad shelf, one slow broker, one long pause
+A review found three ways in which a local trouble stopped all upkeep. `tests/vault/test_vault_upkeep.py` has each.
+
+**A pack that could not be opened** ended every round of catching up, in both directions. A folder that could not be listed did
+the same to collection and to its user's next upload, and output was not read from another broker.
+
+| Option | Verdict |
+|---|---|
+| Go on after every failed push | A sender cannot tell a bad shelf from a full disk, and would send that disk a blob of every shelf each second. |
+| Set the pack aside, and fetch it again | The trouble may pass, or be the directory's, and the pack may be the only copy. |
+| End the round, remember what is still owed, and try the shelf that failed last | Chosen. Each bad shelf costs a fill one round of a second. |
+
+**A round waited for all peers,** so a missed write of five bytes waited for another broker's whole fill. Each now has its own task.
+
+**Rests were multiples of wall time,** so a pause of 40 s put off collection for 13 minutes, and an hour's fill the next full
+comparison for two days. Counting CPU time instead would miss a busy disk, which is what the rests are for. Each has a cap.

@@ -183,10 +183,19 @@ class Vaults:
     async def catch_up(self):
         """Until no running broker lacks what another has."""
         while True:
-            for vault in self.running.values():
-                await vault.catch_up.round(vault.replicas)
+            for broker in self.running:
+                await self.catch_up_once(broker)
             if not any(name in self.running for broker in self.running for name in self.lagging(broker)):
                 return
+
+    async def catch_up_once(self, broker):
+        vault = self.running[broker]
+        await asyncio.gather(*(vault.catch_up.level(vault.replicas, peer) for peer in vault.peers.current()))
+
+    async def settle(self):
+        """Until every write has arrived or failed."""
+        while any(vault.replicas._writes for vault in self.running.values()):
+            await asyncio.sleep(0.01)
 
     def lagging(self, broker):
         vault = self.running[broker]

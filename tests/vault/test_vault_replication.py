@@ -7,10 +7,12 @@ import shutil
 import pytest
 
 from tests.vault.conftest import TOKENS
+from tidepool.broker.tasks import cancel_all
 from tidepool.broker.vault import authority
-from tidepool.broker.vault.peers import REQUESTS_PER_LANE, cancel_all
+from tidepool.broker.vault.peers import REQUESTS_PER_LANE
 from tidepool.broker.vault.questions import Authenticate, Fates
 from tidepool.broker.vault.replicas import Replicas
+from tidepool.broker.vault.rest import Rest
 from tidepool.broker.vault.service import OUTPUT_READS
 from tidepool.broker.vault.shelf import VaultShelf
 from tidepool.broker.vault.upkeep import scrub
@@ -19,6 +21,8 @@ from tidepool.files import blobs
 from tidepool.files.results import pack_results
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job import Head
+
+NO_REST = Rest(0, 0, 0)
 
 
 def rot(file, at=-1):
@@ -113,7 +117,7 @@ async def test_scrubbing_repairs_what_nobody_reads(three):
     file = three.blobs("b2")[receipt.after.digest]
     good = file.read_bytes()
     rot(file)
-    await scrub(three.running["b2"].replicas, rest_factor=0)
+    await scrub(three.running["b2"].replicas, rest=NO_REST)
     assert three.blobs("b2")[receipt.after.digest].read_bytes() == good
 
 
@@ -161,7 +165,7 @@ async def test_a_write_that_a_running_broker_missed_is_made_up(three, through):
     disk.reserve = 1 << 60
     [receipt] = await three.print(three.host(via=[through]), three.run_job(), b"late")
     while not three.lagging("b1"):
-        await three.running["b1"].catch_up.round(three.running["b1"].replicas)
+        await three.catch_up_once("b1")
     disk.reserve = 0
     await three.catch_up()
     assert holders(three, receipt.after.digest) == {"b1", "b2", "b3"}
@@ -198,7 +202,7 @@ async def test_no_receipted_byte_is_lost_while_one_broker_at_a_time_fails(three,
         await three.start(victim)
         await print_and_read_back()
         await three.collect()
-        await scrub(three.running[victim].replicas, rest_factor=0)
+        await scrub(three.running[victim].replicas, rest=NO_REST)
         await three.catch_up()
     for name in ("b1", "b2"):
         await three.stop(name)
@@ -339,5 +343,5 @@ async def test_a_pack_that_cannot_be_opened_does_not_end_the_scrub(one, monkeypa
         raise PermissionError
 
     monkeypatch.setattr(replicas.disk, "damage_in_pack", refuse)
-    await scrub(replicas, rest_factor=0)
+    await scrub(replicas, rest=NO_REST)
     assert len(set(tried)) == 2

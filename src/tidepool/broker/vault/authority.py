@@ -12,7 +12,8 @@ from msgspec.structs import replace
 
 from tidepool.broker.core import BrokerCore
 from tidepool.broker.core.uplinks import Shares, Way
-from tidepool.broker.vault.peers import VaultPeers, first_success
+from tidepool.broker.tasks import first_success
+from tidepool.broker.vault.peers import VaultPeers
 from tidepool.broker.vault.questions import Answer, Brokers, Question, ShareUplinks
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.problem import Problem

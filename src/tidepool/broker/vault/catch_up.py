@@ -2,6 +2,7 @@
 
 Each broker pushes. It compares all its shelves with a peer that is new or has restarted, since that peer's
 disk may be old or empty, and again now and then. In between it compares only those where a write was missed.
+A shelf is owed until the peer has all of it, and one that failed goes last, so it holds up no other.
 """
 
 import asyncio
@@ -9,21 +10,29 @@ import logging
 import random
 import secrets
 import time
-from collections.abc import Iterable, Iterator
+from collections import deque
+from collections.abc import Iterator
 from dataclasses import dataclass, field
+from itertools import islice
+from math import inf
+from typing import TypeAlias
 
 from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.peers import Listing, Peer
 from tidepool.broker.vault.replicas import Replicas
+from tidepool.broker.vault.rest import Rest
 from tidepool.broker.vault.shelf import VaultShelf
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Digest
 
-FULL_COMPARISON_SECONDS = 600.0
-FULL_COMPARISON_REST_FACTOR = 50  # or a month of finished jobs would keep a vault comparing
+ROUND_SECONDS = 1.0
+BETWEEN_FULL_COMPARISONS = Rest(factor=50, least_seconds=600, most_seconds=3600)
 MAX_NOTED_SHELVES = 100_000
 DIGESTS_IN_A_LISTING = 2_000
 PUSHES_AT_ONCE = 4
+
+_Owed: TypeAlias = dict[VaultShelf, float]  # with when sending each last failed
+_NEVER = -inf
 
 log = logging.getLogger(__name__)
 
@@ -33,6 +42,8 @@ class _Standing:
     compared_run: str = ""  # the run of that broker with which everything was last compared
     compare_at: float = 0.0
     missed: set[VaultShelf] = field(default_factory=set)
+    owed: _Owed = field(default_factory=dict)
+    unlisted: list[OSError] = field(default_factory=list)  # what hid shelves from the last full comparison
     level: bool = False
 
 
@@ -55,72 +66,114 @@ class CatchUp:
     def is_level(self, name: str) -> bool:
         return name in self._standings and self._standings[name].level
 
-    async def round(self, replicas: Replicas) -> None:
-        peers = replicas.peers.current()
-        self._standings = {peer.name: self._standings.get(peer.name) or _Standing() for peer in peers}
-        await asyncio.gather(*(self._level(replicas, peer, self._standings[peer.name]) for peer in peers))
+    async def run(self, replicas: Replicas) -> None:
+        """Each peer has a task of its own, since filling one can take hours."""
+        rounds: dict[str, asyncio.Task[None]] = {}
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                await asyncio.sleep(ROUND_SECONDS)
+                peers = {peer.name: peer for peer in replicas.peers.current()}
+                for name in rounds.keys() - peers.keys():
+                    rounds.pop(name).cancel()
+                    self._standings.pop(name, None)
+                for name, peer in peers.items():
+                    if name not in rounds or rounds[name].done():
+                        rounds[name] = tasks.create_task(self.level(replicas, peer))
 
-    async def _level(self, replicas: Replicas, peer: Peer, standing: _Standing) -> None:
-        missed: set[VaultShelf] = set()
+    async def level(self, replicas: Replicas, peer: Peer) -> None:
+        """One round with that peer."""
+        standing = self._standings.setdefault(peer.name, _Standing())
         try:
-            run = await peer.post("run", None, str)
-            missed, standing.missed = standing.missed, missed
-            began = time.monotonic()
-            if run != standing.compared_run or began >= standing.compare_at:
-                standing.level &= run == standing.compared_run
-                shelves = await replicas.off_loop(_shuffled_shelves, replicas.disk)
-                await _push(replicas, peer, shelves)
-                rest = max(FULL_COMPARISON_SECONDS, (time.monotonic() - began) * FULL_COMPARISON_REST_FACTOR)
-                standing.compared_run, standing.compare_at = run, began + rest
-            elif missed:
-                await _push(replicas, peer, missed)
+            await _round(replicas, peer, standing)
         except TidepoolError as error:
             if standing.level:
                 log.warning("The vault of %s may fall behind: %s", peer.name, error)
             standing.level = False
-            standing.missed |= missed
             return
         if not standing.level and not standing.missed:
             standing.level = True
             log.info("The vault of %s has all that this one has.", peer.name)
 
 
-def _shuffled_shelves(disk: Disk) -> list[VaultShelf]:
-    """Two brokers that fill a third then seldom send it the same blob."""
-    shelves = list(disk.shelves())
+async def _round(replicas: Replicas, peer: Peer, standing: _Standing) -> None:
+    """Raises unless the peer now has everything but what it has missed meanwhile."""
+    run = await peer.post("run", None, str)
+    while standing.missed:
+        standing.owed.setdefault(standing.missed.pop(), _NEVER)
+    began = time.monotonic()
+    if run != standing.compared_run or began >= standing.compare_at:
+        standing.level &= run == standing.compared_run
+        standing.owed, standing.unlisted = await replicas.off_loop(_everything, replicas.disk, standing.owed)
+        standing.compared_run = run
+        try:
+            await _push(replicas, peer, standing.owed)
+        finally:
+            now = time.monotonic()
+            standing.compare_at = now + BETWEEN_FULL_COMPARISONS.after(now - began)
+    elif standing.owed:
+        await _push(replicas, peer, standing.owed)
+    if hidden := next(iter(standing.unlisted or standing.owed), None):
+        raise TidepoolError(Code.UNAVAILABLE, f"This broker cannot read all of its own vault: {hidden}")
+
+
+def _everything(disk: Disk, owed: _Owed) -> tuple[_Owed, list[OSError]]:
+    """Shuffled, so that two brokers that fill a third seldom send it the same blob."""
+    unlisted: list[OSError] = []
+    shelves = list(disk.shelves(unlisted.append))
     random.shuffle(shelves)
-    return shelves
+    return dict.fromkeys(shelves, _NEVER) | owed, unlisted
 
 
-def _listings(disk: Disk, shelves: Iterable[VaultShelf]) -> Iterator[Listing]:
+def _listings(disk: Disk, owed: _Owed) -> Iterator[tuple[Listing, set[VaultShelf]]]:
+    """Each comes with the shelves that have been listed in full by its end."""
     listing: Listing = []
-    count = 0
-    for shelf in shelves:
-        digests = disk.digests(shelf)
+    count, listed = 0, set[VaultShelf]()
+    for shelf in sorted(owed, key=owed.__getitem__):
+        digests, is_all = disk.in_sight(shelf)
         for start in range(0, len(digests), DIGESTS_IN_A_LISTING):
+            if count >= DIGESTS_IN_A_LISTING:
+                yield listing, listed
+                listing, count, listed = [], 0, set()
             listing.append((shelf, digests[start : start + DIGESTS_IN_A_LISTING]))
             count += len(listing[-1][1])
-            if count >= DIGESTS_IN_A_LISTING:
-                yield listing
-                listing, count = [], 0
-    if listing:
-        yield listing
+        if is_all:
+            listed.add(shelf)
+    yield listing, listed
 
 
-async def _push(replicas: Replicas, peer: Peer, shelves: Iterable[VaultShelf]) -> None:
-    listings = _listings(replicas.disk, shelves)
-    while listing := await replicas.off_loop(lambda: next(listings, None)):
-        lacking = await peer.post("compare", listing, list[list[Digest]])
-        wanted = [
+async def _push(replicas: Replicas, peer: Peer, owed: _Owed) -> None:
+    """Strikes off each shelf that the peer has whole."""
+    listings = _listings(replicas.disk, owed)
+    while step := await replicas.off_loop(lambda: next(listings, None)):
+        listing, listed = step
+        lacking = await peer.post("compare", listing, list[list[Digest]]) if listing else []
+        wanted = deque(
             (shelf, digest)
             for (shelf, _), digests in zip(listing, lacking, strict=True)
             for digest in digests
-        ]
-        for start in range(0, len(wanted), PUSHES_AT_ONCE):
-            pushes = (_push_one(replicas, peer, *blob) for blob in wanted[start : start + PUSHES_AT_ONCE])
-            for failure in await asyncio.gather(*pushes, return_exceptions=True):
-                if failure:
-                    raise failure
+        )
+        try:
+            await _send(replicas, peer, wanted, owed)
+        finally:
+            for shelf in listed.difference(shelf for shelf, _ in wanted):
+                del owed[shelf]
+
+
+async def _send(
+    replicas: Replicas, peer: Peer, wanted: deque[tuple[VaultShelf, Digest]], owed: _Owed
+) -> None:
+    """Leaves in `wanted` what did not arrive. A failure ends the round, as the peer may be full or gone."""
+    while wanted:
+        batch = list(islice(wanted, PUSHES_AT_ONCE))
+        pushes = (_push_one(replicas, peer, *blob) for blob in batch)
+        failures = await asyncio.gather(*pushes, return_exceptions=True)
+        for blob, failure in zip(batch, failures, strict=True):
+            if failure:
+                owed[blob[0]] = time.monotonic()
+            else:
+                wanted.remove(blob)
+        for failure in filter(None, failures):
+            raise failure
 
 
 async def _push_one(replicas: Replicas, peer: Peer, shelf: VaultShelf, digest: Digest) -> None:

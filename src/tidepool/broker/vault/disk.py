@@ -3,7 +3,7 @@
 import functools
 import os
 import shutil
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import suppress
 from math import inf
 from pathlib import Path
@@ -44,8 +44,9 @@ class Disk:
 
     def contents(self, shelf: VaultShelf, digests: Collection[Digest]) -> list[bytes]:
         """Each blob's verified content, until one is not here."""
-        packed, folder, found = self._packed(shelf, digests), self._folder(shelf), list[bytes]()
+        folder, found = self._folder(shelf), list[bytes]()
         with suppress(TidepoolError, OSError):
+            packed = self._packed(shelf, digests)
             for digest in digests:
                 found.append(
                     packed[digest][1] if digest in packed else blobs.decode(digest, folder.get(digest))
@@ -86,21 +87,41 @@ class Disk:
 
     def walk_back(self, shelf: VaultShelf, head: Head, length: int, most: float = inf) -> list[Head]:
         """The heads before `head`, down to one no longer than `length`, or until a segment is not here."""
-        with self._packs.reading(shelf) as its_pack:
-            packed, folder, heads = its_pack.header_finder(), self._folder(shelf), list[Head]()
-        with suppress(TidepoolError):
+        folder, heads = self._folder(shelf), list[Head]()
+        with suppress(TidepoolError, OSError):
+            with self._packs.reading(shelf) as its_pack:
+                packed = its_pack.header_finder()
             while head.length > length and len(heads) < most:
                 head = segments.head_before(head, packed(head.digest) or folder.header(head.digest))
                 heads.append(head)
         return heads
 
-    def shelves(self) -> Iterator[VaultShelf]:
+    def shelves(self, unlisted: Callable[[OSError], None] | None = None) -> Iterator[VaultShelf]:
+        """With `unlisted`, a folder of them that cannot be read is reported to it and passed over."""
         for user in _names(self._users):
             for section in Section:
-                yield from self._shelves_in(user, section)
+                try:
+                    yield from self._shelves_in(user, section)
+                except OSError as error:
+                    if not unlisted:
+                        raise
+                    unlisted(error)
 
     def digests(self, shelf: VaultShelf) -> list[Digest]:
         return list(dict.fromkeys([*self._packs.of(shelf).digests(), *self.unpacked(shelf)]))
+
+    def in_sight(self, shelf: VaultShelf) -> tuple[list[Digest], bool]:
+        """As many of `digests` as can be listed, and whether that is all of them."""
+        with suppress(OSError):
+            return self.digests(shelf), True
+        with suppress(OSError):
+            return self.unpacked(shelf), False
+        return [], False
+
+    def out_of_sight(self, shelf: VaultShelf, digests: Iterable[Digest]) -> list[Digest]:
+        """As `lacking`, but what cannot be listed counts as lacking too."""
+        present = set(self.in_sight(shelf)[0])
+        return [digest for digest in digests if digest not in present]
 
     def extent(self, shelf: VaultShelf) -> int:
         """Changes when a blob is added, and costs far less than `digests`."""
@@ -154,9 +175,9 @@ class Disk:
         # The other names of a part that was found damaged here lead to the same bytes.
         wanted -= {name.removesuffix(DAMAGED_SUFFIX) for name in _names(path)}
         for other in others[-UPLOADS_TO_BORROW_FROM:]:
-            for digest in wanted.intersection(self.digests(other)):
+            for digest in wanted.intersection(self.in_sight(other)[0]):
                 durable.make_directory(path)
-                with suppress(FileNotFoundError, FileExistsError):
+                with suppress(OSError):  # then the part is sent
                     os.link(self._folder(other).path / digest, path / digest)
 
     def _sync_parents(self, shelf: VaultShelf) -> None:

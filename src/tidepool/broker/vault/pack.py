@@ -52,8 +52,8 @@ class Pack:
         return len(self._places)
 
     def append(self, blob: bytes) -> None:
-        """Returns once it is synced."""
-        with self._lock, open(self._path, "ab", buffering=0, opener=_private) as file:
+        """Returns once it is synced. A pack that may not be read takes nothing."""
+        with self._lock, open(self._path, "a+b", buffering=0, opener=_private) as file:
             end, left = file.tell(), _record(blob)
             try:
                 while left:

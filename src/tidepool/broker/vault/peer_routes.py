@@ -72,7 +72,7 @@ class _Peer:
 
     async def compare(self, request: web.Request) -> web.Response:
         listing = await self._listing(request)
-        return json_response(await self._vault(Vault.on_disk, _for_each_line, Disk.lacking, listing))
+        return json_response(await self._vault(Vault.on_disk, _for_each_line, Disk.out_of_sight, listing))
 
     async def list_shelf(self, request: web.Request) -> web.Response:
         self._admit(request)

@@ -2,13 +2,14 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Callable, Coroutine, Iterable, Mapping
-from typing import Annotated, Any, TypeAlias, TypeVar
+from collections.abc import Callable, Mapping
+from typing import Annotated, TypeAlias, TypeVar
 
 import aiohttp
 import msgspec
 from msgspec import Meta
 
+from tidepool.broker.tasks import cancel_all
 from tidepool.broker.vault.shelf import VaultShelf
 from tidepool.broker.vault.uplinks import Uplinks
 from tidepool.files import wire
@@ -121,37 +122,3 @@ class VaultPeers:
     def possible_holders(self) -> list[Peer]:
         """After a start on an old disk, this broker's own list may lack the only one that has a blob."""
         return self.among({**self.brokers(), **self.named_by_leader})
-
-
-async def first_success(attempts: Iterable[Callable[[], Coroutine[Any, Any, T]]], head_start: float) -> T:
-    """Each attempt begins when the one before has failed or had its head start.
-
-    If all fail, the error is NOT_FOUND only if each of them said so.
-    """
-    waiting = list(attempts)
-    running: set[asyncio.Task[T]] = set()
-    failure = TidepoolError(Code.NOT_FOUND, "No broker has it.")
-    try:
-        while waiting or running:
-            if waiting:
-                running.add(asyncio.create_task(waiting.pop(0)()))
-            done, _ = await asyncio.wait(
-                running, timeout=head_start if waiting else None, return_when=asyncio.FIRST_COMPLETED
-            )
-            for task in done:
-                running.remove(task)
-                try:
-                    return task.result()
-                except TidepoolError as error:
-                    if error.code is not Code.NOT_FOUND:
-                        failure = TidepoolError(Code.UNAVAILABLE, error.message)
-        raise failure
-    finally:
-        await cancel_all(running)
-
-
-async def cancel_all(tasks: Iterable[asyncio.Task[Any]]) -> None:
-    cancelled = list(tasks)
-    for task in cancelled:
-        task.cancel()
-    await asyncio.gather(*cancelled, return_exceptions=True)

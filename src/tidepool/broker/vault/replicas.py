@@ -15,8 +15,9 @@ from functools import partial
 from math import inf
 from typing import Any, ParamSpec, TypeVar
 
+from tidepool.broker.tasks import cancel_all, first_success
 from tidepool.broker.vault.disk import Disk
-from tidepool.broker.vault.peers import BLOB_SECONDS, Peer, VaultPeers, cancel_all, first_success
+from tidepool.broker.vault.peers import BLOB_SECONDS, Peer, VaultPeers
 from tidepool.broker.vault.questions import Brokers
 from tidepool.broker.vault.shelf import VaultShelf
 from tidepool.files import blobs

@@ -16,6 +16,7 @@ from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.peers import Lines, VaultPeers
 from tidepool.broker.vault.questions import Answer, Brokers, FinishInputs, Grant, OpenInputs, Question
 from tidepool.broker.vault.replicas import Replicas
+from tidepool.broker.vault.rest import Rest
 from tidepool.broker.vault.shelf import VaultShelf
 from tidepool.broker.vault.upkeep import Collector, scrub
 from tidepool.files import blobs, segments
@@ -31,10 +32,8 @@ SMALL_BUNDLE_BYTES = 256 << 10  # results up to this size travel in one answer
 OUTPUT_PART_BYTES = 1 << 20  # reading stops at the first segment that reaches this
 OUTPUT_READS = 128  # at once. In a longer queue, readers would give up before their turn, and come again.
 QUICK_CHECK_BYTES = 64 << 10  # verified in less time than it takes to wake a thread
-CATCH_UP_SECONDS = 1.0
-COLLECT_SECONDS = 15.0
-COLLECT_REST_FACTOR = 20
-SCRUB_SECONDS = 15.0
+BETWEEN_COLLECTIONS = Rest(factor=20, least_seconds=15, most_seconds=120)
+BETWEEN_SCRUBS = Rest(factor=0, least_seconds=15, most_seconds=15)  # a scrub rests as it goes
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -57,10 +56,10 @@ class Vault:
     async def run(self) -> None:
         try:
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(_repeat(partial(self.catch_up.round, self.replicas), CATCH_UP_SECONDS))
-                tasks.create_task(_repeat(self.collector.round, COLLECT_SECONDS, COLLECT_REST_FACTOR))
+                tasks.create_task(self.catch_up.run(self.replicas))
+                tasks.create_task(_repeat(self.collector.round, BETWEEN_COLLECTIONS))
                 tasks.create_task(self.peers.uplinks.keep_shares(self.authority.shares))
-                tasks.create_task(_repeat(partial(scrub, self.replicas, {}), SCRUB_SECONDS))
+                tasks.create_task(_repeat(partial(scrub, self.replicas, {}), BETWEEN_SCRUBS))
         finally:
             await self.replicas.close()
 
@@ -225,10 +224,10 @@ def _require_room(what: str, needed: int, room: int) -> None:
         )
 
 
-async def _repeat(work: Callable[[], Awaitable[None]], seconds: float, rest_factor: float = 0) -> None:
+async def _repeat(work: Callable[[], Awaitable[None]], rest: Rest) -> None:
     took = 0.0
     while True:
-        await asyncio.sleep(max(seconds, took * rest_factor))
+        await asyncio.sleep(rest.after(took))
         began = time.monotonic()
         try:
             await work()

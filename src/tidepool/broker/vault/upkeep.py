@@ -11,13 +11,14 @@ from tidepool.broker.vault.contents import Contents
 from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.questions import Fate, Fates
 from tidepool.broker.vault.replicas import Replicas
+from tidepool.broker.vault.rest import Rest
 from tidepool.broker.vault.shelf import VaultShelf
 from tidepool.model.errors import TidepoolError
 from tidepool.model.ids import Digest
 
 SHELVES_IN_A_QUESTION = 500
 SCRUB_TURN_SECONDS = 0.02
-SCRUB_REST_FACTOR = 30  # it rests this many times as long as it worked, so a busy disk slows it
+BETWEEN_SCRUB_TURNS = Rest(factor=30, least_seconds=0, most_seconds=10)
 
 log = logging.getLogger(__name__)
 
@@ -32,7 +33,7 @@ class Collector:
         self._trimmed: dict[VaultShelf, int] = {}  # and the extent that each had then
 
     async def round(self) -> None:
-        shelves = await self._replicas.off_loop(lambda: tuple(self._replicas.disk.shelves()))
+        shelves = await self._replicas.off_loop(lambda: tuple(self._replicas.disk.shelves(_log_unlisted)))
         for start in range(0, len(shelves), SHELVES_IN_A_QUESTION):
             batch = shelves[start : start + SHELVES_IN_A_QUESTION]
             answer = await self._authority.ask(Fates(batch))
@@ -44,12 +45,17 @@ class Collector:
                     log.warning("Keeping all of %s for now: %s", shelf, error)
 
     def _due(self, fates: dict[VaultShelf, Fate]) -> list[VaultShelf]:
-        extent = self._replicas.disk.extent
         return [
             shelf
             for shelf, fate in fates.items()
-            if fate.gone or (fate.final_output and extent(shelf) != self._trimmed.get(shelf))
+            if fate.gone or (fate.final_output and not self._is_trimmed(shelf))
         ]
+
+    def _is_trimmed(self, shelf: VaultShelf) -> bool:
+        try:
+            return self._replicas.disk.extent(shelf) == self._trimmed.get(shelf)
+        except OSError:
+            return False  # trimming it reports the trouble
 
     async def _apply(self, shelf: VaultShelf, fate: Fate) -> None:
         disk, off_loop = self._replicas.disk, self._replicas.off_loop
@@ -67,7 +73,7 @@ class Collector:
 async def scrub(
     replicas: Replicas,
     known_damage: dict[VaultShelf, int] | None = None,
-    rest_factor: float = SCRUB_REST_FACTOR,
+    rest: Rest = BETWEEN_SCRUB_TURNS,
 ) -> None:
     """Verify every blob once, and replace a damaged one from another broker.
 
@@ -81,7 +87,11 @@ async def scrub(
         worked = time.monotonic() - began
         for damage in filter(None, found):
             await _repair(replicas, damage)
-        await asyncio.sleep(worked * rest_factor)
+        await asyncio.sleep(rest.after(worked))
+
+
+def _log_unlisted(error: OSError) -> None:
+    log.error("Cannot list a folder of shelves: %s", error)
 
 
 class _Damage(NamedTuple):
@@ -91,7 +101,7 @@ class _Damage(NamedTuple):
 
 def _inspect(disk: Disk, known_damage: dict[VaultShelf, int]) -> Iterator[_Damage | None]:
     """One finding for each file."""
-    for shelf in disk.shelves():
+    for shelf in disk.shelves(_log_unlisted):
         try:
             for digest in disk.unpacked(shelf):
                 yield _Damage(shelf, digest) if disk.is_damaged(shelf, digest) else None
