@@ -23,6 +23,8 @@ So the wish to be rid of ptrace was not met: nothing else tells an unprivileged 
 
 - **SIGKILL names no sender.** The filter notes the job's own as they are sent, and any other is a stranger's. The victim is
   judged as it begins to exit, while its pipes are open. Judged at its death, its reader could have offered a safe point first.
+- **There are more ways to send it than we knew.** A review found `pidfd_send_signal` on a folder of `/proc`. Looking on, we found
+  its flag for a group, its numbers for the caller itself, and `pthread_sigqueue`. Each made the job's own kill a stranger's.
 - **A note must outlive its process.** A zombie that its parent never reaps is reported again as an orphan. The first version
   took that for a stranger's kill, in 53 of 250 runs of one test.
 - **A debugger is not lent a process.** While it held one, the filtered calls would fail with ENOSYS, and a `sigwait` that

@@ -112,6 +112,16 @@ OWN_KILLS = {
     "    libc.timer_settime(timer, 0, (ctypes.c_long * 4)(0, 0, 0, 1000), None); "
     "pause()\nprint(-os.wait()[1])",
     "a pidfd": f"{CHILD}pidfd_send_signal(os.pidfd_open(child.pid), 9); print(child.wait())",
+    "a folder of procfs": f"{CHILD}pidfd_send_signal(os.open(f'/proc/{{child.pid}}', 0), 9)\n"
+    "print(child.wait())",
+    "a pidfd's group": "child = subprocess.Popen('sleep 99 & echo; wait', shell=True, stdout=-1, "
+    "start_new_session=True)\nchild.stdout.readline()\n"  # the second way is for Linux before 6.9
+    "if libc.syscall(424, os.pidfd_open(child.pid), 9, None, 4): os.killpg(child.pid, 9)\n"
+    "child.communicate(); print(child.wait())",
+    "a pidfd for itself": "if not os.fork(): libc.syscall(424, -10000, 9, None, 0); raise_signal(9)\n"
+    "print(-os.wait()[1])",
+    "pthread_sigqueue": "os.fork() or libc.pthread_sigqueue(ctypes.c_ulong(threading.get_ident()), 9, None)\n"
+    "print(-os.wait()[1])",
     "left as a zombie": f"{CHILD}child.kill()\n"
     "print(-os.waitid(os.P_PID, child.pid, os.WEXITED | os.WNOWAIT).si_status, flush=True); os._exit(0)",
     "raise": "os.fork() or raise_signal(9); print(-os.wait()[1])",

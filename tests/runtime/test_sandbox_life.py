@@ -470,6 +470,14 @@ async def test_a_probe_refuses_a_machine_on_which_tracing_would_cut_writes_short
         await process.ProcessRuntime().probe(tmp_path)
 
 
+async def test_a_probe_refuses_a_kernel_too_old_to_show_a_jobs_calls(tmp_path, monkeypatch):
+    monkeypatch.setattr(process.platform, "release", lambda: "4.19.0-27-amd64")
+    with pytest.raises(TidepoolError, match=r"Linux 4\.19\.0-27-amd64\. Upgrade it to 5\.3"):
+        await process.ProcessRuntime().probe(tmp_path)
+    monkeypatch.setattr(process.platform, "release", lambda: "5.10.0")
+    await process.ProcessRuntime().probe(tmp_path)
+
+
 async def test_a_probe_refuses_a_folder_that_jobs_could_read():
     with pytest.raises(TidepoolError, match="jobs can read"):
         await process.ProcessRuntime().probe(Path("/usr/local/tidepool"))

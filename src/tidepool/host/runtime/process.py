@@ -3,6 +3,7 @@
 import asyncio
 import os
 import platform
+import re
 import shutil
 import tempfile
 from collections.abc import Awaitable, Callable
@@ -19,6 +20,7 @@ from tidepool.model.ids import JobId
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.spec import HOST_ARCHITECTURE, JobSpec
 
+OLDEST_LINUX = (5, 3)  # for pidfd_open, and PTRACE_GET_SYSCALL_INFO, without which the tracer is blind
 APPARMOR_SWITCH = Path("/proc/sys/kernel/apparmor_restrict_unprivileged_userns")
 APPARMOR_FIX = (
     "AppArmor restricts user namespaces here, as on Ubuntu 24.04. Allow them for bubblewrap, once:\n"
@@ -89,6 +91,8 @@ def _check_machine(folder: Path) -> None:
             f"it is {platform.machine()}. Only on x86_64 can the sandbox trace a job and keep its writes "
             "from being cut short. The machine can still be a server, or submit jobs."
         )
+    if tuple(map(int, re.findall(r"\d+", platform.release())[:2])) < OLDEST_LINUX:
+        raise _unfit(f"its kernel is Linux {platform.release()}. Upgrade it to 5.3 or newer.")
     if not shutil.which("bwrap"):
         raise _unfit("bubblewrap is not installed. Install it with `sudo apt install bubblewrap`.")
     if not os.path.exists(bubblewrap.PYTHON):

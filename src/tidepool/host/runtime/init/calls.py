@@ -39,6 +39,7 @@ _NUMBERS = {  # in a 64-bit program, and in a 32-bit one
     "sigtimedwait_time64": (None, 421),
     "socketcall": (None, 102),
     "tgkill": (234, 270),
+    "tgsigqueue": (297, 335),
     "timer_create": (222, 259),
     "tkill": (200, 238),
     "write": (1, 4),
@@ -67,7 +68,7 @@ _RULES: list[tuple[str, dict[int, int], int]] = [
     # SIGKILL names no sender, so the job's own are noted as they are sent.
     *((name, {1: _KILL}, _TRACE) for name in ("kill", "tkill", "sigqueue", "pidfd_send_signal")),
     ("timer_create", {}, _TRACE),
-    ("tgkill", {2: _KILL}, _TRACE),
+    *((name, {2: _KILL}, _TRACE) for name in ("tgkill", "tgsigqueue")),
     ("prctl", {0: PR_SET_PDEATHSIG, 1: _KILL}, _TRACE),
     ("prctl", {0: PR_SET_DUMPABLE, 1: 0}, _PRETEND),  # it would hide the process's memory and descriptors
     ("io_uring_setup", {}, _REFUSE),  # it can read a signalfd with no system call

@@ -7,10 +7,11 @@ import struct
 from contextlib import suppress
 
 from tidepool.host.runtime.init import AGENTS_MARK
-from tidepool.host.runtime.init.thread import STARTED, SYSTEM_TIME, USER_TIME, Thread, processes
+from tidepool.host.runtime.init.thread import STARTED, SYSTEM_TIME, USER_TIME, Call, Thread, processes
 
 TERMINATIONS = {signal.SIGHUP, signal.SIGINT, signal.SIGQUIT, signal.SIGTERM}
 MOST_NOTES = 4096  # well over two for each process that a job may have
+PIDFD_SIGNAL_PROCESS_GROUP = 4
 SI_USER, SI_QUEUE, SI_TKILL = 0, -1, -6
 SIGINFO, SIGNALFD_INFO = "i4xi4xi4xi100x", "i4xii28xi80x"  # the number, code, sender and value
 
@@ -32,13 +33,16 @@ class OwnKills:
         self._processes: dict[int, int] = {}  # each with the time of its start, as numbers are used again
         self._groups: set[int] = set()
 
-    def note(self, sender: Thread, call: str, target: int) -> None:
+    def note(self, sender: Thread, call: Call) -> None:
         if len(self._processes) + len(self._groups) > MOST_NOTES:
             self._forget_the_gone()
-        if call == "prctl":  # to be killed when its parent ends
+        target = call.first
+        if call.name in ("prctl", "timer_create"):  # to be killed when its parent ends, or its time is up
             self._add(sender)
-        elif call == "pidfd_send_signal":
-            self._add(Thread(int(sender.field(f"fdinfo/{target}", "Pid"))))
+        elif call.name == "pidfd_send_signal" and call.arguments[3] & PIDFD_SIGNAL_PROCESS_GROUP:
+            self._groups.add(sender.named_by(target).id)
+        elif call.name == "pidfd_send_signal":
+            self._add(sender.named_by(target))
         elif target > 0:
             self._add(Thread(target))
         elif target == -1:

@@ -3,6 +3,7 @@
 import ctypes
 import os
 import struct
+from contextlib import suppress
 
 from tidepool.host.runtime.init.calls import I386, NAMES, X86_64, libc
 
@@ -16,6 +17,7 @@ _REGISTERS = 27
 ARGUMENTS = {X86_64: (14, 13, 12, 7, 9, 8), I386: (5, 11, 12, 13, 14, 4)}  # the registers of a call's
 _OWN_QUEUE, _SHARED_QUEUE = 0, 1
 _PEEKED_AT_ONCE = 16
+_PIDFDS_FOR_ITSELF = (-10000, -10001)
 
 libc.ptrace.argtypes = [ctypes.c_long, ctypes.c_long, ctypes.c_void_p, ctypes.c_void_p]
 
@@ -24,7 +26,7 @@ class Call:
     """A system call that has begun."""
 
     def __init__(self, info: bytes) -> None:
-        architecture, self.stack, number, *self.arguments = struct.unpack_from("4xI8xQQ3Q", info)
+        architecture, self.stack, number, *self.arguments = struct.unpack_from("4xI8xQQ4Q", info)
         self.name = NAMES.get((architecture, number), "")
         self.is_native = architecture == X86_64
         self.first = ctypes.c_int(self.arguments[0]).value  # a pid or a descriptor
@@ -103,6 +105,14 @@ class Thread:
 
     def descriptors(self) -> list[int]:
         return [int(name) for name in os.listdir(f"/proc/{self.id}/fd")]
+
+    def named_by(self, descriptor: int) -> "Thread":
+        """What `pidfd_send_signal` takes that for."""
+        if descriptor in _PIDFDS_FOR_ITSELF:
+            return self
+        with suppress(FileNotFoundError):
+            return Thread(int(self.field(f"fdinfo/{descriptor}", "Pid")))
+        return Thread(int(self.field(f"fd/{descriptor}/status", "Pid")))  # its folder in /proc
 
     def signals_read_by(self, descriptor: int) -> set[int]:
         """Empty, unless it is a signalfd."""

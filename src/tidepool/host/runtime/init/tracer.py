@@ -35,7 +35,7 @@ CALL_STOP = signal.SIGTRAP | 0x80
 SPARE_STACK = 256  # below the stack pointer, and below the 128 bytes that x86 functions may use there
 WAITS = ("sigtimedwait", "sigtimedwait_time64")
 READS = ("read", "readv", "preadv2")
-KILLS = ("kill", "tkill", "tgkill", "sigqueue", "pidfd_send_signal", "prctl")
+KILLS = ("kill", "tkill", "tgkill", "sigqueue", "tgsigqueue", "pidfd_send_signal", "prctl")
 
 
 class Tracer:
@@ -128,10 +128,10 @@ class Tracer:
     def _begin(self, thread: Thread, call: Call, is_filtered: bool) -> None:
         if is_filtered and call.name == "timer_create":
             if (event := call.arguments[1]) and thread.memory(event + 8, 1)[0] == signal.SIGKILL:
-                self._own_kills.note(thread, "kill", thread.id)
+                self._own_kills.note(thread, call)
             return
         if is_filtered and call.name in KILLS:
-            self._own_kills.note(thread, call.name, call.first)
+            self._own_kills.note(thread, call)
             if not _kills_all(call):
                 return
         self._calls[thread.id] = call
@@ -156,7 +156,7 @@ class Tracer:
                 if sibling.id not in self._followed:
                     sibling.ask(INTERRUPT)
         elif _kills_all(call):  # those too that were born as it began
-            self._own_kills.note(thread, call.name, call.first)
+            self._own_kills.note(thread, call)
         return first_from_outside(thread.pending_signals())  # of which `sigpending` or `poll` may have told
 
     def _waited_for(self, thread: Thread, call: Call, number: int) -> int | None:
@@ -181,7 +181,7 @@ def _kills_all(call: Call) -> bool:
 
 
 def _read_by(thread: Thread, call: Call, length: int) -> bytes:
-    _, address, count = call.arguments
+    address, count = call.arguments[1:3]
     if call.name == "read":
         return thread.memory(address, length)
     data = b""
