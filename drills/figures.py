@@ -41,6 +41,13 @@ class Restart(Struct, frozen=True):
     again: float
 
 
+class LinkUse(Struct, frozen=True):
+    link: str  # a campus or a lab
+    since: float
+    until: float
+    share: float  # of its budget, in the busier direction
+
+
 class Figures(Struct, frozen=True):
     jobs: int
     withdrawn: int
@@ -217,13 +224,18 @@ def _stalls(begin: record.Begin, events: list[Event]) -> list[Stall]:
     return stalls
 
 
-def _peak_link_use(begin: record.Begin, samples: list[record.Links]) -> dict[str, float]:
-    peaks = dict.fromkeys(begin.budgets, 0.0) if samples else {}
+def link_uses(begin: record.Begin, samples: list[record.Links]) -> Iterator[LinkUse]:
     for first, last in zip(samples, samples[LINK_WINDOW_SECONDS:], strict=False):
         seconds = max(last.at - first.at, LINK_WINDOW_SECONDS)
         for name, budget in begin.budgets.items():
             carried = max(last.bytes[name][way] - first.bytes[name][way] for way in (0, 1))
-            peaks[name] = max(peaks[name], carried / seconds / budget)
+            yield LinkUse(name, first.at, last.at, carried / seconds / budget)
+
+
+def _peak_link_use(begin: record.Begin, samples: list[record.Links]) -> dict[str, float]:
+    peaks = dict.fromkeys(begin.budgets, 0.0) if samples else {}
+    for use in link_uses(begin, samples):
+        peaks[use.link] = max(peaks[use.link], use.share)
     return peaks
 
 

@@ -286,7 +286,7 @@ them with `--upkeep`. Upgrades from 4dd07d3 passed at 028c040, 8c26920 and 6843c
 14. 0.1.0 could answer a stale read from a deposed leader, and `deposed` was written to show that. It did not, in seven cuts. The guess is that a
     leader under load always has a write waiting, behind which its reads wait too. So the fix rests on `server/test_ledger_contract`.
     Before its first run, `deposed` was left out of the 5 s, which is promised for a death or a pause.
-15. Open, and harmless: when a client hangs up early, a broker may log uvloop's traceback "the handler is closed". So may a host.
+15. A node could log uvloop's traceback "the handler is closed", when it gave up a dial just as the handshake ended. Harmless, and fixed in 3f4d724.
 16. Taking, verifying and restoring a backup each cost 5 s for every million jobs in arrays, even cancelled ones, and the witness adds a million
     every 10 s. Alone, two such arrays took a backup from 0.7 s to 11 s. The witness's 30 s stayed as it was, and f49053f fixed the backup.
 17. The checker's fault. A checkpoint was saved in two labs, its runner was reclaimed, and that host later replaced a paused holder, with a copy
@@ -308,13 +308,33 @@ them with `--upkeep`. Upgrades from 4dd07d3 passed at 028c040, 8c26920 and 6843c
     came 2.7 s later. The guess was that the job had no CPU. Finding 25 may explain a second of it. Both seeds held at ab1f901, at half the load.
 25. With finding 23 fixed, a job still took 5.1 s, while saves around the fault were 1.0 s apart. The slowest jobs were those with no save in flight:
     a new controller began each inherited job's interval afresh. Since ab1f901 it counts `checkpoint_every` from the last save, and that seed took 3.5 s.
-26. Open: at ab1f901 and a load of 150, the seed of finding 23 missed again, with one job at 5.8 s and the rest by 3.7 s. That job had started 0.2 s before
-    the power-off. Its runner was served after 2.6 s, and its first copy took 3.2 s more, while idle hosts were still arriving. The cause is not known.
+26. At ab1f901 and a load of 150, the seed of finding 23 missed again, with one job at 5.8 s and the rest by 3.7 s. The load was the first suspect, wrongly.
+    The job had no holders yet, and its runner was among the first four hosts to reach the heir. The third lab's first host came 38 ms later, and by then
+    a holder had been chosen abroad. That campus had lost the same controller, and the idle holder came back only after 4.9 s. Waiting for the labs at home
+    would delay every such save, so since 3676b30 the choice is undone when one returns. In 100 simulated runs of that fault, first saves over 3.5 s fell
+    from 14 to none, and the worst from 5.0 to 3.1 s. The real seed then took 3.9 s, though it need not have met the same race. This finding's tester
+    wrote the fix, so the simulated runs are not independent of it.
 27. An upgrade from 0.1.0 got every answer right, and failed on the traceback that a broker of 0.1.0 logs for a write that meets its stop. The drill was left
     as strict. Open: in that run two jobs' saves took 13 s, after a lab was restarted undrained in the second that its campus changed controllers.
-28. Open at 6843caa: simulation seed 922372 with `--upkeep` never ends, because a controller loops within one instant. A move off a thin uplink books the slot
-    of the holder abroad, which makes the move look pointless; abandoning it frees the slot, and it is wanted again. The simulation has no limit on a step's
-    time, so it printed nothing, and the hang was noticed by chance. In a trial, staying put for a second after a withdrawn move let 922000 to 922999 pass.
+28. Simulation seed 922372 with `--upkeep` never ended, because a controller looped within one instant. A move off a thin uplink booked the slot of the holder
+    abroad. The move's own booking then hid the free slot, so it was abandoned, which freed the slot, and it was wanted again. Since f205a00 a booked slot counts.
+    The simulation printed nothing, and the hang was noticed by chance. Since 86fd13c a seed fails, with its stack, after 60 s of CPU.
+29. The simulation's fault. In seeds 930929 and 940289 with `--upkeep`, an old ledger brought back drains that had been ended, of every host that a job could use.
+    Nobody ended them again, and the wait was taken for a stall. Since e088681 the drill's administrator ends those drains, and no others.
+    Another reader checked that change and accepted it. `status` also counted the idle, drained hosts as busy, until fc556be.
+30. Simulation seed 940726 failed as a stall. A transfer to another campus halves its rate at each refusal, down to an eighth, and kept the rate
+    at which it was admitted. So a restore of 32 MiB took 146 s on an uplink that had fallen idle, and the drill allows 130 s without progress.
+    Since fad8ced it bids once more. At 661a3f7 that seed passes with and without `--upkeep`, and 922372, 930929 and 940289 pass with it.
+31. [The hour](the-hour.md) found the work at risk understated after a pause of the servers, which `blackout` had missed in every run: ten jobs and one pause
+    seldom catch a save in flight. `frozen` has forty jobs and twelve pauses, and catches about 200. At e513536 it failed, by up to 11.9 s, after pauses of
+    the brokers alone and of the controllers alone too. The first fix, a6f59f2, passed that seed. On thin links it still failed once, for a job that was captured
+    10 ms after the servers froze. 56fadf7 and 489f006 followed.
+32. The checker's fault. After a cut or a pause, a status could be seconds on its way. The witness then read a holder that a later save had replaced, and
+    found nothing. An empty disk is now excused, but only if a save without that host was decided before the disk was read, and shown by the next status.
+33. No check judged the five minutes of a cut-off campus, as the cut excused any loss. The new check found one at once. A campus that another's controller
+    was serving lost a job after 2.2 s, which had started 0.06 s before the cut.
+34. The checker's faults, in the first runs of two scenarios. It took a hold for an interruption, having guessed a field's name. It also took for a sound host
+    a runner whose own copy it had damaged. That instance was rightly given up and restored.
 
 ## Every promise, and what covers it
 
@@ -324,7 +344,7 @@ Other names are under `tests/`. Figures of speed and size are measured, not prom
 | Page | Promise | Covered by |
 |---|---|---|
 | guarantees | P1: two labs besides the runner have it, whole and synced; `status` shows the latest | History, all; syncs by `power` and `checkpoint/test_copy_power_loss`; chaos |
-| | P2: the latest save, whole | History, all; chaos; damaged copies by `acceptance/test_lost_hosts` |
+| | P2: the latest save, whole | History, all; chaos; damaged copies by `decay` and `acceptance/test_lost_hosts` |
 | | P3: one instance commits, each byte once | History, all; chaos |
 | | P4: durable before acknowledged; queued or refused; nothing evicted | History, all; `acceptance/test_short_of_room` |
 | | A lost runner, lab or holder costs only unsaved work, and no retry | History, `hosts` and `mayhem`: its jobs have no retries |
@@ -332,11 +352,13 @@ Other names are under `tests/`. Figures of speed and size are measured, not prom
 | | 5 s after one server's death or pause, and no job interrupted | History, `servers`, `silent` and `large-campus` |
 | | An empty or old broker catches up before it votes | History, `mayhem` (empty); `server/test_broker_faults` (old) |
 | | With every server away, no job restarts | History, `blackout` and `one-broker` |
-| | A cut-off campus keeps its jobs for 5 minutes | History, `cut-off`, for 30 s. The limit itself only by `site/test_site_outages`. |
+| | A cut-off campus keeps its jobs for 5 minutes | History, `cut-off`, `delayed` and `long-cut`; `site/test_site_outages` |
 | | The pool returns by itself from a total power loss | History, `power` |
-| | Lost, late or repeated messages and jumping clocks cost only time | Chaos alone |
+| | Lost, late or repeated messages and jumping clocks cost only time | Chaos; late ones also by History, `delayed` and `frozen` |
 | | Rule 9: a deposed leader answers no read | History, `deposed`, `servers`; `server/test_group_commit`, `server/test_ledger_contract` |
 | | Rules 1, 5, 6 and 7: guarded changes, deletion, takeovers, one start | Chaos, at every step; History sees only their effects |
+| | Rule 1: a hold closes the epoch, and a release resumes from the last save | History, `holds` |
+| | Rule 8: a damaged copy is set aside, and another used | History, `decay`; `checkpoint/` |
 | | Rule 13: restores come first | `site/test_site_restoring` |
 | | Rule 14: the vault keeps what is referred to; quotas | History, `wipes`, `paced` and `rot`; `vault/`. The ledger's reserve by `vault/` alone. |
 | | Rule 15: clones; a ledger that went back halts | `acceptance/test_boundaries`, `acceptance/test_lost_servers`; chaos |
@@ -347,12 +369,13 @@ Other names are under `tests/`. Figures of speed and size are measured, not prom
 | | A vault of version 1 opens | `drills.upgrade`; `vault/test_vault_pack` |
 | scheduling | A draft is never shown as saved, or resumed from unless saved; numbers only rise | History, `rescues` and `drafts`; chaos; `site/test_site_drafts` |
 | | A draft's work is shown as at risk | History, all; `site/test_site_drafts` |
+| | So is the work of a save that was held up on its way | History, `frozen` and `delayed`; `site/test_site_outages`. The listing's and the metrics' figures are not read. |
 | | Neighbours' copies before a rush; moves before a lab closes | Chaos and the simulator. No real run is long enough to learn a rush. |
-| | Links stay within their budgets | The drills' "Peak links", in `uplinks` and `paced`, which no check judges; `policy/test_policy_rationing`, `vault/test_vault_uplinks` |
+| | Links stay within their budgets | History, wherever bytes are counted, and pressed by `paced`, `rescues` and `drafts`; `policy/test_policy_rationing`, `vault/test_vault_uplinks` |
 | copy-store | A version keeps files, links, modes and times; a crash leaves it whole or absent | `checkpoint/`; History for one plain file |
 | | A restore from a standby is exact | History, `standbys`; `checkpoint/test_copy_standby` |
 | | A head start misses no change | History, `standbys` and `power`; `checkpoint/test_copy_pause` |
-| brokers | A standby controller takes a large campus over | History, `large-campus`; `site/test_site_standby` |
+| brokers | A deputy controller takes a large campus over | History, `large-campus`; `site/test_site_deputy` |
 | | Growing, replacing and cold starts lose nothing | `server/test_broker_faults`, `server/test_cold_start_choice` |
 | administering | A drained lab empties, gets nothing new, and stays drained | History, `upkeep`; chaos; `site/test_site_drains` |
 | | A backup has the ledger and its files; an interrupted one leaves the last whole | History, `upkeep`; `acceptance/test_looking_after` |
@@ -363,10 +386,11 @@ Other names are under `tests/`. Figures of speed and size are measured, not prom
 | owners | Limits are kept, and drop no copy | `host/test_host_limits`, `drills.bench.owners`. History, `upkeep`, shows only that P1 to P4 hold on limited hosts. |
 | | A reclaim or the owner's return kills jobs; `leave` removes everything | History, `hosts`; `host/test_host_owners`, `deploy/test_owner_commands` |
 | commands, api | A key gives one job; a cancel is final; a follower sees each byte once | History, all |
-| | `hold`, `release`, `rerun`, `remove`; a refusal changes nothing; limits | `api/`, `broker_core/`, `acceptance/test_failing_jobs` |
+| | `rerun`, `remove`, a release with larger limits; a refusal changes nothing; limits | `api/`, `broker_core/`, `acceptance/test_failing_jobs` |
 | | Broken uploads and downloads resume | `client/test_cut_transfers` |
 | jobs | The sandbox; limits on memory and disk; exit 85 | `runtime/`, `acceptance/test_boundaries`, `drills.programs` |
 | | Any of five signals from outside, to any process, is a kill and uses no retry | History, `signals`; other ways of taking them by `runtime/test_outside_signals` |
 | | Calls that tracing or a freeze cuts short are carried on, with the listed exceptions | `runtime/test_interrupted_calls` alone |
 | vms | The same promises for a guest | `vm/`, `drills.bench.vms`. Not History, and never under KVM. |
+| monitoring | Any broker shows the leader's figures; a user sees only totals of others' jobs | `web/`, `api/`; never under faults |
 | deploy | Users see only their own; a host speaks only for itself; revocation | `api/`, `acceptance/test_boundaries`, `deploy/test_real_deployment` |

@@ -1,6 +1,6 @@
 """Every check, under the promise that it guards."""
 
-from drills.history import admission, disruption, output, reach, resume, saved, upkeep, vault
+from drills.history import admission, disruption, links, output, reach, resume, saved, upkeep, vault
 from drills.history.evidence import Check, Evidence
 
 PROMISES: dict[str, list[Check]] = {
@@ -22,6 +22,7 @@ PROMISES: dict[str, list[Check]] = {
         output.output_is_one_unbroken_chain,
         output.epochs_take_turns,
         output.an_epoch_has_one_runner,
+        output.a_held_job_commits_nothing,
         output.readers_see_the_final_bytes,
         output.output_never_shrinks,
         output.output_is_tied_to_the_state_on_disk,
@@ -40,6 +41,7 @@ PROMISES: dict[str, list[Check]] = {
         disruption.no_healthy_job_is_interrupted,
     ],
     "At risk": [saved.unsaved_work_is_shown_at_risk],
+    "Links": [links.links_keep_to_their_budgets],
     "Upkeep": [
         upkeep.drained_hosts_get_nothing,
         upkeep.backups_have_all_that_was_shown,

@@ -5,12 +5,13 @@ from collections.abc import Iterator
 from dataclasses import dataclass, replace
 
 from drills.history.evidence import Evidence, Outage
-from drills.history.testimony import Attempt
+from drills.history.testimony import Attempt, Hold
 from drills.scenario import Action
 
 STALL_SECONDS = 5.0
 _TAKES_EFFECT_SECONDS = 0.3  # a fault is recorded just before it is imposed
 _AFTERMATH_SECONDS = 5.0  # a host that has just returned may not have been heard from yet
+KEPT_SECONDS = 300.0  # for which a cut-off campus keeps its jobs
 _CHURN = "churn"  # never stops in a large pool, so it excuses only the jobs that it touches
 
 
@@ -72,13 +73,21 @@ def service_returns_in_time(run: Evidence) -> Iterator[str]:
 
 
 def no_healthy_job_is_interrupted(run: Evidence) -> Iterator[str]:
+    """Nor one whose campus has been cut off, for less than its five minutes."""
+    holds = {each.job: each.sent for each in run.every(Hold)}
     for job, instances in run.instances.items():
         for instance in instances[:-1]:
-            life = instance["started_at"] - _AFTERMATH_SECONDS, instance["ended_at"]
-            if not any(each.overlaps(*life) for each in run.outages_of(instance["host"])):
+            host, ended = run.nodes[instance["host"]], instance["ended_at"]
+            was_held = holds.get(job, math.inf) < ended and instance["ended"] == "held by its owner"
+            if was_held or host.name in run.decayed(job, ended):
+                continue
+            life = instance["started_at"] - _AFTERMATH_SECONDS, ended
+            faults = [each for each in run.outages_of(host.name) if each.overlaps(*life)]
+            cuts = [each for each in faults if (each.action, each.cause) == (Action.CUT_OFF, host.campus)]
+            if faults == cuts and all(min(ended, each.ends) < each.begins + KEPT_SECONDS for each in cuts):
                 yield (
-                    f"job {job} lost epoch {instance['epoch']} at {run.when(instance['ended_at'])} "
-                    f"({instance['ended']}), with no fault on {instance['host']}"
+                    f"job {job} lost epoch {instance['epoch']} at {run.when(ended)} ({instance['ended']}), "
+                    f"with no fault on {host.name}{' but a cut of its campus' * bool(cuts)}"
                 )
 
 

@@ -8,7 +8,7 @@ from functools import cached_property
 from pathlib import Path
 from typing import Protocol, TypeAlias, TypeVar
 
-from drills.history.testimony import Heads, Testimony, read_testimony
+from drills.history.testimony import Decay, Heads, Testimony, read_testimony
 from drills.record import Begin, Crash, Event, Fault, History, Json, Output, Status, Submit, read_record
 from drills.scenario import ON_VAULTS, Action
 
@@ -79,6 +79,10 @@ class Evidence:
     def wipes_of(self, host: str) -> list[Outage]:
         return [each for each in self.outages_of(host) if each.action is Action.WIPE]
 
+    def decayed(self, job: str, until: float) -> set[str]:
+        """The hosts whose copies of it had been damaged by then."""
+        return {each.host for each in self._decays.get(job, ()) if each.at < until}
+
     def exits_during(self, outage: Outage) -> list[Crash]:
         """Of brokers whose vaults that fault hit."""
         if outage.action not in ON_VAULTS:
@@ -105,12 +109,21 @@ class Evidence:
         return [job for each in self.every(Submit) if each.kind == self.begin.sentinels for job in each.jobs]
 
     @cached_property
+    def _decays(self) -> dict[str, list[Decay]]:
+        return grouped(self.every(Decay), lambda decay: decay.job)
+
+    @cached_property
     def _outages_by_node(self) -> dict[str, list[Outage]]:
         found = defaultdict(list)
         for outage in self.outages:
             for node in outage.nodes:
                 found[node].append(outage)
         return found
+
+    def steps(self, job: str) -> dict[int, float]:
+        """When the job did each step, by its place in the output."""
+        lines = self.lines.get(job, ())
+        return {line.offset: float(line.facts["time"]) for line in lines if line.facts["kind"] == "step"}
 
     def when(self, moment: float) -> str:
         return f"{moment - self.begin.at:.2f} s"

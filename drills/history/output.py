@@ -3,8 +3,9 @@
 from collections.abc import Iterator
 
 from drills.history.evidence import Evidence, grouped, regressions
-from drills.history.testimony import Survey
+from drills.history.testimony import Hold, Survey
 from drills.jobs import standard
+from drills.real.researcher import OVER
 
 
 def output_is_one_unbroken_chain(run: Evidence) -> Iterator[str]:
@@ -36,6 +37,16 @@ def an_epoch_has_one_runner(run: Evidence) -> Iterator[str]:
         for epoch, same in grouped(sorted(runners), lambda runner: str(runner[0])).items():
             if len(same) > 1:
                 yield f"job {job} ran epoch {epoch} on {' and '.join(host for _, host in same)}"
+
+
+def a_held_job_commits_nothing(run: Evidence) -> Iterator[str]:
+    """From the hold's acknowledgement until the release is sent. A job that ended first stays as it ended."""
+    for hold in run.every(Hold):
+        statuses = run.statuses.get(hold.job, ())
+        views = [each.view for each in statuses if hold.acknowledged < each.sent and each.at < hold.at]
+        seen = {(view["state"], view["saved_checkpoint"], view["output_bytes"]) for view in views}
+        if len(seen) > 1 or any(view["state"] not in ("held", *OVER) for view in views):
+            yield f"job {hold.job} was held at {run.when(hold.acknowledged)}, and then showed {sorted(seen)}"
 
 
 def readers_see_the_final_bytes(run: Evidence) -> Iterator[str]:

@@ -3,11 +3,13 @@
 from collections.abc import Iterator
 from itertools import pairwise
 
-from drills.history.evidence import Evidence
+from drills.history.disruption import KEPT_SECONDS, STALL_SECONDS
+from drills.history.evidence import Evidence, heads_of
 from drills.history.testimony import (
     Backup,
     Certificates,
     Drain,
+    Hold,
     ReadBack,
     Rot,
     Shelved,
@@ -28,6 +30,11 @@ _WANTED = {
     "promises-wipes": ["jobs read back", "stocks of level vaults", "stories of sharing", "stories of quota"],
     "promises-paced": ["jobs read back", "stories of sharing", "stories of quota"],
     "promises-signals": ["jobs signalled from outside"],
+    "promises-frozen": ["saves held up in flight"],
+    "promises-delayed": ["saves held up in flight"],
+    "promises-holds": ["holds"],
+    "promises-decay": ["restores of a job with a damaged copy"],
+    "promises-long-cut": ["jobs taken from a campus after its five minutes"],
     "promises-rot": ["jobs read back", "shelves rotted", "stories of sharing", "stories of quota"],
 }
 _DEATHS = (Action.KILL, Action.POWER_OFF, Action.WIPE)
@@ -40,6 +47,10 @@ def reached(run: Evidence) -> dict[str, int]:
         "gaps in saved numbers": sum(_gaps(run)),
         "drafts saved after their runner's death": sum(_rescues(run)),
         "restores beside a standby": sum(_restores_beside_standbys(run)),
+        "saves held up in flight": sum(_held_up(run)),
+        "holds": len(run.every(Hold)),
+        "restores of a job with a damaged copy": sum(_restores_past_damage(run)),
+        "jobs taken from a campus after its five minutes": sum(_taken_after_a_long_cut(run)),
         "leaders cut off": sum(
             (each.action, each.cause) == (Action.CUT_OFF, "leader") for each in run.outages
         ),
@@ -69,6 +80,27 @@ def _gaps(run: Evidence) -> Iterator[bool]:
         for one, other in pairwise(statuses):
             is_close = other.at - one.sent < _SHORTEST_SAVE_SECONDS
             yield is_close and other.view["saved_checkpoint"] > one.view["saved_checkpoint"] + 1
+
+
+def _held_up(run: Evidence) -> Iterator[bool]:
+    """For long enough that the work at risk would be seen to be wrong, if it were counted from the commit."""
+    for job, statuses in run.statuses.items():
+        steps = run.steps(job)
+        for place, saved_at in {(heads_of(each.view)[0][0], each.view["saved_at"]) for each in statuses}:
+            yield place in steps and (saved_at or 0) > steps[place] + STALL_SECONDS + 1
+
+
+def _restores_past_damage(run: Evidence) -> Iterator[bool]:
+    for job, instances in run.instances.items():
+        for instance in instances[1:]:
+            yield bool(run.decayed(job, instance["started_at"]))
+
+
+def _taken_after_a_long_cut(run: Evidence) -> Iterator[bool]:
+    for instances in run.instances.values():
+        for lost in instances[:-1]:
+            cuts = (each for each in run.outages_of(lost["host"]) if each.action is Action.CUT_OFF)
+            yield any(each.begins + KEPT_SECONDS <= lost["ended_at"] < each.ends for each in cuts)
 
 
 def _rescues(run: Evidence) -> Iterator[bool]:

@@ -13,8 +13,8 @@ _CLOCKS_DIFFER_SECONDS = 0.5
 
 
 def two_labs_hold_each_save(run: Evidence) -> Iterator[str]:
-    """A later epoch may run on a holder, and a wiped holder may be struck off. A former runner may become
-    a holder, once the checkpoint has been shown as saved without it. Nothing else is an excuse."""
+    """A later epoch may run on a holder, and a wiped or damaged holder may be struck off. A former runner
+    may become a holder, once the checkpoint has been shown as saved without it. Nothing else is an excuse."""
     for job, statuses in run.statuses.items():
         instances = {each["epoch"]: each for each in run.instances.get(job, ())}
         soundly_saved = set()
@@ -27,7 +27,7 @@ def two_labs_hold_each_save(run: Evidence) -> Iterator[str]:
             labs = {run.nodes[host].lab for host in holders}
             if len(labs) >= 2:
                 soundly_saved.add(view["saved_checkpoint"])
-            elif not _may_have_lost_a_copy(run, status, statuses):
+            elif not ((labs and run.decayed(job, status.at)) or _may_have_lost_a_copy(run, status, statuses)):
                 yield (
                     f"job {job} shows checkpoint {view['saved_checkpoint']} at {run.when(status.at)}, "
                     f"held away from its runner only by {sorted(holders)}"
@@ -56,9 +56,9 @@ def a_number_names_one_checkpoint(run: Evidence) -> Iterator[str]:
 
 def unsaved_work_is_shown_at_risk(run: Evidence) -> Iterator[str]:
     """All the work since the saved safe point, whatever drafts came after and however late the save."""
-    for job, lines in run.lines.items():
+    for job in run.lines:
         starts = {each["epoch"]: each["started_at"] for each in run.instances.get(job, ())}
-        steps = {line.offset: float(line.facts["time"]) for line in lines if line.facts["kind"] == "step"}
+        steps = run.steps(job)
         last_step = max(steps.values(), default=math.inf)  # status may be late to hear of the end
         for status in run.statuses.get(job, ()):
             view = status.view
@@ -74,10 +74,11 @@ def unsaved_work_is_shown_at_risk(run: Evidence) -> Iterator[str]:
 
 
 def every_copy_verifies(run: Evidence) -> Iterator[str]:
-    """No drill damages a disk, and a crash must leave a version whole or absent."""
+    """A crash must leave a version whole or absent."""
     for survey in run.every(Survey):
         for copy in survey.copies:
-            if copy.problem and not _is_being_wiped(run, survey):
+            was_harmed = _is_being_wiped(run, survey) or survey.host in run.decayed(copy.job, survey.at)
+            if copy.problem and not was_harmed:
                 yield (
                     f"{survey.host} has checkpoint {copy.number} of job {copy.job} "
                     f"at {run.when(survey.at)}, but {copy.problem}"
@@ -106,16 +107,17 @@ def claims(run: Evidence) -> Iterator[tuple[Survey, str, Status, Status]]:
             after = next((each for each in run.statuses.get(job, ()) if each.sent > survey.at), None)
             if named and after and _has_a_save(after):
                 before = max(named, key=lambda status: status.view["saved_checkpoint"])
-                excused = _may_have_been_let_off(run, survey, before)
+                excused = survey.host in run.decayed(job, survey.at)
+                excused |= _may_have_been_let_off(run, survey, before, after)
                 if not excused and not _wiped_since_saved(run, survey.host, before, survey.at):
                     yield survey, job, before, after
 
 
-def _may_have_been_let_off(run: Evidence, survey: Survey, claim: Status) -> bool:
+def _may_have_been_let_off(run: Evidence, survey: Survey, claim: Status, after: Status) -> bool:
     """A host may drop its copy once the job has been saved without it, but not while it is down."""
     statuses = run.statuses[claim.job]
-    if survey.job:  # made the moment that a status named it
-        return False
+    if survey.job:  # made the moment that a status named it, but that answer may have been long on its way
+        return not survey.copies and _was_saved_without(statuses, survey, claim, after)
     if (moment := survey.unchanged_since) is None:
         cuts = (each.begins for each in run.outages_of(survey.host) if each.begins < survey.sent)
         cut, number = max(cuts, default=survey.sent), claim.view["saved_checkpoint"]
@@ -123,6 +125,13 @@ def _may_have_been_let_off(run: Evidence, survey: Survey, claim: Status) -> bool
     last = next((each for each in reversed(statuses) if each.at < min(moment, survey.sent)), None)
     first = next((each for each in statuses if each.sent > moment), None)
     return not all(each and survey.host in _holders(each) for each in (last, first))
+
+
+def _was_saved_without(statuses: list[Status], survey: Survey, claim: Status, after: Status) -> bool:
+    """By a later save that was decided before the disk was read, and committed by the next status."""
+    numbers = range(claim.view["saved_checkpoint"] + 1, after.view["saved_checkpoint"] + 1)
+    later = (each for each in filter(_has_a_save, statuses) if each.view["saved_checkpoint"] in numbers)
+    return any(each.view["saved_at"] < survey.at and survey.host not in _holders(each) for each in later)
 
 
 def _has_a_save(status: Status) -> bool:

@@ -143,8 +143,23 @@ class Signalled(Entry, frozen=True):
     stdout: str  # a whole run prints its epoch, and nothing else
 
 
+class Hold(Entry, frozen=True):
+    """Written just before the release."""
+
+    sent: float
+    job: str
+    acknowledged: float
+
+
+class Decay(Entry, frozen=True):
+    """Written just before bits are flipped in what a host keeps of a job."""
+
+    host: str
+    job: str
+
+
 _OfVaults: TypeAlias = Shelved | ReadBack | Stock | Rot | Story
-_OfErrands: TypeAlias = Drain | Backup | Certificates | Signalled
+_OfErrands: TypeAlias = Drain | Backup | Certificates | Signalled | Hold | Decay
 Testimony: TypeAlias = (
     Attempt | Cancelled | Refusal | Listing | Survey | Status | Output | Fault | _OfErrands | _OfVaults
 )

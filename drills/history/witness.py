@@ -80,8 +80,8 @@ class Witness:
     def __call__(self, event: Event) -> None:
         if isinstance(event, Submit):
             self._new.append(event)
-        elif isinstance(event, Status) and event.view["state"] in OVER:
-            self._scene.ended[event.job] = event.view
+        elif isinstance(event, Status):
+            self._scene.saw(event.view)
         elif isinstance(event, End):
             self._scene.ending.set()
             self._thread.shutdown()

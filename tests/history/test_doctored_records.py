@@ -4,7 +4,7 @@ import pytest
 from click.testing import CliRunner
 from msgspec import json, structs
 
-from drills.history import admission, disruption, output, reach, resume, saved, upkeep, vault
+from drills.history import admission, disruption, links, output, reach, resume, saved, upkeep, vault
 from drills.history.__main__ import main
 from drills.history.checks import PROMISES, breaches
 from drills.history.evidence import Evidence
@@ -15,7 +15,9 @@ from drills.history.testimony import (
     Cancelled,
     Certificates,
     Copy,
+    Decay,
     Drain,
+    Hold,
     Listing,
     ReadBack,
     Refusal,
@@ -27,7 +29,19 @@ from drills.history.testimony import (
     Survey,
 )
 from drills.jobs import standard
-from drills.record import RECORD_FILE, Answer, Begin, Crash, Fault, History, NodeEntry, Output, Status, Submit
+from drills.record import (
+    RECORD_FILE,
+    Answer,
+    Begin,
+    Crash,
+    Fault,
+    History,
+    Links,
+    NodeEntry,
+    Output,
+    Status,
+    Submit,
+)
 from drills.scenario import Action
 
 TEXTS = [
@@ -224,6 +238,24 @@ def vault_hit(action, lasts, exit_at=None, code=1):
     } | admin_has(listed("2", "w1"), listed("4", "w4"), listed("5", "w5"))
 
 
+def decayed(host, job="1", at=2):
+    return {"decay": Decay(host, job, at=at)}
+
+
+def held(*statuses):
+    return {"hold": Hold(10, "1", 11, at=19)} | dict(enumerate(statuses, 100))
+
+
+def campus_cut(at):
+    return {"runner dies": Fault(True, Action.CUT_OFF, "north", ("a1",), at=at)}
+
+
+def carried(link, share, since, budget=10e6):
+    """So much of its budget, inwards, for 10 s."""
+    samples = {n: Links({link: (0, int(n * share * budget))}, at=since + n) for n in range(11)}
+    return samples | {"begin": structs.replace(sound_run()["begin"], budgets={link: budget})}
+
+
 UPKEEP = (
     called("promises-upkeep")
     | drained("b2", emptied=12)
@@ -242,6 +274,8 @@ FORGERIES = {
         held_by("b1", "b2"),
         held_by("a1", "b1"),
         held_by(),
+        held_by() | decayed("c1"),
+        held_by("b1") | decayed("c1", job="7"),
         {"second save": RUNNER_AS_HOLDER},
         {"later": status(20.5, 2, saved_at=5.5, holders=RUNNER_AS_HOLDER.view["holders"])},
         {
@@ -256,7 +290,11 @@ FORGERIES = {
         {"reset by a draft": status(15, 2, saved_at=5.5, at_risk_seconds=1)},
         {"counted from a late save": status(19, 1, saved_at=18.9)},
     ],
-    saved.every_copy_verifies: [on_disk(copy(1), DAMAGED)],
+    saved.every_copy_verifies: [
+        on_disk(copy(1), DAMAGED),
+        on_disk(DAMAGED) | decayed("c1"),
+        on_disk(DAMAGED) | decayed("b1", at=3),
+    ],
     saved.holders_have_their_copies: [
         on_disk(),
         on_disk(DAMAGED),
@@ -267,6 +305,11 @@ FORGERIES = {
         {"survey": Survey(10, "c1", None, [], unchanged_since=11, at=11)},
         held_by("b1", "d1") | {"survey": Survey(10, "c1", None, [], unchanged_since=2.3, at=11)},
         held_by("b1", "d1") | empty_after_a_cut(at=3),
+        on_disk() | decayed("c1"),
+        on_disk(at=10),
+        held_by("c1", "d1") | on_disk(at=5.4),
+        held_by("c1", "d1") | on_disk(at=5.6) | {"uncommitted": status(5.8, 1, saved_at=1.5)},
+        held_by("c1", "d1") | on_disk(DAMAGED, at=10),
     ],
     resume.instances_resume_from_the_latest_save: [
         second_instance(2, "d1", 1, 3),
@@ -290,6 +333,10 @@ FORGERIES = {
     ],
     output.epochs_take_turns: [printed(*TEXTS, TEXTS[1]), printed(*TEXTS, TEXTS[3])],
     output.an_epoch_has_one_runner: [{"other": status(8, 2, host="b2")}],
+    output.a_held_job_commits_nothing: [
+        held(status(12, 2, saved_at=5.5)),
+        held(status(12, 2, state="held"), status(14, 3, state="held")),
+    ],
     output.readers_see_the_final_bytes: [
         {"second read": structs.replace(read(7, 1, 2), data=b"from a stale instance")},
         {"second read": read(7, 1, 2, final=True)},
@@ -333,7 +380,17 @@ FORGERIES = {
         LATE_SAVE | with_sentinels("another"),
         vault_hit(Action.PAUSE_VAULT, 22, exit_at=55) | {"after the exit": Attempt(56, "w5", "5", at=61)},
     ],
-    disruption.no_healthy_job_is_interrupted: [{"runner dies": None}],
+    disruption.no_healthy_job_is_interrupted: [
+        {"runner dies": None},
+        {"runner dies": None} | held(),
+        {"runner dies": None} | decayed("b1"),
+        campus_cut(at=-270),
+    ],
+    links.links_keep_to_their_budgets: [
+        carried("north", 1.01, since=20),
+        carried("a", 1.01, since=5),
+        carried("a", 1.01, since=20, budget=1e5),
+    ],
     upkeep.drained_hosts_get_nothing: [
         drained("b2", is_listed=False),
         drained("d1"),
@@ -371,7 +428,7 @@ FORGERIES = {
         vault_hit(Action.PAUSE_VAULT, 5, exit_at=44),
     ],
     reach.the_run_met_what_it_is_for: [
-        called("promises-vaults"),
+        *(called(f"promises-{name}") for name in ("vaults", "frozen", "holds", "decay", "long-cut")),
         called("promises-deposed"),
         called("promises-rescues") | rescue(saved_at=5),
         called("promises-standbys") | standby_on("b2"),
@@ -400,6 +457,13 @@ INNOCENT = {
     "a broker that waits 15 s for its vault": vault_hit(Action.PAUSE_VAULT, 22, exit_at=55),
     "a vault's short pause": vault_hit(Action.PAUSE_VAULT, 5),
     "a job restored after a signal": {"signal": Signalled("7", 1, "SIGTERM", "succeeded", "2\n", at=9)},
+    "a link that is all but full": carried("north", 0.99, since=20),
+    "an uplink that carries the ledger to a broker that is back": carried("north", 1.5, since=5),
+    "a burst on a thin uplink": carried("north", 1.5, since=20, budget=1e6),
+    "a holder that was replaced while a status was on its way": held_by("c1", "d1") | on_disk(at=10),
+    "a damaged copy, struck off": called("promises-decay") | decayed("b1") | on_disk(DAMAGED) | held_by("c1"),
+    "a held job": called("promises-holds") | held(status(12, 2, state="held"), status(14, 2, state="held")),
+    "a job taken from a campus after five minutes": called("promises-long-cut") | campus_cut(at=-290),
     "a wiped holder": on_disk() | {"wipe": fault(2.1, Action.WIPE, "b1")},
     "a holder that becomes the runner": {
         "restored": status(22, 2, epoch=2, saved_at=5.5, holders=[{"host": "d1"}, {"host": "c1"}])

@@ -4,7 +4,9 @@ from collections.abc import Callable, Coroutine
 from typing import Any
 
 from drills.history.errands.backups import take_backups
+from drills.history.errands.decay import decay_copies
 from drills.history.errands.deposing import cut_off_leaders
+from drills.history.errands.holding import hold_jobs
 from drills.history.errands.hosts import age_certificates, drain_labs, limit_hosts
 from drills.history.errands.keeping import keep_files
 from drills.history.errands.scene import Scene
@@ -21,6 +23,8 @@ ERRANDS: dict[str, list[Callable[[Scene], Coroutine[Any, Any, None]]]] = {
     "promises-signals": [signal_jobs],
     "promises-wipes": [take_stock, read_back, keep_files],
     "promises-rot": [take_stock, read_back, keep_files, rot_shelves],
+    "promises-holds": [hold_jobs],
+    "promises-decay": [decay_copies],
     "promises-mayhem": [take_stock],
     "promises-servers": [take_stock],
     "promises-one-broker": [take_stock],

@@ -7,7 +7,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -15,6 +15,7 @@ from msgspec import structs
 
 from drills.history.testimony import Testimony
 from drills.real.api import DrillError
+from drills.real.researcher import OVER
 from drills.record import Begin, Json, NodeEntry
 from tidepool.client.config import ClientConfig
 
@@ -28,13 +29,22 @@ class Scene:
     admin_file: Path
     begin: Begin
     note: Callable[[Testimony], None]
-    ended: dict[str, Json] = field(default_factory=dict)  # the last status of each job that is over
+    latest: dict[str, Json] = field(default_factory=dict)  # the last status of each job
+    ended: dict[str, Json] = field(default_factory=dict)  # and of those that are over
     ending: threading.Event = field(default_factory=threading.Event)
     stock_taken: asyncio.Event = field(default_factory=asyncio.Event)
 
     @property
     def seconds_left(self) -> float:
         return self.begin.at + self.begin.duration - time.time()
+
+    def saw(self, view: Json) -> None:
+        self.latest[view["id"]] = view
+        if view["state"] in OVER:
+            self.ended[view["id"]] = view
+
+    def jobs(self, state: str) -> list[Json]:
+        return [view for view in self.latest.copy().values() if view["state"] == state]
 
     def nodes(self, role: str) -> list[NodeEntry]:
         return [node for node in self.begin.nodes if node.role == role]
@@ -64,6 +74,12 @@ async def run(*command: str | Path, patience: float = _COMMAND_SECONDS) -> subpr
         capture_output=True,
         text=True,
     )
+
+
+def flip_a_bit(file: Path, at: int) -> None:
+    """Its node may have removed or shortened the file meanwhile."""
+    with suppress(FileNotFoundError, IndexError), file.open("r+b") as damaged:
+        os.pwrite(damaged.fileno(), bytes([os.pread(damaged.fileno(), 1, at)[0] ^ 1]), at)
 
 
 def _words(file: Path, separator: str | None) -> list[str]:

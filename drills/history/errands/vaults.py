@@ -1,7 +1,6 @@
 """Reads finished jobs back through each broker, takes stock of the vaults' disks, and rots them."""
 
 import asyncio
-import os
 import tempfile
 import time
 from contextlib import suppress
@@ -11,7 +10,7 @@ from random import Random
 from msgspec import structs
 
 from drills.history import shelves
-from drills.history.errands.scene import Scene
+from drills.history.errands.scene import Scene, flip_a_bit
 from drills.history.testimony import ReadBack, Rot, Stock
 from drills.jobs.standard import RESULT
 from drills.real.api import Api, new_session
@@ -123,8 +122,6 @@ def _rot_if_level(copies: dict[str, Path], victims: list[str], chance: Random) -
         contents = {frozenset(shelves.sound_blobs(shelf)) for shelf in copies.values()}
         if len(contents) == 1 and sizes and all(sizes.values()):
             for file, size in sizes.items():
-                with suppress(FileNotFoundError, IndexError), file.open("r+b") as damaged:
-                    at = chance.randrange(size)
-                    os.pwrite(damaged.fileno(), bytes([os.pread(damaged.fileno(), 1, at)[0] ^ 1]), at)
+                flip_a_bit(file, chance.randrange(size))
             return True
     return False
