@@ -183,6 +183,24 @@ async def test_a_small_blob_passes_a_queue_of_large_ones():
     assert passed.index(2 * UNPACED_BYTES) < 7
 
 
+@pytest.mark.parametrize("size", [2 * UNPACED_BYTES, 200_000, PART_BYTES])
+async def test_a_crowd_of_equal_blobs_gets_leave_one_by_one(size, monkeypatch):
+    links, paid, paid_at_leave = uplinks.Uplinks("b1"), Counter(), []
+    links.take(Shares(tuple((way, 1 << 28) for way in WAYS), {"b1": "north"}))
+
+    async def admit(lane, piece):
+        await asyncio.sleep(0)
+        paid[lane] += piece
+
+    async def send():
+        await links.receive("south", size)
+        paid_at_leave.append(min(paid.values()))
+
+    monkeypatch.setattr(uplinks.Pacer, "admit", admit)
+    await asyncio.gather(*(send() for _ in range(20)))
+    assert paid_at_leave == [size * count for count in range(1, 21)]
+
+
 async def test_whole_blobs_from_a_thin_campus_fit_any_ten_seconds(pacers_clock):
     rate, came = 1 << 20, []
     links = uplinks.Uplinks("b1")

@@ -5,7 +5,7 @@ Between brokers the sender keeps the pace, and between a broker and a host the b
 
 import asyncio
 from collections.abc import Awaitable, Callable
-from contextlib import nullcontext, suppress
+from contextlib import AbstractAsyncContextManager, nullcontext, suppress
 from itertools import product
 from typing import NoReturn
 
@@ -25,7 +25,14 @@ class _Lane:
     def __init__(self, rate: int) -> None:
         self.pacer = Pacer(rate, BURST_SECONDS)
         self.turn = asyncio.Lock()
-        self.large_turn = asyncio.Lock()
+        self._large_queue = asyncio.Lock()
+        self._small_queue = asyncio.Lock()
+
+    def queue_for(self, size: int) -> AbstractAsyncContextManager[None]:
+        """A crowd of blobs that took turns piece by piece would all get leave together, and come as one."""
+        if size <= PIECE_BYTES:
+            return nullcontext()
+        return self._large_queue if size > LARGE_BLOB_BYTES else self._small_queue
 
 
 class Uplinks:
@@ -63,11 +70,11 @@ class Uplinks:
             await self._pass(way, size)
 
     async def receive(self, campus: CampusName, size: int) -> None:
-        """Returns once a whole blob may come. Large ones queue, and the first takes turns with the small."""
+        """Returns once a whole blob may come. Large and small ones queue apart, and take turns."""
         await self._begun.wait()
         if not (ways := self._ways(campus, size, sending=False)):
             return
-        async with self._lanes[ways[0]].large_turn if size > LARGE_BLOB_BYTES else nullcontext():
+        async with self._lanes[ways[0]].queue_for(size):
             for start, way in product(range(0, size, PIECE_BYTES), ways):
                 await self._pass(way, min(PIECE_BYTES, size - start))
             # It comes at the line's rate. On a thin link that is a burst, which needs a lull after it too.
