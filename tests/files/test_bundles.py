@@ -1,5 +1,6 @@
 import os
 import random
+import shutil
 import stat
 import tempfile
 from pathlib import Path
@@ -259,3 +260,54 @@ def test_an_ordinary_user_packs_what_the_job_made_unreadable(ordinary_user):
             assert stat.S_IMODE(path.stat().st_mode) == 0
             path.chmod(0o700)
         assert (target / "d/e/f").read_bytes() == b"shut in"
+
+
+def arrived(tmp_path, *names):
+    """The inputs as a job finds them, once nothing else of the submitter's is there."""
+    packed = pack_inputs([(name, tmp_path / "home" / name) for name in names])
+    unpack(packed.bundle, packed.blob, tmp_path / "far/job")
+    shutil.rmtree(tmp_path / "home")
+    return tmp_path / "far/job"
+
+
+def link_up(root, links):
+    for name, target in links.items():
+        (root / name).symlink_to(target)
+
+
+def test_what_links_lead_to_outside_the_inputs_is_sent_in_their_place(tmp_path):
+    home = write(tmp_path / "home", {"p/a": b"5", "shared/b": b"7", "further/c": b"9"})
+    for file in ("p/a", "shared/b", "further/c"):
+        (home / file).chmod(0o644)
+    link_up(home, {"p/b": home / "shared/b", "p/more": "../shared", "shared/c": "../further/c"})
+    link_up(home, {"p/own": home / "p/a", "p/second": "b", "p/through": "more/b"})
+    job = arrived(tmp_path, "p") / "p"
+    names = ("b", "more/b", "more/c", "own", "second", "through")
+    assert b"".join((job / name).read_bytes() for name in names) == b"779577"
+
+
+def test_links_that_work_in_the_job_or_nowhere_stay_links(tmp_path):
+    home = write(tmp_path / "home", {"p/a": b"1", "q/b": b"2"})
+    links = {"in": "a", "over": "../q/b", "up": "..", "sh": "/bin/sh", "alias": "sh", "null": "/dev/null"}
+    links |= {"scratch": "/tmp", "gone": "../absent", "loop": "loop"}
+    link_up(home / "p", links)
+    job = arrived(tmp_path, "p", "q")
+    assert {name: os.readlink(job / "p" / name) for name in links} == links
+
+
+@pytest.mark.parametrize(
+    ("links", "complaint"),
+    [
+        ({"p/up": ".."}, "a folder that holds it"),
+        ({"p/there": "../q", "q/back": "../p"}, "a folder that holds it"),
+        ({"p/key": "../keys/id"}, "only its owner may read"),
+        ({"p/all": "../keys"}, "only its owner may read"),
+    ],
+)
+def test_a_link_to_a_loop_or_a_private_file_is_refused(tmp_path, links, complaint):
+    write(tmp_path, {"p/a": b"1", "q/b": b"2", "keys/id": b"secret"})
+    for file, mode in (("p/a", 0o644), ("q/b", 0o644), ("keys/id", 0o600)):
+        (tmp_path / file).chmod(mode)
+    link_up(tmp_path, links)
+    with pytest.raises(TidepoolError, match=complaint):
+        contents_of(tmp_path / "p")

@@ -7,7 +7,7 @@ compressed only if the vault lacks it.
 import os
 import stat
 import threading
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Mapping
 from functools import partial
 from itertools import groupby
 from pathlib import Path
@@ -28,11 +28,11 @@ from tidepool.files.bundle import (
     Kind,
     Manifest,
     Part,
-    is_safe_path,
     parent_of,
     shown,
 )
 from tidepool.files.cursor import Cursor, Place
+from tidepool.files.sources import clash, gather
 from tidepool.files.tree import Found, reading, too_large
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
@@ -114,18 +114,8 @@ class Packed:
 
 
 def pack_inputs(sources: Iterable[tuple[str, Path]]) -> Packed:
-    """Each source goes in under its name, and the name "." means a directory's contents.
-
-    A source that is itself a link is followed, since its owner named it. Links inside one stay links.
-    """
-    chosen: dict[bytes, Found] = {}
-    with Cursor() as cursor:
-        for name, source in sources:
-            for path, found in _expand(cursor, name, source):
-                earlier = chosen.setdefault(path, found)
-                if not (os.path.samestat(earlier.status, found.status) or _both_directories(earlier, found)):
-                    raise _clash(path)
-    return pack(chosen)
+    """Each source goes in under its name, and the name "." means a directory's contents."""
+    return pack(gather(sources))
 
 
 def pack(chosen: Mapping[bytes, Found], *, force: bool = False) -> Packed:
@@ -180,36 +170,6 @@ def _imply_directories(entries: dict[bytes, Entry], path: bytes, mtime_ns: int) 
         lacking.append(parent)
         parent = parent_of(parent)
     if parent and entries[parent].kind is not Kind.DIRECTORY:
-        raise _clash(parent)
+        raise clash(parent)
     for directory in reversed(lacking):
         entries[directory] = Entry(directory, Kind.DIRECTORY, IMPLIED_DIRECTORY_MODE, mtime_ns)
-
-
-def _expand(cursor: Cursor, name: str, source: Path) -> Iterator[tuple[bytes, Found]]:
-    real = Path(os.path.realpath(source))
-    place = Place(real.parent, os.fsencode(real.name))
-    with reading(place):
-        status = real.stat()
-    if not (stat.S_ISDIR(status.st_mode) or stat.S_ISREG(status.st_mode)):
-        raise TidepoolError(Code.INVALID, f"The input {str(source)!r} must be a file or a directory.")
-    prefix = b""
-    if name not in ("", ".") or not stat.S_ISDIR(status.st_mode):
-        yield _checked(os.fsencode(name)), Found(place, status)
-        prefix = os.fsencode(name) + b"/"
-    if stat.S_ISDIR(status.st_mode):
-        for found in tree.walk(cursor, real):
-            yield _checked(prefix + found.place.path), found
-
-
-def _checked(path: bytes) -> bytes:
-    if not is_safe_path(path):
-        raise TidepoolError(Code.INVALID, f"{shown(path)} is not a plain path inside the job's directory.")
-    return path
-
-
-def _both_directories(one: Found, other: Found) -> bool:
-    return stat.S_ISDIR(one.status.st_mode) and stat.S_ISDIR(other.status.st_mode)
-
-
-def _clash(path: bytes) -> TidepoolError:
-    return TidepoolError(Code.INVALID, f"Two different inputs would both be {shown(path)}. Rename one.")

@@ -1,0 +1,68 @@
+"""Where a symbolic link leads within a listed tree. No link is followed on the disk."""
+
+import stat
+from collections.abc import Mapping
+from typing import NamedTuple
+
+from tidepool.files.bundle import MAX_ENTRIES, parent_of
+from tidepool.files.cursor import Cursor
+from tidepool.files.tree import Found, reading, too_large
+
+_MAX_HOPS = 40  # as in Linux
+_MAX_STEPS = 40 * MAX_ENTRIES  # over all links, since a job can make each one take thousands
+
+
+class Way(NamedTuple):
+    """A link that leads nowhere ends neither inside the tree nor outside it."""
+
+    passed: list[bytes]  # the links and directories without which it would not get there
+    inside: bytes | None = None
+    outside: bytes = b""  # an absolute path
+
+    def leaves_for(self, *folders: bytes) -> bool:
+        return any((self.outside + b"/").startswith(top + b"/") for top in folders)
+
+
+class Links:
+    """`home` is the absolute path that the tree's own links know it by, if there is one."""
+
+    def __init__(self, cursor: Cursor, tree: Mapping[bytes, Found], home: bytes | None = None) -> None:
+        self._cursor, self._tree, self._home = cursor, tree, home
+        self._targets: dict[bytes, bytes] = {}
+        self._steps = 0
+
+    def way_from(self, link: bytes) -> Way:
+        at, ahead, hops = parent_of(link), [link.rpartition(b"/")[2]], 0
+        passed: list[bytes] = []
+        while ahead:
+            name = ahead.pop()
+            if name == b".." and at:
+                at = parent_of(at)
+            elif name not in (b"", b"."):
+                path = at + b"/" + name if at else name
+                if path not in self._tree or hops > _MAX_HOPS:
+                    return Way(passed)
+                passed.append(path)
+                if not is_link(self._tree[path]):
+                    at = path
+                    continue
+                target, hops = self._target(path), hops + 1
+                if self._home and (target + b"/").startswith(self._home + b"/"):
+                    at, target = b"", target[len(self._home) :]
+                elif target.startswith(b"/"):
+                    return Way(passed, outside=b"/".join([target, *reversed(ahead)]))
+                ahead += reversed(target.split(b"/"))
+        return Way(passed, inside=at)
+
+    def _target(self, link: bytes) -> bytes:
+        if link not in self._targets:
+            with reading(place := self._tree[link].place):
+                self._targets[link] = self._cursor.link_target(place)
+        self._steps += 1 + self._targets[link].count(b"/")
+        if self._steps > _MAX_STEPS:
+            raise too_large("their symbolic links take too long to follow")
+        return self._targets[link]
+
+
+def is_link(found: Found) -> bool:
+    return stat.S_ISLNK(found.status.st_mode)

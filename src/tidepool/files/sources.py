@@ -1,0 +1,102 @@
+"""Which of a user's files go into a bundle of inputs or software.
+
+A source that is itself a link is followed, since its owner named it. A link inside one stays a link if the
+job will find the same thing through it. Otherwise what it leads to takes its place.
+"""
+
+import os
+import stat
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+from tidepool.files import tree
+from tidepool.files.bundle import MAX_ENTRIES, is_safe_path, shown
+from tidepool.files.cursor import Cursor, Place
+from tidepool.files.links import Links, is_link
+from tidepool.files.tree import Found, reading, too_large
+from tidepool.model.errors import Code, TidepoolError
+
+_IN_EVERY_JOB = (
+    b"/usr",
+    b"/bin",
+    b"/sbin",
+    b"/lib",
+    b"/lib32",
+    b"/lib64",
+    b"/etc/alternatives",
+    b"/dev",
+    b"/proc",
+)
+
+
+def gather(sources: Iterable[tuple[str, Path]]) -> dict[bytes, Found]:
+    chosen: dict[bytes, Found] = {}
+    with Cursor() as cursor:
+        for name, source in sources:
+            for path, found in _expand(cursor, name, source):
+                earlier = chosen.setdefault(path, found)
+                if not (os.path.samestat(earlier.status, found.status) or _both_directories(earlier, found)):
+                    raise clash(path)
+        _replace_outward_links(cursor, chosen)
+    return chosen
+
+
+def _replace_outward_links(cursor: Cursor, chosen: dict[bytes, Found]) -> None:
+    links = Links(cursor, chosen)
+    # Each with where the links lie that led to it, to notice a loop.
+    waiting: list[tuple[bytes, tuple[Path, ...]]] = [(path, ()) for path in chosen if is_link(chosen[path])]
+    for path, trail in waiting:
+        link = chosen[path].place.root / os.fsdecode(chosen[path].place.path)
+        way = links.way_from(path)
+        if way.inside is not None or way.leaves_for(*_IN_EVERY_JOB) or way.outside.rstrip(b"/") == b"/tmp":
+            continue
+        if not (os.path.isfile(link) or os.path.isdir(link)):  # the job lacks nothing that is here
+            continue
+        if any(passed.is_relative_to(link.resolve()) for passed in (*trail, link)):
+            raise _bad_link(link, "a folder that holds it. Remove the link, or name the files one by one.")
+        for inner, found in _expand(cursor, os.fsdecode(path), link):
+            # A link that came in an archive, or among a job's results, must not give away a key.
+            if stat.S_ISREG(found.status.st_mode) and not found.status.st_mode & (
+                stat.S_IRGRP | stat.S_IROTH
+            ):
+                private = shown(os.path.join(os.fsencode(found.place.root), found.place.path))
+                raise _bad_link(link, f"{private}, which only its owner may read. To send it, copy it in.")
+            chosen[inner] = found
+            if is_link(found):
+                waiting.append((inner, (*trail, link)))
+        if len(chosen) > MAX_ENTRIES:
+            raise too_large(f"with what the link {str(link)!r} leads to, there are over {MAX_ENTRIES:,}")
+
+
+def _bad_link(link: Path, leads_to: str) -> TidepoolError:
+    return TidepoolError(Code.INVALID, f"The link {str(link)!r} leads to {leads_to}")
+
+
+def _expand(cursor: Cursor, name: str, source: Path) -> Iterator[tuple[bytes, Found]]:
+    real = Path(os.path.realpath(source))
+    place = Place(real.parent, os.fsencode(real.name))
+    with reading(place):
+        status = real.stat()
+    if not (stat.S_ISDIR(status.st_mode) or stat.S_ISREG(status.st_mode)):
+        raise TidepoolError(Code.INVALID, f"The input {str(source)!r} must be a file or a directory.")
+    prefix = b""
+    if name not in ("", ".") or not stat.S_ISDIR(status.st_mode):
+        yield _checked(os.fsencode(name)), Found(place, status)
+        prefix = os.fsencode(name) + b"/"
+    if stat.S_ISDIR(status.st_mode):
+        for found in tree.walk(cursor, real):
+            yield _checked(prefix + found.place.path), found
+
+
+def _checked(path: bytes) -> bytes:
+    if not is_safe_path(path):
+        raise TidepoolError(Code.INVALID, f"{shown(path)} is not a plain path inside the job's directory.")
+    return path
+
+
+def _both_directories(one: Found, other: Found) -> bool:
+    return stat.S_ISDIR(one.status.st_mode) and stat.S_ISDIR(other.status.st_mode)
+
+
+def clash(path: bytes) -> TidepoolError:
+    return TidepoolError(Code.INVALID, f"Two different inputs would both be {shown(path)}. Rename one.")
