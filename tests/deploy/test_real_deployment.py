@@ -1,12 +1,14 @@
 """A pool made by the commands of docs/deploy.md."""
 
 import json
+import os
 import subprocess
 import sys
 import time
 from contextlib import closing
 
 import pytest
+from msgspec.structs import replace
 
 from tidepool.client import Client, ClientConfig
 from tidepool.client.transport import Transport
@@ -110,6 +112,28 @@ def test_one_token_enrols_a_lab_and_a_join_may_be_repeated(deployment, tmp_path)
             ("desk2", "library"),
         ]
     assert not (tmp_path / "desk1/credentials/pool.json").exists()
+
+
+def test_a_repeated_join_changes_only_the_settings_that_it_names(deployment, tidepool, tmp_path):
+    token, folder = deployment.token("host", "--lab", "library"), tmp_path / "desk1"
+    deployment.join("host", "desk1", token, "--hours=Sat", "--daily-writes=5GB", "--vms=off", "--disk=10GB")
+    first = Folder.load(folder).settings
+    tidepool("host", "join", folder, token, "--name", "desk1")
+    assert Folder.load(folder).settings == first
+    tidepool("host", "join", folder, token, "--name", "desk1", "--always", "--disk=20GB")
+    assert Folder.load(folder).host == replace(first.host, always=True, hours=(), disk=20 << 30)
+
+
+@pytest.mark.parametrize("kind", [("user", "ada"), ("broker", "--campus", "north")])
+def test_a_secret_that_is_sent_to_a_file_is_closed_to_other_users(deployment, tmp_path, kind):
+    with (tmp_path / "secret").open("w") as file:
+        os.fchmod(file.fileno(), 0o664)
+        command = [sys.executable, "-m", "tidepool.cli", "token", *kind]
+        subprocess.run(
+            command, stdout=file, env={**os.environ, "TIDEPOOL_CONFIG": deployment.admin}, check=True
+        )
+    status = (tmp_path / "secret").stat()
+    assert status.st_size and status.st_mode & 0o777 == 0o600
 
 
 def test_a_refused_join_says_why_and_leaves_nothing(deployment, tmp_path):

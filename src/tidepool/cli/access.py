@@ -1,5 +1,10 @@
 """The commands that let users and machines into a pool, and put them out."""
 
+import os
+import stat
+import sys
+from contextlib import suppress
+
 import click
 
 from tidepool.cli.nodes import campus_option
@@ -31,7 +36,7 @@ def token_user(name: str, quota: int | None, shares: int | None, is_admin: bool 
     """Print a client file for a new or existing user."""
     admin = connect().admin
     admin.set_user(name, quota=quota, shares=shares, admin=is_admin)
-    click.echo(admin.add_token(name).to_toml(), nl=False)
+    _print_secret(admin.add_token(name).to_toml())
 
 
 @token.command("host")
@@ -101,4 +106,13 @@ def revoke(node: str | None, user: str | None, join_token: str | None) -> None:
 
 
 def _print_join_token(role: Role, campus: str, lab: str | None = None) -> None:
-    click.echo(connect().admin.add_join_token(JoinGrant(role, campus, lab)))
+    _print_secret(connect().admin.add_join_token(JoinGrant(role, campus, lab)) + "\n")
+
+
+def _print_secret(text: str) -> None:
+    """A file that the shell made for it is usually open to every user of the machine."""
+    with suppress(OSError):  # stdout may be another user's file, or no descriptor at all
+        mode = os.fstat(sys.stdout.fileno()).st_mode
+        if stat.S_ISREG(mode):
+            os.fchmod(sys.stdout.fileno(), mode & stat.S_IRWXU)
+    click.echo(text, nl=False)

@@ -8,13 +8,15 @@ from pathlib import Path
 from typing import Any
 
 import click
+from click.core import ParameterSource
+from msgspec.structs import replace
 
 from tidepool.cli.text import printable
-from tidepool.config.node_file import NodeFile
+from tidepool.config.node_file import HostSettings, NodeFile
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.views import Role
 from tidepool.net.addresses import checked_address, checked_listen_address
-from tidepool.node.folder import Folder, writing_in
+from tidepool.node.folder import Folder, Layout, writing_in
 from tidepool.node.service import prepare_service, start_service, unit_name
 from tidepool.node.tokens import JoinToken
 
@@ -33,7 +35,7 @@ service_option = click.option(
 
 def join_node(
     role: Role, directory: Path, text: str, name: str | None, settings: NodeFile, service: bool
-) -> None:
+) -> Folder:
     from tidepool.client.deployment import join_pool
 
     given = JoinToken.decode(sys.stdin.read(1 << 16) if text == "-" else text)
@@ -42,8 +44,29 @@ def join_node(
             Code.INVALID, f"That token is for a {given.role}. Get one from `tidepool token {role}`."
         )
     with making(role, directory, service):
-        joined = join_pool(directory, given, name or default_name(role), settings).identity
+        if Layout(directory).identity.exists() and Layout(directory).settings.exists():
+            settings = _amended(Folder.load(directory).settings, settings)
+        folder = join_pool(directory, given, name or default_name(role), settings)
+        joined = folder.identity
         click.echo(printable(f"Joined as {role} {joined.name} in {joined.lab or joined.campus}."))
+    return folder
+
+
+def _amended(earlier: NodeFile, asked: NodeFile) -> NodeFile:
+    """A repeated join changes only the settings that its flags name."""
+    source_of = click.get_current_context().get_parameter_source
+
+    def flagged(settings: NodeFile | HostSettings) -> dict[str, Any]:
+        keys = (key for key in settings.__struct_fields__ if source_of(key) is ParameterSource.COMMANDLINE)
+        return {key: getattr(settings, key) for key in keys}
+
+    host = earlier.host
+    if host and asked.host:
+        changes = flagged(asked.host)
+        if changes.keys() & {"always", "hours"}:  # each rules out the other
+            changes |= {"always": asked.host.always, "hours": asked.host.hours}
+        host = replace(host, **changes)
+    return replace(earlier, host=host, **flagged(asked))
 
 
 @contextmanager

@@ -76,6 +76,7 @@ def host_join(
     """Make DIR a host's folder.
 
     TOKEN may be - for standard input. What is lent can be changed later in DIR/node.toml.
+    A repeated join changes only what its flags name.
     """
     if lent["always"] and lent["hours"]:
         raise click.UsageError("Give only one of --always and --hours.")
@@ -83,7 +84,8 @@ def host_join(
         settings = host_settings(directory, **lent)
     except BadValue as error:
         raise click.UsageError(str(error)) from None
-    join_node(Role.HOST, directory, join_token, name, node_settings(listen, host=settings), service)
+    asked = node_settings(listen, host=settings)
+    settings = join_node(Role.HOST, directory, join_token, name, asked, service).host
     click.echo(
         f"It lends slots: {settings.slots}, cores: {settings.cores}, "
         f"memory: {format_size(settings.memory)}, disk: {format_size(settings.disk)}."
