@@ -141,6 +141,20 @@ def test_a_trial_that_finishes_elsewhere_does_not_take_a_job_from_a_cut_off_camp
     assert (pool.status(job).epoch, pool.status(job).campus) == (1, campus)
 
 
+@pytest.mark.parametrize("moment", range(4))
+def test_a_campus_that_is_cut_off_from_its_controller_keeps_a_job_with_little_unsaved_work(moment):
+    """Its idle hosts are missed seconds after the runner, and a short trial would be over by then."""
+    pool = Pool((*grid("north", 1, 12), *grid("south", 1, 12)))
+    job = pool.saved_job(replace(LONG, size=256_000, delta_size=16_000), checkpoint_every=1.0)
+    campus = pool.status(job).campus
+    pool.run(moment)
+    pool.cut([node for node in pool.machines if node.startswith(campus)])
+    pool.run(60)
+    assert len(pool.starts(job)) == 2
+    pool.heal()
+    assert_saved_again_and_never_interrupted(pool, [job])
+
+
 def test_wall_clocks_that_jump_a_month_change_nothing():
     pool = Pool()
     job = pool.saved_job()

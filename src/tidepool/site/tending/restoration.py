@@ -7,9 +7,16 @@ long as the runner's unsaved work, within limits. So whichever of the two is fur
 from math import inf
 
 from tidepool.model.fleet import HostState
-from tidepool.model.host_messages import InstanceReport, Phase
+from tidepool.model.host_messages import (
+    BUSY_BEAT_SECONDS,
+    IDLE_BEAT_SECONDS,
+    SILENCE_SECONDS,
+    InstanceReport,
+    Phase,
+)
 from tidepool.model.job import Checkpoint, JobState, Placement
 from tidepool.model.site_messages import Claim, HandBack, Hold, Note
+from tidepool.policy.liveness import CHECK_SECONDS
 from tidepool.site.desk import RETRY_SECONDS, Desk
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
@@ -20,6 +27,8 @@ from tidepool.site.tending.moves import Move
 HAND_BACK_SECONDS = 1.0
 QUICK_MOVE_SECONDS = 5.0
 RECHECK_SECONDS = 10.0  # hosts that a job shuns or cannot use may become fit without freeing a slot
+# From a runner's last beat until every idle host that was cut off with it has been missed too
+ROLL_CALL_SECONDS = BUSY_BEAT_SECONDS + IDLE_BEAT_SECONDS + SILENCE_SECONDS + 2 * CHECK_SECONDS
 
 
 class Restoration:
@@ -51,7 +60,7 @@ class Restoration:
                 self._claim(job, host, candidate, lost, on_trial=False)
             elif not job.trial_failed:
                 self._claim(job, host, candidate, lost, on_trial=True)
-            elif self._may_take_over(job, lost, lost.since):
+            elif self._may_take_over(job, lost, host, lost.since):
                 self._claim(job, host, candidate, lost, on_trial=False)
         elif job.is_restore and job.attempt:
             origin = f"checkpoint {record.saved.checkpoint.number}" if record.saved else "its inputs"
@@ -152,8 +161,8 @@ class Restoration:
         elif (
             lost is None
             or certain
-            or (instance.phase is Phase.FINISHING and not self._is_excused(job, lost))
-            or self._may_take_over(job, lost, job.trial_started_at)
+            or (instance.phase is Phase.FINISHING and not self._is_excused(job, lost, host))
+            or self._may_take_over(job, lost, host, job.trial_started_at)
         ):
             self._claim(job, host, instance, lost, on_trial=False)
         else:
@@ -162,7 +171,7 @@ class Restoration:
             )
             desk.note(job, JobState.RESTORING, reason)
 
-    def _may_take_over(self, job: Job, lost: Host, counted_from: float) -> bool:
+    def _may_take_over(self, job: Job, lost: Host, successor: Host, counted_from: float) -> bool:
         desk = self._desk
         unsaved = lost.since - job.safe_at
         # A trial saves and shows nothing, and a host that has been silent for a minute seldom wakes soon.
@@ -172,12 +181,14 @@ class Restoration:
         at = max(counted_from + trial, desk.doubts.settled_at)
         if desk.now < at:
             desk.wake(job, at)
-        return desk.now >= at and not self._is_excused(job, lost)
+        return desk.now >= at and not self._is_excused(job, lost, successor)
 
-    def _is_excused(self, job: Job, lost: Host) -> bool:
+    def _is_excused(self, job: Job, lost: Host, successor: Host) -> bool:
         """Whether the silence is likely to be ours, with the runner still at work behind it."""
         desk = self._desk
         until = desk.doubts.excused_until(lost.since, job.started_at)
+        if not successor.local:  # one at home has shown that the campus is not cut off
+            until = max(until, lost.since + ROLL_CALL_SECONDS)
         if desk.now < until:
             desk.wake(job, until)
         return desk.now < until
