@@ -64,6 +64,27 @@ async def test_a_childs_end_does_not_cut_a_transfer_short(start, call):
     assert await output_of(job) == hashlib.sha1(DATA).hexdigest()
 
 
+RESTARTED = """
+out, into = os.pipe()
+os.write(into, bytes(65536))  # it is full, so the kernel itself restarts the next write after each signal
+signal.signal(signal.SIGALRM, signal.SIG_IGN)
+if not os.fork():
+    os.close(into)
+    for turn in range(40_000):
+        os.kill(os.getppid(), signal.SIGWINCH)
+        for _ in range(turn % 4000): pass
+    print(hashlib.sha1(open(out, "rb").read()[65536:]).hexdigest(), flush=True); os._exit(0)
+signal.setitimer(signal.ITIMER_REAL, 1e-4, 1e-4)
+assert os.write(into, data) == len(data)
+os.close(into); finish()
+"""
+
+
+async def test_a_write_that_the_kernel_has_restarted_is_not_rewound_again(start):
+    job = await start(["python3", "-c", OPENING + RESTARTED])
+    assert await output_of(job) == hashlib.sha1(DATA).hexdigest()
+
+
 async def test_a_checkpoint_does_not_cut_a_transfer_short(start):
     offers = "def offer():\n    for _ in range(5): time.sleep(0.02); os.write(3, b'x'); os.read(3, 1)\n"
     source = "slowly(lambda: (offer(), read())); assert ours.send(data) == len(data); finish()"

@@ -8,7 +8,7 @@ from tidepool.host.runtime.init.thread import ARGUMENTS, Thread
 _RESULT, _NUMBER, _INSTRUCTION, _CODE_SEGMENT = 10, 15, 16, 17  # places among the registers
 _32_BIT_CODE = 0x23
 _CALL_INSTRUCTION_BYTES = 2
-_INT_80 = b"\xcd\x80"
+_INT_80, _SYSCALL = b"\xcd\x80", b"\x0f\x05"
 # A 32-bit program's `socketcall` names one of these, and points to so many arguments.
 _SOCKET_CALLS = {
     9: ("sendto", 4),
@@ -34,6 +34,9 @@ class Returning:
         call_at = registers[_INSTRUCTION] - _CALL_INSTRUCTION_BYTES
         if self.name and self._architecture == I386 and thread.memory(call_at, len(_INT_80)) != _INT_80:
             self.name = ""  # it is entering a handler, with the signal's number where the result was
+        is_own_number = self.name and 0 < self.result == registers[_NUMBER]
+        if is_own_number and thread.memory(registers[_INSTRUCTION], len(_SYSCALL)) == _SYSCALL:
+            self.name = ""  # the kernel has rewound it already, and that is no count of bytes
         if self.name == "socketcall" and self.arguments[0] in _SOCKET_CALLS:
             self.name, count = _SOCKET_CALLS[self.arguments[0]]
             self.arguments[:count] = self.words(self.arguments[1], count)
