@@ -188,3 +188,11 @@ def test_a_client_file_reads_back_and_keeps_its_token_out_of_logs(folder, tmp_pa
     (tmp_path / "client.toml").write_text(config.to_toml())
     assert ClientConfig.load(tmp_path / "client.toml") == config
     assert "s3cret" not in repr(config)
+
+
+@pytest.mark.parametrize("line", ["token = {}", 'token = "{}', 'token =\xa0"{}"'])
+def test_a_damaged_client_file_is_named_without_its_token(tmp_path, line):
+    (tmp_path / "client.toml").write_text(line.format("5ec2e7" * 10), encoding="utf-8")
+    with pytest.raises(TidepoolError, match="line 1") as refusal:
+        ClientConfig.load(tmp_path / "client.toml")
+    assert "5ec2e7" not in refusal.value.message

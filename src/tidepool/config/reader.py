@@ -139,6 +139,8 @@ def _syntax_problem(text: str, error: Exception) -> str:
     found = re.search(r"at line (\d+)", str(error))
     number = min(int(found[1]), len(lines)) if found else _valid_prefix(lines, len(lines))[0] + 1
     line = lines[min(number, len(lines)) - 1].strip()
+    if "token" in line:  # people pass such messages on
+        line = re.sub(r"[\w-]{16,}", "...", line)
     problem = re.sub(r" \(at .*\)$", "", str(error))
     if "overwrite" in problem or "twice" in problem:
         advice = "Give each key only once."
