@@ -59,7 +59,7 @@ arm64 and riscv put a call's result where its first argument was, so the descrip
 ever run a job. They are now refused, as is a host that forbids ptrace or seccomp.
 
 ## Costs
-[jobs.md](../docs/jobs.md#ends-and-limits) has the figures. A job that computes is cheaper than it was, since process 1 sleeps until
+[jobs.md](../docs/jobs.md#signals-and-tracing) has the figures. A job that computes is cheaper than it was, since process 1 sleeps until
 something happens: the ten looks a second took 0.4% of a core. Each start costs about 20 ms more, as process 1 compiles more code. A job that
 starts many threads or programs pays for several stops at each. The worst is a parent with many threads, all of which stop at a child's end:
 with 300 idle ones, a child cost 17.9 ms against 3.0.
