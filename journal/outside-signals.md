@@ -55,6 +55,10 @@ short then, and none now. A second review found five more faults in the rewindin
 | The rest of a `recvmsg` dropped a descriptor. | It returns short instead. |
 | A signal wakes one thread and another takes it, so the first never stops. | For a child's end, which the tracer itself announces, all the parent's threads are stopped. **For other ignored signals there is none:** 74 of 410 raw writes were short under a flood of SIGWINCH, against none on 4dd07d3. |
 
+A flood from a timer later showed a sixth. When the kernel restarts a call itself, it puts the call's number where the result was.
+If a second signal stopped the thread just then, the tracer took `write`'s number, 1, for a count, and rewound it again, into the
+middle of an instruction. 4 of 60 real runs crashed on 4469768, and none of 120 on 01bf5fe, which looks at the next instruction first.
+
 arm64 and riscv put a call's result where its first argument was, so the descriptor is gone when the tracer looks. Neither had
 ever run a job. They are now refused, as is a host that forbids ptrace or seccomp.
 
