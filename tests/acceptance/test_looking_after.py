@@ -62,6 +62,7 @@ def test_a_drained_lab_empties_and_its_time_is_reported(up):
     world = up(labs=4)
     job = world.record()
     lab = world.saved(job).lab
+    world.until(lambda: world.client.admin.usage().users)  # time is counted only once a second
     drained = json.loads(world.run("drain", lab, "--timeout", "2m", "--json").stdout)
     assert [(each["name"], each["jobs"], each["copies"]) for each in drained] == [(lab, 0, 0)]
     view = world.next_save(job)
@@ -70,7 +71,6 @@ def test_a_drained_lab_empties_and_its_time_is_reported(up):
     world.run("undrain", lab)
     assert "no lab or host called 'slip'" in world.run("drain", lab, "slip", check=False).stderr
     assert world.run("drain").stdout == "Nothing is drained.\n"
-    world.until(lambda: world.client.admin.usage().users)
     world.finish(job)
     assert all(word in world.run("usage").stdout for word in ("admin", "campus1", lab))
     assert "3 shares" in world.run("user", "admin", "--shares", 3).stdout
