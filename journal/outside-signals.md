@@ -62,6 +62,27 @@ middle of an instruction. 4 of 60 real runs crashed on 4469768, and none of 120 
 arm64 and riscv put a call's result where its first argument was, so the descriptor is gone when the tracer looks. Neither had
 ever run a job. They are now refused, as is a host that forbids ptrace or seccomp.
 
+## Discarding the job's own ignored signals: tried, and not kept
+The filter stopped every `kill`, `sigqueue` and `pidfd_send_signal`. The tracer skipped one whose single target had several
+threads, ignored the signal and did not block it, as an untraced kernel would. That took 15 lines.
+
+One thread wrote 1 MB to a slow pipe 400 times, while three others changed their signal masks without pause, which invites the
+theft. One real run of each, at a load average of about 45 on 32 cores:
+
+| Short writes of 400, under a flood of | The tracer of 4469768 | With the skip |
+|---|--:|--:|
+| Nothing | 0 | 0 |
+| SIGWINCH, sent to the process | 250 | 0 |
+| SIGWINCH, sent to its group | 279 | 256 |
+| An ignored SIGALRM, from a timer | Crashed (see above); 218 to 273 in nine more runs | 231 |
+| A child's stops and continuations | 223 | 232 |
+| The cost of a signal to a handler | 39 µs | 79 µs |
+
+It closed one way of four, so the manual's limit would have stayed, and every job that signals would have paid. Nor was it
+plainly right: during `sigtimedwait`, `/proc` shows the awaited signals as not blocked, and a skip would lose one unless the tracer
+allowed for that. Holding the target's threads during the call was not built. It would reach groups, but neither timers nor a child's
+stops, and would make every thread's timed wait fail with EINTR. Stopping at every large write is the only whole cure that we know.
+
 ## Costs
 [jobs.md](../docs/jobs.md#signals-and-tracing) has the figures. A job that computes is cheaper than it was, since process 1 sleeps until
 something happens: the ten looks a second took 0.4% of a core. Each start costs about 20 ms more, as process 1 compiles more code. A job that
