@@ -3,6 +3,7 @@
 import asyncio
 import random
 import shutil
+import time
 
 import pytest
 
@@ -294,6 +295,20 @@ async def test_with_no_leader_the_whole_crowd_is_sent_elsewhere_after_one_try(th
     refusals = await asyncio.gather(*crowd, return_exceptions=True)
     assert {refusal.code for refusal in refusals} == {Code.UNAVAILABLE}
     assert len(tries) == authority.QUESTIONS_AT_ONCE
+
+
+async def test_a_vault_that_was_paused_does_not_blame_the_leader_and_keeps_its_crowd(three, monkeypatch):
+    follower, question = three.running["b2"].authority, Authenticate(TOKENS["ada"])
+    await follower.ask(question)
+    monkeypatch.setattr(authority, "ASK_SECONDS", 1.0)
+    three.awake["b1"].clear()
+    crowd = asyncio.gather(*(follower.ask(question) for _ in range(100)))
+    while not three.waiting:
+        await asyncio.sleep(0.001)
+    time.sleep(2.5)  # the whole process stands still
+    monkeypatch.undo()
+    three.awake["b1"].set()
+    assert len(await crowd) == 100
 
 
 async def test_readers_of_output_beyond_the_limit_are_refused_at_once_and_served_later(three):

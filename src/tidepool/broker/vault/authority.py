@@ -20,6 +20,7 @@ from tidepool.model.problem import Problem
 from tidepool.net.calls import Reach
 
 ASK_SECONDS = 4.0  # outlasts an election, so a crowd waits where it is. Then another broker may do better.
+OWN_PAUSE_SECONDS = 1.0  # a timeout that comes this late shows that the silence was ours
 HEAD_START_SECONDS = 0.1
 ASK_AGAIN_SECONDS = 0.2
 QUESTIONS_AT_ONCE = 24
@@ -98,15 +99,17 @@ class Authority:
 
     async def _ask_any(self, question: Question) -> Answer:
         """Every broker is asked until one answers, so a new leader is found as soon as it leads."""
-        ways = self._ways_to_ask(question)
-        try:
-            async with asyncio.timeout(ASK_SECONDS):
-                attempts = (partial(self._keep_asking, name, way) for name, way in ways.items())
-                return await first_success(attempts, HEAD_START_SECONDS)
-        except TimeoutError:
-            if time.monotonic() > self._trusted_until:
-                self._found_none_at = time.monotonic()
-            raise _no_leader() from None
+        while True:
+            ways, due = self._ways_to_ask(question), time.monotonic() + ASK_SECONDS
+            with suppress(TimeoutError):
+                async with asyncio.timeout(ASK_SECONDS):
+                    attempts = (partial(self._keep_asking, name, way) for name, way in ways.items())
+                    return await first_success(attempts, HEAD_START_SECONDS)
+            if time.monotonic() < due + OWN_PAUSE_SECONDS:
+                break
+        if time.monotonic() > self._trusted_until:
+            self._found_none_at = time.monotonic()
+        raise _no_leader()
 
     async def _keep_asking(self, name: str, way: Callable[[], Awaitable[Answer]]) -> Answer:
         while True:
