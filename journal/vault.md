@@ -68,3 +68,15 @@ the same to collection and to its user's next upload, and output was not read fr
 
 **Rests were multiples of wall time,** so a pause of 40 s put off collection for 13 minutes, and an hour's fill the next full
 comparison for two days. Counting CPU time instead would miss a busy disk, which is what the rests are for. Each has a cap.
+
+## Symbolic links
+Bundles at first kept every link as a link. A job whose input folder linked to data elsewhere then summed half of it and succeeded, and a
+declared `best -> epoch40` came back without `epoch40`.
+
+| For | Option | Verdict |
+|---|---|---|
+| Inputs | Refuse a link that leads outside | Safe, but `data -> /scratch/data` is how such folders look. |
+| | Follow every link | Copies `/usr/bin/python3`, and parts two names for one file. |
+| | **Follow those that would dangle in the job** | Chosen. A fetched result could then name the user's keys, so a file that only its owner may read is refused. |
+| Results | Replace the link by its target | Changes what existing jobs get. |
+| | **Add the target, resolved in the listing and never on the disk** | Chosen. Unchanged inputs are left out, or each job of an array would return the data set. |

@@ -311,3 +311,39 @@ def test_a_link_to_a_loop_or_a_private_file_is_refused(tmp_path, links, complain
     link_up(tmp_path, links)
     with pytest.raises(TidepoolError, match=complaint):
         contents_of(tmp_path / "p")
+
+
+@pytest.mark.parametrize(
+    ("target", "brought"),
+    [
+        ("run/model", ["run", "run/model"]),
+        ("/work/run/model", ["run", "run/model"]),
+        ("latest/../other", ["latest", "other", "run"]),
+        ("latest", ["latest", "other", "run", "run/model", "run/notes"]),
+        ("given", []),
+        ("best", []),
+        ("absent", []),
+        ("/usr/bin", []),
+        ("../secret", []),
+    ],
+)
+def test_a_declared_link_brings_what_the_job_left_behind_it(tmp_path, target, brought):
+    inputs, job = contents_of(write(tmp_path / "source", {"given": b"1"})), tmp_path / "job"
+    index = unpack(inputs.bundle, inputs.blob, job)
+    write(tmp_path, {"job/run/model": b"2", "job/other": b"3", "job/unwanted": b"4", "secret": b"5"})
+    link_up(job, {"best": target, "latest": "run", "run/notes": "../other"})
+    packed, missing = pack_results(job, ["best"], index)
+    assert (paths_in(packed), missing) == (["best", *brought], ())
+
+
+def test_a_declared_link_to_scratch_is_a_missing_result(tmp_path):
+    link_up(write(tmp_path, {"d/a": b"1"}), {"out": "/tmp/out", "d/cache": "/dev/shm/cache"})
+    assert pack_results(tmp_path, ["out", "d"]).missing == ("out",)
+
+
+def test_links_that_are_made_to_be_slow_are_refused(tmp_path, monkeypatch):
+    monkeypatch.setattr("tidepool.files.links._MAX_STEPS", 1000)
+    link_up(tmp_path, {"slow": "./" * 100 + "slow"})
+    with pytest.raises(TidepoolError) as refusal:
+        pack_results(tmp_path, ["slow"])
+    assert refusal.value.code is Code.TOO_LARGE

@@ -1,7 +1,8 @@
 """Choosing a job's results from its directory, once nothing runs there."""
 
 import stat
-from collections.abc import Iterable, Sequence
+from collections import defaultdict
+from collections.abc import Iterable, Mapping, Sequence
 from fnmatch import fnmatchcase
 from pathlib import Path
 from typing import NamedTuple
@@ -9,38 +10,68 @@ from typing import NamedTuple
 from tidepool.files import tree
 from tidepool.files.bundle import PERMISSIONS, Entry, Kind, parent_of
 from tidepool.files.cursor import Cursor
+from tidepool.files.links import Links, is_link
 from tidepool.files.pack import Packed, pack
 from tidepool.files.tree import Found
 
 _ANY_DEPTH = b"**"
+_HOME = b"/work"
+_SCRATCH = (b"/tmp", b"/dev/shm")
 
 
 class Results(NamedTuple):
     packed: Packed
-    missing: tuple[str, ...]  # the patterns that matched nothing
+    missing: tuple[str, ...]  # the patterns that matched nothing, or only links to scratch
 
 
 def pack_results(directory: Path, patterns: Sequence[str] = (), inputs: Iterable[Entry] = ()) -> Results:
-    """Pack what the patterns match, a directory with its contents.
+    """Pack what the patterns match, a directory with its contents, and what the job left behind their links.
 
-    With no patterns, or if one matches nothing, that includes every file that was made or changed.
+    With no patterns, or if one is missing, that includes every file that was made or changed.
     """
     with Cursor(force=True) as cursor:
         everything = {found.place.path: found for found in tree.walk(cursor, directory)}
         matches = {pattern: _matching(pattern, everything) for pattern in patterns}
-        missing = tuple(pattern for pattern, paths in matches.items() if not paths)
         chosen = {path for paths in matches.values() for path in paths if path}
-        if missing or not patterns:
-            before = _by_path(inputs)
-            chosen.update(
+        behind, to_scratch = _behind_links(Links(cursor, everything, _HOME), everything, chosen)
+        missing = tuple(pattern for pattern, paths in matches.items() if to_scratch.issuperset(paths))
+        before = _by_path(inputs)
+        further = everything.keys() if missing or not patterns else sorted(behind)
+        chosen.update(
+            [
                 path
-                for path, found in everything.items()
-                if not _is_as_given(cursor, found, before.get(path))
-            )
+                for path in further
+                if path not in chosen and not _is_as_given(cursor, everything[path], before.get(path))
+            ]
+        )
     for path in list(chosen):
         while (path := parent_of(path)) and path not in chosen:
             chosen.add(path)
     return Results(pack({path: everything[path] for path in chosen}, force=True), missing)
+
+
+def _behind_links(
+    links: Links, everything: Mapping[bytes, Found], chosen: set[bytes]
+) -> tuple[set[bytes], set[bytes]]:
+    """All that the chosen links lead to in the directory, and those links that lead to scratch instead."""
+    waiting = sorted(path for path in chosen if is_link(everything[path]))
+    children = defaultdict(list)
+    for path in everything if waiting else ():
+        children[parent_of(path)].append(path)
+    passed, reached, to_scratch = set(), set(), set()
+    for path in waiting:
+        if path in reached:
+            continue
+        reached.add(path)
+        waiting += children.get(path, ())
+        if path and is_link(everything[path]):
+            way = links.way_from(path)
+            passed.update(way.passed)
+            if way.inside is not None:
+                waiting.append(way.inside)
+            elif way.leaves_for(*_SCRATCH):
+                to_scratch.add(path)
+    return (passed | reached) - {b""}, to_scratch
 
 
 def _by_path(inputs: Iterable[Entry]) -> dict[bytes, Entry]:
