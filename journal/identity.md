@@ -25,6 +25,18 @@ The node writes its key before it asks, and the ledger binds the name to that ke
 be repeated, and a second machine cannot take the name. Certificates at first never expired, since expiry would hand safety to the
 clocks and add a renewal that can fail; [looking-after.md](looking-after.md) says how they now do. The price is that revocation is by name, and a revoked name is spent.
 
+## A server's token admits one machine
+Every token was at first good until revoked, and the manual told administrators to revoke a broker's. One left in a shell's history gave away the pool's keys.
+
+| Option | Verdict |
+|---|---|
+| Expire it | Leaves a window, and needs a clock. |
+| Delete it at its first use | A join whose answer was lost could not be repeated. |
+| Bind it to the first name and public key | Both are in the broker's certificate, so a thief could "repeat" the join and be sent the keys. |
+| **Mark it used, and take a repeat only with the secret signed by the member's key** | Chosen. The signature is sent only after a refusal, as older brokers refuse unknown fields. |
+
+The ledger marks the tokens that are unused, so that one from an older version counts as used, unless its campus has no such server.
+
 ## Wrong guesses
 - *Any broker that a node knew at its join will lead it to the rest.* Only the leader told. The first test that stopped a
   pool and started it with three brokers hung: the controller knew one broker, and another had won the election. Now

@@ -123,8 +123,8 @@ class Calls:
             self._method(name, "passer-by", of=admin)
         for command in (["token", "user"], ["user", "--shares", "2"], ["revoke", "--user"]):
             self._as_admin(*command, "passer-by")
-        token = str(self._method("add_join_token", JoinGrant(Role.SITE, CAMPUS), of=admin))
         for name in ("spare1", "spare2"):  # they never run, so their address is never used
+            token = str(self._method("add_join_token", JoinGrant(Role.SITE, CAMPUS), of=admin))
             options = ("--name", name, "--listen", "127.0.0.1:7999")
             self._as_admin("site", "join", str(self._pool.path / name), token, *options, title="site join")
         self._method("revoke_member", "spare1", of=admin)

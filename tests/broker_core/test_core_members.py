@@ -1,10 +1,14 @@
 """Users, machines, controllers' postings, and a ledger that has gone back in time."""
 
+from functools import partial
+
 import pytest
 from msgspec.structs import replace
 
 from tests.broker_core.harness import NOTARY, Pool, build, commit, refused
 from tidepool.broker.core import recover
+from tidepool.broker.core.accounts import hash_token
+from tidepool.broker.core.schema import Table
 from tidepool.model import site_messages as site
 from tidepool.model.errors import Code
 from tidepool.model.fleet import CampusPlan, HostInfo, HostState, LabPlan
@@ -55,6 +59,35 @@ def test_enrolment_is_bound_to_the_token_and_repeatable_only_with_the_same_key(p
     refused(Code.UNAUTHENTICATED, members.enrol, "secret", "other", "key")
     pool.flush()
     assert controllers(pool)["west"]
+
+
+@pytest.mark.parametrize("role", [Role.BROKER, Role.SITE])
+def test_a_servers_token_admits_one_machine_even_if_it_is_added_again(pool, role):
+    pool.core.members.add_join_token(JoinGrant(role, "north"), "secret")
+    pool.flush()
+    pool.restart()
+    member = pool.core.members.enrol("secret", "new", "key", "a:1")
+    pool.core.members.add_join_token(JoinGrant(role, "north"), "secret")
+    pool.flush()
+    pool.restart()
+    enrol = pool.core.members.enrol
+    proven = partial(enrol, owns_key=True)
+    assert proven("secret", "new", "key", "a:1") == member
+    refused(Code.FORBIDDEN, enrol, "secret", "new", "key", "a:1")
+    refused(Code.FORBIDDEN, proven, "secret", "other", "its key", "b:1")
+    refused(Code.CONFLICT, proven, "secret", "new", "its key", "a:1")
+
+
+def test_a_servers_token_from_an_older_ledger_admits_one_only_if_it_cannot_have_been_used(pool):
+    for campus in ("north", "west"):
+        pool.core.members.add_join_token(JoinGrant(Role.SITE, campus), campus)
+    pool.flush()
+    for campus in ("north", "west"):
+        del pool.ledger[Table.UNUSED.key(hash_token(campus))]
+    pool.restart()
+    refused(Code.FORBIDDEN, pool.core.members.enrol, "north", "second", "key", "a:1")
+    pool.core.members.enrol("west", "first", "key", "a:1")
+    refused(Code.FORBIDDEN, pool.core.members.enrol, "west", "second", "key", "b:1")
 
 
 def test_a_lab_is_on_one_campus(pool):

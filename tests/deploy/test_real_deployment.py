@@ -7,6 +7,7 @@ import sys
 import time
 from contextlib import closing
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -15,9 +16,11 @@ from tidepool.client.transport import Transport
 from tidepool.local.plan import new_plan, regular_fleet
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import HostState
-from tidepool.node.authority import new_key, public_key_of
-from tidepool.node.create import certify
+from tidepool.node.authority import new_key, prove_key, public_key_of
+from tidepool.node.create import certify, node_key
+from tidepool.node.enrolment import ENROL_PATH, EnrolRequest
 from tidepool.node.folder import Folder
+from tidepool.node.tokens import JoinToken
 
 FLEET = """
 [[campus]]
@@ -134,6 +137,20 @@ def test_a_secret_that_is_sent_to_a_file_is_closed_to_other_users(deployment, tm
         )
     status = (tmp_path / "secret").stat()
     assert status.st_size and status.st_mode & 0o777 == 0o600
+
+
+def test_a_servers_token_serves_again_only_the_folder_that_used_it(deployment, tmp_path):
+    token = deployment.token("site")
+    deployment.join("site", "first", token)
+    deployment.join("site", "first", token)
+    assert "has been used" in deployment.join("site", "second", token, check=False).stderr
+
+    given, known = JoinToken.decode(token), public_key_of(node_key(tmp_path / "first"))
+    config = ClientConfig(brokers=given.brokers, token=given.secret, ca=given.authority_pem)
+    for proof in (b"", b"nonsense", prove_key(new_key(), given.secret)):
+        request = msgspec.json.encode(EnrolRequest("first", known, deployment.address(), proof))
+        with closing(Transport(config)) as transport, pytest.raises(TidepoolError, match="has been used"):
+            transport.request("POST", ENROL_PATH, request)
 
 
 def test_a_refused_join_says_why_and_leaves_nothing(deployment, tmp_path):

@@ -17,7 +17,7 @@ from tidepool.model.views import Member, UserRequest
 from tidepool.net.addresses import checked_address
 from tidepool.net.http import bearer_token, json_response, require_member
 from tidepool.net.identity import Identity, Role
-from tidepool.node.authority import Authority, checked_public_key, public_key_of
+from tidepool.node.authority import Authority, checked_public_key, proves_key, public_key_of
 from tidepool.node.create import certify, fingerprint
 from tidepool.node.enrolment import (
     ENROL_PATH,
@@ -55,9 +55,11 @@ def enrolment_routes(
     async def enrol(request: web.Request) -> web.Response:
         secret = bearer_token(request)
         asked = _checked(await _read(request, EnrolRequest))
+        owns_key = proves_key(asked.proof, asked.public_key, secret)
 
         def admit(core: BrokerCore) -> tuple[Member, tuple[Address, ...]]:
-            member = core.members.enrol(secret, asked.name, fingerprint(asked.public_key), asked.address)
+            key = fingerprint(asked.public_key)
+            member = core.members.enrol(secret, asked.name, key, asked.address, owns_key=owns_key)
             return member, core.members.brokers()
 
         member, brokers = await leadership.call(admit)

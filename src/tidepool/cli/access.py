@@ -50,14 +50,14 @@ def token_host(campus: str, lab: str) -> None:
 @token.command("site")
 @campus_option
 def token_site(campus: str) -> None:
-    """Print a token for a site controller."""
+    """Print a token with which one site controller can join."""
     _print_join_token(Role.SITE, campus)
 
 
 @token.command("broker")
 @campus_option
 def token_broker(campus: str) -> None:
-    """Print a token for a broker. Its bearer gets the pool's keys."""
+    """Print a token with which one broker can join. Its bearer gets the pool's keys."""
     _print_join_token(Role.BROKER, campus)
 
 

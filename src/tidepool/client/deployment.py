@@ -11,7 +11,7 @@ from tidepool.client.transport import Transport
 from tidepool.config.node_file import NodeFile
 from tidepool.durable import write_file
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.node.authority import public_key_of
+from tidepool.node.authority import prove_key, public_key_of
 from tidepool.node.create import complete, found_pool, node_key, server_address
 from tidepool.node.enrolment import ENROL_PATH, Enrolled, EnrolRequest
 from tidepool.node.folder import Folder, Layout
@@ -44,9 +44,9 @@ def join_pool(path: Path, token: JoinToken, name: str, settings: NodeFile) -> Fo
         _require_same_node(Folder.load(path), token, name)
     address = server_address(token.role, settings)
     is_new = not layout.keys.exists()
-    request = EnrolRequest(name, public_key_of(node_key(path)), address)
+    key = node_key(path)
     try:
-        enrolled = _enrol(token, request)
+        enrolled = _enrol(token, EnrolRequest(name, public_key_of(key), address), key)
     except TidepoolError as error:
         if is_new and error.code is not Code.UNAVAILABLE:  # after silence, the pool may know this key
             shutil.rmtree(layout.keys)
@@ -54,10 +54,17 @@ def join_pool(path: Path, token: JoinToken, name: str, settings: NodeFile) -> Fo
     return complete(path, settings, token.authority_pem, enrolled)
 
 
-def _enrol(token: JoinToken, request: EnrolRequest) -> Enrolled:
+def _enrol(token: JoinToken, request: EnrolRequest, key: str) -> Enrolled:
     config = ClientConfig(brokers=token.brokers, token=token.secret, ca=token.authority_pem)
     with closing(Transport(config, patience=JOIN_PATIENCE_SECONDS)) as transport:
-        response = transport.request("POST", ENROL_PATH, msgspec.json.encode(request))
+        try:
+            response = transport.request("POST", ENROL_PATH, msgspec.json.encode(request))
+        except TidepoolError as error:
+            if error.code is not Code.FORBIDDEN:
+                raise
+            # The token is used, perhaps by this folder. An older broker would refuse a proof sent at first.
+            request = msgspec.structs.replace(request, proof=prove_key(key, token.secret))
+            response = transport.request("POST", ENROL_PATH, msgspec.json.encode(request))
     return msgspec.json.decode(response.body, type=Enrolled)
 
 

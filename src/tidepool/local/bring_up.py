@@ -96,7 +96,8 @@ def _start_founder(pool: LocalPool) -> ClientConfig:
 
 def _start_other_brokers(pool: LocalPool, admin: Client) -> None:
     brokers = _unrevoked(pool.with_role(Role.BROKER), admin)
-    _join(pool, admin, brokers)
+    for broker in brokers:  # each needs a token of its own
+        _join(pool, admin, [broker])
     pool.launch(brokers)
     pool.wait_for(
         brokers, lambda nodes: [node for node in nodes if not pool.broker_state(node).ready], "ready"

@@ -17,6 +17,7 @@ from tidepool.net.identity import Identity, Role, tls_name
 _VALID_FROM = datetime.datetime(1970, 1, 1, tzinfo=datetime.UTC)
 _NEVER = datetime.datetime(9999, 12, 31, 23, 59, 59, tzinfo=datetime.UTC)
 _PUBLIC_KEY_FORM = (serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo)
+_PROOF_LABEL = b"tidepool join "
 _SUBJECT_PARTS = (
     NameOID.ORGANIZATION_NAME,
     NameOID.LOCALITY_NAME,
@@ -35,6 +36,20 @@ def new_key() -> str:
 def public_key_of(key_pem: str) -> bytes:
     """In DER. It is all that a joining node sends of its key."""
     return _private_key(key_pem).public_key().public_bytes(*_PUBLIC_KEY_FORM)
+
+
+def prove_key(key_pem: str, secret: str) -> bytes:
+    return _private_key(key_pem).sign(_PROOF_LABEL + secret.encode(), ec.ECDSA(hashes.SHA256()))
+
+
+def proves_key(proof: bytes, public_key: bytes, secret: str) -> bool:
+    """A member's public key is in its certificate, so to know it shows nothing."""
+    signed = _PROOF_LABEL + secret.encode(errors="replace")
+    try:
+        checked_public_key(public_key).verify(proof, signed, ec.ECDSA(hashes.SHA256()))
+    except InvalidSignature:
+        return False
+    return True
 
 
 def new_authority(title: str, key_pem: str | None = None) -> tuple[str, str]:

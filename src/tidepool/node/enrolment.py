@@ -17,12 +17,13 @@ LIFETIME = timedelta(days=365)  # of a member's certificate
 EXPIRY_LABEL = "Valid until "  # begins a line above the certificate, where PEM allows any text
 
 
-class EnrolRequest(Request, frozen=True):
+class EnrolRequest(Request, frozen=True, omit_defaults=True):
     """Sent with the join token's secret as the bearer token."""
 
     name: str
     public_key: bytes
     address: Address | None = None  # of a broker or a controller
+    proof: bytes = b""  # the token's secret, signed with that key; only once the token is refused as used
 
 
 class Enrolled(Struct, frozen=True):

@@ -23,6 +23,7 @@ class Members:
         self.on_plans: Callable[[], None] = lambda: None
         self._outbox = outbox
         self._grants = dict(snapshot.rows(Table.JOIN, JoinGrant))
+        self._unused = set(snapshot.raw(Table.UNUSED))
         self._plans = dict(snapshot.rows(Table.PLAN, CampusPlan))
         self.drained = dict(snapshot.rows(Table.DRAIN, CampusName))  # labs and hosts, with their campuses
         self._barred = set(snapshot.raw(Table.BARRED))
@@ -66,7 +67,7 @@ class Members:
         return tuple(self._plans[campus] for campus in sorted(self._plans))
 
     def add_join_token(self, grant: JoinGrant, token: str) -> None:
-        """`token` must be unguessable. Any number of machines may join with it until it is revoked."""
+        """`token` must be unguessable. It admits one server, or any number of hosts until it is revoked."""
         _check_lab(grant.role, grant.lab)
         names = self._check_names(_place_names(grant.campus, grant.lab))
         digest = hash_token(token)
@@ -74,6 +75,9 @@ class Members:
             raise TidepoolError(Code.CONFLICT, "That token is bound to another place. Make a new one.")
         self._outbox.boundary()
         self._meanings.update(names)
+        if grant.role is not Role.HOST and digest not in self._grants:
+            self._unused.add(digest)
+            self._outbox.put(Table.UNUSED.key(digest), True)
         self._grants[digest] = grant
         self._outbox.put(Table.JOIN.key(digest), grant)
 
@@ -92,10 +96,23 @@ class Members:
         if self._grants.pop(digest, None):
             self._outbox.boundary()
             self._outbox.delete(Table.JOIN.key(digest))
+            self._use_up(digest)
 
-    def enrol(self, token: str, name: str, key: str, address: Address | None = None) -> Member:
-        grant = self.grant_of(token)
-        return self.add(Member(name, grant.role, grant.campus, grant.lab, key, address))
+    def enrol(
+        self, token: str, name: str, key: str, address: Address | None = None, *, owns_key: bool = False
+    ) -> Member:
+        """A server's used token only repeats a join, for one who has proved that the key is theirs."""
+        grant, digest = self.grant_of(token), hash_token(token)
+        is_repeat = owns_key and name in self._members  # `add` refuses any other key
+        if not (grant.role is Role.HOST or is_repeat or self._is_unused(digest, grant)):
+            raise TidepoolError(
+                Code.FORBIDDEN,
+                f"That token has been used, and admits only one {grant.role}. "
+                f"Get another from `tidepool token {grant.role}`.",
+            )
+        member = self.add(Member(name, grant.role, grant.campus, grant.lab, key, address))
+        self._use_up(digest)
+        return member
 
     def add(self, member: Member) -> Member:
         """May be repeated with the same key, and may then change the address. A name is never given twice."""
@@ -147,6 +164,16 @@ class Members:
             del self.drained[name]
             self._outbox.delete(Table.DRAIN.key(name))
         self.on_plans()
+
+    def _is_unused(self, digest: str, grant: JoinGrant) -> bool:
+        """Before 0.3.0 no mark was kept, but a token has admitted nobody if its campus has no such server."""
+        servers = self._by_role[grant.role].values()
+        return digest in self._unused or all(server.campus != grant.campus for server in servers)
+
+    def _use_up(self, digest: str) -> None:
+        if digest in self._unused:
+            self._unused.remove(digest)
+            self._outbox.delete(Table.UNUSED.key(digest))
 
     def _bar(self, name: str) -> Member:
         """A recovered pool would take back a node that it has forgotten. Such a member has no campus."""

@@ -30,6 +30,7 @@ class Table(StrEnum):
     USER = "user"  # user: Account
     TOKEN = "token"  # a token's hash: its user
     JOIN = "join"  # a join token's hash: JoinGrant
+    UNUSED = "unused"  # the hash of a server's join token that has admitted nobody yet: True
     MEMBER = "member"  # member: Member
     BARRED = "barred"  # a name that was revoked while a recovered ledger had no record of it: True
     OFFER = "offer"  # host: Offer
