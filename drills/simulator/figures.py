@@ -9,6 +9,7 @@ from typing import Any, Protocol
 from drills.scenario import Scenario
 from drills.simulator.accounts import HOUR, Account, Accounts, Part, Restore
 from drills.simulator.wires import Wires
+from tidepool.model.errors import Code, TidepoolError
 
 LENGTH_CLASSES = ((0, 4), (4, 12), (12, 1000))  # in hours
 EVERYDAY_CAUSES = ("churn", "pause", "class-change", "move")
@@ -54,6 +55,12 @@ def _next_hour(now: float) -> float:
 
 def figures(accounts: Accounts, scenario: Scenario, *, drained: bool) -> dict[str, Any]:
     jobs = [job for job in accounts.jobs if drained or job.eligible_at is not None]
+    if not any(job.started_at is not None for job in jobs):
+        raise TidepoolError(
+            Code.INVALID,
+            "No job ran. An array is submitted once half of it fits in --running, so raise that,"
+            " and check that a slot has the memory and disk for a job.",
+        )
     weights = [job.task.length if drained else job.seen_until - (job.eligible_at or 0.0) for job in jobs]
     shares = [lost_share(job, drained) for job in jobs]
     finished = [

@@ -147,3 +147,10 @@ def test_a_setting_of_another_policy_is_refused():
     )
     assert result.exit_code == 1
     assert "trials" in result.output
+
+
+def test_a_run_in_which_no_job_ran_says_so():
+    small = Path(command.__file__).parents[1] / "scenarios/small.toml"
+    result = CliRunner().invoke(command.main, [str(small), "--running", "1", "--duration", "1m"])
+    assert result.exit_code == 1
+    assert "No job ran" in result.output
