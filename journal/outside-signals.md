@@ -53,7 +53,7 @@ short then, and none now. A second review found five more faults in the rewindin
 | A thread's `exec` took over the first thread's saved registers: 26 of 346 children crashed. | Stop at `exec`, and forget both. |
 | A wait restarted with its whole timeout made `asyncio.sleep(2)` take 3.8 s. | Such waits fail with EINTR, which event loops expect. We had thought a late timeout the lesser harm. |
 | The rest of a `recvmsg` dropped a descriptor. | It returns short instead. |
-| A signal wakes one thread and another takes it, so the first never stops. | For a child's end, which the tracer itself announces, all the parent's threads are stopped. **For other ignored signals there is none:** 74 of 410 raw writes were short under a flood of SIGWINCH, against none on 4dd07d3. |
+| A signal wakes one thread and another takes it, so the first never stops. | For a child's end, which the tracer itself announces, all the parent's threads are stopped. For other ignored signals there was none [at first](#watching-the-threads-after-such-a-signal-kept): 74 of 410 raw writes were short under a flood of SIGWINCH, against none on 4dd07d3. |
 
 A flood from a timer later showed a sixth. When the kernel restarts a call itself, it puts the call's number where the result was.
 If a second signal stopped the thread just then, the tracer took `write`'s number, 1, for a count, and rewound it again, into the
@@ -82,6 +82,20 @@ It closed one way of four, so the manual's limit would have stayed, and every jo
 plainly right: during `sigtimedwait`, `/proc` shows the awaited signals as not blocked, and a skip would lose one unless the tracer
 allowed for that. Holding the target's threads during the call was not built. It would reach groups, but neither timers nor a child's
 stops, and would make every thread's timed wait fail with EINTR. Stopping at every large write is the only whole cure that we know.
+
+## Watching the threads after such a signal: kept
+We had been asking how to stop the theft. But a thread that already stops at its calls needs no signal to be seen. So an ignored signal that
+could be stolen now makes all the process's threads stop at their next 64 calls. A blocked thread makes none, and so stays watched for free.
+
+| Short writes of 400, under the same floods | To the process | To its group | A timer | A child's stops |
+|---|--:|--:|--:|--:|
+| Before, one run | 294 | 256 | 271 | 270 |
+| A first version, two runs | 0, 0 | 0, 0 | 0, 0 | 0, 1 |
+| As kept, three runs | 0 | 0 | 0 | 0 |
+
+The first version read the signal masks at every signal, and a handled one cost 160 µs. It now looks first at the number of threads and the kind of
+signal, and costs 86 to 92, against 111 before in the same noisy minute. **It is not a whole cure:** the first signal finds nobody watched, and so does one after a lull.
+Watching for good would close the second gap, but every checkpoint stops and continues a job's children, so every threaded parent would pay at every call.
 
 ## Costs
 [jobs.md](../docs/jobs.md#signals-and-tracing) has the figures. A job that computes is cheaper than it was, since process 1 sleeps until

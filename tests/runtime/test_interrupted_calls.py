@@ -85,6 +85,32 @@ async def test_a_write_that_the_kernel_has_restarted_is_not_rewound_again(start)
     assert await output_of(job) == hashlib.sha1(DATA).hexdigest()
 
 
+FLOODS = {
+    "a timer": "signal.signal(signal.SIGALRM, signal.SIG_IGN); signal.setitimer(0, 3e-4, 3e-4)",
+    "its group": "os.fork() or again(lambda: os.kill(0, signal.SIGWINCH))",
+    "a child that stops": "child = os.fork() or again(int)\n"
+    "os.fork() or again(lambda: (os.kill(child, 19), time.sleep(2e-4), os.kill(child, 18)))",
+}
+AMONG_THREADS = """
+def again(step):
+    while True: step(); time.sleep(1e-4)
+out, into = os.pipe()
+os.fork() or again(lambda: os.read(out, 65536))
+{flood}
+for _ in range(3):  # a thread that changes its mask takes any signal that is waiting
+    steal = lambda: (signal.pthread_sigmask(2, [12]), signal.pthread_sigmask(2, []))
+    threading.Thread(target=again, args=(steal,), daemon=True).start()
+os.write(into, data); time.sleep(0.3)  # the first signal is not foreseen
+print(sum(os.write(into, data) < len(data) for _ in range(30)), flush=True); os._exit(0)
+"""
+
+
+@pytest.mark.parametrize("flood", FLOODS)
+async def test_ignored_signals_that_other_threads_take_do_not_cut_a_write_short(start, flood):
+    job = await start(["python3", "-c", OPENING + AMONG_THREADS.format(flood=FLOODS[flood])])
+    assert await output_of(job) == "0"
+
+
 async def test_a_checkpoint_does_not_cut_a_transfer_short(start):
     offers = "def offer():\n    for _ in range(5): time.sleep(0.02); os.write(3, b'x'); os.read(3, 1)\n"
     source = "slowly(lambda: (offer(), read())); assert ours.send(data) == len(data); finish()"

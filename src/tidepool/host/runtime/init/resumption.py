@@ -7,8 +7,10 @@ wakes, and its blocked `write` returns early, which many programs would not noti
 import errno
 import os
 import signal
+import struct
 
 from tidepool.host.runtime.init.returning import Returning
+from tidepool.host.runtime.init.signals import SI_TKILL, SIGINFO
 from tidepool.host.runtime.init.thread import CAUGHT, EXIT_SIGNAL, INTERRUPT, PARENT, THREADS, Thread
 
 _FOR_ONE_BUFFER = {"writev": "write", "pwritev2": "write", "sendmsg": "sendto", "recvmsg": "recvfrom"}
@@ -19,6 +21,8 @@ _MSG_PEEK, _MSG_WAITALL = 0x2, 0x100
 _ENDLESS_DEVICES = ("/dev/zero", "/dev/random", "/dev/urandom")
 _STREAMS = (b"UNIX-STREAM\0", b"TCP\0", b"TCPv6\0")
 _IGNORED_BY_DEFAULT = (signal.SIGCHLD, signal.SIGCONT, signal.SIGURG, signal.SIGWINCH)
+_CHILDS_ENDS = (os.CLD_EXITED, os.CLD_KILLED, os.CLD_DUMPED)
+_WATCHED_STOPS = 128  # two for each call, so a signal costs a busy thread a few milliseconds
 _INTERRUPTIONS = (-errno.EINTR, -512)  # the second is the kernel's own ERESTARTSYS
 # Waits that the kernel does not restart, each with the argument that is its timeout.
 _WAITS = {
@@ -80,13 +84,21 @@ class _Transfer:
 class Resumptions:
     def __init__(self) -> None:
         self._calls: dict[int, _Wait | _Transfer] = {}
+        self._watched: dict[int, int] = {}  # threads, each with the stops at its calls that are left
 
     def __contains__(self, thread: int) -> bool:
-        """If so, it must stop at its calls."""
+        """Whether a call of its is being carried on."""
         return thread in self._calls
+
+    def watches(self, thread: Thread) -> bool:
+        """Whether it must stop at its next call. Ask once for each stop."""
+        if (left := self._watched.pop(thread.id, 0)) > 1:
+            self._watched[thread.id] = left - 1
+        return left > 0 or thread.id in self
 
     def forget(self, thread: Thread) -> None:
         self._calls.pop(thread.id, None)
+        self._watched.pop(thread.id, None)
 
     def stopped(self, thread: Thread) -> None:
         if thread.id not in self:
@@ -97,6 +109,8 @@ class Resumptions:
         self.stopped(thread)
         if thread.id in self and number != signal.SIGSTOP and not _is_ignored(thread, number):
             self._calls.pop(thread.id).end()  # a handler finds it ended, as it would anywhere
+        elif _may_be_taken_unseen(thread, number) and _is_ignored(thread, number):
+            self._watch_all(thread)
 
     def returned(self, thread: Thread, result: int) -> None:
         """From a call. This stop takes the place of any interruption that was to come."""
@@ -114,6 +128,13 @@ class Resumptions:
                 for thread in parent.siblings():
                     thread.ask(INTERRUPT)
 
+    def _watch_all(self, stopped: Thread) -> None:
+        """The next such signal may wake one thread and be taken by another. Only a watched one would stop."""
+        for thread in stopped.siblings():
+            if thread.id not in self._watched and thread.id != stopped.id:
+                thread.ask(INTERRUPT)
+            self._watched[thread.id] = _WATCHED_STOPS
+
     def _take_up(self, thread: Thread) -> None:
         call = Returning(thread)
         rest: _Wait | _Transfer | None = None
@@ -123,6 +144,14 @@ class Resumptions:
             rest = _transfer_of(call)
         if rest and rest.go_on(call.result):
             self._calls[thread.id] = rest
+
+
+def _may_be_taken_unseen(thread: Thread, number: int) -> bool:
+    """Not one that is for a single thread, finds them all stopped, or is a child's end, which is expected."""
+    if number in (signal.SIGPIPE, signal.SIGSTOP, signal.SIGCONT) or not thread.has_siblings():
+        return False
+    code = struct.unpack(SIGINFO, thread.arriving_signal())[1]
+    return code != SI_TKILL and not (number == signal.SIGCHLD and code in _CHILDS_ENDS)
 
 
 def _is_ignored(thread: Thread, number: int) -> bool:

@@ -103,6 +103,9 @@ class Thread:
         """All the threads of its process."""
         return [Thread(int(name)) for name in os.listdir(f"/proc/{self.id}/task")]
 
+    def has_siblings(self) -> bool:
+        return os.stat(f"/proc/{self.id}/task").st_nlink > 3  # two, and one for each thread
+
     def descriptors(self) -> list[int]:
         return [int(name) for name in os.listdir(f"/proc/{self.id}/fd")]
 

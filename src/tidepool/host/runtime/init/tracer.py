@@ -64,7 +64,7 @@ class Tracer:
             thread.ask(LISTEN)
         else:
             stops_at_calls = (
-                thread.id in self._calls or thread.id in self._followed or thread.id in self._resumptions
+                self._resumptions.watches(thread) or thread.id in self._calls or thread.id in self._followed
             )
             thread.ask(
                 SYSCALL if stops_at_calls else CONT, None, 0 if event else self._to_pass_on(thread, number)
