@@ -330,7 +330,8 @@ them with `--upkeep`. Upgrades from 4dd07d3 passed at 028c040, 8c26920 and 6843c
     the brokers alone and of the controllers alone too. The first fix, a6f59f2, passed that seed. On thin links it still failed once, for a job that was captured
     10 ms after the servers froze. 56fadf7 and 489f006 followed.
 32. The checker's fault. After a cut or a pause, a status could be seconds on its way. The witness then read a holder that a later save had replaced, and
-    found nothing. An empty disk is now excused, but only if a save without that host was decided before the disk was read, and shown by the next status.
+    found nothing. An empty disk is now excused, but only if the last save decided before the disk was read was first shown without that host.
+    The first wording took any later save. A second reader forged two records that it let through, and accepted this one as strict.
 33. No check judged the five minutes of a cut-off campus, as the cut excused any loss. The new check found one at once. A campus that another's controller
     was serving lost a job after 2.2 s, which had started 0.06 s before the cut.
 34. The checker's faults, in the first runs of two scenarios. It took a hold for an interruption, having guessed a field's name. It also took for a sound host

@@ -128,10 +128,12 @@ def _may_have_been_let_off(run: Evidence, survey: Survey, claim: Status, after: 
 
 
 def _was_saved_without(statuses: list[Status], survey: Survey, claim: Status, after: Status) -> bool:
-    """By a later save that was decided before the disk was read, and committed by the next status."""
+    """By the last save that was decided before the disk was read, as it was first shown."""
     numbers = range(claim.view["saved_checkpoint"] + 1, after.view["saved_checkpoint"] + 1)
     later = (each for each in filter(_has_a_save, statuses) if each.view["saved_checkpoint"] in numbers)
-    return any(each.view["saved_at"] < survey.at and survey.host not in _holders(each) for each in later)
+    decided = (each for each in later if each.view["saved_at"] < survey.at)
+    newest = max(decided, key=lambda each: (each.view["saved_checkpoint"], -each.at), default=None)
+    return newest is not None and survey.host not in _holders(newest)
 
 
 def _has_a_save(status: Status) -> bool:

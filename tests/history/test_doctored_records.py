@@ -307,6 +307,9 @@ FORGERIES = {
         held_by("b1", "d1") | empty_after_a_cut(at=3),
         on_disk() | decayed("c1"),
         on_disk(at=10),
+        held_by("c1", "d1") | on_disk(at=10) | {"named again": status(11, 3, saved_at=8)},
+        on_disk(at=5.7)
+        | {"struck off": status(15, 2, saved_at=5.5, holders=[{"host": "c1"}, {"host": "d1"}])},
         held_by("c1", "d1") | on_disk(at=5.4),
         held_by("c1", "d1") | on_disk(at=5.6) | {"uncommitted": status(5.8, 1, saved_at=1.5)},
         held_by("c1", "d1") | on_disk(DAMAGED, at=10),
@@ -388,6 +391,10 @@ FORGERIES = {
     ],
     links.links_keep_to_their_budgets: [
         carried("north", 1.01, since=20),
+        carried("north", 2, since=20, budget=1e6),
+        carried("north", 1.5, since=5)
+        | {"leader dies": fault(3, Action.PAUSE, "broker1")}
+        | {"leader returns": fault(9, Action.PAUSE, "broker1", begins=False)},
         carried("a", 1.01, since=5),
         carried("a", 1.01, since=20, budget=1e5),
     ],
