@@ -64,6 +64,24 @@ def test_a_lost_runners_draft_is_saved_in_two_other_labs_and_resumed_from(pool, 
     pool.finish(job)
 
 
+def test_a_large_draft_is_rescued_to_a_host_that_can_run_it_if_its_holders_are_busy():
+    pool = Pool(grid("north", 3, 3), THIN, link_fill=0.02)
+    job = pool.saved_job(replace(HEAVY, delta_size=12 * MIB))
+    others = [pool.submit(replace(LONG, safe_every=0)) for _ in range(8)]
+    pool.until(lambda: drafts_ahead(pool, job) == 6, 600)
+    draft = record(pool, job).draft
+    keepers = pool.oracle.keepers((job, draft)) + pool.holders(job)
+    for other in [other for other in others if pool.runner(other) not in keepers]:
+        pool.call(lambda core, other=other: core.control.cancel("ada", other))
+    pool.run(0.2)
+    pool.runner(job).kill()
+    pool.until_saved(job)
+    holders = pool.holders(job)
+    pool.until(lambda: len(pool.starts(job)) == 2)
+    assert pool.starts(job)[1].origin == draft
+    assert pool.runner(job) in holders
+
+
 def test_a_job_that_loses_its_whole_lab_resumes_from_its_last_save(pool, job):
     saved = record(pool, job).checkpoint
     for machine in (neighbour(pool, job), pool.runner(job)):

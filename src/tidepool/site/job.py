@@ -99,6 +99,11 @@ class Job:
             self.started_before, self.burst_at = self.started_at, now
         self.started_at = now - ran_seconds
 
+    @property
+    def is_being_rescued(self) -> bool:
+        """Its runner has gone, and its restore waits for the proposal to be saved."""
+        return self.proposal is not None and self.lost_at is not None
+
     def time_of(self, proposal: Proposal) -> float:
         """When the runner captured it. A late report looks like a pause of the host, so that takes two."""
         starts = [start for start in (self.started_at, self.started_before) if start is not None]

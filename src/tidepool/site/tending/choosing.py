@@ -82,7 +82,7 @@ class Chooser:
         """A host for one more copy, in a lab that has none of the others."""
         desk = self._desk
         taken = {host.lab for host in beside}
-        if with_slot:
+        if with_slot and not job.is_being_rescued:  # that host is to run the job, and not to hold its saves
             taken.update(self._strained_labs(job))
 
         def will_do(host: Host) -> bool:

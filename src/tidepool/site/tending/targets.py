@@ -1,6 +1,7 @@
 """Decides which hosts are to hold a job's checkpoints: the same as last time, while they will do."""
 
 from tidepool.model.fleet import HostState
+from tidepool.model.job import Proposal
 from tidepool.policy.cadence import use_of_allowance, weight_of
 from tidepool.policy.links import path
 from tidepool.site.desk import RETRY_SECONDS, Desk
@@ -38,6 +39,8 @@ class Targets:
             self._improve(job, runner, kept)
         elif desk.now < desk.doubts.back_at + GATHERING_SECONDS:
             self._bring_home(job, runner, kept)
+        elif job.proposal and job.is_being_rescued:
+            self._rescue_to_a_slot(job, job.proposal, runner, kept)
         if kept != job.targets:
             self._set(
                 job, sorted(kept, key=lambda host: (not host.local, host.lab.link.outward.pressure)), runner
@@ -100,6 +103,19 @@ class Targets:
                 kept[index] = self._chooser.holder(job, runner, others, nearer_than=ABROAD) or host
                 self._desk.wake(job, self._desk.now + LOOK_AGAIN_SECONDS)
 
+    def _rescue_to_a_slot(self, job: Job, proposal: Proposal, runner: Host | None, kept: list[Host]) -> None:
+        """If a delta is most of a copy, send the copy to a host that can run it, and spare a third hop."""
+        sources = self._desk.sources(job, proposal.checkpoint)
+        unserved = [host for host in kept if host not in sources and host not in self._transfers.of(job)]
+        if (
+            unserved
+            and 2 * proposal.delta_size > proposal.size
+            and self._lacks_free_slot(job, kept + sources)
+        ):
+            others = [host for host in kept if host is not unserved[-1]]
+            if free := self._free_holder(job, runner, others):
+                kept[:] = [*others, free]
+
     def _lacks_free_slot(self, job: Job, kept: list[Host]) -> bool:
         """Whether a restore would have to fetch its copy, though there are slots to spare."""
         if any(host.has_slot_for(job.spec, job.record.needs) for host in kept):
@@ -112,8 +128,7 @@ class Targets:
         if host.in_touch:
             serving = host.address is not None and (host.state is HostState.READY or host.has_base(job.id))
             return serving and (not job.shuns(host, desk.now) or self._is_current(job, host))
-        is_awaited = job.proposal is not None and job.lost_at is not None  # by a restore
-        if host.dead or host.state is HostState.REVOKED or is_awaited:
+        if host.dead or host.state is HostState.REVOKED or job.is_being_rescued:
             return False
         # Waiting for a silent holder is worth about what a first copy to another would cost.
         patience = min(2 * job.size / host.links[0].inward.budget, desk.tuning.holder_patience_seconds)
