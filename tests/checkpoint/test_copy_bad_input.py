@@ -201,6 +201,13 @@ async def test_an_endless_message_is_refused(holder):
         await transfer.receive(holder, JOB, Checkpoint(1, 1, "0" * 64), near)
 
 
+async def test_a_message_in_crumbs_is_refused(holder):
+    near, far = pipe()
+    await far.send(b"+" * (transfer.MIN_PIECE_BYTES - 1))
+    with pytest.raises(transfer.TransferError, match="malformed piece"):
+        await transfer.receive(holder, JOB, Checkpoint(1, 1, "0" * 64), near)
+
+
 @pytest.mark.parametrize("declares_size", [True, False])
 def test_a_payload_that_swells_is_refused(declares_size):
     payload = zstandard.ZstdCompressor(write_content_size=declares_size).compress(bytes(2**24))

@@ -4,6 +4,7 @@ import os
 import random
 import struct
 
+import msgspec
 import pytest
 
 from tests.checkpoint.copy_helpers import (
@@ -301,3 +302,31 @@ async def test_a_silent_peer_ends_the_transfer(holder, first, monkeypatch):
     with pytest.raises(transfer.TransferError) as raised:
         await transfer.receive(holder, JOB, first, pipe()[0])
     assert raised.value.fault is TransferFault.BROKEN
+
+
+def pieces_at(runner, holder, checkpoint, rate, tamper=lambda message: message):
+    """The sizes of the pieces that are not their message's last. `tamper` is for the receiver's."""
+
+    async def both():
+        near, far = pipe()
+        far.tamper = tamper
+        sending = transfer.send(runner, JOB, checkpoint, near, lambda: rate(near.bytes_sent))
+        await asyncio.gather(sending, transfer.receive(holder, JOB, checkpoint, far))
+        return {len(piece) for piece in near.sent if piece.startswith(b"+")}
+
+    return asyncio.run(both())
+
+
+def test_pieces_follow_the_granted_rate_as_it_changes(runner, holder, first):
+    rates = (200_000, 100, 10**9, 10**9, 10**9)
+    sizes = pieces_at(runner, holder, first, lambda sent: rates[sent // MIB])
+    assert sizes == {20_001, transfer.MIN_PIECE_BYTES + 1, transfer.MAX_MESSAGE_BYTES}
+    assert holder.verify(JOB, first)
+
+
+def test_a_receiver_of_an_older_version_gets_only_whole_pieces(runner, holder, first):
+    def as_before(piece):
+        fields = msgspec.msgpack.decode(piece[1:])
+        return b"." + msgspec.msgpack.encode(fields[:3]) if fields[0] == "Have" else piece
+
+    assert pieces_at(runner, holder, first, lambda _: 100, as_before) == {transfer.MAX_MESSAGE_BYTES}

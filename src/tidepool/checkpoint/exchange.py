@@ -107,7 +107,9 @@ class Receiver:
             shelf.verify(checkpoint)
         self._alarms = shelf.alarms
         versions = shelf.listed(Standing.VERIFIED)
-        return None if self._checkpoint in versions else Have(Format.COPY_STORE.version, versions[-MAX_HAVE:])
+        if self._checkpoint in versions:
+            return None
+        return Have(Format.COPY_STORE.version, versions[-MAX_HAVE:], takes_short_pieces=True)
 
     def want(self, offer: Offer) -> Want:
         """Raises `NoRoom` unless room for all that is wanted has been reserved."""

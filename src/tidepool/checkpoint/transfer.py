@@ -9,6 +9,7 @@ import asyncio
 from collections.abc import AsyncIterator, Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import asynccontextmanager, suppress
+from math import inf
 from typing import Protocol, TypeVar, TypeVarTuple
 
 from tidepool.checkpoint.disk.room import full_disk_as_no_room
@@ -24,10 +25,12 @@ from tidepool.model.ids import JobId
 from tidepool.model.job import Checkpoint
 
 MAX_MESSAGE_BYTES = 256 * 1024
+MIN_PIECE_BYTES = 4096
 IDLE_SECONDS = 120.0  # for one message of the pipe
 UNBOUNDED = Bounds()
 _PARTING_SECONDS = 2.0
 _PIECE_BYTES = MAX_MESSAGE_BYTES - 1
+_PIECE_SECONDS = 0.1  # of the granted rate: a piece leaves at once, and large ones would overrun a thin link
 _MORE, _LAST = b"+", b"."
 
 Arguments = TypeVarTuple("Arguments")
@@ -42,14 +45,19 @@ class Pipe(Protocol):
     async def receive(self) -> bytes: ...
 
 
-async def send(store: CopyStore, job: JobId, checkpoint: Checkpoint, pipe: Pipe) -> int:
+async def send(
+    store: CopyStore, job: JobId, checkpoint: Checkpoint, pipe: Pipe, rate: Callable[[], float] = lambda: inf
+) -> int:
     """Returns the bytes sent, once the other end lists the copy. Raises `TransferError`; may be cancelled."""
     sender = Sender(store, job, checkpoint)
     async with _conversation(pipe, lambda _: sender.close(), source_is_to_blame=NoCopy) as talk:
         have = await talk.hear()
         if isinstance(have, Done):
             return talk.bytes_sent
-        await talk.say(await talk.work(sender.offer, _expect(have, Have)))
+        have = _expect(have, Have)
+        if have.takes_short_pieces:
+            talk.rate = rate
+        await talk.say(await talk.work(sender.offer, have))
         frames = sender.frames(await talk.work(sender.wanted, _expect(await talk.hear(), Want)))
         try:
             making = talk.begin(_next_frame, frames)
@@ -110,6 +118,7 @@ def _expect(message: Message, kind: type[Result]) -> Result:
 class _Conversation:
     def __init__(self, pipe: Pipe) -> None:
         self.bytes_sent = 0
+        self.rate: Callable[[], float] = lambda: inf  # at which the pipe is paced just now
         self.thread = ThreadPoolExecutor(1, "transfer")
         self._pipe = pipe
 
@@ -124,9 +133,9 @@ class _Conversation:
             return step.result() if step.done() else await asyncio.wrap_future(step)
 
     async def say(self, message: Message) -> None:
-        content = messages.encode(message)
-        for start in range(0, len(content), _PIECE_BYTES):
-            stop = start + _PIECE_BYTES
+        content, stop = messages.encode(message), 0
+        while (start := stop) < len(content):
+            stop += int(min(max(self.rate() * _PIECE_SECONDS, MIN_PIECE_BYTES), _PIECE_BYTES))
             piece = (_MORE if stop < len(content) else _LAST) + content[start:stop]
             async with asyncio.timeout(IDLE_SECONDS):
                 await self._pipe.send(piece)
@@ -144,7 +153,7 @@ class _Conversation:
                 raise BadCopy("The other end sent too long a message.")
             if piece.startswith(_LAST):
                 break
-            if not piece.startswith(_MORE) or len(piece) != MAX_MESSAGE_BYTES:
+            if not piece.startswith(_MORE) or not MIN_PIECE_BYTES <= len(piece) <= MAX_MESSAGE_BYTES:
                 raise BadCopy("The other end sent a malformed piece of a message.")
         message = messages.decode(content)
         if isinstance(message, Refuse):

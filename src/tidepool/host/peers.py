@@ -130,7 +130,7 @@ class HostPeers:
         try:
             with self._shelf.noticing_damage(order.job):
                 if session.sending:
-                    await transfer.send(store, order.job, order.checkpoint, pipe)
+                    await transfer.send(store, order.job, order.checkpoint, pipe, lambda: session.pacer.rate)
                 else:
                     await transfer.receive(store, order.job, order.checkpoint, pipe, bounds)
         except (TransferError, OSError) as error:

@@ -44,6 +44,7 @@ class _Message(Struct, frozen=True, array_like=True, tag=True):
 class Have(_Message, frozen=True):
     format: int
     versions: Annotated[tuple[Checkpoint, ...], Meta(max_length=MAX_HAVE)]
+    takes_short_pieces: bool = False  # before 0.3.0, only a message's last piece could be short
 
 
 class Offer(_Message, frozen=True):
