@@ -3,6 +3,7 @@
 import dataclasses
 from collections import Counter
 
+import pytest
 from msgspec.structs import replace
 
 from drills.chaos.layout import MIB, grid
@@ -88,3 +89,31 @@ def test_a_new_controller_counts_the_asked_interval_from_the_last_save():
     controller.process.kill()
     controller.start()
     pool.until_saved(job, 11)
+
+
+@pytest.mark.parametrize("mishap", ["a new controller", "both ends paused"])
+def test_a_transfer_for_which_no_link_is_booked_any_more_is_stopped(mishap):
+    pool = thin_pool(3, 2, 4 * MIB)
+    job, controller = pool.submit(HEAVY), pool.controllers["north-site"]
+
+    def moving():
+        return {each for machine in pool.machines.values() for each in machine.port.sessions}
+
+    pool.until(moving)
+    pool.until(lambda: not pool.runner(job).port.sessions)  # one holder relays to the other
+    pool.run(1)
+    [first] = moving()
+    ends = [machine for machine in pool.machines.values() if machine.port.sessions]
+    if mishap == "a new controller":
+        controller.process.kill()
+        controller.start()
+    else:
+        [campus], now = controller.core._campuses.values(), controller.process.now
+        for machine in ends:  # both are missed in one check, so neither is sent the abort
+            machine.pause()
+            campus.host_silent(campus.host(machine.node), now, now)
+        pool.run(6)
+        for machine in ends:
+            machine.resume()
+    pool.until(lambda: first not in moving(), 5)
+    pool.until_saved(job, 600)

@@ -84,6 +84,7 @@ class Hello(Message, frozen=True):
     generation: int  # the highest that it has been welcomed with
     stamp: Stamp | None  # the highest that it has seen
     can_stock: bool = False  # it understands `Prepare.stock_seconds`
+    transfers: tuple[tuple[JobId, str], ...] = ()  # under way, by job and id
 
 
 class Beat(Message, frozen=True):

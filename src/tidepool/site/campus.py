@@ -105,6 +105,7 @@ class CampusCore:
             self._transfers.cancel_with(job, host)
             job.due = None
         self._attendance.joined(host, hello, address)
+        self._stop_leftovers(host, [Abort(*each) for each in hello.transfers if each[0] in self.desk.jobs])
         for holding in hello.holdings:
             self._report(host, holding, greeting=True)
 
@@ -130,6 +131,7 @@ class CampusCore:
         """A silent host has spoken on the same connection. It has missed the orders of that time."""
         self.desk.now = now
         self._attendance.heard_again(host)
+        self._stop_leftovers(host, [])
         for holding in list(host.holdings.values()):
             self._announce(host, holding)
 
@@ -220,6 +222,12 @@ class CampusCore:
                 self.desk.unbook(host, report.job)
             if not (report.instance or report.copies):
                 self._attendance.forget_holding(host, report.job)
+
+    def _stop_leftovers(self, host: Host, listed: list[Abort]) -> None:
+        """No link is booked for them any more. What is still wanted is ordered afresh, and resumes."""
+        for abort in dict.fromkeys([*host.missed_aborts, *listed]):
+            self.desk.order(host, abort)
+        host.missed_aborts = []
 
     def _announce(self, host: Host, holding: Holding) -> None:
         if job := self.desk.jobs.get(holding.job):

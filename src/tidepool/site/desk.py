@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from math import inf
 from random import Random
 
-from tidepool.model.host_messages import JobOrder, JobReport
+from tidepool.model.host_messages import Abort, JobOrder, JobReport
 from tidepool.model.ids import CampusName, HostName, JobId
 from tidepool.model.job import Checkpoint, JobState
 from tidepool.model.site_messages import Action, Book, CampusRequest, Change, Heard, Invite, Note, Tell
@@ -55,6 +55,8 @@ class Desk:
 
     def order(self, host: Host, order: JobOrder) -> None:
         if not host.in_touch:
+            if host.local and isinstance(order, Abort):
+                host.missed_aborts.append(order)
             return
         if host.local:
             self.to_hosts.append((host.name, order))

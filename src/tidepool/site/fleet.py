@@ -3,7 +3,7 @@
 from math import inf
 
 from tidepool.model.fleet import HostInfo, HostState, Offer, Peer, Room
-from tidepool.model.host_messages import Holding
+from tidepool.model.host_messages import Abort, Holding
 from tidepool.model.ids import Address, CampusName, HostName, JobId, LabName
 from tidepool.model.job import Checkpoint
 from tidepool.model.spec import JobSpec, Resources
@@ -51,6 +51,7 @@ class Host:
         self.bookings: dict[JobId, Resources] = {}  # slots promised that its reports do not show yet
         self.holdings: dict[JobId, Holding] = {}
         self.target_of: dict[JobId, LabName | None] = {}  # the jobs that it is to hold, and where each runs
+        self.missed_aborts: list[Abort] = []  # while it was out of touch
         self.counted = (0, 0)  # the slots and free slots that its lab's totals include
 
     @property

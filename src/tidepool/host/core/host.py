@@ -120,7 +120,8 @@ class HostCore:
             for share in self._shares.values()
             if share.instance or share.copies.kept
         )
-        return Hello(self.run, port, self.offer, self._vitals, holdings, generation, stamp)
+        moving = tuple((job, each) for job, share in self._shares.items() for each in share.copies.transfers)
+        return Hello(self.run, port, self.offer, self._vitals, holdings, generation, stamp, transfers=moving)
 
     def handle(self, event: Event, now: float) -> list[Effect]:
         match event:
