@@ -70,3 +70,11 @@ late. Now a request that has set out is finished, and nobody hedges against a le
 Summing jobs' histories would forget removed jobs, and knows nothing of idle hosts. A pass over every host and job takes about
 10 ms at 4,000 hosts, too much for each second. So the leader keeps counts as records change, and charges them once a second.
 Rows are by month: by day, a year's report would add up 30 times as many on the event loop.
+
+## Earlier upgrades
+`python -m drills.upgrade`, with three brokers, on a busy 32-core AMD EPYC VM. Every answer was right. The failure is a traceback that 0.1.0 logs as it stops.
+
+| From | To | Verdict | From a stop until every long job had saved again |
+|---|---|---|---|
+| 0.2.0 (4dd07d3) | 028c040; 8c26920 | Passed | 4.1 to 6.6 s; 5.0 to 6.6 s |
+| 0.1.0 (e820cf2) | 8c26920 | **Failed** | 3.2 to 4.6 s, and once 17.1 s, when an undrained lab stopped as its campus changed controllers |

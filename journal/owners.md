@@ -104,3 +104,17 @@ was recorded as a success. All six test programs showed it. A tracer hears only 
 | Also follow 100 of the others' calls each second, and look at any SIGTERM that is pending | Chosen. Giving up for good missed every program that blocks the signal, starts slowly and then polls. |
 
 That left gaps, and [was replaced](outside-signals.md).
+
+## Earlier figures
+By `python -m drills.bench.COMMAND`, on a shared 32-core AMD EPYC VM at loads of 20 to 45 unless stated. Why the idle agent was
+58 MiB at 9a85520 was not traced.
+
+| `COMMAND` | Commit | Measure | Result | Target |
+|---|---|---|---|---|
+| `owners reclaim` (4 runs of 7) | a642882 | From starting `host reclaim` to the job killed | Median 19 to 26 ms, worst 29 | 0.1 s |
+| | | The same with every core busy | Median 18 to 28 ms, worst 59 | 0.1 s |
+| | | To its 1 GiB freed | Median 0.11 to 0.14 s, worst 0.30 | 2 s |
+| | | The same with every core busy | Median 0.13 to 0.23 s, worst 0.38 | 2 s |
+| The same with jobs traced (1 run of 7, load 80) | e5a7acb | To the job killed; to its 1 GiB freed | Median 30 ms, worst 45; median 0.21 to 0.35 s, worst 0.38 | 0.1 s; 2 s |
+| `waits idle` (4 runs, load 3 to 8) | 0bfccf3, 8c26920 | Idle agent, fresh | 45 MiB, 28 of them private; 0.10 to 0.15% of a core | 60 MiB; 0.5% |
+| | | After running and holding jobs | 59.9 to 60.2 MiB, 38 of them private; 0.10 to 0.15% of a core | 60 MiB: **missed twice**; 0.5% |
