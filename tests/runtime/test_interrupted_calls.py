@@ -128,6 +128,10 @@ EXPECTATIONS = {
     "so does a reader that leaves": "slowly(lambda: time.sleep(0.3)); print(0 < ours.send(data) < len(data))",
     "a wait goes on": "slowly(lambda: time.sleep(0.3)); poll = select.epoll(); poll.register(ours, 1)\n"
     "print(libc.epoll_wait(poll.fileno(), ctypes.create_string_buffer(16), 1, -1) == 1)",
+    "so does a watched thread's": "poll = select.epoll(); poll.register(ours, 1)\n"
+    "def wait(): print(libc.epoll_wait(poll.fileno(), ctypes.create_string_buffer(16), 1, -1) == 1)\n"
+    "threading.Thread(target=wait).start(); time.sleep(0.1); os.kill(os.getpid(), signal.SIGWINCH)\n"
+    "slowly(lambda: time.sleep(0.3)); [os.wait() for _ in range(21)]",
     "an endless device fills the buffer": "slowly(int); source = os.open('/dev/urandom', 0)\n"
     "print(all(len(os.read(source, 10**7)) == 10**7 for _ in range(5)))",
     "so does getrandom": "slowly(int); print(all(len(os.getrandom(10**7)) == 10**7 for _ in range(5)))",

@@ -115,7 +115,7 @@ class Resumptions:
     def returned(self, thread: Thread, result: int) -> None:
         """From a call. This stop takes the place of any interruption that was to come."""
         if thread.id not in self:
-            if result > 0:
+            if result > 0 or result == -errno.EINTR:
                 self._take_up(thread)
         elif not self._calls[thread.id].go_on(result):
             self._calls.pop(thread.id).end()

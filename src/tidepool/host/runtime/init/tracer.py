@@ -140,9 +140,11 @@ class Tracer:
 
     def _returned(self, thread: Thread, result: int) -> int | None:
         call = self._calls.pop(thread.id, None)
-        with suppress(OSError):  # its descriptor has been closed, say
-            self._resumptions.returned(thread, result)
-        return self._finish(thread, call, result) if call else None
+        try:
+            return self._finish(thread, call, result) if call else None
+        finally:  # last, since `_finish` puts back an argument that a resumption would keep
+            with suppress(OSError):  # its descriptor has been closed, say
+                self._resumptions.returned(thread, result)
 
     def _finish(self, thread: Thread, call: Call, result: int) -> int | None:
         if call.name in WAITS:
