@@ -286,6 +286,15 @@ def test_what_links_lead_to_outside_the_inputs_is_sent_in_their_place(tmp_path):
     assert b"".join((job / name).read_bytes() for name in names) == b"779577"
 
 
+def test_a_link_behind_a_followed_one_is_not_taken_for_an_input_of_the_same_name(tmp_path):
+    home = write(tmp_path / "home", {"p/cfg": b"wrong", "sets/cfg": b"right", "sets/v2/a": b"1"})
+    for file in ("sets/cfg", "sets/v2/a"):
+        (home / file).chmod(0o644)
+    link_up(home, {"p/data": "../sets/v2", "sets/v2/cfg": "../cfg", "p/via": "data/../cfg"})
+    job = arrived(tmp_path, "p") / "p"
+    assert (job / "data/cfg").read_bytes() == (job / "via").read_bytes() == b"right"
+
+
 def test_links_that_work_in_the_job_or_nowhere_stay_links(tmp_path):
     home = write(tmp_path / "home", {"p/a": b"1", "q/b": b"2"})
     links = {"in": "a", "over": "../q/b", "up": "..", "sh": "/bin/sh", "alias": "sh", "null": "/dev/null"}

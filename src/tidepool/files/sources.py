@@ -45,13 +45,19 @@ def _replace_outward_links(cursor: Cursor, chosen: dict[bytes, Found]) -> None:
     links = Links(cursor, chosen)
     # Each with where the links lie that led to it, to notice a loop.
     waiting: list[tuple[bytes, tuple[Path, ...]]] = [(path, ()) for path in chosen if is_link(chosen[path])]
+    replaced: set[bytes] = set()
     for path, trail in waiting:
         link = chosen[path].place.root / os.fsdecode(chosen[path].place.path)
         way = links.way_from(path)
-        if way.inside is not None or way.leaves_for(*_IN_EVERY_JOB) or way.outside.rstrip(b"/") == b"/tmp":
+        if way.leaves_for(*_IN_EVERY_JOB) or way.outside.rstrip(b"/") == b"/tmp":
             continue
         if not (os.path.isfile(link) or os.path.isdir(link)):  # the job lacks nothing that is here
             continue
+        # Behind a replaced link, ".." leads elsewhere in the job than it does here.
+        has_moved = bool(trail) or not replaced.isdisjoint(way.passed)
+        if way.inside is not None and (not has_moved or _is_same(link, chosen.get(way.inside))):
+            continue
+        replaced.add(path)
         if any(passed.is_relative_to(link.resolve()) for passed in (*trail, link)):
             raise _bad_link(link, "a folder that holds it. Remove the link, or name the files one by one.")
         for inner, found in _expand(cursor, os.fsdecode(path), link):
@@ -66,6 +72,10 @@ def _replace_outward_links(cursor: Cursor, chosen: dict[bytes, Found]) -> None:
                 waiting.append((inner, (*trail, link)))
         if len(chosen) > MAX_ENTRIES:
             raise too_large(f"with what the link {str(link)!r} leads to, there are over {MAX_ENTRIES:,}")
+
+
+def _is_same(link: Path, sent: Found | None) -> bool:
+    return sent is not None and os.path.samestat(link.stat(), sent.status)
 
 
 def _bad_link(link: Path, leads_to: str) -> TidepoolError:
