@@ -295,6 +295,15 @@ def test_a_link_behind_a_followed_one_is_not_taken_for_an_input_of_the_same_name
     assert (job / "data/cfg").read_bytes() == (job / "via").read_bytes() == b"right"
 
 
+def test_what_a_link_leads_to_in_shared_memory_is_sent(tmp_path):
+    with tempfile.NamedTemporaryFile(dir="/dev/shm", buffering=0) as file:
+        file.write(b"7")
+        os.chmod(file.name, 0o644)
+        link_up(write(tmp_path / "home", {"p/a": b"5"}), {"p/b": file.name})
+        job = arrived(tmp_path, "p")
+    assert (job / "p/b").read_bytes() == b"7"
+
+
 def test_links_that_work_in_the_job_or_nowhere_stay_links(tmp_path):
     home = write(tmp_path / "home", {"p/a": b"1", "q/b": b"2"})
     links = {"in": "a", "over": "../q/b", "up": "..", "sh": "/bin/sh", "alias": "sh", "null": "/dev/null"}
@@ -311,11 +320,13 @@ def test_links_that_work_in_the_job_or_nowhere_stay_links(tmp_path):
         ({"p/there": "../q", "q/back": "../p"}, "a folder that holds it"),
         ({"p/key": "../keys/id"}, "only its owner may read"),
         ({"p/all": "../keys"}, "only its owner may read"),
+        ({"p/config": "../closed/config"}, "closed', which only its owner may read"),
     ],
 )
 def test_a_link_to_a_loop_or_a_private_file_is_refused(tmp_path, links, complaint):
-    write(tmp_path, {"p/a": b"1", "q/b": b"2", "keys/id": b"secret"})
-    for file, mode in (("p/a", 0o644), ("q/b", 0o644), ("keys/id", 0o600)):
+    write(tmp_path, {"p/a": b"1", "q/b": b"2", "keys/id": b"secret", "closed/config": b"secret"})
+    modes = {"p/a": 0o644, "q/b": 0o644, "keys/id": 0o600, "closed/config": 0o644, "closed": 0o700}
+    for file, mode in modes.items():
         (tmp_path / file).chmod(mode)
     link_up(tmp_path, links)
     with pytest.raises(TidepoolError, match=complaint):

@@ -19,8 +19,8 @@ class Way(NamedTuple):
     inside: bytes | None = None
     outside: bytes = b""  # an absolute path
 
-    def leaves_for(self, *folders: bytes) -> bool:
-        return any((self.outside + b"/").startswith(top + b"/") for top in folders)
+    def leaves_for(self, *folders: str) -> bool:
+        return any((self.outside + b"/").startswith(top.encode() + b"/") for top in folders)
 
 
 class Links:

@@ -13,10 +13,9 @@ from tidepool.files.cursor import Cursor
 from tidepool.files.links import Links, is_link
 from tidepool.files.pack import Packed, pack
 from tidepool.files.tree import Found
+from tidepool.model.job_paths import SCRATCH, WORK
 
 _ANY_DEPTH = b"**"
-_HOME = b"/work"
-_SCRATCH = (b"/tmp", b"/dev/shm")
 
 
 class Results(NamedTuple):
@@ -33,7 +32,7 @@ def pack_results(directory: Path, patterns: Sequence[str] = (), inputs: Iterable
         everything = {found.place.path: found for found in tree.walk(cursor, directory)}
         matches = {pattern: _matching(pattern, everything) for pattern in patterns}
         chosen = {path for paths in matches.values() for path in paths if path}
-        behind, to_scratch = _behind_links(Links(cursor, everything, _HOME), everything, chosen)
+        behind, to_scratch = _behind_links(Links(cursor, everything, WORK.encode()), everything, chosen)
         missing = tuple(pattern for pattern, paths in matches.items() if to_scratch.issuperset(paths))
         before = _by_path(inputs)
         further = everything.keys() if missing or not patterns else sorted(behind)
@@ -69,7 +68,7 @@ def _behind_links(
             passed.update(way.passed)
             if way.inside is not None:
                 waiting.append(way.inside)
-            elif way.leaves_for(*_SCRATCH):
+            elif way.leaves_for(*SCRATCH):
                 to_scratch.add(path)
     return (passed | reached) - {b""}, to_scratch
 

@@ -12,21 +12,10 @@ from pathlib import Path
 from tidepool.files import tree
 from tidepool.files.bundle import MAX_ENTRIES, is_safe_path, shown
 from tidepool.files.cursor import Cursor, Place
-from tidepool.files.links import Links, is_link
+from tidepool.files.links import Links, Way, is_link
 from tidepool.files.tree import Found, reading, too_large
 from tidepool.model.errors import Code, TidepoolError
-
-_IN_EVERY_JOB = (
-    b"/usr",
-    b"/bin",
-    b"/sbin",
-    b"/lib",
-    b"/lib32",
-    b"/lib64",
-    b"/etc/alternatives",
-    b"/dev",
-    b"/proc",
-)
+from tidepool.model.job_paths import SCRATCH, SOFTWARE
 
 
 def gather(sources: Iterable[tuple[str, Path]]) -> dict[bytes, Found]:
@@ -49,7 +38,7 @@ def _replace_outward_links(cursor: Cursor, chosen: dict[bytes, Found]) -> None:
     for path, trail in waiting:
         link = chosen[path].place.root / os.fsdecode(chosen[path].place.path)
         way = links.way_from(path)
-        if way.leaves_for(*_IN_EVERY_JOB) or way.outside.rstrip(b"/") == b"/tmp":
+        if _works_in_every_job(way):
             continue
         if not (os.path.isfile(link) or os.path.isdir(link)):  # the job lacks nothing that is here
             continue
@@ -60,18 +49,30 @@ def _replace_outward_links(cursor: Cursor, chosen: dict[bytes, Found]) -> None:
         replaced.add(path)
         if any(passed.is_relative_to(link.resolve()) for passed in (*trail, link)):
             raise _bad_link(link, "a folder that holds it. Remove the link, or name the files one by one.")
+        for folder in link.resolve().parents:
+            if not link.is_relative_to(folder):
+                _require_shared(link, folder, folder.stat())
         for inner, found in _expand(cursor, os.fsdecode(path), link):
-            # A link that came in an archive, or among a job's results, must not give away a key.
-            if stat.S_ISREG(found.status.st_mode) and not found.status.st_mode & (
-                stat.S_IRGRP | stat.S_IROTH
-            ):
-                private = shown(os.path.join(os.fsencode(found.place.root), found.place.path))
-                raise _bad_link(link, f"{private}, which only its owner may read. To send it, copy it in.")
+            if stat.S_ISREG(found.status.st_mode) or stat.S_ISDIR(found.status.st_mode):
+                _require_shared(link, found.place.root / os.fsdecode(found.place.path), found.status)
             chosen[inner] = found
             if is_link(found):
                 waiting.append((inner, (*trail, link)))
         if len(chosen) > MAX_ENTRIES:
             raise too_large(f"with what the link {str(link)!r} leads to, there are over {MAX_ENTRIES:,}")
+
+
+def _works_in_every_job(way: Way) -> bool:
+    if way.leaves_for(*SCRATCH):
+        return os.fsdecode(way.outside).rstrip("/") in SCRATCH  # a job's own is empty
+    return way.leaves_for(*SOFTWARE, "/dev", "/proc")
+
+
+def _require_shared(link: Path, path: Path, status: os.stat_result) -> None:
+    """A link that came in an archive, or among a job's results, must not give away a key."""
+    shared = stat.S_IXGRP | stat.S_IXOTH if stat.S_ISDIR(status.st_mode) else stat.S_IRGRP | stat.S_IROTH
+    if not status.st_mode & shared:
+        raise _bad_link(link, f"{str(path)!r}, which only its owner may read. To send it, copy it in.")
 
 
 def _is_same(link: Path, sent: Found | None) -> bool:

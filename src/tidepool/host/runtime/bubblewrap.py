@@ -8,16 +8,15 @@ from pathlib import Path
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.runtime.folders import hand_over
 from tidepool.host.runtime.interface import Launch
+from tidepool.model.job_paths import SHARED_MEMORY, SOFTWARE, TMP, WORK
 
 PYTHON = "/usr/bin/python3"
 SYSTEM_PATH = "/usr/bin:/bin:/usr/local/bin"
 MAX_PROCESSES = 1024  # threads count too
 JOB_USER = 65533  # when the agent is root: Debian leaves it unassigned, while daemons share `nobody`
 
-WORK = "/work"
 CONTROL = "/run/tidepool"
 OWN_SOFTWARE = "/software"
-SOFTWARE = ("/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/etc/alternatives", "/etc/ld.so.cache")
 # Debian keeps parts of these programs in /etc, and they fail without them.
 SETTINGS = ("java-*-openjdk", "R", "matplotlibrc", "fonts", "openmpi")
 _ETC = {
@@ -49,7 +48,7 @@ def environment(launch: Launch) -> dict[str, str]:
     """Reaches the job alone: bubblewrap and the sandbox's init never have it in their own."""
     defaults = {
         "PATH": f"{OWN_SOFTWARE}/bin:{SYSTEM_PATH}" if launch.software else SYSTEM_PATH,
-        "HOME": "/tmp",
+        "HOME": TMP,
         "USER": "job",
         "LANG": "C.UTF-8",
         "OMP_NUM_THREADS": str(launch.limits.cores),
@@ -127,7 +126,7 @@ def _mounts(directory: Path, scratch: Path, software: Path | None, devices: tupl
     return [
         *arguments,
         *("--proc", "/proc", "--dev", "/dev", "--ro-bind", f"{scratch}/control", CONTROL),
-        *("--bind", f"{scratch}/tmp", "/tmp", "--bind", f"{scratch}/shm", "/dev/shm"),
+        *("--bind", f"{scratch}/tmp", TMP, "--bind", f"{scratch}/shm", SHARED_MEMORY),
         *(word for device in map(str, devices) for word in ("--dev-bind", device, device)),
         *("--bind", str(directory), WORK, "--chdir", "/"),
         *("--remount-ro", "/dev", "--remount-ro", "/"),  # or they would be memory that no limit counts

@@ -18,6 +18,7 @@ from tidepool.host.runtime.sandbox import ProcessSandbox
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JobId
 from tidepool.model.job import Cause, Outcome
+from tidepool.model.job_paths import SOFTWARE
 from tidepool.model.spec import HOST_ARCHITECTURE, JobSpec
 
 OLDEST_LINUX = (5, 3)  # for pidfd_open, and PTRACE_GET_SYSCALL_INFO, without which the tracer is blind
@@ -99,7 +100,7 @@ def _check_machine(folder: Path) -> None:
         raise _unfit(f"{bubblewrap.PYTHON} is missing. Install it with `sudo apt install python3`.")
     if not os.path.exists("/proc/thread-self/children"):
         raise _unfit("the kernel does not list a process's children. Use one with CONFIG_PROC_CHILDREN.")
-    for software in bubblewrap.SOFTWARE:
+    for software in SOFTWARE:
         if folder.resolve().is_relative_to(software):
             raise _unfit(f"{folder} is under {software}, which jobs can read. Move it, say to /var/lib.")
 

@@ -9,10 +9,10 @@ from itertools import islice
 from pathlib import Path
 
 from tidepool import process_tree
-from tidepool.host.runtime.bubblewrap import SOFTWARE
 from tidepool.host.runtime.folders import walk
 from tidepool.host.runtime.interface import Launch
 from tidepool.model.job import Cause, Outcome
+from tidepool.model.job_paths import SOFTWARE
 from tidepool.model.limits import MAX_FILES
 
 HOST_RESERVE_BYTES = 16 << 20  # with less free than this, a job's writes may have failed
