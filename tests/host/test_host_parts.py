@@ -5,6 +5,8 @@ import threading
 
 import aiohttp
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer
 
 from tidepool.host import pipe
 from tidepool.host.instance.output import Spool
@@ -121,6 +123,31 @@ class VanishedPeer:
 
     async def close(self):
         pass
+
+
+async def test_a_cancelled_pipe_drops_what_its_peer_has_not_taken():
+    handlers = asyncio.Queue()
+
+    async def send_for_ever(request):
+        socket = web.WebSocketResponse(compress=False)
+        await socket.prepare(request)
+        async with pipe.open_pipe(socket, Pacer(10**9)) as opened:
+            await opened.send(bytes(1000))
+            handlers.put_nowait(asyncio.current_task())
+            while True:
+                await opened.send(bytes(1000))
+
+    app = web.Application()
+    app.router.add_get("/", send_for_ever)
+    async with TestServer(app) as server:
+        reader, writer = await asyncio.open_connection(server.host, server.port)
+        upgrade = "Upgrade: websocket\r\nConnection: upgrade\r\nSec-WebSocket-Version: 13"
+        key = f"Sec-WebSocket-Key: {'A' * 22}=="
+        writer.write(f"GET / HTTP/1.1\r\nHost: peer\r\n{upgrade}\r\n{key}\r\n\r\n".encode())
+        (await handlers.get()).cancel()
+        with pytest.raises(ConnectionResetError):
+            await reader.read()
+        writer.close()
 
 
 async def test_a_pipe_to_a_vanished_peer_fails_after_giving_what_arrived(monkeypatch):

@@ -1,8 +1,10 @@
 """A websocket between two hosts, as the pipe of one transfer: paced, and quick to notice a lost peer."""
 
 import asyncio
+import struct
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
+from socket import SO_LINGER, SOL_SOCKET
 from typing import TypeAlias
 
 import aiohttp
@@ -14,6 +16,7 @@ from tidepool.net.pacer import Pacer
 STALL_SECONDS = 10.0
 _KEEP_ALIVE_SECONDS = STALL_SECONDS / 4  # a peer that is syncing a large copy has nothing else to say
 _QUEUED_MESSAGES = 4
+_NO_LINGER = struct.pack("ii", 1, 0)
 
 Socket: TypeAlias = web.WebSocketResponse | aiohttp.ClientWebSocketResponse
 
@@ -45,6 +48,18 @@ class SocketPipe:
             raise ConnectionError("the peer is gone or silent")
         self._space.release()
         return message
+
+    def reset(self) -> None:
+        """Drops what is on its way. It piles up behind a cut, and would later burst over a busy link."""
+        writer = self._socket._writer  # aiohttp has no public way to drop a websocket at once
+        if (
+            writer
+            and not writer.transport.is_closing()
+            and (raw := writer.transport.get_extra_info("socket"))
+        ):
+            with suppress(OSError):
+                raw.setsockopt(SOL_SOCKET, SO_LINGER, _NO_LINGER)
+            writer.transport.abort()
 
     async def close(self) -> None:
         self._reader.cancel()
@@ -90,5 +105,8 @@ async def open_pipe(
     pipe = SocketPipe(socket, pacer, throttle or Throttle())
     try:
         yield pipe
+    except asyncio.CancelledError:
+        pipe.reset()
+        raise
     finally:
         await pipe.close()
