@@ -122,3 +122,67 @@ answers only to notice a dead controller, and one with a standby is summoned any
 The load moves this as much as the change does. At 4,000 real hosts the biggest controller's mean did not move (30% and 31%), and its peak went from 57% to 49%.
 When that emulated controller was killed, saves took 0.5 to 1.1 s before, and 0.9, 2.0 and 5.7 s after. The last was at a load of 99, while 260 real agents started beside it.
 A kill resets every connection, so answers play no part in it.
+
+## After the second hour: restores
+
+One host's power-off took 8.3 s at p99 without any server's fault, and that was also the median of the storm's jobs. The biggest campus of `hour-calm` was
+simulated alone for 12 minutes, with the storm at the fourth, from a6f59f2. Its storm's jobs took a median of 8.1 s. The sum is 2.6 s to miss the host, and two
+hops of 2.85 s: the draft goes from the neighbour to one holder, and on to the other, each at a host's full 100 Mbit/s. Nothing queues.
+
+| Simulated, seeds 1 to 4: about 315 restores after churn | Median; p90; p99 | Over 5 s | Lost time | Why not |
+|---|--:|--:|--:|---|
+| Before | 3.0; 6.5; 9.7 s | 19% | 1.35% | |
+| No rescues | 2.8; 3.4; 6.1 s | 9% | 1.51% | A restore then costs 28 s with its redone work, against 19. |
+| The neighbour counts as one of the two, once the runner has gone | 3.0; 5.9; 8.8 s | 18% | 1.36% | It bends rule 3, and half of those jobs then fetch a copy instead. |
+| A host is missed after 1.7 s, not 3 | 1.7; 4.9; 7.7 s | 9% | 1.32% | The simulator has no late beats, so it shows none of the cost. |
+| Both of those | 1.7; 4.4; 7.4 s | 7% | 1.32% | |
+| **The second hop goes to a host with a free slot** | 3.0; 6.5; 8.8 s | 18% | 1.35% | |
+
+None meets 5 s. Even without rescues, a job with no free holder needs detection and one hop, which is 5.9 s on these links. Relaying a delta as it arrives would
+save a hop, and was not built: a holder relays only what it has verified.
+
+The last row was kept, as it removes the third hop that 3% of restores made. On twelve seeds p99 went from 11.1 to 9.0 s, and lost time stayed at 1.36%. Six hours of `small`
+on three seeds were unchanged, and with 1 Gbit/s labs lost 0.930, 1.070 and 0.816% before, and 0.933, 1.070 and 0.818% after. No link passed 92%. It is done only if the
+delta is over half of a copy. Otherwise a whole copy would delay the save, and could cost the draft. It will not move the 8.3 s.
+
+## After the second hour: waking from a pause
+
+Sentinels saved once after the servers' 40 s pause, and then had a gap. Ninety-six real hosts showed none. It took the 2,000 emulated jobs of `drills.bench.traffic`, saving every
+15 to 40 s, with 18 sentinels. Every job falls due in the pause, and waits at a vault with its output. A sentinel's first upload is at the head of that queue, and
+its second at the tail. The vaults serve 450 to 800 a second, but under 200 while they shake hands with the hosts' pings, of which one took 1,300.
+
+*The refused push was a false trail.* A waking controller repeats its orders before it has read that they were carried out. The holder has the copy, so it refuses the sender
+3 s later, and nobody waits for that. A rehearsal at 4,000 real hosts had over 350 at each waking, and three sentinels captured their next checkpoint before the refusal came.
+
+Its logs showed a true fault. A vault's 4 s for finding the leader ran out in its own pause, so on waking it sent 1,113 hosts to other brokers.
+
+| Emulated, at a6f59f2; one figure for each pause, with the machine's load at 22 to 89 | The slowest sentinel's gap, s | The median job's first save, s |
+|---|---|---|
+| Before | 6.3, 9.5, 9.7, 9.4, 9.4, 7.7, 10.5, 6.7 | 6.4, 7.2, 9.1, 7.7, 6.5, 6.4, 7.3, 6.8 |
+| **A vault does not blame the leader for its own pause** | 8.1, 6.4 | 7.4, 5.4 |
+| A host that hears no broker and no controller stops pinging, until 3 s after a controller is back | 6.7, 12.8, 6.6, 7.1, 6.1, 5.8 | 2.8, 11.5, 6.4, 5.6, 6.1, 5.6 |
+| Both of those | 6.1, 6.2 | 3.4, 2.9 |
+| The vault serves its newest and oldest in turn; and with the hosts' silence too | 9.5; 9.5 | 6.0; 5.7 |
+
+Only the first was kept, as it is plainly right, though its gain is within the noise. The hosts' silence gains about 3 s after 40 have been lost, and would put off
+their noticing a broker that had lost power. Serving the newest fails because most jobs, whose first save is 40 s old, come straight back with another. So the gap stays, at one pass through the queue.
+
+## A campus that lost a job in two seconds
+
+The checker saw a cut-off campus lose a job after 2.2 s, and not 5 minutes. Its controller was elsewhere. A runner is missed in 3 s and an idle host in up to 6, so a trial abroad
+with little work to match took over before nine tenths were silent. Such a trial now waits for 7.4 s of silence. It runs meanwhile, so that costs nothing.
+
+## Thin lab links
+
+The checker's new test of link budgets failed on the thinnest labs. There were four causes, each hidden by the one before.
+
+| Real, one run each: the busiest 10 s of a lab link | `promises-rescues`, seed 4022 | `promises-drafts`, seed 4023 |
+|---|--:|--:|
+| Before, at 444cfd5. A piece of 256 KiB left at once, and was a whole second of the budget. | 125% | 105% |
+| The kernel paces each piece (taken out) | 109% | |
+| Pieces worth 0.1 s of the rate | 103% | 115% |
+| A new controller stops its predecessor's transfers, and a host that was silent gets the aborts that it missed | 96% | 110% |
+| A cancelled transfer resets its connection. TCP had delivered its backlog 3 s after a cut had healed. | 95% | 93% |
+
+The kernel's pacing needed no change on the wire. But a receiver gives up after 10 s without a whole piece, so it could not go under 52 kB/s, a fifth of that link.
+Older receivers refuse short pieces, so a new one says that it takes them.
