@@ -186,3 +186,6 @@ The checker's new test of link budgets failed on the thinnest labs. There were f
 
 The kernel's pacing needed no change on the wire. But a receiver gives up after 10 s without a whole piece, so it could not go under 52 kB/s, a fifth of that link.
 Older receivers refuse short pieces, so a new one says that it takes them.
+
+Fresh seeds at 0544401 reached 92% (`drafts`, 708023) and 99.6% (`rescues`, 52777). The second had a fifth of the budget too much for 4 s after a controller's death.
+That was not traced. A new controller still knows nothing of inputs that are on their way, and leaves another campus's transfers running.
