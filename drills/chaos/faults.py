@@ -166,7 +166,13 @@ class Faults:
         ):
             self._say("a host is revoked", machine.node)
             machine.is_revoked = True
-            world.clients.spawn(self._administer, lambda core: core.members.revoke(machine.node))
+            world.clients.spawn(self._revoke, machine.node)
+
+    def repeat_revocations(self) -> None:
+        """As the manual asks after a recovery, since an old ledger may have lost them."""
+        for machine in self._world.machines.values():
+            if machine.is_revoked:
+                self._world.clients.spawn(self._revoke, machine.node)
 
     def break_host(self) -> None:
         trouble = self._random.choice((Cause.HOST_FAULT, Cause.CANNOT_START))
@@ -336,6 +342,9 @@ class Faults:
     async def _administer(self, use: Callable[[BrokerCore], object]) -> None:
         while isinstance(await self._world.ask(self._world.clients, use), Exception):
             await sleep(0.5)
+
+    async def _revoke(self, name: str) -> None:
+        await self._administer(lambda core: core.members.revoke(name))
 
     async def _enrol(self, desktop: Desktop) -> None:
         member = Member(desktop.name, Role.HOST, desktop.campus, desktop.lab)

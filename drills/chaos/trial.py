@@ -63,6 +63,7 @@ def _run(world: World, random: Random, *, old_ledger: bool, upkeep: bool) -> Non
     faults.stop()
     if old_ledger:
         rollback.expect_halt_and_recover(world)
+        faults.repeat_revocations()
         if isinstance(faults, Upkeep):
             faults.end_revived_drains()
     else:
