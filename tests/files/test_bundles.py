@@ -338,6 +338,7 @@ def test_a_link_to_a_loop_or_a_private_file_is_refused(tmp_path, links, complain
     [
         ("run/model", ["run", "run/model"]),
         ("/work/run/model", ["run", "run/model"]),
+        ("../../work/run/model", ["run", "run/model"]),
         ("latest/../other", ["latest", "other", "run"]),
         ("latest", ["latest", "other", "run", "run/model", "run/notes"]),
         ("given", []),
@@ -356,8 +357,9 @@ def test_a_declared_link_brings_what_the_job_left_behind_it(tmp_path, target, br
     assert (paths_in(packed), missing) == (["best", *brought], ())
 
 
-def test_a_declared_link_to_scratch_is_a_missing_result(tmp_path):
-    link_up(write(tmp_path, {"d/a": b"1"}), {"out": "/tmp/out", "d/cache": "/dev/shm/cache"})
+@pytest.mark.parametrize("target", ["/tmp/out", "../tmp/out", "/work/../tmp/out", "/usr/../dev/shm/out"])
+def test_a_declared_link_to_scratch_is_a_missing_result(tmp_path, target):
+    link_up(write(tmp_path, {"d/a": b"1"}), {"out": target, "d/cache": "/dev/shm/cache"})
     assert pack_results(tmp_path, ["out", "d"]).missing == ("out",)
 
 

@@ -2,12 +2,14 @@
 
 import stat
 from collections.abc import Mapping
+from os.path import normpath
 from typing import NamedTuple
 
 from tidepool.files.bundle import MAX_ENTRIES, parent_of
 from tidepool.files.cursor import Cursor
 from tidepool.files.tree import Found, reading, too_large
 
+_ROOT = b"/"
 _MAX_HOPS = 40  # as in Linux
 _MAX_STEPS = 40 * MAX_ENTRIES  # over all links, since a job can make each one take thousands
 
@@ -24,7 +26,7 @@ class Way(NamedTuple):
 
 
 class Links:
-    """`home` is the absolute path that the tree's own links know it by, if there is one."""
+    """`home` is the folder, just under the root, that the tree's own links know it as, if there is one."""
 
     def __init__(self, cursor: Cursor, tree: Mapping[bytes, Found], home: bytes | None = None) -> None:
         self._cursor, self._tree, self._home = cursor, tree, home
@@ -36,9 +38,15 @@ class Links:
         passed: list[bytes] = []
         while ahead:
             name = ahead.pop()
-            if name == b".." and at:
-                at = parent_of(at)
-            elif name not in (b"", b"."):
+            if name in (b"", b".") or (name == b".." and at == _ROOT):
+                continue
+            if at == _ROOT:
+                if _ROOT + name != self._home:
+                    return Way(passed, outside=normpath(_ROOT + b"/".join([name, *reversed(ahead)])))
+                at = b""
+            elif name == b".." and (at or self._home):
+                at = parent_of(at) if at else _ROOT
+            else:
                 path = at + b"/" + name if at else name
                 if path not in self._tree or hops > _MAX_HOPS:
                     return Way(passed)
@@ -47,12 +55,10 @@ class Links:
                     at = path
                     continue
                 target, hops = self._target(path), hops + 1
-                if self._home and (target + b"/").startswith(self._home + b"/"):
-                    at, target = b"", target[len(self._home) :]
-                elif target.startswith(b"/"):
-                    return Way(passed, outside=b"/".join([target, *reversed(ahead)]))
+                if target.startswith(_ROOT):
+                    at = _ROOT
                 ahead += reversed(target.split(b"/"))
-        return Way(passed, inside=at)
+        return Way(passed, outside=_ROOT) if at == _ROOT else Way(passed, inside=at)
 
     def _target(self, link: bytes) -> bytes:
         if link not in self._targets:

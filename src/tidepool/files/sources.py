@@ -64,7 +64,7 @@ def _replace_outward_links(cursor: Cursor, chosen: dict[bytes, Found]) -> None:
 
 def _works_in_every_job(way: Way) -> bool:
     if way.leaves_for(*SCRATCH):
-        return os.fsdecode(way.outside).rstrip("/") in SCRATCH  # a job's own is empty
+        return os.fsdecode(way.outside) in SCRATCH  # a job's own is empty
     return way.leaves_for(*SOFTWARE, "/dev", "/proc")
 
 
