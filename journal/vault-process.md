@@ -61,5 +61,6 @@ and in the benchmark the lock was held only half of the time. So fewer requests 
 | An upload that finds no leader in 2 s should try another broker. | An election takes 3 s. 250 uploads hopped between the followers, and took 2.4 s to drain. | They wait 4 s where they are, and drained in 0.5 s. |
 | Scrubbing should rewrite a damaged pack without its damage. | A read error that passes would have cost a lone broker good records. And one bad sector made a whole pack unreadable. | Damage is stepped over, and stays until the job is over and all that it needs is there. |
 | A record that fails its checksum is simply absent, so the scrub needs no change. | The test of scrubbing failed: what has no name cannot be fetched. | The scrub asks the others for their lists of that shelf. |
+| A pack needs repair only when its damage has grown. | A drill rotted one record twice. The trim between had removed the first damage, so the second looked like it, and stayed. | The scrub also notes how many blobs its repair left, and repairs again if there are fewer. |
 | A peer is level until a write to it fails. | A paused vault lacked four jobs' output while all said that none lagged. | A write that is 1.5 s old counts too. |
 | A host leaves a dead broker when another answers. | With all three off, none did. Its broker came back, answered pings, and had never heard of the request. | A ping gives the uptime. |

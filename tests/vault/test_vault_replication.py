@@ -360,3 +360,19 @@ async def test_a_pack_that_cannot_be_opened_does_not_end_the_scrub(one, monkeypa
     monkeypatch.setattr(replicas.disk, "damage_in_pack", refuse)
     await scrub(replicas, rest=NO_REST)
     assert len(set(tried)) == 2
+
+
+@pytest.mark.parametrize("scrub_between", [True, False])
+async def test_scrubbing_repairs_a_pack_again_after_it_was_trimmed(three, scrub_between):
+    job, known = three.run_job(), {}
+    [receipt] = await three.print(three.host(), job, b"precious")
+    three.end(job, [receipt])
+    await three.catch_up()
+    for _ in range(2):
+        rot(three.blobs("b2")[receipt.after.digest])
+        await scrub(three.running["b2"].replicas, known, NO_REST)
+        assert holders(three, receipt.after.digest) == set(three.members)
+        blobs.decode(receipt.after.digest, three.blobs("b2")[receipt.after.digest].read_bytes())
+        await three.collect()
+        if scrub_between:
+            await scrub(three.running["b2"].replicas, known, NO_REST)

@@ -70,23 +70,31 @@ class Collector:
                 self._trimmed[shelf] = before
 
 
+class _Mended(NamedTuple):
+    """A shelf after its repair. Once it is trimmed, new damage may be as large, but leaves fewer blobs."""
+
+    damaged_bytes: int
+    blobs: int
+
+
 async def scrub(
     replicas: Replicas,
-    known_damage: dict[VaultShelf, int] | None = None,
+    known_damage: dict[VaultShelf, _Mended] | None = None,
     rest: Rest = BETWEEN_SCRUB_TURNS,
 ) -> None:
     """Verify every blob once, and replace a damaged one from another broker.
 
     Damage stays in a pack until its job is over, so `known_damage` notes what earlier rounds saw to.
     """
-    findings = _inspect(replicas.disk, {} if known_damage is None else known_damage)
+    known_damage = {} if known_damage is None else known_damage
+    findings = _inspect(replicas.disk, known_damage)
     while True:
         began = time.monotonic()
         if not (found := await replicas.off_loop(_for_a_while, findings)):
             return
         worked = time.monotonic() - began
         for damage in filter(None, found):
-            await _repair(replicas, damage)
+            await _repair(replicas, damage, known_damage)
         await asyncio.sleep(rest.after(worked))
 
 
@@ -97,17 +105,20 @@ def _log_unlisted(error: OSError) -> None:
 class _Damage(NamedTuple):
     shelf: VaultShelf
     digest: Digest | None  # or it is in the pack, where a damaged record has no name
+    bytes_in_pack: int = 0
 
 
-def _inspect(disk: Disk, known_damage: dict[VaultShelf, int]) -> Iterator[_Damage | None]:
+def _inspect(disk: Disk, known_damage: dict[VaultShelf, _Mended]) -> Iterator[_Damage | None]:
     """One finding for each file."""
     for shelf in disk.shelves(_log_unlisted):
         try:
             for digest in disk.unpacked(shelf):
                 yield _Damage(shelf, digest) if disk.is_damaged(shelf, digest) else None
-            if (damaged_bytes := disk.damage_in_pack(shelf)) > known_damage.get(shelf, 0):
-                known_damage[shelf] = damaged_bytes
-                yield _Damage(shelf, None)
+            damaged_bytes, known = disk.damage_in_pack(shelf), known_damage.get(shelf)
+            if not damaged_bytes:
+                known_damage.pop(shelf, None)
+            elif not known or damaged_bytes != known.damaged_bytes or len(disk.digests(shelf)) < known.blobs:
+                yield _Damage(shelf, None, damaged_bytes)
         except OSError as error:
             log.error("Cannot check %s: %s", shelf, error)
         yield None
@@ -122,11 +133,14 @@ def _for_a_while(findings: Iterator[_Damage | None]) -> list[_Damage | None]:
     return found
 
 
-async def _repair(replicas: Replicas, damage: _Damage) -> None:
+async def _repair(replicas: Replicas, damage: _Damage, known_damage: dict[VaultShelf, _Mended]) -> None:
     try:
         if damage.digest:
             await replicas.read(damage.shelf, damage.digest)
-        elif not await replicas.refill(damage.shelf):
+            return
+        if not await replicas.refill(damage.shelf):  # then the others are made to compare, and push
             log.error("Part of %s is torn or rotten, and may not have been replaced.", damage.shelf)
+        digests = await replicas.off_loop(replicas.disk.digests, damage.shelf)
+        known_damage[damage.shelf] = _Mended(damage.bytes_in_pack, len(digests))
     except TidepoolError as error:
         log.error("A damaged blob in %s could not be replaced: %s", damage.shelf, error)
