@@ -175,13 +175,41 @@ three times, quiet. Times are each run's median, except those of `sweep`, which 
 The "18% fewer" was very likely noise: six later runs of 4dd07d3 made 752 to 917 a second. The whole commands were slow at both commits because
 Python had no bytecode there, and compiled the package at every start. With bytecode they take half as long.
 
+## Beside 0.2.0
+`python -m drills.bench.waits start submissions arrays kill` at 4dd07d3, taking turns with [0544401](../docs/performance.md#beside-htcondor-real).
+The first three rounds were on a VM whose cores waited 60 to 410 s a run for their host. So we ran three more, and there they waited about a second at most.
+
+| 0.2.0 | Quiet | Starved | 0544401 against it, quiet |
+|---|---|---|---|
+| Submissions a second from one client, 1 broker | 592, 699, 658 | 898, 736, 596 | 44% more |
+| The same, 3 brokers | 114, 160, 109 | 62, 128, 86 | |
+| From 48 clients, 1 broker | 2,036, 2,240, 2,078 | 2,017, 2,303, 2,165 | 20% more |
+| The same, 3 brokers | 1,830, 1,852, 1,771 | 1,133, 1,798, 1,484 | |
+| Submit to running, 1 broker, ms | 56, 67, 69 | 57, 65, 84 | **12 ms longer** |
+| The same, 3 brokers | 83, 86, 86 | 75, 92, 108 | **8 ms longer** |
+| `submit --array 100000`, s | 0.15, 0.14, 0.15 | 0.28, 0.20, 0.21 | |
+| `status`, s | 0.18, 0.13, 0.14 | 0.23, 0.18, 0.20 | |
+| Killed agent to running again, s | 0.34, 0.28, 0.32 | 0.66, 0.38, 0.35 | **0.02 s longer**, but the ranges overlap |
+| Silent host to running again, s | | 3.1, 3.0, 2.6 | |
+| Leader killed, gap in submissions, s | | 2.2, 2.1, 2.4 | Half as long, starved |
+
+The gains for one broker are less sure than they look. In three earlier rounds 0.2.0 made 752 to 882 and 2,071 to 2,808 a second, and 0bfccf3 882 to 942 and
+2,418 to 2,656. The longer start showed there too, and is probably [what process 1 now compiles](outside-signals.md).
+
 ## Every call, with a long past
 At 469cb6c, with 4,000 hosts and a load of 22, after `month`. `calls` then times 56 commands, API calls and client methods, for a user with 6,300 finished jobs. 36 took 0.25 s or less. The slowest
 were `logs` of an array of 2,369 (0.77 s), `status --all` (0.71 s), `status --tasks --json` (0.63 s) and `history` of that array (0.52 s).
 With 200 hosts and a short past, all took 0.28 s or less (1a11ec6, load 28).
 
 On the biggest campus alone (`--hosts 20000 --campuses 1` with a shorter warm-up, 15a69b8, load 40), the user's 9,700 jobs finished in
-about 30 s, and no call took over 0.52 s. Earlier commits stalled there, and `calls` has not been run again with all 20,000 hosts.
+about 30 s, and no call took over 0.52 s. Earlier commits stalled there.
+
+Those 56 left out ten methods and most of the commands that change something, so the trial now fails if a method goes untimed. Of the calls added, only
+backups and `submit_many` took over a third of a second because of their size. [The manual](../docs/performance.md#every-command-and-call-emulated) has the figures.
+
+Three runs with 20,000 hosts at 63299f5 did not get as far as the calls' figures. Enrolment took 84 to 179 s, and the VM's cores waited 1,060 to 4,640 s for their host, beside
+8,100 to 9,400 s of CPU. We feared a regression. But 7,000 hosts on one controller passed, and then 20,000 at 0544401, both on a faster VM. That makes starvation
+the likely cause and does not prove it: the older commit was not run on the starved VM, and the servers' logs were not kept.
 
 ## Loading the vault
 `drills.bench.traffic` has to give each ending job a half-hour's output in a run of minutes. More segments with each save would have multiplied the

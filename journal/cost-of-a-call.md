@@ -40,6 +40,28 @@ broker. It came back when a benchmark showed etcd itself at 86% of a core.
 None was built. One write through the quickest client above is 2.6 ms, so none could pass 300 a second or so. The lone client is as it was,
 138 to 163 a second on a quiet machine, and HTCondor is faster.
 
+### Where an etcd write's time goes
+We suspected a timer: a batch interval, or Nagle. None showed. Three members with our settings, a bare `http.client`, and 600 of each request, taking turns
+on a Zen 5 VM at a load of 31 (e513536). etcd's metrics gave one sync of its log for each write, of 0.7 ms under that load, and a commit of its database about every 30 writes.
+
+| Median, ms | Over TLS | Over a Unix socket, with no TLS |
+|---|---|---|
+| A write through a follower, as now | 2.7 | 2.2 |
+| Through etcd's leader | 2.1 | 1.7 |
+| A read of the member's own copy, which is the gateway alone | 0.6 to 0.8 | 0.3 |
+
+So the gateway is a quarter of a write, the forward a fifth, and the rest is Raft with its syncs. The best of five more series was 1.3 ms, with both shortcuts and 0.3 ms syncs.
+Two such writes allow under 400 a second. We then patched each shortcut into a copy of the product, on a quiet Zen 3 VM, and waited for etcd's lead to move away.
+
+| Submissions a second, three rounds | One client | 48 clients |
+|---|---|---|
+| As it is | 150, 105, 152 | 2,372, 1,738, 2,006 |
+| Ask etcd's leader, wherever it is | 160, 134, 121 | 2,258, 2,197, 2,006 |
+| A Unix socket to the broker's own member | 172, 116, 122 | 2,122, 1,812, 1,908 |
+| `GOMAXPROCS=2` and `GOGC=400` | 166, 108, 119 | 2,541, 1,910, 2,228 |
+
+None stood out from the noise, and none was kept. The first would also put the gateway's work on the busiest member, and the second opens a way into the ledger that needs no certificate.
+
 ## One broker
 **The lone client's "18% fewer" than the baseline was very likely noise.** The two commits make the same system calls, 40.7 for each
 submission in the broker and 10 in the client. Under callgrind the broker runs 932,000 instructions for one at the baseline and 957,000 at
@@ -58,6 +80,10 @@ the allocator, over TLS's 256 KiB buffers, but there is one page fault in ten su
 
 Making every commit on the loop saved a tenth of the CPU with 48 clients, and gained little, since the loop then idles through each sync.
 One `INSERT` for all rows saved 0 to 6%. Neither was kept.
+
+A later look with `perf` and `strace` found nothing to cut. With one client, half of the broker's CPU is the interpreter, spread
+thinly, a quarter is the kernel, and 7% SQLite. A submission is one read, one write, two to five pages and one `fdatasync`. What moves the figures is the processor: one quiet
+run on a Zen 5 VM (e513536) made 2,058 a second from one client and 8,835 from 48. With three brokers it made 296, and 4,095 at a p99 of 39 ms.
 
 ## A new leader
 - A leader whose port refuses connections is given 0.5 s of silence, not 1.5. That helps after a crash or a restart, and not after a power cut.
@@ -81,6 +107,10 @@ scripts now compile. Loading with the collector off, and without `json` and `dif
 
 Python with click, msgspec, `http.client` and `tomllib` is 70% of what is left. Python with only `ssl` and `json` took 0.07 s, so even a
 client with its own HTTP and options would not match HTCondor's 0.04 s.
+
+Measured again in CPU time, 25 times each on the Zen 5 VM under load, `status JOB` takes 94 ms. Python takes 11, `ssl`, msgspec and `tomllib` 37 more, `http.client` 11, click 5,
+our modules 15, and the work itself 15, over half of it connecting. click looks like 29 ms under `-X importtime` only because it is the first to ask for
+`inspect` and `typing`. So a path around click for the common commands is no remedy: the same call through the bare client took 85 ms.
 
 ## Finished jobs
 Nothing changed. A job can be read, and its key is honoured, until its owner removes it, and the core answers both with no I/O. So it keeps
