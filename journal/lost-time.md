@@ -97,8 +97,8 @@ The reserve shortens one job's wait by lengthening others' by more, and every jo
   tenth of a point of this design. What it keeps over them is that it needs no server, and that a save is always in two labs.
 
 ## Where it ended
-The reference week, on a fresh seed, lost 0.36%: pauses 0.11, redone work 0.13, starts and ends 0.04, the hosts' own pauses 0.035, and
-0.035 for detection, slots, fetching and preparing together. [The manual](../docs/simulator.md#results) has every row.
+At 30e6f8f the reference week, on a fresh seed, lost 0.36%: pauses 0.11, redone work 0.13, starts and ends 0.04, the hosts' own pauses 0.035, and
+0.035 for detection, slots, fetching and preparing together. [The manual](../docs/simulator.md#results) has today's results.
 
 | Missed target | Designs tried | Why it stays missed |
 |---|---|---|
@@ -117,3 +117,79 @@ The floor with this pause is about 0.25%: the pauses, the work between them, and
 [Standbys](standbys.md) took reading the copy out of most restores. A cheaper seal, with verifying during the push, took a heavy save
 from 120 s to about 70 s. Drafts took the lab links out of the heavy writers' redone work. Relaying while still receiving would take
 another 16 s off a quarter of the jobs' saves, or about 0.01 of a point, and we did not build it.
+
+## Earlier results at full size
+These are with seed 41. [The manual](../docs/simulator.md#results) has those of a6f59f2, with seed 5904. The mean hardly moved. Both commit and seed
+differ, so these changes cannot be put down to either:
+
+| | 30e6f8f | a6f59f2 |
+|---|--:|--:|
+| Stranded by class changes, reference week | 0 of 7,639 | 6 of 7,661 |
+| Three labs at once: running again, median | 18 s | 44 s |
+| Three labs at once: two labs again, p95 | 14 min | 10 min |
+| *Full*, a day: lost time; the server with deltas | 2.80%; 2.22% | 2.36%; 1.96% |
+
+That median jumps between [three values](tails.md#at-full-size), and 45% of the jobs were under 20 s. A reference day at 6d355ca lost the same 0.392% as at a6f59f2.
+On *Thin* the baselines below lose more than the manual's, the whole-copy server most (4.49% against 2.45%). They were probably run without *Thin*'s own settings.
+
+We had planned weeks of every variant at 42 s an hour. On the busy machine an hour took 65 to 90 s, and at worst 180 s, with a flat profile. So four runs
+were ended after 24 to 48 hours, and two slices of a fifth early, by closing their books from a debugger.
+
+### Days, at 69d8076
+
+| | Reference | Thin | Full, in three slices |
+|---|--:|--:|--:|
+| Lost time, %: **Tidepool** | **0.40** | **0.87** | 2.74 |
+| A 10 Gbit/s server on each campus, with deltas | 0.55 | 0.89 | **2.22** |
+| Classic on campus, tuned | 0.62 | 1.82 | 2.59 |
+| Tidepool's worst 1% of jobs of 2-4 and 4-12 h | 2.3%, 1.7% | 20%, 10% | 36%, 19% |
+| Busiest uplink in any 10 s, of its budget | 80% | 80% | 97% |
+| Busiest lab link | 90% | 93% | 90% |
+| Uplinks, MB a kept job hour | 4 | 4 | 49 |
+| Stranded, of all restores | 0 of 3,956 | 0 of 3,719 | 1 of 6,599 |
+
+No link passed its budget, nor in the first six hours of *Reboot*, where uplinks reached 80%. Headers would add about four points.
+A day counts its crowded first hour seven times as heavily as a week does.
+
+### Weeks and other variants, at 30e6f8f
+
+These predate the pacing of the vaults, and the check of a standby at its start, which adds 0.9 s to most restores.
+Tidepool's weeks ran in four slices, and its days in two or three.
+
+| Lost time, % | Reference, a week | Thin, a week | Three labs at once, a week | Surprise, a day | Reboot, a day | Full, a day |
+|---|--:|--:|--:|--:|--:|--:|
+| **Tidepool** | **0.36** | **0.74** | **0.42** | **0.44** | **0.81** | 2.80 |
+| A 10 Gbit/s server on each campus, with deltas | 0.57 | 0.92 | 0.70 | 0.56 | 0.89 | **2.22** |
+| Classic on campus, tuned | 0.61 | 1.89 | 0.79 | 0.62 | 0.98 | 2.59 |
+| That server, with whole copies | 1.46 | 4.49 | 1.62 | 1.44 | 2.26 | 4.18 |
+| Classic on campus, every 15 minutes | 2.64 | 12.0 | 3.09 | 3.12 | 3.57 | 6.47 |
+| Classic, tuned | 18.6 | 18.7 | 20.4 | 18.4 | 28.9 | 29.2 |
+| Classic, every 15 minutes | 33.3 | 33.2 | 35.4 | 32.7 | 42.6 | 38.4 |
+| Restart from zero | 54.7 | 54.7 | 58.9 | 41.5 | 50.2 | 43.9 |
+
+*Three labs at once* is `surprise-building.toml`. It takes out 300 hosts as three labs of 100, because a lab of 300 runs only about 50 jobs.
+The baselines are [tuned hard](baselines.md), and are given Tidepool's short pause and quick sealing. Their inputs take no link.
+**On *Full*, the server with deltas and classic on campus both win.**
+
+| Measure, reference week unless named | Result | Target | |
+|---|---|---|---|
+| Mean lost time | 0.36% | 0.6% | Met |
+| Against the best baseline without deltas | 0.59 of it; 0.39 on *Thin* | Half | **Missed** |
+| Worst 1% of jobs of 2-4, 4-12 and 12-30 h | 3.1%, 1.6%, 1.2% | 5% | Met |
+| The same on *Thin*; on *Full*, 2-4 and 4-12 h | 11.4%, 6.7%, 4.3%; 41%, 16% | Report | |
+| Balance: widest hourly gap of a campus of three labs or more | 12 points; 13 on *Thin*; 19 and 31 after surprise power-offs | 15 | Met |
+| The single-lab campus | Idle; 92% busy on *Full* | Apart | |
+| Stranded under steady churn | 0 of 16,748; 1 of 16,643 with *three labs*; 2 of 2,278 on *Reboot*, 2 of 4,240 on *Full* | 1 in 10,000 | Met |
+| With class changes | 0 of 7,639; 1 of 7,817 on *Thin*; 2 of 2,132 on the two other days | 1 in 1,000 | Met |
+| Running again after churn: median; p99 | 3.0 s; 57 s | | |
+| *Full*: goodput; least busy hour of a campus of three labs or more | 98.9%; 99% | 95%; 90% | Met |
+| *Full*: wait to run again after the 18:00 power-off: median; p99 | 56 min; 118 min | Report | |
+| *Reboot*: running again, median, with hosts off for 180 s; two labs again, p95 | 227 s; 14 min | Report | |
+
+| After 300 hosts lose power | *Surprise*: 3 times, 170 jobs | *Three labs*: 22 times, 2,654 jobs | Target |
+|---|---|---|---|
+| Power-offs that hit 100 jobs or more | 0 | 17 | 20 |
+| Running again: median; p99 | **18 s**; **183 s** | **18 s**; **17 min** | 10 s; 120 s |
+| Work lost, p99 | 8.9 min | 7.6 min | 10 min |
+| Two labs again: p95; worst | 3.7 min; 5.7 min | **14 min**; **62 min** | 10 min; 30 min |
+| Stranded | 0 | **12** | 0 |

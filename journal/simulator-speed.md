@@ -21,6 +21,7 @@ What is left is flat, and waits on memory: looking up a dictionary or a field is
 An hour of the reference pool took 28 s beside 15 busy processes, and 60 s beside 45 (with holders' standbys, which add an event a save).
 The policies added since then make a save dearer again, about 0.65 ms on the reference pool.
 So a day takes about 17 minutes on one core, and the aim is met only with slices: three for the reference pool, and more for *Full*.
+At 30e6f8f, with Python 3.13, an hour took 42 s, one of *Thin* 30 s, one of *Full* 80 s and a hurried one 3 s, and the week 70 minutes in four slices.
 [The manual](../docs/simulator.md#speed) has today's times.
 
 | Not done | Why |

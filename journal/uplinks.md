@@ -75,7 +75,7 @@ of inputs. With 2 MiB it was 0.29 and 0.31 s, and 0.29 and 0.36 s. With none, wh
 | `small-full`, six hours | 218%; 95% | 4.26%; 3.36% | 1.18; 0.21 |
 | `hour-calm`, 40 minutes | 85%; 80% | 0.87%; 0.85% | 0.40; 0.38 |
 
-Over [whole days](../docs/simulator.md#results) no simulated link passes its budget, where *Full* had been over it in 17 hours of 24.
+Over [whole days](lost-time.md#earlier-results-at-full-size) no simulated link passes its budget, where *Full* had been over it in 17 hours of 24.
 The old simulator had no copies between brokers, which is why it saw nothing wrong with the hour.
 
 ## What is left
