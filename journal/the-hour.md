@@ -1,7 +1,8 @@
 # The hour: 4,000 real agents on many machines
 
 Emulated hosts had shown the leading broker at 7% of a core with 4,000 hosts. But their jobs print nothing, so the vault was idle.
-The question was what real agents would find. They found the brokers, and it took two rounds to get every job through an hour.
+The question was what real agents would find. They found the brokers, and it took two rounds to get every job through an hour,
+and a third to pass the checker.
 [The manual](../docs/drills.md#the-hour) has the last run's figures.
 
 ## How to run on many machines
@@ -160,4 +161,60 @@ the time that a message waits for a frozen process. The rehearsal of that pause 
 | The returning broker's vault used over a core for a minute | It was catching up. The rehearsals' took half as long, with less to compare. Nothing stalled. |
 | The storm's jobs were checked up to 22 s after their ends | 400 ended within a minute, on two brokers. The drill runs only eight `fetch` commands at once, so some of that wait is its own. |
 | The report counts two restores with no fault on their runner | Their epochs were granted 0.03 and 0.21 s after the moment at which their hosts were killed. |
-| The report gives the cut-off campus a submission of 360 s | An artefact. The cut was recorded 0.8 s late, after its probe had been answered in 0.1 s, so the report took the next fault's probe. The manual has the witness's figure. |
+| The report gives the cut-off campus a submission of 360 s | An artefact. The cut was recorded 0.8 s late, after its probe had been answered in 0.1 s, so the report took the next fault's probe. The table below has the witness's figure. |
+
+| Real, one run of 688b309, seed 808898, 69 minutes | Result | Target |
+|---|---|---|
+| Lost time; by job, the median and p99 | 1.20%; 0.79% and 9.8% | |
+| Saves; restores; stranded | 371,608; 2,191; 13, each until a host returned | |
+| From a job's end until its output and results were checked, with waves of 8 ends a second | Median 1.0 s, p99 21 s | |
+| 300 hosts lose power, to running again | 37 jobs, median 3.4 s, p99 6.6 s | 8 s at p99 |
+| 420 hosts are killed at once, and 100 paused | 192 jobs, median 1.2 s, p99 122 s; 12 stranded | |
+| One host loses power | 1,009 jobs, median 3.1 s, p99 **32 s** | 5 s at p99 |
+| The same, without the 28 that met a server's fault or their campus's cut | p99 **8.3 s** | 5 s at p99 |
+| The leader loses power in the storm: a submission; the first save; the slowest sentinel's | 2.3 s; 2.7 s; 4.6 s | 5 s |
+| The biggest campus's controller is killed: the same | 0.5 s; 0.5 s; 3.4 s | 5 s |
+| The servers pause for 40 s: the same, from their waking | 0.9 s; 0.4 s; 11.6 s | |
+| A campus is cut off for 3 minutes: the same, for the others | 0.4 s; 0.4 s; 1.4 s | |
+| Jobs interrupted by a server's fault or a campus's cut; elections that no fault caused | 0; 0 | 0 |
+| Uplinks: all bytes; the busiest 10 s, of its budget | 8.3 GB; 96% | 100% |
+| A broker: mean share of a core; its busiest 5 s; most memory | 12 to 35%; **76%**; 289 MB | 70% |
+| Its vault | 43 to 44%; **119%**; 733 MB | 70% |
+| Its etcd member | 19 to 30%; 41%; 150 MB | 70% |
+| A controller | 5 to 27%; **96%**; 301 MB | 70% |
+| The checker: copies read; holders' claims tested | 89,760; 38,160 | |
+
+Each vault was above 70% of a core for 4 to 6% of the time.
+
+## The third round's rehearsal: a crowd gets leave at once
+
+Nine minutes at full size, at 5bcdcb7, with the storm, a real cut of the leader and two pauses of the servers. This one ran to its end, so that the checker could judge it.
+All 2,418 jobs were right, and the work at risk was never understated. The slowest sentinel saved 4.1 s after the cut, and 4.0 and 2.9 s after the pauses.
+By a slip of the operator the players began 84 s late, so the first churn came together.
+
+**One uplink carried 117% of its budget,** 23 s after the second pause, while jobs ended at up to 20 a second. A check of links was added that hour (824b391), and it failed.
+The first guess was etcd, which is known not to be paced. But the machines' counters showed 15 MB going in three seconds from one campus's *hosts* to another's broker.
+They had left their own during the pause, and had 200 KB of results each. A vault pays for a blob piece by piece, and then lets it come whole. Blobs of up to 256 KB took turns
+at that, so equal ones that had come together were all paid for together. In a test, the first of 20 got leave when 98% of all their bytes had been paid for.
+
+| Option | Why not, or why |
+|---|---|
+| One queue for all sizes | Output of 10 KB would wait behind parts of 4 MiB. Not built. |
+| **A second queue, for small blobs of more than one piece** | Chosen (b791657). They get leave one by one, and still take turns with the large. |
+
+The fix has that test, and was in the hour. But no wave of ends follows the hour's pause, so it has not met the same crowd at full size.
+
+## The third hour: the checker passes
+
+At 5b18753, with the same scenario and seed, once. It passed that commit's checker, and that of b6ad3a5, which excuses less. The machines were dealt out as before,
+but they were new ones, and the delays between campuses were chosen afresh within the same range. So the lower shares of a core are no measure of any change.
+
+| Finding | Cause |
+|---|---|
+| One uplink carried 113% of its budget, in the 10 s after the old leader's return | 30 MB came in two seconds, which ended as its member of the ledger began to vote. That fits [etcd's catching up](uplinks.md#what-is-left); the bytes were not counted by port. The second hour peaked at 96%. |
+| One host's power-off: p99 28 s, and 160 s at worst | 16 of 997 met a server's fault or their campus's cut, and waited a median of 28 s. Of the rest, 60 took over 5 s, and one 42 s, stranded by three hosts' faults within 3 s. |
+| 8 jobs were stranded | Each had its runner and both holders down: six in the stampede, and two at the change of classes. |
+| The slowest sentinel saved 8.4 s after the servers' pause | Not traced in this run. It was 11.6 s in the second hour. |
+| The drill's own probe took 4.1 s after the leader's cut, and the witness's submission 2.1 s | Not traced. The probe is one request that began just after the freeze; the witness sends four a second, to any broker. |
+| The report counts one restore with no fault on its runner | Its epoch was granted 0.04 s after the moment at which its host was killed. |
+| The report gives the cut-off campus a next save of 182 s | That is the campus's own, which cannot commit while it is cut off. |
