@@ -34,6 +34,7 @@ was put down to the witness. That run failed the 5 s too: one sentinel took 6.7 
 | 585a95b, seed 532824 | Held, with output in packs. But after all the servers' cut one job made no save in 17 s, as one had at 31eb1ae. No check covers that, and the next cut took its log. The code suggested an upload that waited on a dead connection, while its restarted broker answered pings. |
 | 688b309, seed 525590 | Held. With that fixed (d56dedc), the slowest save after the same cut took 5.5 s. But after a broker and a controller were cut together, three times of six it took 6.8 to 11.2 s. |
 | 6843caa, seed 300087 | Held. After those six cuts it took 4.9 s at most. |
+| b6ad3a5, seed 934615 | Held, with the same cuts at other times. After four of those six it took 4.4 s at most, and after one 5.6 s, for a first save that was already 5 s late. After the other, **both jobs on the two servers' campus went 14 s without a save.** `status` said that a controller served it again after 3 s, and the servers were back after 5. Their lab's machine sent about 60 Mbit/s for ten seconds, and then nothing for four. Not traced: the later cuts took the logs, which should be kept off the disk that is cut. |
 
 ## The first rehearsal: swamped by handshakes
 
