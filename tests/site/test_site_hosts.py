@@ -5,10 +5,13 @@ from drills.chaos.disk import Disk
 from drills.chaos.layout import MIB, Desktop, grid
 from drills.chaos.machine import Machine
 from drills.chaos.program import Program
+from drills.chaos.worker import Worker
 from tests.chaos.scripted import LONG, Pool
 from tidepool.host.core.events import Wake
+from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job import Cause
 from tidepool.model.spec import Bundle
+from tidepool.model.views import ReleaseRequest
 
 SHORT = Program(steps=5)
 
@@ -39,6 +42,23 @@ def test_a_job_that_starts_nowhere_fails_and_benches_no_host():
     pool.until_state(job, "failed")
     assert "could not start" in pool.status(job).reason
     assert len({run.machine for run in pool.starts(job)}) == 3
+    assert not benched(pool)
+
+
+def test_a_job_whose_inputs_are_lost_is_held_and_says_so(monkeypatch):
+    async def lost(worker):
+        raise TidepoolError(Code.NOT_FOUND, "No broker has an intact copy.")
+
+    pool = Pool()
+    with monkeypatch.context() as patch:
+        patch.setattr(Worker, "_prepare", lost)
+        job = pool.submit(SHORT)
+        pool.run(20)
+        assert pool.status(job).state == "queued"
+        pool.until_state(job, "held", 20)
+    assert "No broker has an intact copy" in pool.status(job).reason
+    pool.call(lambda core: core.control.release("ada", job, ReleaseRequest()))
+    pool.finish(job)
     assert not benched(pool)
 
 

@@ -67,6 +67,17 @@ async def test_only_what_the_vault_lacks_is_sent(one, folder):
     assert one.puts == 4  # two offers, the index and the script
 
 
+async def test_a_part_that_rotted_in_an_earlier_upload_is_sent_again(one, folder, tmp_path):
+    await one.as_user(upload_inputs, [(".", folder)])
+    largest = max(one.blobs("b1").values(), key=lambda file: file.stat().st_size)
+    largest.write_bytes(largest.read_bytes()[:-9] + b"rot, rot!")
+    (folder / "script").write_text("two")
+    bundle, cache = await one.as_user(upload_inputs, [(".", folder)]), BlobFolder(tmp_path / "cache")
+    await one.host().download_inputs(one.run_job(inputs=bundle), bundle, cache)
+    unpack(bundle, cache.get, tmp_path / "job")
+    assert (tmp_path / "job/data").read_bytes() == DATA
+
+
 async def test_a_broken_fetch_resumes(one, folder, tmp_path):
     job, packed = one.run_job(), pack_results(folder).packed
     one.end(job, results=await one.host().upload_results(job, 1, packed))

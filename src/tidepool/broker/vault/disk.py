@@ -3,6 +3,7 @@
 import functools
 import os
 import shutil
+import time
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import suppress
 from math import inf
@@ -21,6 +22,7 @@ from tidepool.model.job import Head
 RESERVE_BYTES = 4 << 30  # left free for the ledger
 RESERVE_SHARE = 0.05  # or this much of a small disk
 UPLOADS_TO_BORROW_FROM = 8
+BORROWING_SECONDS = 5.0  # each part is read first, and the broker that asked waits only so long
 SETTLED_SHELVES = 32_768
 
 
@@ -174,11 +176,15 @@ class Disk:
         path = self._folder(shelf).path
         # The other names of a part that was found damaged here lead to the same bytes.
         wanted -= {name.removesuffix(DAMAGED_SUFFIX) for name in _names(path)}
+        give_up_at = time.monotonic() + BORROWING_SECONDS
         for other in others[-UPLOADS_TO_BORROW_FROM:]:
             for digest in wanted.intersection(self.in_sight(other)[0]):
+                if time.monotonic() > give_up_at:
+                    return
                 durable.make_directory(path)
-                with suppress(OSError):  # then the part is sent
-                    os.link(self._folder(other).path / digest, path / digest)
+                with suppress(OSError):  # then the part is sent, as it is if this copy has rotted
+                    if not (path / digest).exists() and self._folder(other).holds_intact(digest):
+                        os.link(self._folder(other).path / digest, path / digest)
 
     def _sync_parents(self, shelf: VaultShelf) -> None:
         """Another thread, or a run that crashed, may have made these or the pack, and not synced them."""

@@ -1,6 +1,7 @@
 """Makes a candidate for a job: a host with a slot and a verified directory. Every start takes this path."""
 
 from collections.abc import Callable
+from math import inf
 
 from tidepool.model.host_messages import Discard, InstanceReport, Phase
 from tidepool.model.job import Cause, Outcome
@@ -18,6 +19,7 @@ ANSWER_SECONDS = 1.5  # a host that has not begun by then may be silent, and no 
 MOST_DOUBLINGS = 3  # of that, when host after host is late: the controller itself may be behind
 SHUN_SECONDS = {Cause.NO_ROOM: 2.0, Cause.BAD_COPY: 1.0, Cause.HOST_FAULT: 60.0}
 FAULTS_THAT_BLAME_THE_JOB = 6
+UNFIT_SECONDS = 30.0  # outlasts a failover
 
 
 class Candidates:
@@ -61,7 +63,9 @@ class Candidates:
             if instance.ending:
                 self.failed(job, host, instance.ending.outcome)
                 self.abandon(job)
+                self._hold_if_unfit(job, instance.ending.outcome)
             elif instance.phase is Phase.READY:
+                job.unfit_since = inf
                 self.inputs.done(job, host)
                 return instance
         elif attempt.ticket or desk.now >= attempt.asked_at + _patience(job):
@@ -128,6 +132,17 @@ class Candidates:
             host.in_touch and host.name not in tried and host.could_run(job.spec, job.record.needs)
             for host in self._desk.fleet.hosts.values()
         )
+
+    def _hold_if_unfit(self, job: Job, outcome: Outcome) -> None:
+        """Its inputs are lost, say. No epoch was granted, so the broker has counted no fault."""
+        if outcome.cause is not Cause.CANNOT_START:
+            return
+        now = self._desk.now
+        job.unfit_since = min(job.unfit_since, now)
+        if len(job.failed_starts) >= FAULTS_THAT_BLAME_THE_JOB and now >= job.unfit_since + UNFIT_SECONDS:
+            job.failed_starts.clear()
+            job.unfit_since = inf
+            self._desk.change(job, Hold(f"It could not be set up on any host: {outcome.detail}"))
 
     def _fetch_then_prepare(self, job: Job, attempt: Attempt, sources: list[Host]) -> None:
         desk, host = self._desk, attempt.host
