@@ -80,3 +80,9 @@ declared `best -> epoch40` came back without `epoch40`.
 | | **Follow those that would dangle in the job** | Chosen. A fetched result could then name the user's keys, so a file that only its owner may read is refused. |
 | Results | Replace the link by its target | Changes what existing jobs get. |
 | | **Add the target, resolved in the listing and never on the disk** | Chosen. Unchanged inputs are left out, or each job of an array would return the data set. |
+
+## Borrowing a part that had rotted
+A new upload links the parts that the user's last uploads already have. It did so unread, so rot outlived the upload that it had struck, and a drill
+had a submission acknowledged whose script was rotten on all three brokers. The client had the good bytes, and was never asked. A part is now read before
+it is linked, for at most 5 s an offer, and the rest is sent. The same drill showed that such a job was tried for ever: a candidate that fails has no
+epoch, so the broker counted nothing. Its controller now holds it after 30 s.
