@@ -86,3 +86,4 @@ A new upload links the parts that the user's last uploads already have. It did s
 had a submission acknowledged whose script was rotten on all three brokers. The client had the good bytes, and was never asked. A part is now read before
 it is linked, for at most 5 s an offer, and the rest is sent. The same drill showed that such a job was tried for ever: a candidate that fails has no
 epoch, so the broker counted nothing. Its controller now holds it after 30 s.
+The first version of that also held a running job whose move could find no host, and so threw its work away. A review found that, and that such a job had always benched every host that it tried.

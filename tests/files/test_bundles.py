@@ -339,6 +339,7 @@ def test_a_link_to_a_loop_or_a_private_file_is_refused(tmp_path, links, complain
         ("run/model", ["run", "run/model"]),
         ("/work/run/model", ["run", "run/model"]),
         ("../../work/run/model", ["run", "run/model"]),
+        ("/tmp/../work/run/model", ["run", "run/model"]),
         ("latest/../other", ["latest", "other", "run"]),
         ("latest", ["latest", "other", "run", "run/model", "run/notes"]),
         ("given", []),

@@ -7,6 +7,7 @@ from drills.chaos.machine import Machine
 from drills.chaos.program import Program
 from drills.chaos.worker import Worker
 from tests.chaos.scripted import LONG, Pool
+from tests.site.test_site_drains import drain
 from tidepool.host.core.events import Wake
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job import Cause
@@ -45,10 +46,26 @@ def test_a_job_that_starts_nowhere_fails_and_benches_no_host():
     assert not benched(pool)
 
 
-def test_a_job_whose_inputs_are_lost_is_held_and_says_so(monkeypatch):
-    async def lost(worker):
-        raise TidepoolError(Code.NOT_FOUND, "No broker has an intact copy.")
+async def lost(worker):
+    raise TidepoolError(Code.NOT_FOUND, "No broker has an intact copy.")
 
+
+@pytest.mark.parametrize("why", ["drained", "cut off"])
+def test_a_running_job_that_could_start_nowhere_else_is_not_held_and_benches_no_host(why, monkeypatch):
+    pool = Pool(grid("north", 4, 3))
+    job = pool.saved_job(Program(steps=10, lingers=True, safe_every=10))
+    monkeypatch.setattr(Worker, "_prepare", lost)
+    runner = pool.runner(job).node
+    drain(pool, runner) if why == "drained" else pool.cut([runner])
+    for _ in range(120):
+        pool.run(1)
+        assert not benched(pool)
+    pool.heal()
+    pool.until_saved(job)
+    assert pool.status(job).epoch == 1
+
+
+def test_a_job_whose_inputs_are_lost_is_held_and_says_so(monkeypatch):
     pool = Pool()
     with monkeypatch.context() as patch:
         patch.setattr(Worker, "_prepare", lost)

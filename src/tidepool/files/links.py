@@ -42,7 +42,10 @@ class Links:
                 continue
             if at == _ROOT:
                 if _ROOT + name != self._home:
-                    return Way(passed, outside=normpath(_ROOT + b"/".join([name, *reversed(ahead)])))
+                    outside = normpath(_ROOT + b"/".join([name, *reversed(ahead)]))
+                    if not (self._home and (outside + b"/").startswith(self._home + b"/")):
+                        return Way(passed, outside=outside)
+                    ahead = outside[len(self._home) :].split(b"/")[::-1]
                 at = b""
             elif name == b".." and (at or self._home):
                 at = parent_of(at) if at else _ROOT

@@ -46,6 +46,7 @@ class Flow(Generic[Cargo]):
         "cargo",
         "closed",
         "fixed",
+        "is_endless",
         "is_slight",
         "links",
         "overdue",
@@ -68,6 +69,7 @@ class Flow(Generic[Cargo]):
         # Small ones go first, which saves the most work for each byte, but age wins in the end.
         self.rank = (worth, -inf if self.is_slight else since + 2 * size / line_rate)
         self.fixed = False  # its rate was agreed with another controller, and cannot change
+        self.is_endless = False  # it may last for hours, so even in a restore's rank it must starve nothing
         self.overdue_at = since + OVERDUE_FLOOR_SECONDS + OVERDUE_FACTOR * size / line_rate
         self.overdue = False
         self.rate = 0
@@ -79,6 +81,8 @@ class Flow(Generic[Cargo]):
             return 0
         if other.is_slight and not self.is_slight:
             kept = TRICKLE_SHARE / 2  # one that trickles already still has some to give
+        elif self.is_endless and other.overdue:
+            kept = TRICKLE_SHARE
         elif self.rank[0] is Worth.RESTORE:
             return 0
         elif other.rank[0] is Worth.RESTORE:

@@ -76,7 +76,7 @@ class Job:
         self.moving_since: float | None = None
         self.stay_until = 0.0  # after a move that found no better place
         self.failed_starts: list[Host] = []
-        self.unfit_since = inf  # since when its directory could be made nowhere, for a fault of its own
+        self.unfit_at: list[float] = []  # when, in a row, a fault of its own let no directory be made
         self.host_faults: list[HostName] = []
 
     @property

@@ -1,8 +1,8 @@
 """Makes a candidate for a job: a host with a slot and a verified directory. Every start takes this path."""
 
 from collections.abc import Callable
-from math import inf
 
+from tidepool.model.fleet import HostState
 from tidepool.model.host_messages import Discard, InstanceReport, Phase
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.site_messages import Hold
@@ -61,11 +61,11 @@ class Candidates:
             attempt.ticket, job.unanswered = instance.ticket, 0
             desk.unbook(host, job.id)
             if instance.ending:
-                self.failed(job, host, instance.ending.outcome)
+                outcome = instance.ending.outcome
+                (self._unfit if outcome.cause is Cause.CANNOT_START else self.failed)(job, host, outcome)
                 self.abandon(job)
-                self._hold_if_unfit(job, instance.ending.outcome)
             elif instance.phase is Phase.READY:
-                job.unfit_since = inf
+                job.unfit_at.clear()
                 self.inputs.done(job, host)
                 return instance
         elif attempt.ticket or desk.now >= attempt.asked_at + _patience(job):
@@ -133,16 +133,16 @@ class Candidates:
             for host in self._desk.fleet.hosts.values()
         )
 
-    def _hold_if_unfit(self, job: Job, outcome: Outcome) -> None:
-        """Its inputs are lost, say. No epoch was granted, so the broker has counted no fault."""
-        if outcome.cause is not Cause.CANNOT_START:
+    def _unfit(self, job: Job, host: Host, outcome: Outcome) -> None:
+        """Its inputs are lost, say. That is no fault of the host, and the broker has counted none."""
+        desk, runner = self._desk, job.record.runner
+        job.shunned[host] = desk.now + 1.0
+        if runner and _may_still_run(job, desk.fleet.hosts[runner.host]):
             return
-        now = self._desk.now
-        job.unfit_since = min(job.unfit_since, now)
-        if len(job.failed_starts) >= FAULTS_THAT_BLAME_THE_JOB and now >= job.unfit_since + UNFIT_SECONDS:
-            job.failed_starts.clear()
-            job.unfit_since = inf
-            self._desk.change(job, Hold(f"It could not be set up on any host: {outcome.detail}"))
+        job.unfit_at.append(desk.now)
+        if len(job.unfit_at) >= FAULTS_THAT_BLAME_THE_JOB and desk.now >= job.unfit_at[0] + UNFIT_SECONDS:
+            job.unfit_at.clear()
+            desk.change(job, Hold(f"It could not be set up on any host: {outcome.detail}"))
 
     def _fetch_then_prepare(self, job: Job, attempt: Attempt, sources: list[Host]) -> None:
         desk, host = self._desk, attempt.host
@@ -159,6 +159,12 @@ class Candidates:
             desk.invite(job)
             desk.order(host, order)
             desk.wake(job, desk.now + _patience(job))
+
+
+def _may_still_run(job: Job, runner: Host) -> bool:
+    if runner.in_touch:
+        return job.instance_on(runner) is not None or not runner.has_told_of(job.id)
+    return not runner.dead and runner.state is not HostState.REVOKED
 
 
 def _patience(job: Job) -> float:

@@ -40,6 +40,7 @@ class Results:
             links = [duplex.outward for duplex in runner.links]
             self._flows[job] = flow = Flow[Cargo](job, links, GUESSED_SIZE, Worth.RESTORE, desk.now)
             flow.top_rate /= 2  # results may be gigabytes, and saves must go on beside them
+            flow.is_endless = True  # those over a quota wait for a save of their own job
             self._transfers.rationing.request(flow)
             for each in self._waiting():
                 desk.stirred[each] = None
