@@ -35,6 +35,42 @@ was put down to the witness. That run failed the 5 s too: one sentinel took 6.7 
 | 688b309, seed 525590 | Held. With that fixed (d56dedc), the slowest save after the same cut took 5.5 s. But after a broker and a controller were cut together, three times of six it took 6.8 to 11.2 s. |
 | 6843caa, seed 300087 | Held. After those six cuts it took 4.9 s at most. |
 | b6ad3a5, seed 934615 | Held, with the same cuts at other times. After four of those six it took 4.4 s at most, and after one 5.6 s, for a first save that was already 5 s late. After the other, **both jobs on the two servers' campus went 14 s without a save.** `status` said that a controller served it again after 3 s, and the servers were back after 5. Their lab's machine sent about 60 Mbit/s for ten seconds, and then nothing for four. Not traced: the later cuts took the logs, which should be kept off the disk that is cut. |
+| aa4532e, seed 934615 | **Failed Progress,** with the same cuts and the logs kept. P1 to P4 held. One large job of three was still running at 510 s. After the six cuts of a broker and a controller, the slowest save took **16.9, 14.2, 7.1,** 2.1, **27.3** and 4.2 s. Both are traced below, and neither is fixed. |
+| aa4532e, seed 256022 | Stopped after 60 s, unread, to move to the next commit. |
+| 12b6cce, seed 256022 | Held. After those six cuts it took 3.6, 4.1, 5.0, 2.8, 2.8 and 4.8 s. The seed differs and the stall's cause is still there, so this does not answer the failed run. |
+
+### The stall: a booking that outlives its controller
+
+The first guess was the cap: a large copy fills the lab's 100 Mbit/s, and small saves crawl behind it. But the link was idle for the last
+seconds of the stall. So the run at aa4532e also sampled every socket once a second. Controllers do not log their grants, which are
+inferred from the sockets and the code.
+
+| The cut at 80 s | |
+|---|---|
+| 78.0 s | A small job on west captures a delta of 451 KB. |
+| 78.3 s | A host on west is passing north's 121 MB copy on to south, by order of north's controller. |
+| 80 s | That controller loses power. West keeps its own. |
+| 86.4 s | The copy is last seen moving. West's link is then idle. |
+| 93.5 s | The small save is seen leaving, and `status` shows it at 94.2 s. |
+
+West books such a copy as a guest (`site/guests.py`), at a fixed rate of up to its whole budget, and a fixed flow makes way for nothing.
+Only the ordering controller's `Abort` frees the booking. Otherwise it lapses 12 s after its last renewal, at the next chores, 2 s apart.
+Played by hand against a controller's core at 12b6cce, with no cap, one abandoned guest delayed a copy of 100 KB by 13.2 s. Without the guest it
+was ordered at once. So one controller's death can break the 5 s on fast links too; the cap only makes it likelier that a copy is under way.
+
+The cut at 30 s went the same way. After the one at 238 s, a first save of 3.8 MB had reached only a second host on west when every machine
+was cut, 16 s later. It seems to have been refused by south, whose way in was taken by the same large job: by a live copy until north changed
+controllers at 243 s, and by its abandoned booking afterwards. The 7.1 s was not traced.
+
+It was found too late to change the rationing and test that at full size, so it is **open**. Untried remedies: leave part of each link
+unbooked by fixed flows, for small saves; dismiss a guest when the campus's own host says that its transfer is over; a shorter lease.
+
+### The job that did not finish
+
+It needs 240 s, and began from nothing eleven times, the last at 316 s. Its first save then took 22 s, for two hops of 121 MB at 12.5 MB/s,
+and from there it saved every 2.3 s. The other two large jobs first saved at 172 and 183 s. At b6ad3a5 all three had saved by 96 s.
+Twice it ran for over 35 s without finishing that save, sharing its links with the others' copies while controllers changed.
+Whether the pool could have saved it then is not known. The run's limits were left as they were, and it was not repeated.
 
 ## The first rehearsal: swamped by handshakes
 
