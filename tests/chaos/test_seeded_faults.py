@@ -35,7 +35,7 @@ def test_a_backward_range_is_refused():
     assert done.returncode == 2 and "rising range" in done.stderr
 
 
-@pytest.mark.parametrize("seed", [*range(1, 4), 922372, 930929])
+@pytest.mark.parametrize("seed", [*range(1, 4), 922372, 930929, 986112])
 def test_nor_is_one_broken_among_drains_and_class_changes(seed):
     result = run_seed(seed, upkeep=True)
     assert not result.promise, result.how

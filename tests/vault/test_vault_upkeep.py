@@ -174,7 +174,8 @@ def pausing(monkeypatch, module):
         rests.append(seconds)
         await asyncio.sleep(0)
 
-    monkeypatch.setattr(module, "time", SimpleNamespace(monotonic=lambda: next(days) * A_DAY))
+    clocks = dict.fromkeys(("monotonic", "process_time"), lambda: next(days) * A_DAY)
+    monkeypatch.setattr(module, "time", SimpleNamespace(**clocks))
     monkeypatch.setattr(module, "asyncio", SimpleNamespace(**{**vars(asyncio), "sleep": sleep}))
     return rests
 

@@ -252,7 +252,7 @@ class CampusCore:
         if isinstance(order, Abort):
             self._guests.dismiss(order.id)
         over = isinstance(order, News) and (order.record is None or order.record.state in FINAL_STATES)
-        if over and order.job not in desk.jobs:
+        if over and order.job not in desk.jobs and host.in_touch:  # or it is told when it returns
             self._attendance.forget_holding(host, order.job)
         desk.order(host, order)
 

@@ -228,9 +228,9 @@ async def _repeat(work: Callable[[], Awaitable[None]], rest: Rest) -> None:
     took = 0.0
     while True:
         await asyncio.sleep(rest.after(took))
-        began = time.monotonic()
+        began = time.process_time()  # or a pause, or a wait for a leader, would count as work
         try:
             await work()
-            took = time.monotonic() - began
+            took = time.process_time() - began
         except TidepoolError as error:
             log.info("The vault's upkeep will be tried again: %s", error)
