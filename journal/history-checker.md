@@ -251,6 +251,155 @@ Two to five runs at a time, on a machine that other work kept full. Seeds from 2
 The simulation passed seeds 900000 to 900399, 901000 to 901399, 910000 to 912999 at 69d8076, and 920000 to 921999 at ab1f901; 1,400 of
 them with `--upkeep`. Upgrades from 4dd07d3 passed at 028c040, 8c26920 and 6843caa. One from e820cf2 to 8c26920 failed: finding 27.
 
+### The fifth round
+
+A fifth tester compared the design and the manual with [the list below](#every-promise-and-what-covers-it), and took the gaps that a real run could close: saves held up in
+flight (`frozen`, `delayed`), holds (`holds`), damaged checkpoints (`decay`), a campus's five minutes (`long-cut`) and links' budgets. This tester read the product's code, but only to diagnose failures.
+
+- **Damage hits one lab for each job.** P1 then leaves a sound copy, so any loss is the product's.
+- **Each job is held once.** A release that timed out may still arrive, and would rightly end a second hold.
+- **Usage is still not checked.** A failover may lose a minute of it, and in runs of three minutes with four failovers that bounds nothing.
+- **Two variants of `frozen` were not kept.** One had lab links of 20 Mbit/s. The other paused the servers back to back, and controllers that had just restarted.
+
+Three to ten runs at a time, beside other work. The product was frozen at 97700cb. It was then fixed four times for what this check found. Every scenario ran at 97700cb, d512c8f
+and 12b6cce. The round at 620226c was cut short for the next commit, and at f636911 only the two failed seeds and two fresh ones ran.
+
+| Scenario | Seed | Product | Load | Faults | Jobs | Restores | Claims | Save, s | Result |
+|---|--:|---|--:|--:|--:|--:|--:|--:|---|
+| frozen | 4001 | e513536 | 57 | 12 | 182 | 10 | 12,503 | 12.8 | **At risk**, as it should; and **a P1 check**, wrongly: findings 31, 32 |
+| frozen | 4001 | a6f59f2 | 63 | 12 | 182 | 13 | 12,015 | 12.8 | Held |
+| delayed | 4002 | a6f59f2 | 63 | 12 | 188 | 8 | 10,963 | 12.3 | **A P1 check**, wrongly; **a job taken early**: findings 32, 33 |
+| frozen, thin | 4003 | a6f59f2 | 63 | 12 | 183 | 12 | 5,002 | 24.0 | **At risk**, finding 31; **missed**, finding 35 |
+| frozen, back to back | 4004 | fc556be | 47 | 19 | 148 | 0 | 6,199 | 17.5 | Held |
+| frozen | 4005 | fc556be | 48 | 12 | 186 | 14 | 12,831 | 12.7 | Held |
+| frozen, thin | 4003 | fc556be | 48 | 12 | 186 | 11 | 5,487 | 18.0 | **Missed**, finding 35 |
+| holds | 4011 | 6782c0a | 50 | 51 | 42 | 71 | 2,672 | 9.8 | **Progress**, wrongly: finding 34 |
+| decay | 4012 | 6782c0a | 49 | 52 | 45 | 43 | 2,406 | 13.0 | **Progress**, wrongly: finding 34 |
+| long-cut | 4013 | 6782c0a | 59 | 1 | 12 | 4 | 6,727 | 1.1 | Held |
+| frozen, back to back | 4004 | 661a3f7 | 80 | 19 | 139 | 0 | 5,004 | 18.2 | Held |
+| frozen | 4001 | 661a3f7 | 79 | 12 | 175 | 11 | 11,566 | 12.8 | Held |
+| delayed | 4002 | 661a3f7 | 78 | 12 | 188 | 6 | 11,308 | 12.3 | Held |
+| frozen, thin | 4003 | 661a3f7 | 78 | 12 | 183 | 11 | 4,827 | 19.1 | **Missed**, finding 35 |
+| paced | 4021 | 444cfd5 | 40 | 30 | 88 | 11 | 3,305 | 1.4 | Held |
+| drafts | 4023 | 444cfd5 | 40 | 64 | 17 | 33 | 101 | | **Over budget**, finding 36 |
+| rescues | 4022 | 444cfd5 | 38 | 40 | 20 | 18 | 599 | 49.5 | **Over budget**, finding 36 |
+| delayed | 4002 | 5b18753 | 39 | 12 | 193 | 4 | 11,466 | 11.5 | Held |
+| standbys | 4032 | 97700cb | 23 | 23 | 4 | 18 | 550 | 4.3 | Held |
+| decay | 4033 | 97700cb | 24 | 52 | 47 | 46 | 2,499 | 14.9 | Held |
+| mayhem | 4031 | 97700cb | 26 | 70 | 56 | 31 | 2,971 | 16.5 | Held |
+| servers | 5004 | 97700cb | 36 | 10 | 58 | 0 | 3,858 | 3.2 | Held |
+| drafts | 5003 | 97700cb | 36 | 64 | 16 | 44 | 121 | | Held |
+| rescues | 5002 | 97700cb | 37 | 40 | 15 | 16 | 494 | 25.7 | Held |
+| frozen | 5005 | 97700cb | 37 | 12 | 183 | 16 | 12,766 | 12.9 | Held |
+| long-cut | 5001 | 97700cb | 38 | 1 | 12 | 4 | 6,731 | 1.2 | Held |
+| mayhem | 5006 | 97700cb | 45 | 70 | 47 | 32 | 2,688 | 22.8 | Held |
+| vaults | 5007 | 97700cb | 46 | 9 | 62 | 0 | 3,986 | 2.3 | Held |
+| silent | 5008 | 97700cb | 47 | 11 | 53 | 0 | 3,422 | 3.7 | Held |
+| upkeep | 5010 | 97700cb | 61 | 61 | 50 | 46 | 2,931 | 24.8 | Held |
+| delayed | 5009 | 97700cb | 56 | 12 | 184 | 0 | 10,910 | 12.7 | Held |
+| hosts | 5011 | 97700cb | 64 | 64 | 43 | 54 | 2,618 | | Held |
+| wipes | 5013 | 97700cb | 63 | 31 | 88 | 12 | 3,135 | 1.8 | Held |
+| rot | 5012 | 97700cb | 60 | 33 | 84 | 19 | 3,069 | 6.3 | **Not mended**, finding 38 |
+| deposed | 5015 | 97700cb | 51 | 7 | 47 | 0 | 2,602 | 5.2 | Held |
+| paced | 5014 | 97700cb | 51 | 31 | 89 | 18 | 3,132 | 1.4 | Held |
+| cut-off | 5016 | 97700cb | 48 | 3 | 42 | 0 | 2,400 | 7.8 | Held |
+| holds | 5017 | 97700cb | 52 | 52 | 42 | 75 | 2,608 | 8.4 | Held |
+| decay | 5018 | 97700cb | 55 | 51 | 42 | 38 | 2,253 | 11.8 | Held |
+| standbys | 5019 | 97700cb | 65 | 23 | 4 | 17 | 536 | 7.3 | Held |
+| signals | 5022 | 97700cb | 68 | 13 | 31 | 5 | 1,932 | 1.4 | Held |
+| one-broker | 5023 | 97700cb | 59 | 17 | 39 | 0 | 1,934 | 2.0 | Held |
+| large-campus | 5021 | 97700cb | 60 | 4 | 119 | 0 | 7,668 | 3.3 | Held |
+| blackout | 5024 | 97700cb | 47 | 2 | 28 | 0 | 1,356 | 3.0 | Held |
+| last-copy | 5025 | 97700cb | 34 | 6 | 5 | 1 | 671 | | Held; one job rightly held |
+| power | 5020 | 97700cb | 53 | 0 | 79 | 0 | 5,515 | | Held |
+| paced | 6004 | d512c8f | 58 | 30 | 93 | 6 | 3,063 | 2.7 | Held |
+| wipes | 6003 | d512c8f | 58 | 30 | 95 | 14 | 3,084 | 1.8 | Held |
+| vaults | 6002 | d512c8f | 57 | 9 | 61 | 0 | 3,780 | 2.3 | Held |
+| rot | 5012 | d512c8f | 49 | 33 | 82 | 14 | 3,068 | 2.2 | **A job never started**, finding 39 |
+| rot | 6001 | d512c8f | 49 | 34 | 91 | 9 | 2,942 | 6.2 | **Two never started**, finding 39 |
+| long-cut | 6005 | d512c8f | 46 | 1 | 12 | 4 | 6,744 | 2.2 | Held |
+| drafts | 6007 | d512c8f | 29 | 64 | 16 | 40 | 110 | | Held |
+| servers | 6008 | d512c8f | 28 | 10 | 65 | 0 | 3,663 | 3.1 | Held |
+| rescues | 6006 | d512c8f | 30 | 40 | 18 | 18 | 595 | 42.4 | Held |
+| mayhem | 6010 | d512c8f | 35 | 70 | 48 | 29 | 2,729 | 22.8 | Held |
+| frozen | 6009 | d512c8f | 36 | 12 | 189 | 15 | 13,273 | 12.8 | Held |
+| silent | 6011 | d512c8f | 42 | 11 | 57 | 0 | 3,637 | 3.5 | Held |
+| upkeep | 6013 | d512c8f | 44 | 63 | 56 | 39 | 3,206 | 30.4 | Held |
+| delayed | 6012 | d512c8f | 40 | 12 | 187 | 2 | 10,988 | 11.8 | Held |
+| hosts | 6014 | d512c8f | 39 | 65 | 44 | 65 | 2,537 | | Held |
+| cut-off | 6016 | d512c8f | 28 | 3 | 45 | 0 | 2,266 | 8.6 | Held |
+| deposed | 6015 | d512c8f | 30 | 7 | 49 | 0 | 2,730 | 5.0 | Held |
+| holds | 6017 | d512c8f | 31 | 51 | 43 | 77 | 2,770 | 7.0 | Held |
+| standbys | 6019 | d512c8f | 32 | 23 | 4 | 18 | 547 | 6.4 | Held |
+| decay | 6018 | d512c8f | 32 | 51 | 45 | 31 | 2,263 | 9.9 | Held |
+| signals | 6022 | d512c8f | 32 | 13 | 33 | 3 | 2,082 | 1.6 | Held |
+| large-campus | 6021 | d512c8f | 35 | 4 | 121 | 0 | 7,917 | 3.5 | Held |
+| blackout | 6024 | d512c8f | 31 | 2 | 32 | 0 | 1,420 | 3.9 | Held |
+| one-broker | 6023 | d512c8f | 31 | 17 | 40 | 0 | 2,184 | 1.6 | Held |
+| power | 6020 | d512c8f | 39 | 0 | 80 | 0 | 5,656 | | Held |
+| last-copy | 6025 | d512c8f | 53 | 6 | 5 | 1 | 675 | | Held; one job rightly held |
+| paced | 7002 | 620226c | 69 | 30 | 91 | 11 | 2,974 | 1.5 | Held |
+| rot | 5012 | 620226c | 69 | 33 | 83 | 15 | 3,048 | 6.4 | Held |
+| wipes | 7003 | 620226c | 69 | 31 | 85 | 17 | 3,196 | 1.4 | Held |
+| rot | 7001 | 620226c | 69 | 33 | 94 | 17 | 3,218 | 4.2 | Held |
+| vaults | 7005 | 620226c | 65 | 9 | 57 | 0 | 4,150 | 2.4 | Held |
+| rot | 6001 | 620226c | 63 | 34 | 96 | 10 | 3,126 | 2.7 | **Collected late**, finding 40 |
+| long-cut | 7004 | 620226c | 55 | 1 | 12 | 4 | 6,744 | 2.3 | Held |
+| drafts | 7007 | 620226c | 35 | 64 | 16 | 40 | 82 | | Held |
+| servers | 7008 | 620226c | 34 | 10 | 61 | 0 | 3,683 | 3.3 | Held |
+| rescues | 7006 | 620226c | 35 | 40 | 18 | 19 | 571 | 35.4 | Held |
+| frozen | 7009 | 620226c | 34 | 12 | 180 | 13 | 12,717 | 12.8 | Held |
+| mayhem | 7010 | 620226c | 34 | 70 | 55 | 33 | 2,813 | 29.2 | Held |
+| silent | 7011 | 620226c | 35 | 11 | 57 | 0 | 3,434 | 3.5 | Held |
+| upkeep | 7013 | 620226c | 61 | 64 | 52 | 39 | 2,791 | 26.3 | Held |
+| hosts | 7014 | 620226c | 63 | 64 | 41 | 60 | 2,443 | | Held |
+| delayed | 7012 | 620226c | 61 | 12 | 182 | 0 | 10,294 | 11.7 | Held |
+| deposed | 7016 | 620226c | 128 | 7 | 41 | 0 | 2,280 | 5.0 | Held |
+| holds | 8003 | 12b6cce | 132 | 51 | 40 | 74 | 2,149 | 11.6 | Held |
+| rot | 8002 | 12b6cce | 131 | 33 | 86 | 14 | 2,781 | 2.9 | Held |
+| paced | 8001 | 12b6cce | 130 | 30 | 79 | 11 | 2,724 | 2.1 | **Collected late**, finding 40 |
+| mayhem | 8005 | 12b6cce | 130 | 70 | 47 | 31 | 2,370 | 20.8 | Held |
+| servers | 8004 | 12b6cce | 126 | 10 | 59 | 0 | 3,308 | 2.9 | Held |
+| power | 7015 | 620226c | 105 | 0 | 76 | 0 | 4,645 | | Held |
+| long-cut | 8006 | 12b6cce | 101 | 1 | 12 | 4 | 6,698 | 1.3 | Held |
+| drafts | 8008 | 12b6cce | 62 | 64 | 14 | 36 | 111 | | Held |
+| wipes | 8010 | 12b6cce | 60 | 30 | 103 | 17 | 3,306 | 3.7 | Held |
+| vaults | 8009 | 12b6cce | 60 | 9 | 63 | 0 | 4,018 | 2.3 | Held |
+| rescues | 8007 | 12b6cce | 58 | 40 | 16 | 15 | 541 | 32.9 | Held |
+| frozen | 8011 | 12b6cce | 52 | 12 | 179 | 13 | 12,033 | 12.7 | Held |
+| silent | 8012 | 12b6cce | 52 | 11 | 53 | 0 | 3,476 | 3.4 | Held |
+| hosts | 8013 | 12b6cce | 54 | 64 | 41 | 53 | 2,639 | | Held |
+| upkeep | 8014 | 12b6cce | 57 | 62 | 54 | 41 | 2,873 | 7.3 | Held |
+| decay | 8015 | 12b6cce | 61 | 51 | 45 | 41 | 2,285 | 7.4 | Held |
+| signals | 8021 | 12b6cce | 96 | 12 | 33 | 3 | 1,844 | 1.7 | Held |
+| large-campus | 8017 | 12b6cce | 85 | 4 | 118 | 0 | 7,532 | 3.6 | Held |
+| delayed | 8016 | 12b6cce | 80 | 12 | 182 | 1 | 10,065 | 12.2 | Held |
+| deposed | 8019 | 12b6cce | 89 | 7 | 47 | 0 | 2,330 | 13.9 | Held |
+| cut-off | 8018 | 12b6cce | 90 | 3 | 43 | 0 | 2,308 | 8.7 | Held |
+| standbys | 8020 | 12b6cce | 87 | 23 | 4 | 16 | 497 | 18.1 | Held |
+| last-copy | 8024 | 12b6cce | 40 | 6 | 5 | 1 | 673 | | Held; one job rightly held |
+| one-broker | 8022 | 12b6cce | 38 | 17 | 39 | 0 | 2,050 | 1.6 | Held |
+| blackout | 8023 | 12b6cce | 37 | 2 | 30 | 0 | 1,469 | 5.4 | Held |
+| power | 8025 | 12b6cce | 20 | 0 | 85 | 0 | 5,820 | | Held |
+| paced | 8001 | f636911 | 25 | 30 | 93 | 12 | 3,195 | 1.2 | Held |
+| mayhem | 9001 | f636911 | 25 | 70 | 50 | 34 | 2,906 | 25.4 | Held |
+| servers | 9002 | f636911 | 24 | 10 | 66 | 0 | 3,865 | 3.8 | Held |
+| rot | 6001 | f636911 | 18 | 34 | 94 | 15 | 3,082 | 2.6 | **A job held**, finding 43 |
+
+`uplinks-faults` 4024 at 5b18753 has no witness. One uplink reached 101% of its budget, which the check excuses as its broker had just returned.
+
+| The simulation | Seeds | Seeds with `--upkeep` | Failed |
+|---|---|---|---|
+| 5b18753 | 950000 to 950399, 952000 to 955999 | 951000 to 951399, 956000 to 959999 | None |
+| 97700cb | 960000 to 963999 | 964000 to 967999 | **961189**, finding 37 |
+| aa08bc8 | The same | The same | None |
+| d512c8f | 970000 to 973999 | 974000 to 977999 | None |
+| 620226c | 980000 to 983999 | 984000 to 987999 | **980524** and **986112**, findings 41 and 42 |
+| 12b6cce | 990000 to 992999, and 980524 | 994000 to 996999, and 986112 | **986112** |
+| f636911 | 1000000 to 1000999, and 980524 | 1001000 to 1001999, and 986112 | None |
+
+Upgrades from 4dd07d3 passed twice at 97700cb, and at d512c8f and 12b6cce. In the second at 97700cb, finding 27's slow saves came again: two jobs waited 16 s, after the same coincidence.
+
 ## Findings
 
 1. After a leader went silent, two or three jobs in ten saved 2 to 3 s later than the rest, once at 5.04 s. A host that a follower
@@ -292,7 +441,7 @@ them with `--upkeep`. Upgrades from 4dd07d3 passed at 028c040, 8c26920 and 6843c
 17. The checker's fault. A checkpoint was saved in two labs, its runner was reclaimed, and that host later replaced a paused holder, with a copy
     that verified. The check still took it for the runner. A former runner now counts, but only once the checkpoint has been shown as saved
     without it. A second reader judged that as strict, and the same record passes.
-18. Open: after 2 of 21 cuts of a leader from the other brokers alone, a job's next save took 13.5 s, as it did twice in 0.1.0. Nothing promises better.
+18. Open: after 2 of 21 cuts of a leader from the other brokers alone, a job's next save took 13.5 s, as it did twice in 0.1.0, and 13.9 s at 12b6cce. Nothing promises better.
 19. With the leader's vault paused alone, saves stopped for the whole pause: 6.7, 11.6 and 19.9 s. The other vaults' questions reached the
     leader's core only through its child. Since 0cbd027 they go straight there, and the same seed took 2.6 s.
 20. After wipes, one broker kept a segment that was never committed, for good. Another had pushed it back just after a trim, and the
@@ -333,9 +482,30 @@ them with `--upkeep`. Upgrades from 4dd07d3 passed at 028c040, 8c26920 and 6843c
     found nothing. An empty disk is now excused, but only if the last save decided before the disk was read was first shown without that host.
     The first wording took any later save. A second reader forged two records that it let through, and accepted this one as strict.
 33. No check judged the five minutes of a cut-off campus, as the cut excused any loss. The new check found one at once. A campus that another's controller
-    was serving lost a job after 2.2 s, which had started 0.06 s before the cut.
+    was serving lost a job after 2.2 s, which had started 0.06 s before the cut. Idle hosts are missed later than busy ones, so the cut did not yet show.
+    Since f29210d a trial abroad waits until it would.
 34. The checker's faults, in the first runs of two scenarios. It took a hold for an interruption, having guessed a field's name. It also took for a sound host
     a runner whose own copy it had damaged. That instance was rightly given up and restored.
+35. With forty jobs on lab links of 20 Mbit/s, the slowest save after one server's pause took 6 to 9 s, and 18 to 19 s where a pause of hosts followed. Between faults, one save
+    in twenty there came over 4.4 s after the last, and the worst 8.0 s. The product was not changed, and the manual now says that the 5 s is not promised on such links.
+36. The first check of links' budgets found labs of 4 and 8 Mbit/s at 125% and 105%. Bytes came in lumps of one 256 KiB piece, which is a second's budget there. That was one
+    of four causes, fixed in 5d4f6c7, 4b96f2b and 0544401. Open: in a run by the fix's author, `rescues` 52777 still reached 99.6%, after a controller's kill.
+37. The simulation's fault. In seed 961189 an old ledger lost a revocation, and a stranded job waited for that host. The manual says to repeat a lost `revoke`, and the drill's
+    administrator did not. Since aa08bc8 it does. Another reader checked that change and accepted it.
+38. A pack that rotted a second time was not mended. The scrub remembered how much damage it had seen to, though a trim had since rewritten the pack. Fixed in d512c8f.
+39. Three jobs were acknowledged with an input that was rotten on all three brokers. A new upload linked a part from the user's earlier ones unread, so the client was never asked
+    for its sound copy. 0.1.0 and 0.2.0 do that too. The jobs were then tried every second for good, and shown as being prepared. Since 620226c the part is verified first, and
+    such a job is held. The run had gone beyond its premise: linked parts share their bytes, so rot in one shelf reached others, and in the end a third broker. The scenario is unchanged.
+40. Removed files stayed for over 75 s, and one broker kept a surplus blob for over 60 s. The times suggest that its vault's 6 s pause fell in a round of collection, and was
+    taken for work, which earns a rest of two minutes. That was not traced, and `paced` then failed likewise at a load of 130. Since f636911 only CPU time earns a rest, and both seeds
+    passed that check, though on a quieter machine. No test tells the two clocks apart.
+41. In simulation seed 980524 a job went unsaved for ten minutes. Two finished jobs had results over their owner's quota, and had to save their ends before they could be held. The rates
+    granted for those results filled the uplink, and gave way to nothing. Since 12b6cce they give way to an overdue save.
+42. In simulation seed 986112 with `--upkeep`, a host kept its copy of another campus's finished job. The news of the end came while it was paused. Its controller forgot the copy,
+    and then dropped the news as the host was silent. Fixed in f636911.
+43. Open: a job was held, saying rightly that no broker had an intact copy of an input. In the second of its submission the witness rotted an older upload of that user's on two brokers,
+    and 6 s earlier another on two. The likely cause is that of finding 39: the part is linked between uploads, so all its copies were hit. That was not traced. If so, the witness should
+    compare every shelf that shares a file before it rots one. Mending one shelf also leaves the others' links rotten until each is scrubbed.
 
 ## Every promise, and what covers it
 
@@ -388,10 +558,11 @@ Other names are under `tests/`. Figures of speed and size are measured, not prom
 | | A reclaim or the owner's return kills jobs; `leave` removes everything | History, `hosts`; `host/test_host_owners`, `deploy/test_owner_commands` |
 | commands, api | A key gives one job; a cancel is final; a follower sees each byte once | History, all |
 | | `rerun`, `remove`, a release with larger limits; a refusal changes nothing; limits | `api/`, `broker_core/`, `acceptance/test_failing_jobs` |
+| | An input's outward link is sent as a copy; a declared result's link brings its target | `files/test_bundles` |
 | | Broken uploads and downloads resume | `client/test_cut_transfers` |
 | jobs | The sandbox; limits on memory and disk; exit 85 | `runtime/`, `acceptance/test_boundaries`, `drills.programs` |
 | | Any of five signals from outside, to any process, is a kill and uses no retry | History, `signals`; other ways of taking them by `runtime/test_outside_signals` |
 | | Calls that tracing or a freeze cuts short are carried on, with the listed exceptions | `runtime/test_interrupted_calls` alone |
 | vms | The same promises for a guest | `vm/`, `drills.bench.vms`. Not History, and never under KVM. |
 | monitoring | Any broker shows the leader's figures; a user sees only totals of others' jobs | `web/`, `api/`; never under faults |
-| deploy | Users see only their own; a host speaks only for itself; revocation | `api/`, `acceptance/test_boundaries`, `deploy/test_real_deployment` |
+| deploy | Users see only their own; a host speaks only for itself; revocation; a server's token admits one machine | `api/`, `broker_core/test_core_members`, `acceptance/test_boundaries`, `deploy/test_real_deployment` |
