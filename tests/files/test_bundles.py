@@ -276,10 +276,10 @@ def link_up(root, links):
 
 
 def test_what_links_lead_to_outside_the_inputs_is_sent_in_their_place(tmp_path):
-    home = write(tmp_path / "home", {"p/a": b"5", "shared/b": b"7", "further/c": b"9"})
-    for file in ("p/a", "shared/b", "further/c"):
+    home = write(tmp_path / "home", {"p/a": b"5", "common/b": b"7", "further/c": b"9"})
+    for file in ("p/a", "common/b", "further/c"):
         (home / file).chmod(0o644)
-    link_up(home, {"p/b": home / "shared/b", "p/more": "../shared", "shared/c": "../further/c"})
+    link_up(home, {"p/b": home / "common/b", "p/more": "../common", "common/c": "../further/c"})
     link_up(home, {"p/own": home / "p/a", "p/second": "b", "p/through": "more/b"})
     job = arrived(tmp_path, "p") / "p"
     names = ("b", "more/b", "more/c", "own", "second", "through")

@@ -34,8 +34,8 @@ def pack_results(directory: Path, patterns: Sequence[str] = (), inputs: Iterable
         chosen = {path for paths in matches.values() for path in paths if path}
         behind, to_scratch = _behind_links(Links(cursor, everything, WORK.encode()), everything, chosen)
         missing = tuple(pattern for pattern, paths in matches.items() if to_scratch.issuperset(paths))
-        before = _by_path(inputs)
         further = everything.keys() if missing or not patterns else sorted(behind)
+        before = _by_path(inputs) if further else {}
         chosen.update(
             [
                 path

@@ -47,9 +47,10 @@ def _replace_outward_links(cursor: Cursor, chosen: dict[bytes, Found]) -> None:
         if way.inside is not None and (not has_moved or _is_same(link, chosen.get(way.inside))):
             continue
         replaced.add(path)
-        if any(passed.is_relative_to(link.resolve()) for passed in (*trail, link)):
+        target = link.resolve()
+        if any(passed.is_relative_to(target) for passed in (*trail, link)):
             raise _bad_link(link, "a folder that holds it. Remove the link, or name the files one by one.")
-        for folder in link.resolve().parents:
+        for folder in target.parents:
             if not link.is_relative_to(folder):
                 _require_shared(link, folder, folder.stat())
         for inner, found in _expand(cursor, os.fsdecode(path), link):

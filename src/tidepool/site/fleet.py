@@ -55,6 +55,11 @@ class Host:
         self.counted = (0, 0)  # the slots and free slots that its lab's totals include
 
     @property
+    def is_known_gone(self) -> bool:
+        """Unlike one that is only silent."""
+        return self.dead or self.state is HostState.REVOKED
+
+    @property
     def peer(self) -> Peer:
         return Peer(self.name, self.address)
 

@@ -2,7 +2,6 @@
 
 from collections.abc import Callable
 
-from tidepool.model.fleet import HostState
 from tidepool.model.host_messages import Discard, InstanceReport, Phase
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.site_messages import Hold
@@ -62,7 +61,10 @@ class Candidates:
             desk.unbook(host, job.id)
             if instance.ending:
                 outcome = instance.ending.outcome
-                (self._unfit if outcome.cause is Cause.CANNOT_START else self.failed)(job, host, outcome)
+                if outcome.cause is Cause.CANNOT_START:
+                    self._unfit(job, host, outcome)
+                else:
+                    self.failed(job, host, outcome)
                 self.abandon(job)
             elif instance.phase is Phase.READY:
                 job.unfit_at.clear()
@@ -164,7 +166,7 @@ class Candidates:
 def _may_still_run(job: Job, runner: Host) -> bool:
     if runner.in_touch:
         return job.instance_on(runner) is not None or not runner.has_told_of(job.id)
-    return not runner.dead and runner.state is not HostState.REVOKED
+    return not runner.is_known_gone
 
 
 def _patience(job: Job) -> float:

@@ -128,7 +128,7 @@ class Targets:
         if host.in_touch:
             serving = host.address is not None and (host.state is HostState.READY or host.has_base(job.id))
             return serving and (not job.shuns(host, desk.now) or self._is_current(job, host))
-        if host.dead or host.state is HostState.REVOKED or job.is_being_rescued:
+        if host.is_known_gone or job.is_being_rescued:
             return False
         # Waiting for a silent holder is worth about what a first copy to another would cost.
         patience = min(2 * job.size / host.links[0].inward.budget, desk.tuning.holder_patience_seconds)

@@ -122,7 +122,7 @@ class Tending:
 
     def _tend_lost(self, job: Job, host: Host) -> None:
         desk = self._desk
-        if host.in_touch or host.dead or host.state is HostState.REVOKED:
+        if host.in_touch or host.is_known_gone:
             self.restoration.restore(job, host, certain=True)
         elif desk.unsettled and not self._fell_silent_alone(host):
             desk.wake(job, desk.doubts.settled_at)
