@@ -1,12 +1,11 @@
 """What keeps the memory for a large state small must give the same answers as the plain way."""
 
-import os
-
 import msgspec
 import numpy as np
 import pytest
 
 from tests.checkpoint.copy_helpers import noise
+from tidepool import linux
 from tidepool.checkpoint.capture import survey, tag_sets
 from tidepool.checkpoint.tables import arrays, spill
 from tidepool.checkpoint.wire import messages
@@ -17,7 +16,7 @@ from tidepool.model.job import Checkpoint
 def test_a_tag_set_has_exactly_what_was_shared_or_added(count):
     tags = np.frombuffer(noise(16 * (count + 2000)), "V16")
     shared, added, others = (part.tolist() for part in np.split(tags, [count, count + 1000]))
-    with open(os.memfd_create("tags")) as file:
+    with open(linux.memfd_create("tags")) as file:
         tag_sets.share(tags[:count].view("S16"), file.fileno())
         found = tag_sets.TagSet(file.fileno())
     for tag in added:

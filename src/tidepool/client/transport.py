@@ -18,6 +18,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
+from tidepool import linux
 from tidepool.client.config import ClientConfig
 from tidepool.client.progress import ignore
 from tidepool.model.errors import Code, TidepoolError
@@ -59,7 +60,7 @@ class _Connection(http.client.HTTPConnection):
         plain = socket.create_connection((self.host, self.port), timeout)
         plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         # Or a write on a slow link would wait for megabytes to drain, and pass for silence.
-        plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, PIECE_BYTES)
+        plain.setsockopt(socket.IPPROTO_TCP, linux.TCP_NOTSENT_LOWAT, PIECE_BYTES)
         self.sock = context.wrap_socket(plain, server_hostname=tls_name(Role.BROKER))
         self._unsent = bytearray()
 
@@ -166,6 +167,7 @@ class Transport:
         except BaseException:
             connection.close()
             self._shun(connection.address)
+            self._clear_tls_errors()
             raise
         if answer.will_close or len(self._idle) >= MAX_IDLE_CONNECTIONS:
             connection.close()
@@ -179,6 +181,13 @@ class Transport:
         if error.code is Code.UNAVAILABLE:
             self._shun(connection.address)
         raise error
+
+    def _clear_tls_errors(self) -> None:
+        """OpenSSL 3.5 leaves a broken pipe in the thread's error queue, where it fails each later call.
+
+        Python empties that queue only when it makes a TLS object, and other threads make our connections.
+        """
+        self._context.wrap_bio(ssl.MemoryBIO(), ssl.MemoryBIO(), server_hostname=tls_name(Role.BROKER))
 
     def _take_idle(self) -> _Connection | None:
         try:

@@ -17,6 +17,7 @@ from io import BytesIO
 from pathlib import Path
 from typing import Any
 
+from tidepool import linux
 from tidepool.checkpoint.capture import survey, sweeper, tag_sets
 from tidepool.checkpoint.capture.compare import data_positions
 from tidepool.checkpoint.capture.survey import Names, Survey
@@ -137,7 +138,7 @@ class Crew:
         self._early_room = (found.small_bytes + found.large_bytes // 4) // count
         self._room = (2 * found.small_bytes + found.large_bytes) // count + survey.LARGE_FILE_BYTES
         scratch.reserve(self._room * count)
-        self._known = os.memfd_create("tags")
+        self._known = linux.memfd_create("tags")
         scratch.cleanup.callback(os.close, self._known)
         self._members: list[_Member] = []
         for _ in range(count):

@@ -1,0 +1,42 @@
+"""Parts of Linux that `os`, `signal` and `socket` lack in a Python built for old systems, as conda's is."""
+
+import os
+import socket
+from functools import cache
+from typing import Any
+
+TCP_NOTSENT_LOWAT: int = getattr(socket, "TCP_NOTSENT_LOWAT", 25)
+
+# These have the same numbers on every architecture.
+_PIDFD_SEND_SIGNAL = 424
+_PIDFD_OPEN = 434
+_MFD_CLOEXEC = 1
+
+
+def pidfd_open(pid: int) -> int:
+    return _call("syscall", _PIDFD_OPEN, pid, 0)
+
+
+def pidfd_send_signal(pidfd: int, number: int) -> None:
+    _call("syscall", _PIDFD_SEND_SIGNAL, pidfd, number, None, 0)
+
+
+def memfd_create(name: str) -> int:
+    return _call("memfd_create", os.fsencode(name), _MFD_CLOEXEC)
+
+
+def _call(function: str, *arguments: int | bytes | None) -> int:
+    import ctypes  # not at the top, since a researcher's commands need only the constant
+
+    words = [ctypes.c_long(each) if isinstance(each, int) else each for each in arguments]
+    result: int = getattr(_libc(), function)(*words)
+    if result < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return result
+
+
+@cache
+def _libc() -> Any:
+    import ctypes
+
+    return ctypes.CDLL(None, use_errno=True)
