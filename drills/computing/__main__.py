@@ -1,0 +1,90 @@
+"""python -m drills.computing. docs/performance.md gives the method."""
+
+import json
+import os
+import sys
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from pathlib import Path
+
+import click
+
+from drills.computing import machines, measure
+from drills.computing.programs import PROGRAMS, build
+
+_PATH = click.Path(resolve_path=True, path_type=Path)
+_kit = click.argument("kit", type=_PATH)
+_folder = click.argument("folder", metavar="DIR", type=_PATH)
+
+
+@click.group()
+def main() -> None:
+    """Measure the time that jobs lose in the pool of whichever `tidepool` is on the PATH."""
+
+
+@main.command(epilog=f"The programs: {', '.join(PROGRAMS)}.")
+@click.argument("jobs", metavar="PROGRAM[@LABEL]...", nargs=-1, required=True)
+@click.option("--pool", type=_PATH, metavar="CLIENT.toml", help="By default, a local pool is started.")
+@click.option("--warm-up", default=240.0, show_default=True, help="Seconds that are not measured.")
+@click.option("--seconds", default=900.0, show_default=True)
+@click.option(
+    "--outside", default=120.0, show_default=True, help="Seconds for each program, on this machine."
+)
+def run(jobs: tuple[str, ...], pool: Path | None, warm_up: float, seconds: float, outside: float) -> None:
+    """Print each job's expected lost time, as a line of JSON."""
+    wanted = [job.partition("@")[::2] for job in jobs]
+    names = sorted({name for name, _ in wanted})
+    if unknown := set(names) - set(PROGRAMS):
+        raise click.BadParameter(f"There is no program called {min(unknown)}.")
+    with ExitStack() as stack:
+        folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        binary = build(folder)
+        if pool is None:
+            size = ["--campuses=1", f"--labs={len(jobs) + 2}", "--hosts-per-lab=1"]
+            measure.tidepool("local", "up", str(folder / "pool"), *size)
+            stack.callback(measure.tidepool, "local", "down", str(folder / "pool"))
+        os.environ["TIDEPOOL_CONFIG"] = str(pool or folder / "pool" / "client.toml")
+        one_at_a_time = stack.enter_context(ThreadPoolExecutor(1))
+        shares = {name: one_at_a_time.submit(measure.share_outside, name, binary, outside) for name in names}
+        runs = [measure.submit(name, label, binary) for name, label in wanted]
+        since = time.time() + warm_up
+        until = since + seconds
+        measure.watch(runs, since, until)
+        measure.restore_and_cancel(runs)
+        for each in runs:
+            figures = each.figures(since, until, shares[each.program].result())
+            click.echo(json.dumps(figures | {"since": since, "until": until}))
+    sys.exit(any(each.restored != "exact" for each in runs))
+
+
+@main.command()
+@_kit
+@click.argument("address", metavar="BROKER_HOST:PORT")
+def prepare(kit: Path, address: str) -> None:
+    """Make the folder that every machine needs. It holds the pool's keys, and KIT/admin.toml."""
+    machines.prepare(kit, address)
+
+
+@main.command()
+@_kit
+@_folder
+@click.argument("address", metavar="CONTROLLER_HOST:PORT")
+def serve(kit: Path, folder: Path, address: str) -> None:
+    """Run the broker and the controller."""
+    machines.serve(kit, folder, address)
+
+
+@main.command(context_settings={"ignore_unknown_options": True})
+@_kit
+@_folder
+@click.argument("lab")
+@click.argument("flags", metavar="[FLAG OF host join]...", nargs=-1)
+def lend(kit: Path, folder: Path, lab: str, flags: tuple[str, ...]) -> None:
+    """Run a host, and print what it costs its machine."""
+    machines.lend(kit, folder, lab, flags)
+
+
+if __name__ == "__main__":
+    main()

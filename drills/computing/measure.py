@@ -1,0 +1,108 @@
+"""Runs programs in a pool and outside it. It uses only the command line, so it can measure any release."""
+
+import json
+import os
+import shutil
+import subprocess
+import tempfile
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+from statistics import fmean
+from typing import Any
+
+from drills.computing.programs import PROGRAMS
+from drills.computing.transcript import lines_of, useful_share
+
+HAZARD = 0.073 / 3600  # of losing a host, on the reference pool
+RESTORES_AND_PAUSES = 0.0005
+POLL_SECONDS = 2.0
+RESTORE_SECONDS = 240.0
+
+
+def tidepool(*arguments: str) -> str:
+    return subprocess.run(["tidepool", *arguments], check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+@dataclass
+class Run:
+    program: str
+    job: str
+    ages: list[float] = field(default_factory=list)
+    first_saved_at: float | None = None
+    status: dict[str, Any] = field(default_factory=dict)
+    output: str = ""
+    restored: str = "not tried"
+
+    def see(self, status: dict[str, Any], is_measured: bool) -> None:
+        self.status = status
+        self.first_saved_at = self.first_saved_at or status["saved_at"]
+        if is_measured:
+            self.ages.append(status.get("draft_age_seconds") or status["at_risk_seconds"])
+
+    def figures(self, since: float, until: float, outside: float) -> dict[str, Any]:
+        lost = 1 - useful_share(self.output, since, until) / outside
+        pauses = [line["took"] for line in lines_of(self.output, "saved") if since <= line["at"] <= until]
+        first_due = next((line["at"] for line in lines_of(self.output, "due")), None)
+        return {
+            "program": self.program,
+            "host": self.status["host"],
+            "epoch": self.status["epoch"],
+            "expected_lost": lost + HAZARD * fmean(self.ages) + RESTORES_AND_PAUSES,
+            "lost": lost,
+            "lost_outside": 1 - outside,
+            "mean_age": fmean(self.ages),
+            "checkpoints": len(pauses),
+            "mean_pause": fmean(pauses) if pauses else None,
+            "reported": self.status.get("costs"),
+            "first_save": self.first_saved_at and first_due and self.first_saved_at - first_due,
+            "restored": self.restored,
+        }
+
+
+def submit(name: str, label: str, binary: Path) -> Run:
+    program = PROGRAMS[name]
+    flags = ["--name", name, "-i", str(binary), *program.limits(), *(["--label", label] if label else [])]
+    return Run(name, tidepool("submit", *flags, "--", *program.command()).strip())
+
+
+def watch(runs: list[Run], since: float, until: float) -> None:
+    while (now := time.time()) < until:
+        statuses = {status["id"]: status for status in json.loads(tidepool("status", "--json"))}
+        for run in runs:
+            run.see(statuses[run.job], now >= since)
+        time.sleep(max(0, now + POLL_SECONDS - time.time()))
+    for run in runs:
+        run.output = tidepool("logs", "--live", run.job)
+
+
+def restore_and_cancel(runs: list[Run]) -> None:
+    """A figure counts only if what was saved is exact, which the program checks when it resumes."""
+    waiting = [run for run in runs if run.status["saved_checkpoint"]]
+    began = time.time()
+    for run in waiting:
+        tidepool("hold", run.job)
+        tidepool("release", run.job)
+        run.restored = "too slow"
+    while waiting and time.time() < began + RESTORE_SECONDS:
+        for run in list(waiting):
+            output = tidepool("logs", "--live", run.job)
+            is_exact = any(line["at"] > began for line in lines_of(output, "verified"))
+            if is_exact or lines_of(output, "wrong"):
+                run.restored = "exact" if is_exact else "WRONG"
+                waiting.remove(run)
+        time.sleep(POLL_SECONDS)
+    for run in runs:
+        tidepool("cancel", run.job)
+
+
+def share_outside(name: str, binary: Path, seconds: float) -> float:
+    """With no pool, saving nothing, and with its state in memory."""
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        shutil.copy(binary, folder)
+        command = ["timeout", str(seconds), *PROGRAMS[name].command()]
+        environment = {"PATH": os.environ["PATH"]}
+        output = subprocess.run(
+            command, cwd=folder, env=environment, stdout=subprocess.PIPE, text=True
+        ).stdout
+    return useful_share(output, 0, time.time())
