@@ -35,9 +35,21 @@ class Action(StrEnum):
     # Only a broker's child. A broker that exits because of it is started again when the fault ends.
     KILL_VAULT = "kill_vault"
     PAUSE_VAULT = "pause_vault"
+    # Done to a node's folder. A node that exits because of it is started again when the fault ends.
+    FILL_DISK = "fill_disk"
+    FLIP_BITS = "flip_bits"  # in any of its files; its settings and keys are put back at the end
+    BREAK = "break"  # a host can make no job's directory
+    COPY_DISK = (
+        "copy_disk"  # takes the image for the next two, which is otherwise of the node's first moments
+    )
+    OLD_DISK = "old_disk"  # a kill that puts that image back
+    CLONE = "clone"  # the image runs beside the node
 
 
 ON_VAULTS = frozenset({Action.KILL_VAULT, Action.PAUSE_VAULT})
+ON_FOLDERS = frozenset(
+    {Action.FILL_DISK, Action.FLIP_BITS, Action.BREAK, Action.COPY_DISK, Action.OLD_DISK, Action.CLONE}
+)
 
 
 class Group(StrEnum):

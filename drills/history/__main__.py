@@ -56,9 +56,10 @@ def _summary(run: Evidence) -> Iterator[str]:
     for stall in stalls(run):
         outage = stall.outage
         notes = [", from its end"] * stall.from_its_end + [", among other faults"] * (not stall.is_alone)
+        saves = f"{min(stall.saves):.1f} to {max(stall.saves):.1f} s" if stall.saves else "of no job"
         yield (
             f"Stall        {outage.action} of {outage.cause} at {run.when(outage.begins)}{''.join(notes)}: "
-            f"submission {stall.submission:.1f} s, saves {stall.first_save:.1f} to {stall.slowest_save:.1f} s"
+            f"submission {stall.submission:.1f} s, saves {saves}"
         )
 
 

@@ -4,15 +4,19 @@ import math
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
 
-from drills.history.evidence import Evidence, Outage
+from drills.history.evidence import DEATHS, Evidence, Outage, holders_of
 from drills.history.testimony import Attempt, Hold
-from drills.scenario import Action
+from drills.record import Json
+from drills.scenario import ON_VAULTS, Action
 
 STALL_SECONDS = 5.0
 _TAKES_EFFECT_SECONDS = 0.3  # a fault is recorded just before it is imposed
 _AFTERMATH_SECONDS = 5.0  # a host that has just returned may not have been heard from yet
+_NOTICED_SECONDS = 2.0  # a shorter silence is no reason to give a host up
 KEPT_SECONDS = 300.0  # for which a cut-off campus keeps its jobs
 _CHURN = "churn"  # never stops in a large pool, so it excuses only the jobs that it touches
+_PROMISED = (Action.KILL, Action.POWER_OFF, Action.WIPE, Action.PAUSE, *ON_VAULTS)  # the 5 s, that is
+_SILENCES = (Action.PAUSE, Action.CUT_OFF)
 
 
 @dataclass(frozen=True)
@@ -23,85 +27,125 @@ class Stall:
     from_its_end: bool
     is_alone: bool  # no other fault but churn was in force, or had just ended
     submission: float
-    first_save: float
-    slowest_save: float  # of the jobs that ran through it
+    saves: list[float]  # until each job that ran through it next saved or ended; infinite if it never did
 
 
 def stalls(run: Evidence) -> Iterator[Stall]:
     first_acks = {each.key: each.at for each in reversed(run.every(Attempt)) if each.id}.values()
-    for fault, outage in _blows(run):
+    for faults, outage in _blows(run):
         roles = [run.nodes[node].role for node in outage.nodes]
-        if set(roles) == {"host"}:
-            continue
         everyone = [node.role for node in run.nodes.values()]
         is_total = 2 * roles.count("broker") > everyone.count("broker")
         since = outage.ends if is_total else outage.begins
         felt = max(since, outage.begins + _TAKES_EFFECT_SECONDS)
         acks = [at for at in first_acks if at > felt]
-        saves = list(_next_saves(run, outage, felt, () if is_total else outage.nodes))
-        others = [each for each in run.outages if each is not fault and each.cause != _CHURN]
+        saves = _next_saves(run, outage, felt, () if is_total else outage.nodes)
+        others = [each for each in run.outages if each not in faults and each.cause != _CHURN]
         yield Stall(
             outage,
             is_total,
             not any(each.overlaps(since - _AFTERMATH_SECONDS, since + STALL_SECONDS) for each in others),
             min(acks, default=math.inf) - since,
-            min(saves, default=math.nan) - since,
-            max(saves, default=math.nan) - since,
+            [at - since for at in saves],
         )
 
 
-def _blows(run: Evidence) -> Iterator[tuple[Outage, Outage]]:
-    """Each fault, and its effect. A vault's long pause has a second, when its broker exits."""
-    for fault in run.outages:
-        yield fault, fault
-        for exit in run.exits_during(fault) if fault.action is Action.PAUSE_VAULT else ():
-            yield fault, replace(fault, begins=exit.at, cause=f"{fault.cause}, and its exit")
+def _blows(run: Evidence) -> Iterator[tuple[list[Outage], Outage]]:
+    """The faults on servers that began together, and their effect.
+
+    A vault's long pause has a second effect, when its broker exits.
+    """
+    groups: list[list[Outage]] = []
+    for fault in _on_servers(run):
+        first = groups[-1][0] if groups else None
+        if first and first.action is fault.action and fault.begins < first.begins + _TAKES_EFFECT_SECONDS:
+            groups[-1].append(fault)
+        else:
+            groups.append([fault])
+    for faults in groups:
+        nodes = tuple(dict.fromkeys(node for each in faults for node in each.nodes))
+        cause, ends = " and ".join(each.cause for each in faults), max(each.ends for each in faults)
+        blow = replace(faults[0], nodes=nodes, cause=cause, ends=ends)
+        yield faults, blow
+        for exit in run.exits_during(blow) if blow.action is Action.PAUSE_VAULT else ():
+            yield faults, replace(blow, begins=exit.at, cause=f"{cause}, and its exit")
+
+
+def _on_servers(run: Evidence) -> list[Outage]:
+    return [each for each in run.outages if any(run.nodes[node].role != "host" for node in each.nodes)]
 
 
 def service_returns_in_time(run: Evidence) -> Iterator[str]:
+    """After the death or pause of one machine, which may have both a broker and a controller."""
     for stall in stalls(run):
-        outage = stall.outage
-        is_promised = stall.is_alone and len(outage.nodes) == 1 and not stall.from_its_end
-        is_promised &= outage.action is not Action.CUT_OFF  # the 5 s is for a death or a pause
-        if is_promised and (stall.submission > STALL_SECONDS or stall.slowest_save > STALL_SECONDS):
+        outage, slowest = stall.outage, max(stall.saves, default=0.0)
+        roles = [run.nodes[node].role for node in outage.nodes]
+        is_one_machine = len(roles) == len(set(roles))
+        if not (stall.is_alone and is_one_machine and outage.action in _PROMISED) or stall.from_its_end:
+            continue
+        name = f"the {outage.action} of {' and '.join(outage.nodes)} at {run.when(outage.begins)}"
+        if max(stall.submission, slowest) > STALL_SECONDS:
             yield (
-                f"after the {outage.action} of {outage.nodes[0]} at {run.when(outage.begins)}, a submission "
-                f"took {stall.submission:.1f} s and the slowest job's save {stall.slowest_save:.1f} s"
+                f"after {name}, a submission took {stall.submission:.1f} s "
+                f"and the slowest job's save {slowest:.1f} s"
             )
-        if is_promised and run.begin.sentinels and math.isnan(stall.slowest_save):
-            yield f"no sentinel could time the {outage.action} at {run.when(outage.begins)}"
+        if run.begin.sentinels and not stall.saves:
+            yield f"no sentinel could time {name}"
 
 
 def no_healthy_job_is_interrupted(run: Evidence) -> Iterator[str]:
-    """Nor one whose campus has been cut off, for less than its five minutes."""
-    holds = {each.job: each.sent for each in run.every(Hold)}
+    """Each instance that was lost has a fault on its own host that explains it, or was held by its owner."""
     for job, instances in run.instances.items():
         for instance in instances[:-1]:
-            host, ended = run.nodes[instance["host"]], instance["ended_at"]
-            was_held = holds.get(job, math.inf) < ended and instance["ended"] == "held by its owner"
-            if was_held or host.name in run.decayed(job, ended):
-                continue
-            life = instance["started_at"] - _AFTERMATH_SECONDS, ended
-            faults = [each for each in run.outages_of(host.name) if each.overlaps(*life)]
-            cuts = [each for each in faults if (each.action, each.cause) == (Action.CUT_OFF, host.campus)]
-            if faults == cuts and all(min(ended, each.ends) < each.begins + KEPT_SECONDS for each in cuts):
+            host, ended = instance["host"], instance["ended_at"]
+            if not (
+                any(_explains(run, fault, instance) for fault in run.outages_of(host))
+                or run.is_damaged(host, job, ended - run.unread_seconds(job) - _AFTERMATH_SECONDS, ended)
+                or _was_held(run, job, instance)
+            ):
                 yield (
                     f"job {job} lost epoch {instance['epoch']} at {run.when(ended)} ({instance['ended']}), "
-                    f"with no fault on {host.name}{' but a cut of its campus' * bool(cuts)}"
+                    f"which no fault on {host} explains"
                 )
 
 
+def _explains(run: Evidence, fault: Outage, instance: Json) -> bool:
+    """A fault that ends instances does, if it came in this one's life. Any other must be recent."""
+    ended = instance["ended_at"]
+    if fault.action in (*DEATHS, Action.RECLAIM) and instance["started_at"] < fault.begins <= ended:
+        return True
+    silence = min(ended, fault.ends) - fault.begins
+    is_campus_cut = (fault.action, fault.cause) == (Action.CUT_OFF, run.nodes[instance["host"]].campus)
+    if fault.action in _SILENCES and silence < (KEPT_SECONDS if is_campus_cut else _NOTICED_SECONDS):
+        return False
+    heard_by = fault.ends + _AFTERMATH_SECONDS
+    for outage in _on_servers(run):  # which may keep the host from being heard, or its loss from the ledger
+        if outage.begins < heard_by:
+            heard_by = max(heard_by, outage.ends + _AFTERMATH_SECONDS)
+    return bool(fault.begins <= ended <= heard_by)
+
+
+def _was_held(run: Evidence, job: str, instance: Json) -> bool:
+    """A request that timed out may arrive after the release. Then only `status` shows its hold."""
+    holds = [each for each in run.every(Hold) if each.job == job and each.sent < instance["ended_at"]]
+    views = [each.view for each in run.statuses.get(job, ()) if each.view["epoch"] == instance["epoch"]]
+    is_shown = any(view["state"] == "held" for view in views)
+    return any(is_shown or instance["ended_at"] < each.acknowledged for each in holds)
+
+
 def _next_saves(run: Evidence, outage: Outage, felt: float, left_out: tuple[str, ...]) -> Iterator[float]:
-    """For each sentinel that was running on any other host, clear of churn, and that did not end first."""
+    """For each sentinel that was running on any other host, clear of churn and of its owner's hold."""
     window = outage.begins - _AFTERMATH_SECONDS, felt + STALL_SECONDS
     churned = {each.nodes[0] for each in run.outages if each.cause == _CHURN and each.overlaps(*window)}
+    held = {each.job for each in run.every(Hold) if each.sent < window[1] and window[0] < each.at}
     for job in run.sentinels:
         statuses = run.statuses.get(job, [])
-        before = [each.view for each in statuses if each.at < outage.begins]
-        if not before or before[-1]["state"] != "running" or before[-1]["host"] in left_out:
+        before = [each for each in statuses if each.at < outage.begins]
+        if not before or before[-1].view["state"] != "running" or before[-1].view["host"] in left_out:
             continue
-        if churned & {before[-1]["host"], *(holder["host"] for holder in before[-1]["holders"])}:
+        if job in held or churned & {before[-1].view["host"], *holders_of(before[-1])}:
             continue
-        views = [each.view for each in statuses]
-        if times := [view["saved_at"] for view in views if (view["saved_at"] or 0) > felt]:
-            yield min(times)
+        saves = (at for each in statuses if (at := each.view["saved_at"]) and at > felt)
+        ends = (at for each in statuses if (at := each.view["ended_at"]))
+        if (first := min([*saves, *ends], default=math.inf)) > felt:
+            yield first

@@ -8,11 +8,16 @@ from functools import cached_property
 from pathlib import Path
 from typing import Protocol, TypeAlias, TypeVar
 
-from drills.history.testimony import Decay, Heads, Testimony, read_testimony
+from drills.history.testimony import Decay, Heads, Survey, Testimony, read_testimony
+from drills.real.researcher import OVER
 from drills.record import Begin, Crash, Event, Fault, History, Json, Output, Status, Submit, read_record
-from drills.scenario import ON_VAULTS, Action
+from drills.scenario import MB, ON_VAULTS, Action
 
 E = TypeVar("E")
+
+DEATHS = (Action.KILL, Action.POWER_OFF, Action.WIPE, Action.OLD_DISK)
+# Rule 4: how lately a holder has read every block of a checkpoint that it vouches for.
+_SMALL_COPY_BYTES, _SMALL_UNREAD_SECONDS, _UNREAD_SECONDS = 128 * MB, 60.0, 1800.0
 
 
 class Request(Protocol):
@@ -77,11 +82,32 @@ class Evidence:
         return [entry for entry in self.entries if isinstance(entry, kind)]
 
     def wipes_of(self, host: str) -> list[Outage]:
-        return [each for each in self.outages_of(host) if each.action is Action.WIPE]
+        return [each for each in self.outages_of(host) if each.action in (Action.WIPE, Action.OLD_DISK)]
 
-    def decayed(self, job: str, until: float) -> set[str]:
-        """The hosts whose copies of it had been damaged by then."""
-        return {each.host for each in self._decays.get(job, ()) if each.at < until}
+    def damaged_hosts(self, job: str) -> set[str]:
+        return {each.host for each in self._decays.get(job, ())}
+
+    def is_damaged(self, host: str, job: str, since: float, until: float) -> bool:
+        """Whether the drill flipped bits, between those times, in what that host may have had of the job."""
+        times = [each.at for each in self._decays.get(job, ()) if each.host == host]
+        times += [each.begins for each in self.outages_of(host) if each.action is Action.FLIP_BITS]
+        return any(since < at < until for at in times)
+
+    def unread_seconds(self, job: str) -> float:
+        """For how long damage to a copy of the job may go unnoticed."""
+        return _SMALL_UNREAD_SECONDS if self._sizes.get(job, 0) <= _SMALL_COPY_BYTES else _UNREAD_SECONDS
+
+    def saver(self, job: str, number: int) -> tuple[str, int]:
+        """The host and the epoch that made that checkpoint."""
+        earlier = [each for each in self.instances.get(job, ()) if each["resumed_from"] < number]
+        return (earlier[-1]["host"], earlier[-1]["epoch"]) if earlier else ("", 0)
+
+    def last_changed(self, survey: Survey) -> float:
+        """A whole disk is read either by a machine that says since when it is unchanged, or after a cut."""
+        if survey.job or survey.unchanged_since is not None:
+            return survey.unchanged_since or survey.at
+        cuts = (each.begins for each in self.outages_of(survey.host) if each.begins < survey.sent)
+        return max(cuts, default=survey.sent)
 
     def exits_during(self, outage: Outage) -> list[Crash]:
         """Of brokers whose vaults that fault hit."""
@@ -93,9 +119,17 @@ class Evidence:
         return self._outages_by_node.get(node, [])
 
     @cached_property
+    def saves(self) -> dict[str, dict[int, Status]]:
+        """By job and in the order of their numbers, each saved checkpoint as it was first shown."""
+        found: dict[str, dict[int, Status]] = {job: {} for job in self.statuses}
+        for each in sorted(filter(has_a_save, self.every(Status)), key=lambda s: s.view["saved_checkpoint"]):
+            found[each.job].setdefault(each.view["saved_checkpoint"], each)
+        return found
+
+    @cached_property
     def naming(self) -> dict[str, dict[str, list[Status]]]:
         """By host and by job, the statuses that name it as a holder."""
-        pairs = ((holder["host"], each) for each in self.every(Status) for holder in each.view["holders"])
+        pairs = ((host, each) for each in filter(has_a_save, self.every(Status)) for host in holders_of(each))
         return {
             host: grouped((status for _, status in same), lambda status: status.job)
             for host, same in grouped(pairs, lambda pair: pair[0]).items()
@@ -107,6 +141,11 @@ class Evidence:
         if self.begin.sentinels is None:
             return list(self.statuses)
         return [job for each in self.every(Submit) if each.kind == self.begin.sentinels for job in each.jobs]
+
+    @cached_property
+    def _sizes(self) -> dict[str, int]:
+        submits = self.every(Submit)
+        return {job: task.state for each in submits for job, task in zip(each.jobs, each.tasks, strict=False)}
 
     @cached_property
     def _decays(self) -> dict[str, list[Decay]]:
@@ -130,6 +169,14 @@ class Evidence:
 
 
 Check: TypeAlias = Callable[[Evidence], Iterator[str]]
+
+
+def has_a_save(status: Status) -> bool:
+    return bool(status.view["saved_checkpoint"]) and status.view["state"] not in OVER
+
+
+def holders_of(status: Status) -> set[str]:
+    return {holder["host"] for holder in status.view["holders"]}
 
 
 def heads_of(view: Json) -> Heads:

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from drills.history.disruption import KEPT_SECONDS, STALL_SECONDS
-from drills.history.evidence import Evidence, heads_of
+from drills.history.evidence import DEATHS, Evidence, heads_of
 from drills.history.testimony import (
     Backup,
     Certificates,
@@ -37,7 +37,6 @@ _WANTED = {
     "promises-long-cut": ["jobs taken from a campus after its five minutes"],
     "promises-rot": ["jobs read back", "shelves rotted", "stories of sharing", "stories of quota"],
 }
-_DEATHS = (Action.KILL, Action.POWER_OFF, Action.WIPE)
 _SHORTEST_SAVE_SECONDS = 0.5  # no scenario saves twice a second
 _STANDBY_SEEN_SECONDS = 15.0
 
@@ -93,7 +92,7 @@ def _held_up(run: Evidence) -> Iterator[bool]:
 def _restores_past_damage(run: Evidence) -> Iterator[bool]:
     for job, instances in run.instances.items():
         for instance in instances[1:]:
-            yield bool(run.decayed(job, instance["started_at"]))
+            yield any(run.is_damaged(host, job, 0, instance["started_at"]) for host in run.damaged_hosts(job))
 
 
 def _taken_after_a_long_cut(run: Evidence) -> Iterator[bool]:
@@ -111,7 +110,7 @@ def _rescues(run: Evidence) -> Iterator[bool]:
             origin = following["resumed_from"]
             saved_at = next((view["saved_at"] for view in views if view["saved_checkpoint"] == origin), None)
             before = max((v["saved_checkpoint"] for v in views if v["saved_checkpoint"] < origin), default=0)
-            deaths = [each for each in run.outages_of(lost["host"]) if each.action in _DEATHS]
+            deaths = [each for each in run.outages_of(lost["host"]) if each.action in DEATHS]
             yield origin > before + 1 and any(
                 lost["started_at"] < each.begins < (saved_at or 0) for each in deaths
             )

@@ -25,7 +25,7 @@ class NodeProcess:
                 env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},  # or numpy starts a thread a core
             )
         self._frozen: list[int] = []
-        self._killed: list[int] = []
+        self._killed: dict[int, str] = {}  # and when each began, since a dead one's id is soon another's
 
     @property
     def exit_code(self) -> int | None:
@@ -56,15 +56,16 @@ class NodeProcess:
         """The node goes first, so that it never sees a job die."""
         if self.exit_code is None:
             self.freeze()
-            self._killed = list(_tree(self._process.pid))
+            self._killed = {pid: _birth(pid) for pid in _tree(self._process.pid)}
             for pid in self._killed:
                 _send(pid, signal.SIGKILL)
 
     def wait_until_gone(self) -> None:
         self._process.wait(_DYING_SECONDS)
         deadline = time.monotonic() + _DYING_SECONDS
-        while any(_state(pid) not in "ZX" for pid in self._killed) and time.monotonic() < deadline:
-            time.sleep(0.01)
+        for pid, birth in self._killed.items():
+            while _state(pid) not in "ZX" and _birth(pid) == birth and time.monotonic() < deadline:
+                time.sleep(0.01)
 
 
 def _tree(root: int) -> Iterator[int]:
@@ -77,7 +78,17 @@ def _tree(root: int) -> Iterator[int]:
 
 
 def _state(pid: int) -> str:
-    return _read(f"/proc/{pid}/stat").rpartition(") ")[2][:1] or "X"
+    return _stat(pid, 3) or "X"
+
+
+def _birth(pid: int) -> str:
+    return _stat(pid, 22)
+
+
+def _stat(pid: int, field: int) -> str:
+    """Numbered as in proc(5). Empty if the process is gone."""
+    after_name = _read(f"/proc/{pid}/stat").rpartition(") ")[2].split()
+    return after_name[field - 3] if after_name else ""
 
 
 def _read(path: str) -> str:

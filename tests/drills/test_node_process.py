@@ -5,7 +5,10 @@ import sys
 import time
 from pathlib import Path
 
+import pytest
+
 from drills.bench.sandbox import OFFERING, OPENING, running
+from drills.real import processes
 from drills.real.processes import NodeProcess
 
 
@@ -36,6 +39,15 @@ def test_a_thaw_leaves_alone_a_job_that_is_frozen_for_a_capture(tmp_path):
     (tmp_path / "thawed").touch()
     node.wait_until_gone()
     assert (tmp_path / "log").read_text() == "stayed frozen\n"
+
+
+def test_a_killed_node_is_gone_though_another_process_has_its_id(tmp_path, monkeypatch):
+    node = NodeProcess(["sleep", "60"], tmp_path / "log")
+    node.kill()
+    until(lambda: node.exit_code is not None)
+    monkeypatch.setattr(processes, "_read", lambda path: Path("/proc/1/stat").read_text())
+    monkeypatch.setattr(processes.time, "sleep", lambda seconds: pytest.fail("It waits for the other."))
+    node.wait_until_gone()
 
 
 if __name__ == "__main__":

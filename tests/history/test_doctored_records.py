@@ -42,7 +42,8 @@ from drills.record import (
     Status,
     Submit,
 )
-from drills.scenario import Action
+from drills.scenario import MB, Action
+from drills.trace import Task
 
 TEXTS = [
     "start job=1 epoch=1 checkpoint=0",
@@ -52,6 +53,7 @@ TEXTS = [
     "step epoch=2 time=22",
     "step epoch=2 time=22.2",
 ]
+SITE = NodeEntry("site", "site", "north", None, 0, "", "")
 LINES_BY_CHECKPOINT = [0, 2, 3, 5, 6]  # the last is the job's end
 
 
@@ -242,6 +244,15 @@ def decayed(host, job="1", at=2):
     return {"decay": Decay(host, job, at=at)}
 
 
+def sized(state):
+    return {"submit": structs.replace(sound_run()["submit"], tasks=(Task(30, state),))}
+
+
+def runner_had(action, at, lasts):
+    """In place of its death."""
+    return {"runner dies": fault(at, action, "a1"), "back": fault(at + lasts, action, "a1", begins=False)}
+
+
 def held(*statuses):
     return {"hold": Hold(10, "1", 11, at=19)} | dict(enumerate(statuses, 100))
 
@@ -267,6 +278,13 @@ RUNNER_AS_HOLDER = status(
 )
 LATE_SAVE = {"second save": status(9, 2)}
 DAMAGED = Copy("1", 1, "block 0 fails its hash")
+ROTTEN_FOR_A_MINUTE = decayed("b1", at=-59) | on_disk(structs.replace(DAMAGED, number=2), at=10)
+NO_MORE_SAVES = {"second save": status(6, 1, saved_at=1.5), "third save": None, "end": None}
+ONE_MACHINE = {
+    "begin": structs.replace(BEGIN := sound_run()["begin"], nodes=[*BEGIN.nodes, SITE]),
+    "controller dies": fault(3.01, Action.KILL, "site"),
+    "controller returns": fault(9, Action.KILL, "site", begins=False),
+}
 HELD = {"answer": None, "end": status(30, 3, epoch=2, state="held", reason="Every copy is gone.")}
 FORGERIES = {
     saved.two_labs_hold_each_save: [
@@ -276,6 +294,9 @@ FORGERIES = {
         held_by(),
         held_by() | decayed("c1"),
         held_by("b1") | decayed("c1", job="7"),
+        held_by("b1") | decayed("c1", at=-59),
+        held_by("b1") | decayed("b1"),
+        held_by() | {"wipe": fault(3, Action.WIPE, "b1")},
         {"second save": RUNNER_AS_HOLDER},
         {"later": status(20.5, 2, saved_at=5.5, holders=RUNNER_AS_HOLDER.view["holders"])},
         {
@@ -294,6 +315,7 @@ FORGERIES = {
         on_disk(copy(1), DAMAGED),
         on_disk(DAMAGED) | decayed("c1"),
         on_disk(DAMAGED) | decayed("b1", at=3),
+        held_by("c1", "d1") | on_disk(DAMAGED, at=10),
     ],
     saved.holders_have_their_copies: [
         on_disk(),
@@ -312,7 +334,9 @@ FORGERIES = {
         | {"struck off": status(15, 2, saved_at=5.5, holders=[{"host": "c1"}, {"host": "d1"}])},
         held_by("c1", "d1") | on_disk(at=5.4),
         held_by("c1", "d1") | on_disk(at=5.6) | {"uncommitted": status(5.8, 1, saved_at=1.5)},
-        held_by("c1", "d1") | on_disk(DAMAGED, at=10),
+        ROTTEN_FOR_A_MINUTE,
+        ROTTEN_FOR_A_MINUTE | sized(128 * MB),
+        ROTTEN_FOR_A_MINUTE | sized(129 * MB) | decayed("b1", at=-1799),
     ],
     resume.instances_resume_from_the_latest_save: [
         second_instance(2, "d1", 1, 3),
@@ -378,6 +402,13 @@ FORGERIES = {
     disruption.service_returns_in_time: [
         {"repeat": Attempt(4, "w1", "2", at=8.5)},
         LATE_SAVE,
+        NO_MORE_SAVES,
+        NO_MORE_SAVES | {"end": sound_run()["end"]},
+        LATE_SAVE | ONE_MACHINE,
+        LATE_SAVE
+        | ONE_MACHINE
+        | {"leader dies": Fault(True, Action.POWER_OFF, "cut", ("broker1", "site"), at=3)}
+        | {"controller dies": None},
         LATE_SAVE | churn(2, "b2"),
         LATE_SAVE | with_sentinels("standard"),
         LATE_SAVE | with_sentinels("another"),
@@ -387,11 +418,17 @@ FORGERIES = {
         {"runner dies": None},
         {"runner dies": None} | held(),
         {"runner dies": None} | decayed("b1"),
+        {"runner dies": None} | decayed("a1", at=-45),
         campus_cut(at=-270),
+        runner_had(Action.PAUSE, at=2, lasts=0.1),
+        runner_had(Action.PAUSE, at=20, lasts=0.1),
+        runner_had(Action.PAUSE, at=10, lasts=5),
+        runner_had(Action.KILL, at=-4, lasts=1),
     ],
     links.links_keep_to_their_budgets: [
         carried("north", 1.01, since=20),
         carried("north", 2, since=20, budget=1e6),
+        carried("north", 1.01, since=5),  # as a broker returns
         carried("north", 1.5, since=5)
         | {"leader dies": fault(3, Action.PAUSE, "broker1")}
         | {"leader returns": fault(9, Action.PAUSE, "broker1", begins=False)},
@@ -465,7 +502,12 @@ INNOCENT = {
     "a vault's short pause": vault_hit(Action.PAUSE_VAULT, 5),
     "a job restored after a signal": {"signal": Signalled("7", 1, "SIGTERM", "succeeded", "2\n", at=9)},
     "a link that is all but full": carried("north", 0.99, since=20),
-    "an uplink that carries the ledger to a broker that is back": carried("north", 1.5, since=5),
+    "a machine with a broker and a controller": ONE_MACHINE,
+    "a runner that was given up while it was paused": runner_had(Action.PAUSE, at=15, lasts=5.5),
+    "damage of less than a minute ago": ROTTEN_FOR_A_MINUTE | decayed("b1", at=-58),
+    "damage to a large copy, of less than half an hour ago": ROTTEN_FOR_A_MINUTE
+    | sized(129 * MB)
+    | decayed("b1", at=-1798),
     "a burst on a thin uplink": carried("north", 1.5, since=20, budget=1e6),
     "a holder that was replaced while a status was on its way": held_by("c1", "d1") | on_disk(at=10),
     "a damaged copy, struck off": called("promises-decay") | decayed("b1") | on_disk(DAMAGED) | held_by("c1"),
