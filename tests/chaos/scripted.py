@@ -49,7 +49,10 @@ class Pool(World):
         return next(line for line in self.leader.reports.hosts().hosts if line.name == name)
 
     def runner(self, job):
-        return self.machines[self.status(job).host]
+        """The latest, even if it is lost."""
+        view = self.status(job)
+        instances = self.leader.reports.history("ada", job).instances
+        return self.machines[view.host or next(each.host for each in instances if each.epoch == view.epoch)]
 
     def holders(self, job):
         return [self.machines[holder.host] for holder in self.status(job).holders]

@@ -7,7 +7,7 @@ from typing import TypeVar
 
 from tidepool.cli.text import fields, table
 from tidepool.model.units import format_duration, format_size
-from tidepool.model.views import History, InstanceView, JobView
+from tidepool.model.views import History, HolderView, InstanceView, JobView
 
 State = TypeVar("State", bound=str)
 
@@ -57,13 +57,21 @@ def _progress(view: JobView) -> list[tuple[str, object]]:
         ("Exit code", view.exit_code),
         ("Host", place),
         ("Saved", _saved(view)),
-        ("Copies", ", ".join(f"{each.host} (lab {each.lab})" for each in holders)),
+        (
+            "Copies",
+            _holders(each for each in holders if each.in_touch) or ("none in reach" if holders else ""),
+        ),
+        ("Out of reach", _holders(each for each in holders if not each.in_touch)),
         ("At risk", f"{at_risk} of work" if at_risk else None),
         ("Warning", None if view.warning == view.reason else view.warning),
         ("Output", f"{format_size(view.output_bytes)} committed"),
         ("Results", format_size(view.results.size) if view.results else None),
         ("Retries", f"{view.retries_used} used" if view.retries_used else None),
     ]
+
+
+def _holders(holders: Iterable[HolderView]) -> str:
+    return ", ".join(f"{each.host} (lab {each.lab})" for each in holders)
 
 
 def _saved(view: JobView) -> str | None:
@@ -92,15 +100,16 @@ def _row(view: JobView) -> tuple[object, ...]:
 
 def _instance(each: InstanceView) -> tuple[object, ...]:
     is_running = each.ended_at is None
+    standing = "its host is lost" if each.lost_at else "still running"
     return (
         each.epoch,
         each.host,
         each.lab,
         _clock(each.started_at),
-        format_duration(max((each.ended_at or time.time()) - each.started_at, 0)),
+        format_duration(max((each.ended_at or each.lost_at or time.time()) - each.started_at, 0)),
         f"checkpoint {each.resumed_from}" if each.resumed_from else "inputs",
         None if is_running else each.saved_checkpoint or None,
-        ("still running" if is_running else each.ended) + (" (on trial)" if each.on_trial else ""),
+        (standing if is_running else each.ended) + (" (on trial)" if each.on_trial else ""),
     )
 
 

@@ -166,6 +166,8 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     former_holders: tuple[HostName, ...] = ()  # replaced holders and runners that may still have `saved`
     # The runner's latest checkpoint that went only to its own lab. It is not saved, but still can be.
     draft: Checkpoint | None = None
+    reason_code: str = ""  # see reasons.py
+    lost_at: float | None = None  # when `runner` was last heard, if it is lost. Wall clock, for people only.
 
     @property
     def checkpoint(self) -> Checkpoint | None:

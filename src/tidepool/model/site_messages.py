@@ -53,6 +53,8 @@ class Note(Message, frozen=True):
     state: JobState  # queued, running, restoring, stranded or finishing
     reason: str
     void_trial: bool = False
+    code: str = ""
+    lost_seconds: float | None = None  # since the runner was last heard, if it is lost
 
 
 class End(Message, frozen=True):
@@ -66,6 +68,7 @@ class End(Message, frozen=True):
 
 class Hold(Message, frozen=True):
     reason: str
+    code: str = ""
 
 
 class HandBack(Message, frozen=True):

@@ -49,6 +49,7 @@ class HolderView(Struct, frozen=True):
     host: HostName
     lab: LabName
     campus: CampusName
+    in_touch: bool = True  # if not, a restore cannot use its copy until it returns
 
 
 class JobView(Struct, frozen=True):
@@ -64,13 +65,13 @@ class JobView(Struct, frozen=True):
     time_limit: float | None = None
     counts: dict[JobState, int] | None = None
     epoch: int = 0
-    host: HostName | None = None  # the runner; once the job is over, the last one
+    host: HostName | None = None  # the runner, unless it is lost; once the job is over, the last one
     lab: LabName | None = None
     campus: CampusName | None = None
     saved_checkpoint: int = 0  # 0 if nothing is saved
     saved_at: float | None = None
     holders: tuple[HolderView, ...] = ()
-    at_risk_seconds: float = 0.0  # the work that losing the runner now would lose
+    at_risk_seconds: float = 0.0  # the work that losing the runner would lose, or that a restore will redo
     warning: str = ""  # says so if a running job has nothing saved
     output_bytes: int = 0  # committed, of both streams
     output: Output = Output()
@@ -79,6 +80,7 @@ class JobView(Struct, frozen=True):
     retries_used: int = 0
     started_at: float | None = None
     ended_at: float | None = None
+    reason_code: str = ""  # for programs; see reasons.py. An array has that of its queued jobs.
 
     @property
     def is_over(self) -> bool:
@@ -103,6 +105,7 @@ class InstanceView(Struct, frozen=True):
     cause: Cause | None = None  # if its host reported the end
     exit_code: int | None = None
     saved_checkpoint: int = 0  # the job's latest when this instance ended
+    lost_at: float | None = None  # its host has gone, but keeps the job if it returns before a takeover
 
 
 class History(Struct, frozen=True):

@@ -76,9 +76,14 @@ class Desk:
         job.changing = True
         self.to_broker.append(Change(job.id, job.record.version, action))
 
-    def note(self, job: Job, state: JobState, reason: str = "") -> None:
-        if not job.changing and (job.record.state, job.record.reason) != (state, reason):
-            self.change(job, Note(state, reason))
+    def note(self, job: Job, state: JobState, code: str = "", reason: str = "") -> None:
+        record = job.record
+        if job.changing or (record.state, record.reason) == (state, reason):
+            return
+        lost_seconds = None
+        if record.runner and not (runner := self.fleet.hosts[record.runner.host]).in_touch:
+            lost_seconds = self.now - runner.since
+        self.change(job, Note(state, reason, code=code, lost_seconds=lost_seconds))
 
     def book(self, host: Host, job: JobId, needs: Resources) -> None:
         if not host.local:

@@ -46,6 +46,7 @@ from tidepool.model.site_messages import (
 from tidepool.model.spec import JobSpec
 
 MAX_HOLDERS = 64
+MAX_CODE = 64
 
 
 class RefusedError(Exception):
@@ -106,11 +107,11 @@ class Changes:
             case SetHolders():
                 return self._set_holders(record, action)
             case Note():
-                return _note(record, action)
+                return _note(record, action, self._clock.wall)
             case End():
                 return self._end(record, spec, action)
             case Hold():
-                return transitions.held(record, action.reason)
+                return transitions.held(record, action.reason, code=action.code[:MAX_CODE])
             case HandBack():
                 if record.runner or record.saved:
                     raise RefusedError("a job with a runner or a saved checkpoint cannot be handed back")
@@ -135,6 +136,8 @@ class Changes:
             version=record.version + 1,
             state=JobState.FINISHING if proposal.end else JobState.RUNNING,
             reason="",
+            reason_code="",
+            lost_at=None,
             trial=None,
             draft=None,
             saved=Saved(
@@ -192,11 +195,15 @@ class Changes:
             return _held_for(record, outcome, end.ran_seconds)
         if verdict in (Verdict.SUCCEED, Verdict.FAIL):
             self._host(host)
-            state, reason = (
-                (JobState.SUCCEEDED, "") if verdict is Verdict.SUCCEED else (JobState.FAILED, reason)
-            )
-            return self._with_end(transitions.closed(record, state, reason, end.ran_seconds), end)
-        again = transitions.closed(record, transitions.waiting_state(record), reason, end.ran_seconds)
+            if verdict is Verdict.SUCCEED:
+                return self._with_end(
+                    transitions.closed(record, JobState.SUCCEEDED, "", end.ran_seconds), end
+                )
+            failed = transitions.closed(record, JobState.FAILED, reason, end.ran_seconds, code=outcome.cause)
+            return self._with_end(failed, end)
+        again = transitions.closed(
+            record, transitions.waiting_state(record), reason, end.ran_seconds, code=outcome.cause
+        )
         if verdict is Verdict.RETRY:
             return replace(again, failures=record.failures + 1, faults=())
         return replace(again, faults=(*record.faults, host)) if verdict is Verdict.BLAME_HOST else again
@@ -266,7 +273,7 @@ def _names(placement: Placement | None, claim: Claim) -> bool:
     return placement is not None and placement.host == claim.host and placement.ticket == claim.ticket
 
 
-def _note(record: JobRecord, note: Note) -> JobRecord:
+def _note(record: JobRecord, note: Note, wall: float) -> JobRecord:
     end_is_saved = record.saved is not None and record.saved.end is not None
     possible = {
         JobState.QUEUED: record.saved is None,
@@ -277,10 +284,13 @@ def _note(record: JobRecord, note: Note) -> JobRecord:
     }
     if not possible.get(note.state):
         raise RefusedError(f"the job cannot be said to be {note.state}")
+    is_lost = note.lost_seconds is not None or note.state in (JobState.RESTORING, JobState.STRANDED)
     noted = replace(
         record,
         state=JobState.FINISHING if end_is_saved and note.state is JobState.RUNNING else note.state,
         reason=transitions.clipped(note.reason),
+        reason_code=note.code[:MAX_CODE],
+        lost_at=(record.lost_at or wall - (note.lost_seconds or 0.0)) if record.runner and is_lost else None,
         trial=None if note.void_trial else record.trial,
     )
     if noted == record:
@@ -290,7 +300,7 @@ def _note(record: JobRecord, note: Note) -> JobRecord:
 
 def _held_for(record: JobRecord, outcome: Outcome, ran_seconds: float) -> JobRecord:
     reason = f"{endings.describe(outcome, record).rstrip('.')}. {endings.remedy(outcome.cause, record)}"
-    return transitions.held(record, reason, ran_seconds)
+    return transitions.held(record, reason, ran_seconds, code=outcome.cause)
 
 
 def _account(old: JobRecord, new: JobRecord, action: Action) -> tuple[str, Outcome | None]:

@@ -19,6 +19,7 @@ from tidepool.model import limits
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JobId, UserName
 from tidepool.model.job import FINAL_STATES, JobRecord, JobState
+from tidepool.model.reasons import Reason
 from tidepool.model.views import Affected, ReleaseRequest
 
 _NO_LARGER = ReleaseRequest()
@@ -112,7 +113,7 @@ class Control:
         if not _applies(sweep, old.state):
             return 0
         if sweep.state is JobState.HELD:
-            new = transitions.held(old, transitions.HELD_BY_OWNER)
+            new = transitions.held(old, transitions.HELD_BY_OWNER, code=Reason.HELD_BY_OWNER)
         elif sweep.state is JobState.CANCELLED:
             new = transitions.cancelled(old)
         else:

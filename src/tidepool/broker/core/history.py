@@ -32,6 +32,14 @@ class Histories:
         encoded = self.encoded.get(job) or self.archived(job)
         return _decode(encoded) if encoded else []
 
+    def shown(self, record: JobRecord) -> tuple[InstanceView, ...]:
+        """A lost runner's epoch stays open until the takeover, but it is not running."""
+        lost = record.runner.epoch if record.runner and record.lost_at else None
+        instances = self.of(record.id)
+        return tuple(
+            replace(each, lost_at=record.lost_at) if each.epoch == lost else each for each in instances
+        )
+
     def killed_on(self, record: JobRecord) -> list[HostName]:
         """Those of the record's faults that were kills, not failed starts."""
         if not record.faults:

@@ -14,6 +14,7 @@ from tidepool.broker.core.schema import MAX_REPORTED_BYTES, ONLY, Floors, Halt, 
 from tidepool.broker.core.storage import UPLOAD_COUNTER
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job import FINAL_STATES, JobRecord, JobState
+from tidepool.model.reasons import Reason
 
 # Each recovery opens an era. The era is read off the highest sequence seen, a witness's included, so it rises
 # even if the ledger has lost an earlier recovery too.
@@ -49,7 +50,9 @@ def _job_rows(snapshot: Snapshot, floors: Floors) -> list[tuple[str, bytes | Non
         record: JobRecord | None = decode(value)
         if record and record.state not in FINAL_STATES:
             if record.state is not JobState.HELD:
-                record = transitions.closed(record, transitions.waiting_state(record), REASON)
+                record = transitions.closed(
+                    record, transitions.waiting_state(record), REASON, code=Reason.LEDGER_RECOVERED
+                )
             record = replace(record, version=floors.version, last_epoch=floors.epoch)
             rows.append((Table.JOB.key(job), msgspec.msgpack.encode(record)))
     return rows

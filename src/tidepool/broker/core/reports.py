@@ -90,8 +90,8 @@ class Reports:
         return self._jobs.owned(user, job)[0].submission.spec
 
     def history(self, user: UserName, job: JobId) -> History:
-        family, _ = self._jobs.owned_job(user, job)
-        return History(job, family.submission.at, tuple(self._histories.of(job)))
+        family, record = self._jobs.owned_job(user, job)
+        return History(job, family.submission.at, self._histories.shown(record))
 
     def jobs(
         self, user: UserName, *, state: JobState | None = None, after: JobId | None = None, limit: int = 100
@@ -135,7 +135,7 @@ class Reports:
         """As `tasks`, for those that have started."""
 
         def history(family: Family, record: JobRecord) -> History | None:
-            instances = tuple(self._histories.of(record.id))
+            instances = self._histories.shown(record)
             return History(record.id, family.submission.at, instances) if instances else None
 
         return HistoryPage(*self._page_of_tasks(user, array, state, after, limit, history))

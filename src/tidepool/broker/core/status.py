@@ -9,8 +9,11 @@ from tidepool.broker.core.dispatch import Dispatcher
 from tidepool.broker.core.family import Family
 from tidepool.broker.core.history import Histories
 from tidepool.broker.core.settings import Clock
+from tidepool.broker.core.transitions import CANCELLED_BY_OWNER, HELD_BY_OWNER
 from tidepool.broker.core.waits import Waits
+from tidepool.model.ids import HostName
 from tidepool.model.job import FINAL_STATES, JobRecord, JobState
+from tidepool.model.reasons import Reason
 from tidepool.model.spec import Resources
 from tidepool.model.units import format_duration
 from tidepool.model.views import HolderView, InstanceView, JobView
@@ -27,6 +30,12 @@ _PRECEDENCE = (
     JobState.CANCELLED,
     JobState.SUCCEEDED,
 )
+# For records without a code, such as those of an array's jobs that never started
+_CODE_OF_WORDS = {
+    "": Reason.NONE,
+    HELD_BY_OWNER: Reason.HELD_BY_OWNER,
+    CANCELLED_BY_OWNER: Reason.CANCELLED_BY_OWNER,
+}
 
 
 class Viewer:
@@ -40,7 +49,7 @@ class Viewer:
         self._dispatcher = dispatcher
         self._waits = waits
         self._clock = clock
-        self._reasons: dict[Demand, str] = {}
+        self._reasons: dict[Demand, tuple[str, str]] = {}
 
     def array(self, family: Family) -> JobView:
         submission = family.submission
@@ -48,8 +57,10 @@ class Viewer:
         counts = {each: count for each in JobState if (count := family.counts.get(each))}
         state = next(each for each in _PRECEDENCE if each in counts)
         reason = ", ".join(f"{count:,} {each}" for each, count in counts.items())
+        code = ""
         if family.rest_count and submission.rest is JobState.QUEUED:
-            reason += f"; {self._why_queued(family, needs)}"
+            code, why = self._why_queued(family, needs)
+            reason += f"; {why}"
         return JobView(
             str(family.number),
             submission.user,
@@ -60,16 +71,18 @@ class Viewer:
             needs,
             time_limit,
             counts,
+            reason_code=code,
         )
 
     def job(self, family: Family, record: JobRecord) -> JobView:
-        submission, saved, lines = family.submission, record.saved, self._directory.lines
+        submission, saved = family.submission, record.saved
+        code, reason = self._reason(family, record)
         view = JobView(
             record.id,
             record.user,
             submission.spec.name,
             record.state,
-            self._reason(family, record),
+            reason,
             submission.at,
             record.needs,
             record.time_limit,
@@ -77,12 +90,13 @@ class Viewer:
             campus=record.campus,
             saved_checkpoint=saved.checkpoint.number if saved else 0,
             saved_at=saved.at if saved else None,
-            holders=tuple(HolderView(name, lines[name].lab, lines[name].campus) for name in record.holders),
+            holders=tuple(map(self._holder, record.holders)),
             output_bytes=record.output.stdout.length + record.output.stderr.length,
             output=record.output,
             results=record.results,
             exit_code=record.exit_code,
             retries_used=record.failures,
+            reason_code=code,
         )
         instances = [each for each in self._histories.of(record.id) if not each.on_trial]
         if not instances:
@@ -96,32 +110,42 @@ class Viewer:
         return self._with_runner(view, record, latest) if record.runner else view
 
     def _with_runner(self, view: JobView, record: JobRecord, runner: InstanceView) -> JobView:
-        view = replace(view, host=runner.host, lab=runner.lab)
+        if record.lost_at is None:
+            view = replace(view, host=runner.host, lab=runner.lab)
         if record.saved and record.saved.end:
             return view
         safe_at = max(runner.started_at, record.saved.captured_at if record.saved else 0.0)
-        at_risk = max(0.0, self._clock.wall - safe_at)
+        at_risk = max(0.0, (record.lost_at or self._clock.wall) - safe_at)
         if record.saved:
             return replace(view, at_risk_seconds=at_risk)
         warning = f"nothing is saved, so {format_duration(ceil(at_risk))} of work is at risk"
         if sum(len(campus.labs) for campus in self._directory.campuses.values()) < 2:
             warning += ": a checkpoint needs holders in two labs, and the pool has only one"
-        return replace(view, at_risk_seconds=at_risk, warning=warning, reason=view.reason or warning)
+        if not view.reason:
+            view = replace(view, reason=warning, reason_code=Reason.NOTHING_SAVED)
+        return replace(view, at_risk_seconds=at_risk, warning=warning)
 
-    def _reason(self, family: Family, record: JobRecord) -> str:
+    def _holder(self, name: HostName) -> HolderView:
+        line = self._directory.lines[name]
+        return HolderView(name, line.lab, line.campus, line.state.in_touch)
+
+    def _reason(self, family: Family, record: JobRecord) -> tuple[str, str]:
+        """The code and the words."""
+        code = record.reason_code or _CODE_OF_WORDS.get(record.reason, Reason.OTHER)
         if record.state in FINAL_STATES or record.state is JobState.HELD:
-            return record.reason
+            return code, record.reason
         if record.campus is None:
             return self._why_queued(family, record.needs)
         if record.campus not in self._dispatcher.intakes:
-            return (
+            why = (
                 f"no site controller serves {record.campus}, so it cannot be started or saved until one does"
             )
+            return Reason.NO_CONTROLLER, why
         if record.runner is None and not record.reason:
-            return f"{record.campus} is preparing a host for it"
-        return record.reason
+            return Reason.PREPARING, f"{record.campus} is preparing a host for it"
+        return code, record.reason
 
-    def _why_queued(self, family: Family, needs: Resources) -> str:
+    def _why_queued(self, family: Family, needs: Resources) -> tuple[str, str]:
         demand = family.demand(needs)
         if demand not in self._reasons:
             self._reasons[demand] = self._waits.explain(family.submission.user, demand)

@@ -127,7 +127,7 @@ class Surveyor:
         else:
             starts = (each.started_at for each in self._histories.of(record.id) if each.epoch == runner.epoch)
             since = next(starts, self._clock.wall)
-        return max(0.0, self._clock.wall - since)
+        return max(0.0, (record.lost_at or self._clock.wall) - since)
 
     def _shares(self) -> tuple[Share, ...]:
         shares = []

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from tidepool.broker.core.family import raised
 from tidepool.model.ids import HostName
 from tidepool.model.job import JobRecord, JobState
+from tidepool.model.reasons import Reason
 from tidepool.model.views import ReleaseRequest
 
 HELD_BY_OWNER = "held by its owner"
@@ -38,12 +39,16 @@ def former_holders(record: JobRecord, leaving: Iterable[HostName]) -> tuple[Host
     return tuple(dict.fromkeys((*leaving, *record.former_holders)))[:MAX_FORMER_HOLDERS]
 
 
-def closed(record: JobRecord, state: JobState, reason: str, ran_seconds: float = 0.0) -> JobRecord:
+def closed(
+    record: JobRecord, state: JobState, reason: str, ran_seconds: float = 0.0, *, code: str = ""
+) -> JobRecord:
     return replace(
         record,
         version=record.version + 1,
         state=state,
         reason=clipped(reason),
+        reason_code=code,
+        lost_at=None,
         runner=None,
         trial=None,
         draft=None,
@@ -59,13 +64,13 @@ def waiting_state(record: JobRecord) -> JobState:
     return JobState.FINISHING if record.saved.end else JobState.RESTORING
 
 
-def held(record: JobRecord, reason: str, ran_seconds: float = 0.0) -> JobRecord:
-    stopped = closed(record, JobState.HELD, reason, ran_seconds)
+def held(record: JobRecord, reason: str, ran_seconds: float = 0.0, *, code: str) -> JobRecord:
+    stopped = closed(record, JobState.HELD, reason, ran_seconds, code=code)
     return stopped if record.saved else replace(stopped, campus=None)
 
 
 def cancelled(record: JobRecord) -> JobRecord:
-    return closed(record, JobState.CANCELLED, CANCELLED_BY_OWNER)
+    return closed(record, JobState.CANCELLED, CANCELLED_BY_OWNER, code=Reason.CANCELLED_BY_OWNER)
 
 
 def released(record: JobRecord, limits: ReleaseRequest) -> JobRecord:

@@ -7,6 +7,7 @@ from tidepool.broker.core.directory import Demand, Directory
 from tidepool.broker.core.dispatch import Dispatcher
 from tidepool.model.fleet import HostState
 from tidepool.model.ids import UserName
+from tidepool.model.reasons import Reason
 from tidepool.model.units import counted
 from tidepool.policy.fair_share import FairQueue
 
@@ -19,32 +20,37 @@ class Waits:
         self._dispatcher = dispatcher
         self._queue = queue
 
-    def explain(self, user: UserName, demand: Demand) -> str:
-        """For a job in the broker's queue."""
+    def explain(self, user: UserName, demand: Demand) -> tuple[str, str]:
+        """The code and the words, for a job in the broker's queue."""
         if not self._directory.offers:
-            return f"waiting for a host: {len(self._directory.lines):,} enrolled, and none has connected yet"
+            enrolled = len(self._directory.lines)
+            return Reason.NO_HOSTS, f"waiting for a host: {enrolled:,} enrolled, and none has connected yet"
         if why := why_too_much(demand, self._directory.offers):
-            return f"waiting for a suitable host: {why}"
+            return Reason.NO_SUITABLE_HOST, f"waiting for a suitable host: {why}"
         hosts = self._survey(demand)
         listed = ", ".join(f"{count:,} {what}" for what, count in sorted(hosts.items()) if count)
-        return f"{self._cause(user, hosts)} ({counted(hosts.total(), 'host')}: {listed})"
+        code, cause = self._cause(user, hosts)
+        return code, f"{cause} ({counted(hosts.total(), 'host')}: {listed})"
 
-    def _cause(self, user: UserName, hosts: Counter[str]) -> str:
+    def _cause(self, user: UserName, hosts: Counter[str]) -> tuple[str, str]:
         if not hosts["free"] and not hosts["busy"]:
             if hosts["short of memory, disk or cores"]:
-                return "waiting for room on a suitable host"
+                return Reason.NO_ROOM_ON_HOSTS, "waiting for room on a suitable host"
             if hosts[_OUT_OF_REACH]:
-                return "waiting for a site controller"
-            return "waiting for a suitable host" + (" that is not drained" if hosts["drained"] else "")
+                return Reason.NO_CONTROLLER, "waiting for a site controller"
+            which = " that is not drained" if hosts["drained"] else ""
+            return Reason.NO_SUITABLE_HOST, f"waiting for a suitable host{which}"
         if restores := self._dispatcher.waiting_restores:
-            return f"waiting behind {counted(restores, 'restore')}, which get free slots first"
+            ahead = counted(restores, "restore")
+            return Reason.BEHIND_RESTORES, f"waiting behind {ahead}, which get free slots first"
         if hosts["free"]:
-            return "waiting for a campus to take it: the free slots are promised to other jobs or kept back"
+            why = "the free slots are promised to other jobs or kept back"
+            return Reason.SLOTS_PROMISED, f"waiting for a campus to take it: {why}"
         cause = "waiting for a free slot"
         if others := self._queue.users_waiting - 1:
             slots = counted(self._queue.slots(user), "slot")
             cause += f", in fair shares with {counted(others, 'other user')}; you have {slots}"
-        return cause
+        return Reason.NO_FREE_SLOT, cause
 
     def _survey(self, demand: Demand) -> Counter[str]:
         hosts: Counter[str] = Counter()

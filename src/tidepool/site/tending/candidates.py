@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 from tidepool.model.host_messages import Discard, InstanceReport, Phase
 from tidepool.model.job import Cause, Outcome
+from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import Hold
 from tidepool.policy.rationing import Worth
 from tidepool.site.bench import Bench
@@ -117,7 +118,12 @@ class Candidates:
                 self._bench.pardon(blameless)
             job.host_faults.clear()
             job.shunned.clear()
-            desk.change(job, Hold(f"It could not be set up on any of {tried} hosts: {outcome.detail}"))
+            desk.change(
+                job,
+                Hold(
+                    f"It could not be set up on any of {tried} hosts: {outcome.detail}", Reason.CANNOT_SET_UP
+                ),
+            )
 
     def proved_good(self, job: Job, host: Host) -> None:
         """The job and the host both work, so the hosts on which it would not start are at fault."""
@@ -144,7 +150,9 @@ class Candidates:
         job.unfit_at.append(desk.now)
         if len(job.unfit_at) >= FAULTS_THAT_BLAME_THE_JOB and desk.now >= job.unfit_at[0] + UNFIT_SECONDS:
             job.unfit_at.clear()
-            desk.change(job, Hold(f"It could not be set up on any host: {outcome.detail}"))
+            desk.change(
+                job, Hold(f"It could not be set up on any host: {outcome.detail}", Reason.CANNOT_SET_UP)
+            )
 
     def _fetch_then_prepare(self, job: Job, attempt: Attempt, sources: list[Host]) -> None:
         desk, host = self._desk, attempt.host

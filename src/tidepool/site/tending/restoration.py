@@ -15,6 +15,7 @@ from tidepool.model.host_messages import (
     Phase,
 )
 from tidepool.model.job import Checkpoint, JobState, Placement
+from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import Claim, HandBack, Hold, Note
 from tidepool.policy.liveness import CHECK_SECONDS
 from tidepool.site.desk import RETRY_SECONDS, Desk
@@ -64,7 +65,12 @@ class Restoration:
                 self._claim(job, host, candidate, lost, on_trial=False)
         elif job.is_restore and job.attempt:
             origin = f"checkpoint {record.saved.checkpoint.number}" if record.saved else "its inputs"
-            desk.note(job, self._restoring(job), f"Being restored on {host.name} from {origin}.")
+            desk.note(
+                job,
+                self._restoring(job),
+                Reason.BEING_RESTORED,
+                f"Being restored on {host.name} from {origin}.",
+            )
 
     def move(self, job: Job, checkpoint: Checkpoint, runner: Host, move: Move) -> bool:
         """Take the job from a healthy runner that has just saved it. False if there is no better place."""
@@ -103,20 +109,23 @@ class Restoration:
         soonest = min((until for until in job.shunned.values() if until > desk.now), default=inf)
         desk.wake(job, min(soonest, desk.now + RECHECK_SECONDS))
         if job.is_restore:
-            desk.note(job, self._restoring(job), f"Waiting for {self._lack(job)}.")
+            desk.note(job, self._restoring(job), *self._lack(job))
         elif desk.now >= job.waiting_since + HAND_BACK_SECONDS:
             desk.change(job, HandBack())
         else:
             desk.wake(job, job.waiting_since + HAND_BACK_SECONDS)
 
-    def _lack(self, job: Job) -> str:
+    def _lack(self, job: Job) -> tuple[str, str]:
         lack = "a suitable host"
         for host in self._desk.fleet.hosts.values() if self.waiting[job] else ():
             if host.in_touch and host.could_run(job.spec, job.record.needs):
                 if not host.drained:
-                    return "a free slot, which it gets before any new job"
+                    why = f"Waiting for a free slot. On {self._desk.fleet.campus} it goes before any new job."
+                    if self._desk.fleet.other_labs:
+                        why += " It moves to another campus only if its copy would get there sooner."
+                    return Reason.RESTORE_WAITS_FOR_SLOT, why
                 lack = "a suitable host that is not drained"
-        return lack
+        return Reason.RESTORE_WAITS_FOR_HOST, f"Waiting for {lack}."
 
     def _stop_waiting(self, job: Job) -> None:
         job.waiting_since = None
@@ -137,13 +146,13 @@ class Restoration:
         elif awaited:
             names = ", ".join(sorted(host.name for host in awaited))
             reason = f"No copy of checkpoint {checkpoint.number} is in reach. Waiting for any of: {names}."
-            desk.note(job, JobState.STRANDED, reason)
+            desk.note(job, JobState.STRANDED, Reason.NO_COPY_IN_REACH, reason)
         else:
             reason = (
                 f"Every copy of checkpoint {checkpoint.number} is gone (corrupt, wiped or revoked), so it "
                 "cannot resume. Submit it again to start afresh."
             )
-            desk.change(job, Hold(reason))
+            desk.change(job, Hold(reason, Reason.ALL_COPIES_GONE))
 
     def _judge_trial(self, job: Job, trial: Placement, lost: Host | None, certain: bool) -> None:
         desk = self._desk
@@ -157,7 +166,8 @@ class Restoration:
             if instance and instance.ending:
                 job.shunned[host] = desk.now + RECHECK_SECONDS
                 job.trial_failed = True
-            desk.change(job, Note(JobState.RESTORING, f"Its trial start on {host.name} was lost.", True))
+            reason = f"Its trial start on {host.name} was lost."
+            desk.change(job, Note(JobState.RESTORING, reason, void_trial=True, code=Reason.TRIAL_LOST))
         elif (
             lost is None
             or certain
@@ -169,7 +179,7 @@ class Restoration:
             reason = (
                 f"{lost.name} is silent. Running on trial on {host.name}; the one further ahead keeps it."
             )
-            desk.note(job, JobState.RESTORING, reason)
+            desk.note(job, JobState.RESTORING, Reason.ON_TRIAL, reason)
 
     def _may_take_over(self, job: Job, lost: Host, successor: Host, counted_from: float) -> bool:
         desk = self._desk

@@ -2,6 +2,7 @@
 
 from tidepool.model.host_messages import InstanceReport
 from tidepool.model.job import JobState, Placement, Proposal
+from tidepool.model.reasons import Reason
 from tidepool.policy.links import Link
 from tidepool.policy.rationing import Worth
 from tidepool.site.desk import RETRY_SECONDS, Desk
@@ -59,7 +60,7 @@ class Saving:
         desk.wake(job, desk.now + RETRY_SECONDS)
         if job.is_saving_draft:
             reason = f"Its work since the last save is being rescued from {runner.lab.name}."
-            desk.note(job, JobState.RESTORING, reason)
+            desk.note(job, JobState.RESTORING, Reason.RESCUING, reason)
         return True
 
     def _take_proposal(self, job: Job, placement: Placement, runner: Host, instance: InstanceReport) -> None:
@@ -81,14 +82,15 @@ class Saving:
         self._candidates.proved_good(job, runner)
 
 
-def why_unsaved(job: Job, runner: Host, trouble: str, desk: Desk) -> str:
+def why_unsaved(job: Job, runner: Host, trouble: str, desk: Desk) -> tuple[str, str]:
     """What a running job's owner is told about its saves. Nothing, if they go as asked."""
     if trouble:
-        return f"Its latest work is at risk, as {runner.name} cannot save it. {trouble[:200]}"
+        why = f"Its latest work is at risk, as {runner.name} cannot save it. {trouble[:200]}"
+        return Reason.CAPTURE_FAILED, why
     asked = job.spec.checkpoint_every
     if job.slowed_by and asked and job.interval > 1.2 * asked:
-        return f"Saves are later than asked, because {_limit_of(job.slowed_by, desk)}."
-    return ""
+        return Reason.SAVES_SLOWED, f"Saves are later than asked, because {_limit_of(job.slowed_by, desk)}."
+    return Reason.NONE, ""
 
 
 def _limit_of(link: Link, desk: Desk) -> str:

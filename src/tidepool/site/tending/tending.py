@@ -3,6 +3,7 @@
 from tidepool.model.fleet import HostState
 from tidepool.model.host_messages import InstanceReport, Phase
 from tidepool.model.job import Cause, Ending, JobState, Placement
+from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import End, Note
 from tidepool.site.bench import Bench
 from tidepool.site.desk import Desk
@@ -98,13 +99,13 @@ class Tending:
             self._saving.take(job, placement, host, instance)
         if job.proposal:
             if not self._saving.advance(job, job.proposal, host):
-                desk.note(job, state, NO_SECOND_LAB)
+                desk.note(job, state, Reason.NO_SECOND_LAB, NO_SECOND_LAB)
                 return
         elif not ended and instance.epoch:
             self._pace(job, placement, host)
             if saved:
                 self._neighbours.prepare_for_rush(job, saved.checkpoint, host)
-        desk.note(job, state, why_unsaved(job, host, "" if ended else instance.trouble, desk))
+        desk.note(job, state, *why_unsaved(job, host, "" if ended else instance.trouble, desk))
 
     def _pace(self, job: Job, placement: Placement, host: Host) -> None:
         """Order the next save. A move is a save at once, and then a restore from it."""
@@ -128,7 +129,8 @@ class Tending:
             desk.wake(job, desk.doubts.settled_at)
         elif desk.now < desk.doubts.cut_off_until and not self._has_copy_in_reach(job):
             desk.wake(job, desk.doubts.cut_off_until)
-            desk.note(job, job.record.state, "Its whole campus is out of touch, and keeps its jobs for now.")
+            reason = "Its whole campus is out of touch, and keeps its jobs for now."
+            desk.note(job, job.record.state, Reason.CAMPUS_CUT_OFF, reason)
         else:
             self.restoration.restore(job, host, certain=False)
 

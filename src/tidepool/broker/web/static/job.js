@@ -28,6 +28,8 @@ export async function jobView(visit) {
 
 const quoted = (word) => (/^[\w./=:,+@%-]+$/.test(word) ? word : `'${word.replaceAll("'", "'\\''")}'`);
 
+const holderName = ({ host, lab, in_touch: inTouch }) => `${host} (${lab}${inTouch ? "" : ", out of reach"})`;
+
 function facts(job) {
   const { needs, saved_checkpoint: saved, exit_code: code } = job;
   const holders = ["succeeded", "failed", "cancelled"].includes(job.state) ? [] : job.holders; // who then drop their copies
@@ -40,7 +42,7 @@ function facts(job) {
       "figures small",
       figure("Host", job.host ?? "none", job.host && `${job.lab}, ${job.campus}`),
       figure("Checkpoint", saved || "none", saved > 0 && moment(job.saved_at)),
-      figure("Copies", holders.length, holders.map(({ host }) => host).join(", ")),
+      figure("Copies", holders.filter((each) => each.in_touch).length, holders.map(holderName).join(", ")),
       code === null ? figure("Unsaved work", duration(job.at_risk_seconds)) : figure("Exit code", code),
       figure("Needs", counted(needs.cores, "core"), `${size(needs.memory)} memory, ${size(needs.disk)} disk`),
     ),

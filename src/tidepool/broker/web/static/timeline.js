@@ -34,9 +34,9 @@ function savesOf({ on_trial: onTrial, resumed_from: origin, ended_at: ended, sav
 }
 
 function bar(instance, saves, job, along, end) {
-  const [from, to] = [along(instance.started_at), along(instance.ended_at ?? end)];
+  const [from, to] = [along(instance.started_at), along(instance.ended_at ?? instance.lost_at ?? end)];
   const pin = (x, d) => svg("svg", { x, y: 9 }, svg("path", { d }));
-  const kind = instance.on_trial ? "trial" : instance.ended_at === null ? "open" : "closed";
+  const kind = instance.on_trial ? "trial" : (instance.ended_at ?? instance.lost_at) ? "closed" : "open";
   return svg(
     "svg",
     { class: "span", "aria-hidden": "true" },
@@ -48,7 +48,7 @@ function bar(instance, saves, job, along, end) {
 }
 
 function story(instance, saves, end) {
-  const { resumed_from: origin, started_at: started, ended_at: ended } = instance;
+  const { resumed_from: origin, started_at: started, ended_at: ended, lost_at: lost } = instance;
   const beginning = origin ? `Restored from checkpoint ${origin}` : "Started";
   const numbers = saves && (saves.first < saves.last ? `s ${saves.first}–${saves.last}` : ` ${saves.last}`);
   return html(
@@ -57,7 +57,9 @@ function story(instance, saves, end) {
     `${beginning}${instance.on_trial ? " on trial" : ""}, ${moment(started)}. `,
     saves && `Saved checkpoint${numbers}. `,
     ended === null
-      ? `On this host for ${duration(end - started)} so far.`
+      ? lost
+        ? `Its host was lost after ${duration(Math.max(0, lost - started))}.`
+        : `On this host for ${duration(end - started)} so far.`
       : [`Ended after ${duration(ended - started)}`, instance.ended && [": ", usersText(instance.ended)]],
   );
 }

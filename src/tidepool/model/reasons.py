@@ -1,0 +1,47 @@
+"""Stable codes for the reasons that `status` gives. Programs match on these, since the prose may change.
+
+Records and messages carry a code as a plain string, so that a release can add one. When a reason tells how
+an instance ended, its code is the value of that `Cause`.
+"""
+
+from enum import StrEnum
+
+
+class Reason(StrEnum):
+    NONE = ""
+    OTHER = "other"  # written by a release that had no codes
+
+    # In the queue
+    NO_HOSTS = "no_hosts"
+    NO_SUITABLE_HOST = "no_suitable_host"
+    NO_ROOM_ON_HOSTS = "no_room_on_hosts"
+    NO_CONTROLLER = "no_controller"
+    BEHIND_RESTORES = "behind_restores"
+    SLOTS_PROMISED = "slots_promised"
+    NO_FREE_SLOT = "no_free_slot"
+    PREPARING = "preparing"
+
+    # Running
+    NOTHING_SAVED = "nothing_saved"
+    NO_SECOND_LAB = "no_second_lab"
+    PEERS_UNREACHABLE = "peers_unreachable"
+    CAPTURE_FAILED = "capture_failed"
+    SAVES_SLOWED = "saves_slowed"
+    SAVE_WAITS_FOR_LINK = "save_waits_for_link"
+
+    # Its runner is lost
+    CAMPUS_CUT_OFF = "campus_cut_off"
+    RESCUING = "rescuing"
+    RESTORE_WAITS_FOR_SLOT = "restore_waits_for_slot"
+    RESTORE_WAITS_FOR_HOST = "restore_waits_for_host"
+    BEING_RESTORED = "being_restored"
+    ON_TRIAL = "on_trial"
+    TRIAL_LOST = "trial_lost"
+    NO_COPY_IN_REACH = "no_copy_in_reach"
+    LEDGER_RECOVERED = "ledger_recovered"
+
+    # Held or cancelled
+    ALL_COPIES_GONE = "all_copies_gone"
+    CANNOT_SET_UP = "cannot_set_up"
+    HELD_BY_OWNER = "held_by_owner"
+    CANCELLED_BY_OWNER = "cancelled_by_owner"
