@@ -3,7 +3,6 @@
 A process group would miss children that called setsid. These functions block, so use a thread.
 """
 
-import ctypes
 import os
 import signal
 import time
@@ -12,7 +11,7 @@ from pathlib import Path
 
 STOP_SECONDS = 30.0
 _STILL_STATES = "TtZX"  # stopped, stopped by a tracer, or dead
-_libc = ctypes.CDLL(None)
+_USER_WORKER, _IO_WORKER = 0x4000, 0x10  # a task's flags; io_uring's workers write files, and do stop
 
 Stillness = dict[int, int]  # by thread: how often it has left a CPU, which rises if it ever runs again
 
@@ -31,6 +30,12 @@ def children(pid: int) -> list[int]:
 def thread_statuses(pid: int) -> list[dict[str, str]]:
     statuses = (read_fields(f"/proc/{pid}/task/{thread}/status") for thread in _threads(pid))
     return [status for status in statuses if status]
+
+
+def is_kernels_worker(status: dict[str, str]) -> bool:
+    """Whether the kernel put this thread in the process, as KVM and vhost do. It runs none of its code."""
+    flags = _read(f"/proc/{status['Tgid']}/task/{status['Pid']}/stat").rpartition(")")[2].split()[6:7]
+    return bool(flags) and int(flags[0]) & (_USER_WORKER | _IO_WORKER) == _USER_WORKER
 
 
 def tree(root: int) -> list[int]:
@@ -87,7 +92,7 @@ def _stop_pass(root: int) -> Stillness | None:
     for pid in reached:
         threads = _still_threads(pid)
         if threads is None:
-            _stop(pid, reached)
+            send_signal(pid, signal.SIGSTOP)
             settled = False
         else:
             switches |= threads
@@ -95,20 +100,12 @@ def _stop_pass(root: int) -> Stillness | None:
     return switches if settled else None
 
 
-def _stop(pid: int, tree_so_far: list[int]) -> None:
-    """A tracer in the tree has stopped already, so it cannot spread one thread's stop to the others."""
-    send_signal(pid, signal.SIGSTOP)
-    for status in thread_statuses(pid):
-        if (tracer := int(status["TracerPid"])) in tree_so_far and status["State"][0] not in _STILL_STATES:
-            _libc.tgkill(pid, int(status["Pid"]), signal.SIGSTOP)
-            if status["State"][0] == "D":  # as in vfork, for a child that in turn waits for the tracer
-                send_signal(tracer, signal.SIGCONT)
-
-
 def _still_threads(pid: int) -> Stillness | None:
     switches: Stillness = {}
     for status in thread_statuses(pid):
         if status["State"][0] not in _STILL_STATES:
+            if is_kernels_worker(status):
+                continue
             return None
         switches[int(status["Pid"])] = sum(
             int(status[f"{kind}_ctxt_switches"]) for kind in ("voluntary", "nonvoluntary")

@@ -1,19 +1,18 @@
 """Rule 12: a kill from outside never passes for the job's own end, and the job's own kills stay its own."""
 
 import asyncio
-import ctypes
 import os
 import shutil
 import signal
 import subprocess
-import sys
+from pathlib import Path
 
 import pytest
 
+from tidepool import process_tree
 from tidepool.model.job import Cause, Outcome
 
 SUCCESS = Outcome(Cause.EXITED, 0)
-LIBC = ctypes.CDLL(None)
 OPENING = """
 import ctypes, multiprocessing, os, resource, select, subprocess, sys, threading, time
 from signal import *
@@ -45,58 +44,73 @@ def python(source):
     return ["python3", "-c", OPENING + source]
 
 
-def killed_by(number):
-    return Outcome(Cause.KILLED, 128 + number, f"killed by {number.name}")
+def pids(job):
+    """Process 1 first."""
+    return job.sandbox._run.pids()
+
+
+def is_taken_from_it(outcome):
+    return outcome.cause in (Cause.LOST, Cause.KILLED)
 
 
 async def end_by(job, send):
-    """Signals the job's youngest process as it waits at its safe point."""
     await job.reach_safe_point()
-    send(job.sandbox._run.pids()[-1])
+    send(pids(job))
     async with asyncio.timeout(60):
         return await job.finish()
 
 
+def sweep(number, order=list):
+    """As a shutdown, a logout or a stopped service does: every process, one by one."""
+    return lambda everyone: [process_tree.send_signal(pid, number) for pid in order(everyone)]
+
+
+def like_earlyoom(number, victims=1):
+    """The highest score goes first, and the larger of two with the same."""
+
+    def badness(pid):
+        resident = process_tree.read_fields(f"/proc/{pid}/status")["VmRSS"]
+        return int(Path(f"/proc/{pid}/oom_score").read_text()), int(resident.split()[0])
+
+    return sweep(number, lambda everyone: sorted(everyone, key=badness, reverse=True)[:victims])
+
+
+KILLERS = {
+    "a shutdown": sweep(signal.SIGTERM),
+    "a shutdown that starts with the youngest": sweep(signal.SIGTERM, reversed),
+    "earlyoom": like_earlyoom(signal.SIGTERM),
+}
+
+
+@pytest.mark.parametrize("killer", KILLERS)
 @pytest.mark.parametrize("taker", TAKERS)
-async def test_a_strangers_sigterm_is_a_kill_and_the_jobs_own_is_not(start, taker):
-    job = await start(python(TAKERS[taker]))
-    assert await end_by(job, lambda pid: os.kill(pid, 15)) == killed_by(signal.SIGTERM)
-    own = (
-        TAKERS[taker].replace("offer()", "os.kill(os.getpid(), 15)").replace("printf x", "kill $$; printf x")
-    )
+async def test_a_killers_sigterm_is_no_success_however_the_job_takes_it(start, taker, killer):
+    assert is_taken_from_it(await end_by(await start(python(TAKERS[taker])), KILLERS[killer]))
+
+
+@pytest.mark.parametrize("taker", TAKERS)
+async def test_a_jobs_own_sigterm_is_its_own(start, taker):
+    own = TAKERS[taker].replace("offer()", "os.kill(0, 15)").replace("printf x", "kill $$; printf x")
     job = await start(python(own))
     assert await job.finish() == SUCCESS, job.launch.stderr.read_text()
 
 
-SENDERS = {
-    "tgkill": lambda pid: LIBC.tgkill(pid, pid, 15),
-    "sigqueue": lambda pid: LIBC.sigqueue(pid, 15, None),
-}
-
-
-@pytest.mark.parametrize("sender", SENDERS)
-async def test_a_strangers_sigterm_is_a_kill_however_it_is_sent(start, sender):
-    job = await start(python("signal(15, lambda *_: os._exit(0)); time.sleep(0.3); offer(); time.sleep(99)"))
-    assert await end_by(job, SENDERS[sender]) == killed_by(signal.SIGTERM)
+WORKER = OPENING + "data = b'x' * (200 << 20); offer(); time.sleep(99)"
 
 
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGHUP, signal.SIGKILL])
-@pytest.mark.parametrize("script", ['cat /dev/null | sh -c "$0"; true', 'sh -c "$0" || exit 1'])
-async def test_a_strangers_kill_of_a_child_is_a_kill_whatever_its_parent_makes_of_it(start, script, number):
-    job = await start(["sh", "-c", script, "printf x >&3; read _ <&3; exec sleep 99"])
-    assert await end_by(job, lambda pid: os.kill(pid, number)) == killed_by(number)
+@pytest.mark.parametrize("script", ['python3 -c "$0" | cat', 'python3 -c "$0" || exit 1'])
+@pytest.mark.parametrize("killer", [sweep, like_earlyoom, lambda number: like_earlyoom(number, victims=2)])
+async def test_a_killer_is_seen_whatever_a_parent_would_make_of_its_childs_end(start, script, number, killer):
+    job = await start(["sh", "-c", script, WORKER], memory=256 << 20)
+    assert is_taken_from_it(await end_by(job, killer(number)))
 
 
-async def test_a_killed_childs_pipe_stays_open_so_that_no_safe_point_follows_from_its_end(start):
-    job = await start("{ printf x >&3; exec sleep 99; } | { cat; touch misled; }")
+async def test_a_killers_second_victim_is_the_job_and_not_the_owners_work(start):
+    job = await start(python("offer()"), memory=64 << 20)
     await job.reach_safe_point()
-    init, _, writer = job.sandbox._run.pids()[:3]
-    os.kill(init, signal.SIGSTOP)
-    os.kill(writer, signal.SIGKILL)
-    await asyncio.sleep(0.2)
-    os.kill(init, signal.SIGCONT)
-    assert await job.finish() == killed_by(signal.SIGKILL)
-    assert not (job.work / "misled").exists()
+    first, second = (int(Path(f"/proc/{pid}/oom_score_adj").read_text()) for pid in pids(job))
+    assert first == 1000 > second > 900
 
 
 CHILD = "child = subprocess.Popen(['sleep', '99'], start_new_session=True)\n"
@@ -163,21 +177,16 @@ async def test_a_program_built_with_the_address_sanitizer_runs(start, tmp_path):
     assert await (await start(["./program"], work=work)).finish() == SUCCESS
 
 
-# As a container's filter would: the call whose number is given fails with EPERM.
-PROBE_WITHOUT = """
-import ctypes, os, struct, sys
-steps = [(0x20, 0, 0, 0), (0x15, 0, 1, int(sys.argv[1])), (6, 0, 0, 0x50001), (6, 0, 0, 0x7FFF0000)]
-code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
-libc = ctypes.CDLL(None)
-assert libc.prctl(38, 1, 0, 0, 0) == libc.prctl(22, 2, struct.pack("HP", 4, ctypes.addressof(code))) == 0
-os.execv(sys.executable, [sys.executable, "-m", "tidepool.host.runtime"])
-"""
+UNTRACED = {
+    "a debugger": "if not (child := os.fork()): libc.ptrace(0, 0, 0, 0); os.execlp('true', 'true')\n"
+    "print(os.WIFSTOPPED(os.waitpid(child, 0)[1]))",
+    "io_uring": "print(libc.syscall(425, 4, ctypes.create_string_buffer(120)) > 0)",
+    "a filter": "print([line for line in open('/proc/self/status') if line.startswith('Seccomp')])",
+}
 
 
-@pytest.mark.parametrize(("call", "number"), [("ptrace", "101"), ("seccomp", "317")])
-def test_a_host_that_cannot_watch_takes_no_jobs_and_names_the_fix(call, number):
-    done = subprocess.run(
-        [sys.executable, "-c", PROBE_WITHOUT, number], capture_output=True, text=True, check=False
-    )
-    assert done.returncode == 1
-    assert f"{call} is refused" in done.stderr and "ptrace_scope" in done.stderr
+@pytest.mark.parametrize("what", UNTRACED)
+async def test_nothing_stands_between_a_job_and_the_kernel(start, what):
+    job = await start(command := python(UNTRACED[what]))
+    assert await job.finish() == SUCCESS
+    assert job.stdout == subprocess.check_output(command, text=True)

@@ -1,5 +1,4 @@
 import asyncio
-import ctypes
 import os
 import signal
 import subprocess
@@ -12,7 +11,6 @@ import pytest
 from tidepool import guest, process_tree
 from tidepool.host.runtime import bubblewrap, process, usage
 from tidepool.host.runtime.channels import Channels
-from tidepool.host.runtime.init import AGENTS_MARK
 from tidepool.host.runtime.interface import OutputPositions, SafePoint
 from tidepool.model.errors import TidepoolError
 from tidepool.model.job import Cause, Outcome
@@ -112,15 +110,7 @@ async def test_an_exit_in_answer_to_a_shutdown_is_a_loss_whatever_its_code(start
     assert (await job.finish()).cause is Cause.LOST
 
 
-@pytest.mark.parametrize(("command", "victim"), [(POLITE, 1), (["sh", "-c", 'sh -c "$0"; true', POLITE], 2)])
-async def test_a_job_cannot_turn_a_strangers_sigterm_into_success(start, command, victim):
-    job = await start(command)
-    await job.reach_safe_point()
-    os.kill(processes(job)[victim], signal.SIGTERM)
-    assert await job.finish() == Outcome(Cause.KILLED, 143, "killed by SIGTERM")
-
-
-async def test_a_traced_job_gets_its_own_signals_and_its_checkpoint_signal_and_can_be_frozen(start):
+async def test_a_job_gets_its_own_signals_and_its_checkpoint_signal_and_can_be_frozen(start):
     source = (
         "import os, signal, threading, time, tidepool.guest as g\n"
         "signal.signal(signal.SIGTERM, lambda *_: (os.write(1, b't'), g.safe_point()))\n"
@@ -141,7 +131,7 @@ async def test_a_traced_job_gets_its_own_signals_and_its_checkpoint_signal_and_c
         await job.sandbox.resume()
 
 
-async def test_a_traced_job_loses_none_of_its_own_signals_whichever_thread_takes_them(start):
+async def test_a_job_loses_none_of_its_own_signals_whichever_thread_takes_them(start):
     source = (
         "import os, signal, threading, time\n"
         "signal.signal(15, lambda *_: None); taken, noted = os.pipe2(0)\n"
@@ -159,69 +149,6 @@ async def test_a_traced_job_loses_none_of_its_own_signals_whichever_thread_takes
         assert await job.sandbox.freeze() and await job.sandbox.stayed_frozen()
         await job.sandbox.resume()
     assert await job.finish() == SUCCESS
-
-
-CATCH_SIGTERM = "import os, signal, sys, threading, time\nsignal.signal(15, print)\n"
-
-
-async def test_a_handler_is_traced_in_a_program_that_a_second_thread_executed(start):
-    execute = "threading.Thread(target=os.execvp, args=('sh', ['sh', '-c', sys.argv[1]])).start()"
-    job = await start([*python(CATCH_SIGTERM + execute), POLITE])
-    await job.reach_safe_point()
-    os.kill(processes(job)[1], signal.SIGTERM)
-    assert (await job.finish()).cause is Cause.KILLED
-
-
-TAKERS = {
-    "sigwait": "sigwait({15})",
-    "a thread in sigwait": "t = threading.Thread(target=sigwait, args=[{15}]); t.start(); t.join()",
-    "polling": "while not sigtimedwait({15}, 0): time.sleep(0.01)",
-    "sigpending": "while not sigpending(): time.sleep(0.01)",
-    "signalfd": "os.read(ctypes.CDLL(None).signalfd(-1, (1 << 14).to_bytes(128, 'little'), 0), 128)",
-    "a thread's handler": "got = []; signal(15, lambda *_: got.append(1))\n"
-    "listen = lambda: [pthread_sigmask(SIG_UNBLOCK, {15}), time.sleep(99)]\n"
-    "threading.Thread(target=listen, daemon=True).start()\n"
-    "while not got: time.sleep(0.01)",
-}
-
-
-@pytest.mark.parametrize("taker", TAKERS)
-async def test_a_strangers_sigterm_is_seen_however_it_is_taken_and_the_agents_is_passed_on(start, taker):
-    opening = "import ctypes, os, threading, time\nfrom signal import *\npthread_sigmask(SIG_BLOCK, {15})\n"
-    command = python(f"{opening}os.write(3, b'x'); os.read(3, 1)\n{TAKERS[taker]}")
-
-    async def end_by(send):
-        job = await start(command)
-        await job.reach_safe_point()
-        await job.sandbox.resume()
-        main = processes(job)[1]
-        await asyncio.to_thread(process_tree.stop_tree, main)
-        send(main)
-        process_tree.continue_tree(main)
-        return await job.finish()
-
-    strangers, agents = await asyncio.gather(
-        end_by(lambda pid: os.kill(pid, 15)),
-        end_by(lambda pid: ctypes.CDLL(None).sigqueue(pid, 15, AGENTS_MARK)),
-    )
-    assert (strangers, agents) == (Outcome(Cause.KILLED, 143, "killed by SIGTERM"), SUCCESS)
-
-
-LATE_ASKERS = {
-    "often": "for _ in range(250): sigtimedwait({15}, 0); time.sleep(0.01)\n"
-    "open('ready', 'w')\nwhile not sigtimedwait({15}, 0): pass",
-    "seldom": "open('ready', 'w'); ask_at = time.monotonic() + 3\n"
-    "while time.monotonic() < ask_at or not sigpending(): os.getppid()",
-}
-
-
-@pytest.mark.parametrize("asks", LATE_ASKERS)
-async def test_a_strangers_sigterm_is_seen_though_the_job_first_asks_after_a_long_start(start, asks):
-    opening = "import os, time\nfrom signal import *\npthread_sigmask(SIG_BLOCK, {15})\ntime.sleep(0.3)\n"
-    job = await start(python(f"{opening}[os.getppid() for _ in range(30_000)]\n{LATE_ASKERS[asks]}"))
-    await until((job.work / "ready").exists)
-    os.kill(processes(job)[1], signal.SIGTERM)
-    assert await job.finish() == Outcome(Cause.KILLED, 143, "killed by SIGTERM")
 
 
 async def test_a_broken_sandbox_is_the_hosts_fault(start, monkeypatch):
@@ -464,13 +391,15 @@ async def test_a_failed_probe_names_the_apparmor_step_where_it_applies(tmp_path,
         await process.ProcessRuntime().probe(tmp_path)
 
 
-async def test_a_probe_refuses_a_machine_on_which_tracing_would_cut_writes_short(tmp_path, monkeypatch):
-    monkeypatch.setattr(process.platform, "machine", lambda: "aarch64")
-    with pytest.raises(TidepoolError, match=r"it is aarch64\. Only on x86_64"):
+async def test_a_probe_takes_arm64_and_refuses_a_machine_whose_calls_it_does_not_know(tmp_path, monkeypatch):
+    monkeypatch.setattr(process.platform, "machine", lambda: "riscv64")
+    with pytest.raises(TidepoolError, match="it is riscv64"):
         await process.ProcessRuntime().probe(tmp_path)
+    monkeypatch.setattr(process.platform, "machine", lambda: "aarch64")
+    await process.ProcessRuntime().probe(tmp_path)
 
 
-async def test_a_probe_refuses_a_kernel_too_old_to_show_a_jobs_calls(tmp_path, monkeypatch):
+async def test_a_probe_refuses_a_kernel_that_is_too_old(tmp_path, monkeypatch):
     monkeypatch.setattr(process.platform, "release", lambda: "4.19.0-27-amd64")
     with pytest.raises(TidepoolError, match=r"Linux 4\.19\.0-27-amd64\. Upgrade it to 5\.3"):
         await process.ProcessRuntime().probe(tmp_path)

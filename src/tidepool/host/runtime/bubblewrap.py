@@ -52,7 +52,6 @@ def environment(launch: Launch) -> dict[str, str]:
         "USER": "job",
         "LANG": "C.UTF-8",
         "OMP_NUM_THREADS": str(launch.limits.cores),
-        "LSAN_OPTIONS": "detect_leaks=0",  # LeakSanitizer fails in a traced process, and every one is
         "PYTHONDONTWRITEBYTECODE": "1",  # or the caches would be among the results
         "PYTHONUSERBASE": CONTROL,  # finds tidepool.guest even after a script replaces PYTHONPATH
     }
@@ -76,7 +75,7 @@ def prepare(launch: Launch) -> None:
     for name in ("tmp", "shm", "work", "software"):
         (launch.scratch / name).mkdir(parents=True)
     package = f"{_site_packages()}/tidepool"
-    order = (list(launch.spec.command), environment(launch), MAX_PROCESSES)
+    order = (list(launch.spec.command), environment(launch), MAX_PROCESSES, _oom_score(launch))
     contents = {
         "order": marshal.dumps(order, 4),  # a format that every Python 3 reads without an import
         f"{package}/__init__.py": b"",
@@ -131,6 +130,15 @@ def _mounts(directory: Path, scratch: Path, software: Path | None, devices: tupl
         *("--bind", str(directory), WORK, "--chdir", "/"),
         *("--remount-ro", "/dev", "--remount-ro", "/"),  # or they would be memory that no limit counts
     ]
+
+
+def _oom_score(launch: Launch) -> int:
+    """As high as leaves process 1 the first victim, so that the second is the job and not the owner's work.
+
+    Killers add a process's share of the machine's memory to this, in thousandths, and process 1 has 1000.
+    """
+    machine = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    return max(0, 990 - 2 * 1000 * launch.limits.memory // machine)  # twice, for mapped files and overshoot
 
 
 def _site_packages() -> str:

@@ -13,15 +13,15 @@ from pathlib import Path
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.runtime import bubblewrap
 from tidepool.host.runtime.interface import Launch, Sandbox
-from tidepool.host.runtime.run import CANNOT_WATCH
 from tidepool.host.runtime.sandbox import ProcessSandbox
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JobId
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.job_paths import SOFTWARE
-from tidepool.model.spec import HOST_ARCHITECTURE, JobSpec
+from tidepool.model.spec import JobSpec
 
-OLDEST_LINUX = (5, 3)  # for pidfd_open, and PTRACE_GET_SYSCALL_INFO, without which the tracer is blind
+OLDEST_LINUX = (5, 3)  # for pidfd_open
+ARCHITECTURES = ("x86_64", "aarch64")  # whose system calls the sandbox knows by number
 APPARMOR_SWITCH = Path("/proc/sys/kernel/apparmor_restrict_unprivileged_userns")
 APPARMOR_FIX = (
     "AppArmor restricts user namespaces here, as on Ubuntu 24.04. Allow them for bubblewrap, once:\n"
@@ -33,11 +33,6 @@ NAMESPACE_FIX = (
     "Jobs need bubblewrap 0.8 or newer, not setuid, and unprivileged user namespaces: see `bwrap --version` "
     "and `sysctl user.max_user_namespaces kernel.unprivileged_userns_clone`. A container must be allowed to "
     "create namespaces and mounts."
-)
-TRACING_FIX = (
-    "Without that, a job that was cut short could pass for a success. A process must be allowed to trace "
-    "its children and to filter their calls: set `sysctl kernel.yama.ptrace_scope` to 1 or 0, allow ptrace "
-    "and seccomp in any container or unit around the agent, and do not run it under `strace -f`."
 )
 
 
@@ -51,7 +46,7 @@ class ProcessRuntime:
             raise _unfit(f"{outcome.detail}. Free some, and try again.")
         if outcome != Outcome(Cause.EXITED, 0):
             problem = outcome.detail or f"a trial job exited with code {outcome.exit_code}"
-            raise _unfit(f"{problem}\n{_fix_for(problem)}")
+            raise _unfit(f"{problem}\n{_fix()}")
 
     async def lay_inputs(
         self, spec: JobSpec, directory: Path, unpack: Callable[[Path], Awaitable[None]]
@@ -87,10 +82,10 @@ class ProcessRuntime:
 
 
 def _check_machine(folder: Path) -> None:
-    if platform.machine() != HOST_ARCHITECTURE:
+    if platform.machine() not in ARCHITECTURES:
         raise _unfit(
-            f"it is {platform.machine()}. Only on x86_64 can the sandbox trace a job and keep its writes "
-            "from being cut short. The machine can still be a server, or submit jobs."
+            f"it is {platform.machine()}, and the sandbox runs on {' and '.join(ARCHITECTURES)}. "
+            "The machine can still be a server, or submit jobs."
         )
     if tuple(map(int, re.findall(r"\d+", platform.release())[:2])) < OLDEST_LINUX:
         raise _unfit(f"its kernel is Linux {platform.release()}. Upgrade it to 5.3 or newer.")
@@ -105,9 +100,7 @@ def _check_machine(folder: Path) -> None:
             raise _unfit(f"{folder} is under {software}, which jobs can read. Move it, say to /var/lib.")
 
 
-def _fix_for(problem: str) -> str:
-    if problem.startswith(CANNOT_WATCH):
-        return TRACING_FIX
+def _fix() -> str:
     restricted = APPARMOR_SWITCH.exists() and APPARMOR_SWITCH.read_text().strip() == "1"
     return APPARMOR_FIX if restricted else NAMESPACE_FIX
 

@@ -12,13 +12,11 @@ from pathlib import Path
 from tidepool import process_tree
 from tidepool.host.runtime import bubblewrap
 from tidepool.host.runtime.cgroups import JobCgroup
-from tidepool.host.runtime.init import AGENTS_MARK
 from tidepool.host.runtime.interface import Launch
 from tidepool.host.tasks import in_thread
 from tidepool.model.job import Cause, Outcome
 
 START_SECONDS = 120.0
-CANNOT_WATCH = "the sandbox cannot watch for signals from outside"
 _SENT_FROM_OUTSIDE = frozenset({"SIGKILL", "SIGTERM", "SIGHUP", "SIGINT", "SIGQUIT"})
 _MAIN_PID_INSIDE = "2"
 BLOCKED_LOOKS = 8  # in a row: a shell blocks every signal for a moment as it forks, and would die of it
@@ -97,7 +95,8 @@ class Run:
                 blocks = all(_has_bit(status["SigBlk"], number) for status in threads)
                 self._blocked_looks = self._blocked_looks + 1 if blocks else 0
                 if _has_bit(threads[0]["SigCgt"], number) or self._blocked_looks >= BLOCKED_LOOKS:
-                    return not _libc.sigqueue(pid, number, ctypes.c_void_p(AGENTS_MARK))
+                    process_tree.send_signal(pid, number)
+                    return True
         return False
 
     def set_session_nice(self, nice: int) -> bool:
@@ -141,8 +140,6 @@ class Run:
         kind, _, detail = report.partition(" ")
         if kind == "cannot_start":
             return Outcome(Cause.CANNOT_START, 127, detail)
-        if kind == "cannot_watch":
-            return Outcome(Cause.HOST_FAULT, detail=f"{CANNOT_WATCH}: {detail}")
         code = self._process.returncode
         if kind == "signalled" or code in (-signal.SIGTERM, -signal.SIGHUP):
             return Outcome(Cause.LOST, detail="the host signalled the whole sandbox, as a shutdown does")

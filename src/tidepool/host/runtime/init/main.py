@@ -3,34 +3,44 @@
 Descriptor 0 is a packet socket to the agent. When this process exits, the kernel kills all the others.
 
 It is also the witness of rule 12, because a job may answer SIGTERM by exiting with 0 and its work half done.
-A shutdown signals this process along with the rest. A signal for one process alone is seen by the tracer.
+A shutdown signals it along with the rest, and an out-of-memory killer picks it before any of the rest.
+The job cannot kill it, or pass for a sender outside the sandbox.
 """
 
+import ctypes
 import marshal
 import os
 import resource
 import signal
 import sys
 
-from tidepool.host.runtime.init.calls import PR_SET_DUMPABLE, call, install_filter, libc
-from tidepool.host.runtime.init.signals import TERMINATIONS, is_from_outside
-from tidepool.host.runtime.init.thread import Thread
-from tidepool.host.runtime.init.tracer import Tracer
-
+TERMINATIONS = {signal.SIGHUP, signal.SIGINT, signal.SIGQUIT, signal.SIGTERM}
+STRAGGLER_SECONDS = 0.02  # what signals processes one by one may reach the job before this process
+FIRST_VICTIM = 1000  # the highest oom_score_adj
+PR_SET_DUMPABLE = 4
 KEYCTL_JOIN_SESSION_KEYRING = 1
 IOPRIO_WHO_PROCESS = 1
 IOPRIO_IDLE = 3 << 13
+KEYCTL, IOPRIO_SET = {"x86_64": (250, 251), "aarch64": (219, 30)}[os.uname().machine]
+
+libc = ctypes.CDLL(None)
 
 
 def report(message: str) -> None:
     os.write(0, message.encode(errors="replace")[:1000])
 
 
+def adjust_oom_score(adjustment: int) -> None:
+    try:
+        with open("/proc/self/oom_score_adj", "wb", buffering=0) as score:
+            score.write(b"%d" % adjustment)
+    except PermissionError:  # below the least that the agent was allowed
+        pass
+
+
 def confine(max_processes: int) -> None:
-    with open("/proc/self/oom_score_adj", "w") as score:
-        score.write("1000")  # when memory runs out, the job goes before anything of the owner's
-    call("keyctl", KEYCTL_JOIN_SESSION_KEYRING, None)  # no namespace hides the owner's keyring
-    call("ioprio_set", IOPRIO_WHO_PROCESS, 0, IOPRIO_IDLE)
+    libc.syscall(KEYCTL, KEYCTL_JOIN_SESSION_KEYRING, None)  # no namespace hides the owner's keyring
+    libc.syscall(IOPRIO_SET, IOPRIO_WHO_PROCESS, 0, IOPRIO_IDLE)
     resource.setrlimit(resource.RLIMIT_NPROC, (max_processes, max_processes))
     for limit in (resource.RLIMIT_CORE, resource.RLIMIT_NICE, resource.RLIMIT_RTPRIO):
         resource.setrlimit(limit, (0, 0))
@@ -60,71 +70,55 @@ def become_job(command: list[str], environment: dict[str, str], descriptors: lis
         os._exit(127)
 
 
-def start(command: list[str], environment: dict[str, str], descriptors: list[int]) -> tuple[int, Tracer]:
-    """None of the job's code runs before it is traced and filtered."""
+def start(command: list[str], environment: dict[str, str], descriptors: list[int], oom_score: int) -> int:
+    """None of the job's code runs before this process is the first victim, and out of the job's reach."""
     awaited, go_on = os.pipe()
+    adjust_oom_score(oom_score)
     if (job := os.fork()) == 0:
         os.close(go_on)
-        try:
-            install_filter()
-        except OSError as error:
-            report(f"cannot_watch {error.strerror}")
-        else:
-            if os.read(awaited, 1):
-                become_job(command, environment, descriptors)
+        if os.read(awaited, 1):
+            become_job(command, environment, descriptors)
         os._exit(127)
-    tracer = Tracer(job)
+    adjust_oom_score(FIRST_VICTIM)
     libc.prctl(PR_SET_DUMPABLE, 0, 0, 0, 0)  # or the job could trace this process and forge its reports
     os.write(go_on, b"g")
-    return job, tracer
+    return job
 
 
-def collect(job: int, tracer: Tracer) -> str | None:
-    """Takes all the news before it lets any thread go on, so that a busy one cannot starve the rest."""
-    ending, stops = None, []
-    while not ending and (news := os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)):
-        thread = Thread(news.si_pid)
-        if news.si_code != os.CLD_TRAPPED:
-            was_killed = news.si_code == os.CLD_KILLED and news.si_status == signal.SIGKILL
-            if outside := tracer.dead(thread, was_killed):
-                return f"ended {-outside}"
-        found, status = os.waitpid(thread.id, os.WNOHANG)
-        if os.WIFSTOPPED(status):
-            stops.append((thread, status))
-        elif found == job:
-            outside = tracer.dying()
-            ending = f"ended {-outside if outside else os.waitstatus_to_exitcode(status)}"
-    for thread, status in stops:
-        if outside := tracer.stopped(thread, status):
-            return f"ended {-outside}"
-    return ending
+def reap(job: int) -> int | None:
+    """The job's exit code, once it has ended. Orphans end here too."""
+    while (ended := os.waitpid(-1, os.WNOHANG))[0]:
+        if ended[0] == job:
+            return os.waitstatus_to_exitcode(ended[1])
+    return None
 
 
-def watch(job: int, tracer: Tracer) -> str:
-    """How the job ended. A signal to this process outranks that, if it has come by then."""
-    while True:
-        taken = [signal.sigwaitinfo({signal.SIGCHLD, *TERMINATIONS})]
-        if ending := collect(job, tracer):
-            taken += [signal.sigwaitinfo({number}) for number in signal.sigpending() & TERMINATIONS]
-        for info in taken:
-            if is_from_outside(info.si_signo, info.si_code, info.si_pid):
-                return f"signalled {info.si_signo}"
-        if ending:
-            return ending
+def is_from_outside(info: signal.struct_siginfo) -> bool:
+    """A sender outside the sandbox has no pid in it."""
+    return info.si_signo in TERMINATIONS and info.si_pid == 0
+
+
+def watch(job: int) -> str:
+    """How the job ended. A signal to this process outranks that, even if it comes a moment later."""
+    code = None
+    while code is None:
+        if is_from_outside(info := signal.sigwaitinfo({signal.SIGCHLD, *TERMINATIONS})):
+            return f"signalled {info.si_signo}"
+        code = reap(job)
+    for number in signal.sigpending() & TERMINATIONS:
+        if is_from_outside(signal.sigwaitinfo({number})):
+            return f"signalled {number}"
+    if (info := signal.sigtimedwait(TERMINATIONS, STRAGGLER_SECONDS)) and is_from_outside(info):
+        return f"signalled {info.si_signo}"
+    return f"ended {code}"
 
 
 def main() -> None:
     with open(sys.argv[1], "rb") as file:
-        command, environment, max_processes = marshal.load(file)
+        command, environment, max_processes, oom_score = marshal.load(file)
     confine(max_processes)
-    getattr(libc, "malloc_trim", int)(0)  # what compiling these modules took; only glibc has it
     report("ready")
     if not os.read(0, 1):
         return  # the agent died before bubblewrap had tied our life to it
-    try:
-        job, tracer = start(command, environment, [int(number) for number in sys.argv[2:]])
-    except OSError as error:
-        report(f"cannot_watch {error.strerror}")
-    else:
-        report(watch(job, tracer))
-    os._exit(0)  # at once, as a process of the job may be waiting to be killed
+    report(watch(start(command, environment, [int(number) for number in sys.argv[2:]], oom_score)))
+    os._exit(0)

@@ -5,7 +5,7 @@ import os
 import struct
 from contextlib import suppress
 
-from tidepool.host.runtime.init.calls import I386, NAMES, X86_64, libc
+from experiments.tracer.calls import I386, NAMES, X86_64, libc
 
 SIGINFO_BYTES = 128
 CONT, GETREGS, SETREGS, SYSCALL, GETEVENTMSG, GETSIGINFO = 7, 12, 13, 24, 0x4201, 0x4202

@@ -9,9 +9,9 @@ import os
 import signal
 import struct
 
-from tidepool.host.runtime.init.returning import Returning
-from tidepool.host.runtime.init.signals import SI_TKILL, SIGINFO
-from tidepool.host.runtime.init.thread import CAUGHT, EXIT_SIGNAL, INTERRUPT, PARENT, THREADS, Thread
+from experiments.tracer.returning import Returning
+from experiments.tracer.signals import SI_TKILL, SIGINFO
+from experiments.tracer.thread import CAUGHT, EXIT_SIGNAL, INTERRUPT, PARENT, THREADS, Thread
 
 _FOR_ONE_BUFFER = {"writev": "write", "pwritev2": "write", "sendmsg": "sendto", "recvmsg": "recvfrom"}
 _SENDFILES = ("sendfile", "sendfile64")

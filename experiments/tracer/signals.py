@@ -6,8 +6,8 @@ import signal
 import struct
 from contextlib import suppress
 
-from tidepool.host.runtime.init import AGENTS_MARK
-from tidepool.host.runtime.init.thread import STARTED, SYSTEM_TIME, USER_TIME, Call, Thread, processes
+from experiments.tracer import AGENTS_MARK
+from experiments.tracer.thread import STARTED, SYSTEM_TIME, USER_TIME, Call, Thread, processes
 
 TERMINATIONS = {signal.SIGHUP, signal.SIGINT, signal.SIGQUIT, signal.SIGTERM}
 MOST_NOTES = 4096  # well over two for each process that a job may have

@@ -2,8 +2,8 @@
 
 import struct
 
-from tidepool.host.runtime.init.calls import I386, NAMES, X86_64, number_of
-from tidepool.host.runtime.init.thread import ARGUMENTS, Thread
+from experiments.tracer.calls import I386, NAMES, X86_64, number_of
+from experiments.tracer.thread import ARGUMENTS, Thread
 
 _RESULT, _NUMBER, _INSTRUCTION, _CODE_SEGMENT = 10, 15, 16, 17  # places among the registers
 _32_BIT_CODE = 0x23

@@ -12,9 +12,9 @@ import signal
 import struct
 from contextlib import suppress
 
-from tidepool.host.runtime.init.resumption import Resumptions
-from tidepool.host.runtime.init.signals import SIGNALFD_INFO, TERMINATIONS, OwnKills, first_from_outside
-from tidepool.host.runtime.init.thread import (
+from experiments.tracer.resumption import Resumptions
+from experiments.tracer.signals import SIGNALFD_INFO, TERMINATIONS, OwnKills, first_from_outside
+from experiments.tracer.thread import (
     CONT,
     EXIT_STATUS,
     INTERRUPT,
