@@ -3,6 +3,7 @@
 import signal
 import subprocess
 import sys
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -95,13 +96,16 @@ def test_a_job_that_is_evicted_twenty_times_is_over_only_at_its_true_end(up):
         for pid in world.job_processes(host):
             process_tree.send_signal(pid, signal.SIGTERM)
 
-    def sigterm_to_the_command_alone(host):
-        command = world.job_processes(host)[2]  # after bubblewrap and the sandbox's init
-        world.until(lambda: process_tree.read_fields(f"/proc/{command}/status")["TracerPid"] != "0")
-        process_tree.send_signal(command, signal.SIGTERM)
+    def like_earlyoom(host):
+        def score(pid):
+            with suppress(OSError):
+                return int(Path(f"/proc/{pid}/oom_score").read_text())
+            return 0
+
+        process_tree.send_signal(max(world.job_processes(host), key=score), signal.SIGTERM)
 
     view = world.status(job, lambda view: view.state == "running")
-    for evict in [power_cut, shutdown_that_spares_the_agent, reclaim, sigterm_to_the_command_alone] * 5:
+    for evict in [power_cut, shutdown_that_spares_the_agent, reclaim, like_earlyoom] * 5:
         evict(view.host)
         world.restored(job, view)
         view = world.next_save(job)

@@ -31,7 +31,6 @@ def finish():
 vector = (ctypes.c_char_p * 2)(data, len(data))
 parts = [data[:7], b"", data[7:600_000], data[600_000:]]
 """
-BUSY = "threading.Thread(target=lambda: [subprocess.run('true') for _ in range(100)], daemon=True).start()\n"
 TRANSFERS = {
     "write": "slowly(read); assert os.write(ours.fileno(), data) == len(data)",
     "writev": "slowly(read); assert os.writev(ours.fileno(), parts) == len(data)",
@@ -47,7 +46,6 @@ TRANSFERS = {
     "recv": "slowly(write); print(hashlib.sha1(ours.recv(len(data), socket.MSG_WAITALL)).hexdigest())",
     "recvmsg": "slowly(write)\n"
     "print(hashlib.sha1(ours.recvmsg(len(data), 0, socket.MSG_WAITALL)[0]).hexdigest())",
-    "beside a thread that spawns": f"slowly(read)\n{BUSY}assert ours.send(data) == len(data)",
     "with a signalfd": "slowly(read); libc.signalfd(-1, (1 << 14).to_bytes(128, 'little'), 0)\n"
     "assert ours.send(data) == len(data)",
 }

@@ -1,7 +1,6 @@
 """Rule 12: a kill from outside never passes for the job's own end, and the job's own kills stay its own."""
 
 import asyncio
-import os
 import shutil
 import signal
 import subprocess

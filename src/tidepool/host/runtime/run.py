@@ -9,7 +9,7 @@ import subprocess
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
-from tidepool import process_tree
+from tidepool import linux, process_tree
 from tidepool.host.runtime import bubblewrap
 from tidepool.host.runtime.cgroups import JobCgroup
 from tidepool.host.runtime.interface import Launch
@@ -66,7 +66,7 @@ class Run:
         self._killed = True
         if self._init_handle is not None:
             with suppress(ProcessLookupError):
-                signal.pidfd_send_signal(self._init_handle, signal.SIGKILL)
+                linux.pidfd_send_signal(self._init_handle, signal.SIGKILL)
         elif self._process.returncode is None:
             with suppress(ProcessLookupError):
                 os.killpg(self._process.pid, signal.SIGKILL)
@@ -115,7 +115,7 @@ class Run:
         """Takes hold of the waiting init, so that a kill can never reach a reused pid, and lets it go on."""
         with suppress(IndexError, ProcessLookupError):
             init = process_tree.children(self._process.pid)[0]
-            self.init, self._init_handle = init, os.pidfd_open(init)
+            self.init, self._init_handle = init, linux.pidfd_open(init)
             if self._cgroup and not self._killed:
                 await asyncio.to_thread(self._cgroup.take, init)
             if not self._killed:
@@ -165,15 +165,15 @@ def _kill_and_free(init: int, init_handle: int) -> None:
         handles = []
         for pid in process_tree.tree(init)[1:]:
             with suppress(ProcessLookupError):
-                handles.append(os.pidfd_open(pid))
+                handles.append(linux.pidfd_open(pid))
                 stack.callback(os.close, handles[-1])
-        signal.pidfd_send_signal(init_handle, signal.SIGSTOP)  # raises if its pid may be a stranger's by now
+        linux.pidfd_send_signal(init_handle, signal.SIGSTOP)  # raises if its pid may be a stranger's by now
         for handle in handles:
             with suppress(ProcessLookupError):
-                signal.pidfd_send_signal(handle, signal.SIGSTOP)
+                linux.pidfd_send_signal(handle, signal.SIGSTOP)
         for handle in handles:
             with suppress(ProcessLookupError):
-                signal.pidfd_send_signal(handle, signal.SIGKILL)
+                linux.pidfd_send_signal(handle, signal.SIGKILL)
                 _libc.syscall(_PROCESS_MRELEASE, handle, 0)  # does nothing before Linux 5.15
 
 
@@ -182,7 +182,7 @@ def _has_bit(mask: str, number: int) -> bool:
 
 
 async def _exit_of(child: int) -> None:
-    handle = os.pidfd_open(child)
+    handle = linux.pidfd_open(child)
     try:
         await _readable(handle)
     finally:

@@ -108,8 +108,8 @@ def watch(job: int) -> str:
     for number in signal.sigpending() & TERMINATIONS:
         if is_from_outside(signal.sigwaitinfo({number})):
             return f"signalled {number}"
-    if (info := signal.sigtimedwait(TERMINATIONS, STRAGGLER_SECONDS)) and is_from_outside(info):
-        return f"signalled {info.si_signo}"
+    if (late := signal.sigtimedwait(TERMINATIONS, STRAGGLER_SECONDS)) and is_from_outside(late):
+        return f"signalled {late.si_signo}"
     return f"ended {code}"
 
 
