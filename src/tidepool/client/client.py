@@ -123,9 +123,12 @@ class Client:
         return upload_inputs(self._transport, input_sources(inputs), progress)
 
     def upload_folder(self, folder: Path | str, *, progress: Progress = ignore) -> Bundle:
+        """Software, or an image. A venv or a conda environment in it is made to work at /software."""
+        from tidepool.client.vault import upload_software
+
         if not os.path.isdir(folder):
             raise TidepoolError(Code.INVALID, f"Software comes as a folder, and {folder} is not one.")
-        return self.upload([os.path.join(folder, "")], progress=progress)
+        return upload_software(self._transport, Path(folder), progress)
 
     def default_image(self) -> Bundle | None:
         return self._call(routes.DEFAULT_IMAGE, Nothing()).image

@@ -16,6 +16,10 @@ def slips_in(job: JobFile) -> Iterator[str]:
     for variable in job.env:
         if variable in JobFile.__struct_fields__:
             yield f"`{variable}` is taken as a variable. If it is a setting, move it above the line [env]."
+    if job.software is not None:
+        from tidepool.files.environments import unreachable_paths
+
+        yield from unreachable_paths(Path(job.software))
     program, *arguments = map(str, job.command or ("",))
     if program in _SHELLS and arguments and (script := _input_at(job, arguments[0])):
         yield from _line_ends(script)

@@ -13,7 +13,8 @@ from tidepool.client.transport import Transport
 from tidepool.files import wire
 from tidepool.files.blobs import BlobFolder
 from tidepool.files.bundle import Manifest, read_index, read_manifest
-from tidepool.files.pack import pack_inputs
+from tidepool.files.environments import packed_software
+from tidepool.files.pack import Packed, pack_inputs
 from tidepool.files.unpack import survey, unpack
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Digest, JobId
@@ -27,7 +28,15 @@ def upload_inputs(
     transport: Transport, sources: Iterable[tuple[str, Path]], progress: Progress = ignore
 ) -> Bundle:
     """Send whatever the vault lacks of these files, each under its name ("." for a directory's contents)."""
-    packed = pack_inputs(sources)
+    return _upload(transport, pack_inputs(sources), progress)
+
+
+def upload_software(transport: Transport, folder: Path, progress: Progress = ignore) -> Bundle:
+    with packed_software(folder) as packed:
+        return _upload(transport, packed, progress)
+
+
+def _upload(transport: Transport, packed: Packed, progress: Progress) -> Bundle:
     path = f"/vault/inputs/{packed.bundle.digest}"
     manifest, sizes = packed.blob(packed.bundle.digest), packed.manifest.parts
 

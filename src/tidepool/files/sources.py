@@ -6,7 +6,7 @@ job will find the same thing through it. Otherwise what it leads to takes its pl
 
 import os
 import stat
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
 from tidepool.files import tree
@@ -18,7 +18,10 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job_paths import SCRATCH, SOFTWARE
 
 
-def gather(sources: Iterable[tuple[str, Path]]) -> dict[bytes, Found]:
+def gather(
+    sources: Iterable[tuple[str, Path]], amend: Callable[[dict[bytes, Found]], None] | None = None
+) -> dict[bytes, Found]:
+    """`amend` may put other files in the place of some, before any link is followed."""
     chosen: dict[bytes, Found] = {}
     with Cursor() as cursor:
         for name, source in sources:
@@ -26,6 +29,8 @@ def gather(sources: Iterable[tuple[str, Path]]) -> dict[bytes, Found]:
                 earlier = chosen.setdefault(path, found)
                 if not (os.path.samestat(earlier.status, found.status) or _both_directories(earlier, found)):
                     raise clash(path)
+        if amend:
+            amend(chosen)
         _replace_outward_links(cursor, chosen)
     return chosen
 

@@ -8,8 +8,9 @@ from pathlib import Path
 
 from tidepool.checkpoint.store import CopyStore
 from tidepool.checkpoint.tree import remove_tree
-from tidepool.client.inputs import CONTENTS, input_sources
+from tidepool.client.inputs import input_sources
 from tidepool.client.job_file import JobFile
+from tidepool.files.environments import packed_software
 from tidepool.files.pack import pack_inputs
 from tidepool.files.unpack import unpack
 from tidepool.host.runtime.bubblewrap import give_to_jobs
@@ -50,8 +51,8 @@ def _prepare(job: JobFile, task: int, folder: Path) -> Subject:
     if software is not None:
         if not Path(software).is_dir():
             raise TidepoolError(Code.INVALID, f"The software {software!r} must be a folder.")
-        packed = pack_inputs([(CONTENTS, Path(software).absolute())])
-        unpack(packed.bundle, packed.blob, folder / "software")
+        with packed_software(Path(software)) as packed:
+            unpack(packed.bundle, packed.blob, folder / "software")
         give_to_jobs(folder / "software")
     return Subject(
         spec, task, pack_inputs(input_sources(job.inputs)), folder / "software" if software else None
