@@ -83,6 +83,13 @@ groups:
           summary: "Hosts on {{ $labels.campus }} that fail to start jobs: {{ $value }}."
           remedy: "`tidepool hosts` says why."
 
+      - alert: TidepoolHostsDamaged
+        expr: max by (campus) (tidepool_damaged_hosts) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "Hosts on {{ $labels.campus }} whose disks have damaged a file: {{ $value }}."
+          remedy: "`tidepool hosts` names them. The files have been made again. Check those disks."
+
       - alert: TidepoolQueueNearlyFull
         expr: max(tidepool_jobs{state="queued"}) > 0.9 * max(tidepool_queue_limit)
         for: 10m

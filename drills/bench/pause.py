@@ -54,7 +54,7 @@ class Bench:
         shelf = HostShelf(self.store, tasks.create_task, self._hear, lambda job: True)
         http = vault = cast(Any, None)  # the job has no inputs and prints nothing
         inputs = Inputs(top / "inputs", http, vault, tasks.create_task)
-        services = Services(top, ProcessRuntime(), shelf, inputs, vault, tasks.create_task, self._hear)
+        services = Services(top, ProcessRuntime(), shelf, inputs, vault, tasks.create_task, self._hear, print)
         order = Prepare(JOB, JobRecord(JOB, "bench", 1, JobState.QUEUED, spec.needs), spec)
         self.worker = Worker(Workplace(services, TICKET, order))
 

@@ -9,6 +9,7 @@ import random
 import shutil
 import time
 from collections.abc import Awaitable, Coroutine
+from contextlib import closing
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -20,6 +21,7 @@ from tidepool.files.pack import pack_inputs
 from tidepool.host.core import effects, events
 from tidepool.host.insisting import insist
 from tidepool.host.instance.output import Spool
+from tidepool.host.runtime.spool_file import SpoolFile
 from tidepool.host.vault import VaultClient
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.host_messages import Prepare
@@ -80,8 +82,11 @@ class _Instance:
         self, epoch: int, committed: Output
     ) -> tuple[Output, tuple[SegmentReceipt, ...]]:
         """Hold the spool's turn."""
-        with self.spool.path(Stream.STDOUT).open("ab") as file:
-            self._printed += file.write(output_of(self.job, random.randint(*SEGMENT_BYTES), self._printed))
+        output = output_of(self.job, random.randint(*SEGMENT_BYTES), self._printed)
+        self._printed += len(output)
+        with closing(SpoolFile(self.spool.path(Stream.STDOUT))) as file:
+            file.append(output)
+            file.mark()
         return await self.spool.upload(epoch, self.spool.positions(), committed)
 
 

@@ -1,6 +1,7 @@
 """Whole agents, with real sandboxes, stores and TLS, under a controller that the test plays."""
 
 import asyncio
+import os
 import threading
 from contextlib import AsyncExitStack
 
@@ -226,7 +227,8 @@ async def test_a_job_that_ends_while_its_capture_settles_is_both_captured_and_en
         results_are_in.wait(1.0)
         return settle(capture)
 
-    async def upload_output(self, job, epoch, stream, before, file, start, end, uploaded):
+    async def upload_output(self, job, epoch, stream, before, file, start, end, uploaded, seen):
+        seen(file.read_bytes()[start:end])
         return [SegmentReceipt(stream, before, Head(end, "a" * 64), "seal")]
 
     async def upload_results(self, job, epoch, packed, uploaded, pacer):
@@ -341,3 +343,24 @@ async def test_a_host_whose_sandbox_fails_names_the_fix_and_tries_again(pool, mo
     assert (host.hello.vitals.fit, host.hello.vitals.reason) == (False, "Install bubblewrap.")
     mended.set()
     assert (await host.says(Vitals)).fit
+
+
+async def test_an_agent_listens_before_it_has_deleted_what_an_earlier_run_left(pool, monkeypatch):
+    listening, unlink = threading.Event(), os.unlink
+
+    def slow_unlink(name, **options):
+        assert name != "leftover" or listening.wait(20)
+        unlink(name, **options)
+
+    monkeypatch.setattr(os, "unlink", slow_unlink)
+    controller = await pool.controller()
+    await pool.start("a", controller)
+    await pool.stop("a")
+    (pool.path / "a/data/work/old").mkdir()
+    (pool.path / "a/data/work/old/leftover").touch()
+    await pool.start("a", controller)
+    listening.set()
+    async with asyncio.timeout(20):
+        while (pool.path / "a/data/trash").exists():
+            await asyncio.sleep(0.01)
+    assert not (pool.path / "a/data/work/old").exists()

@@ -11,7 +11,8 @@ from aiohttp.test_utils import TestServer
 from tidepool.host import pipe
 from tidepool.host.instance.output import Spool
 from tidepool.host.lending import owner
-from tidepool.host.memory import Memory
+from tidepool.host.memory import Known, Memory, remember
+from tidepool.host.runtime.spool_file import SpoolFile
 from tidepool.host.tasks import in_thread
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.host_messages import MAX_TAIL_BYTES, Welcome
@@ -24,16 +25,19 @@ class FlakyVault:
         self.failures = list(failures)
         self.received = b""
 
-    async def upload_output(self, job, epoch, stream, before, file, start, end, *, uploaded):
+    async def upload_output(self, job, epoch, stream, before, file, start, end, *, uploaded, seen):
         if self.failures:
             raise TidepoolError(self.failures.pop(), "no")
         self.received += file.read_bytes()[start:end]
+        seen(file.read_bytes()[start:end])
         return [SegmentReceipt(stream, before, Head(before.length + end - start, "digest"), "seal")]
 
 
 def append(spool, content):
-    with spool.path(Stream.STDOUT).open("ab") as file:
-        file.write(content)
+    file = SpoolFile(spool.path(Stream.STDOUT))
+    file.append(content)
+    file.mark()
+    file.close()
     return spool.positions()
 
 
@@ -158,3 +162,26 @@ async def test_a_pipe_to_a_vanished_peer_fails_after_giving_what_arrived(monkeyp
         assert await stalled.receive() == b"last words"
         with pytest.raises(ConnectionError):
             await stalled.receive()
+
+
+def test_no_flipped_bit_of_a_state_file_is_believed(tmp_path):
+    known, path = Known(15, Stamp(9, "term", "seal"), ("site:1",)), tmp_path / "known.json"
+    remember(path, known)
+    content = path.read_bytes()
+    for bit in range(8 * len(content)):
+        path.write_bytes((int.from_bytes(content) ^ 1 << bit).to_bytes(len(content)))
+        named = []
+        assert (Memory(path, named.append).known, named) in [(known, []), (Known(), ["known.json"])]
+
+
+@pytest.mark.parametrize("name", ["stdout", "stdout.marks"])
+@pytest.mark.parametrize("harm", [lambda old: old[:-1], lambda old: old[:-1] + bytes([old[-1] ^ 1])])
+async def test_a_damaged_spool_gives_no_receipts(tmp_path, name, harm):
+    named = []
+    spool = Spool("7", tmp_path, Output(), FlakyVault(), named.append)
+    await spool.upload(1, append(spool, b"one"), Output())
+    positions = append(spool, b"two")
+    (tmp_path / name).write_bytes(harm((tmp_path / name).read_bytes()))
+    with pytest.raises(OSError, match="damaged"):
+        await spool.upload(1, positions, Output())
+    assert named == ["the stdout of job 7"]

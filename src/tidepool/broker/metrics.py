@@ -45,15 +45,21 @@ class Reading:
     exposure: Exposure
     ledger_writes: int
     brokers: Brokers
+    damaged_hosts: Mapping[str, int]  # by campus
 
     @classmethod
     def of(cls, core: BrokerCore, brokers: Brokers) -> "Reading":
-        return cls(core.reports.pool(), core.surveyor.survey().exposure, core.stamp().sequence, brokers)
+        damaged = core.reports.damaged_hosts()
+        return cls(
+            core.reports.pool(), core.surveyor.survey().exposure, core.stamp().sequence, brokers, damaged
+        )
 
     def collect(self) -> Iterator[Metric]:
         yield from _of_queue(self.pool)
         yield from _of_checkpoints(self.exposure)
         yield from _of_campuses(self.pool.campuses)
+        damaged = (([campus.name], self.damaged_hosts.get(campus.name, 0)) for campus in self.pool.campuses)
+        yield _gauges("damaged_hosts", "Hosts whose disks have damaged a file", ["campus"], damaged)
         yield from _of_brokers(self.brokers)
         yield CounterMetricFamily("tidepool_ledger_writes", "Writes to the ledger", self.ledger_writes)
 

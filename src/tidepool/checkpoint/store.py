@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import re
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
@@ -32,8 +32,10 @@ class CopyStore:
     """Thread-safe. `jobs`, `versions`, `unverified`, `used`, `room` and `set_limit` only touch memory and
     may be called on the event loop; everything else blocks, the constructor included."""
 
-    def __init__(self, root: Path, limit: int) -> None:
+    def __init__(self, root: Path, limit: int, on_damage: Callable[[str], None] = lambda _: None) -> None:
         """Opens or makes the store, which takes at most `limit` bytes. What it finds is unverified."""
+        self._on_damage = on_damage
+        _mend_marker(root, on_damage)
         durable.open_versioned_directory(root, Format.COPY_STORE)
         root.chmod(0o700)
         self._jobs_directory = root / "jobs"
@@ -43,18 +45,24 @@ class CopyStore:
         spill.use_directory(root)
         self.arrivals = BrokenArrivals()
         self._room = Room(root, limit, self._give_up_caches)
-        self.standbys = Standbys(root / "standbys", self._room)
+        self.standbys = Standbys(root / "standbys", self._room, on_damage)
         self._lock = threading.Lock()
         self._shelves: dict[JobId, JobShelf] = {}
         self._warmed: dict[JobId, Capture] = {}
         for directory in self._jobs_directory.iterdir():
             if re.match(JOB_ID_PATTERN, directory.name):
-                self.shelf(directory.name).recover()
+                shelf = self.shelf(directory.name)
+                shelf.recover()
+                if not shelf.listed(Standing.UNVERIFIED):
+                    self.drop_job(directory.name)
 
     def jobs(self) -> list[JobId]:
         """Every job that has anything here, a broken transfer's remains included."""
         with self._lock:
             return sorted(self._shelves)
+
+    def has(self, job: JobId) -> bool:
+        return job in self._shelves
 
     def versions(self, job: JobId) -> tuple[Checkpoint, ...]:
         """What this run has verified and synced, oldest first: the copies that the host may vouch for."""
@@ -201,7 +209,7 @@ class CopyStore:
         check_job_id(job)
         with self._lock:
             if job not in self._shelves:
-                self._shelves[job] = JobShelf(job, self._jobs_directory / job, self._room)
+                self._shelves[job] = JobShelf(job, self._jobs_directory / job, self._room, self._on_damage)
             return self._shelves[job]
 
     def existing_shelf(self, job: JobId) -> JobShelf:
@@ -216,3 +224,11 @@ class CopyStore:
             yield
         self.arrivals.discard_all()
         yield
+
+
+def _mend_marker(root: Path, on_damage: Callable[[str], None]) -> None:
+    """Every record names its format too, under its hash. So a marker that is no number can be made again."""
+    with suppress(FileNotFoundError):
+        if not (root / "format").read_bytes().strip().isdigit():
+            on_damage("the copy store's format marker")
+            durable.mark_version(root, Format.COPY_STORE)

@@ -2,6 +2,7 @@
 
 import os
 import stat
+import tempfile
 from collections.abc import Generator, Iterator
 from itertools import islice
 from pathlib import Path
@@ -57,6 +58,20 @@ def remove_tree(top: Path) -> None:
                 cursor.leave()
                 os.rmdir(pending[-1].pop(), dir_fd=cursor.descriptor)
     top.rmdir()
+
+
+def throw_away(top: Path) -> None:
+    """Moves a directory, if it is there, to the `trash` beside it. That takes no time, however full it is."""
+    if os.path.lexists(top):
+        try:
+            trash_of(top.parent).mkdir(0o700, exist_ok=True)
+            top.rename(tempfile.mkdtemp(dir=trash_of(top.parent)))
+        except OSError:  # the disk is too full even for that
+            remove_tree(top)
+
+
+def trash_of(folder: Path) -> Path:
+    return folder / "trash"
 
 
 def _remove_files(directory: int) -> list[bytes]:

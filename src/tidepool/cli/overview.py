@@ -80,6 +80,11 @@ def _host_row(host: HostInfo, is_drained: bool) -> tuple[object, ...]:
     remark = host.reason or (UNDIALLABLE if host.state.in_touch and host.address is None else None)
     if is_drained:
         remark = f"drained; {remark}" if remark else "drained"
+    if host.damaged:
+        damage = f"its disk has damaged {host.damage}" + (
+            f", and {host.damaged - 1} more" * (host.damaged > 1)
+        )
+        remark = f"{remark}; {damage}" if remark else damage
     if offer is None:
         return *place, None, None, None, None, None, remark
     vms = {"vm:kvm" if flavour.uses_kvm else "vm:emulated" for flavour in offer.flavours}

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import time
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from math import inf
 from pathlib import Path
 from typing import Any, assert_never
@@ -42,6 +42,7 @@ from tidepool.model.host_messages import (
     Vitals,
 )
 from tidepool.model.ids import Address, Ticket
+from tidepool.model.job import FINAL_STATES
 
 log = logging.getLogger(__name__)
 
@@ -60,6 +61,7 @@ class Agent:
         http: aiohttp.ClientSession,
         to_vault: aiohttp.ClientSession,
         group: asyncio.TaskGroup,
+        on_damage: Callable[[str], None],
     ) -> None:
         self.port = 0
         self.link = Link(http, memory, brokers, self)
@@ -69,9 +71,11 @@ class Agent:
         self._group = group
         throttle = Throttle(core.offer.network_rate)
         vault = VaultClient(to_vault, self.link.brokers, throttle=throttle, near=self.link.near_brokers)
-        self._inputs = Inputs(work / "inputs", http, vault, self.spawn, throttle)
+        self._inputs = Inputs(work / "inputs", http, vault, self.spawn, throttle, on_damage)
         self._peers = HostPeers(http, self.shelf, self.spawn, self.tell, throttle)
-        self._services = Services(work, runtime, self.shelf, self._inputs, vault, self.spawn, self.tell)
+        self._services = Services(
+            work, runtime, self.shelf, self._inputs, vault, self.spawn, self.tell, on_damage
+        )
         self._workers: dict[Ticket, Worker] = {}
         self._tasks: set[asyncio.Task[None]] = set()
         self._alarm: asyncio.Task[None] | None = None
@@ -130,6 +134,8 @@ class Agent:
             return
         for effect in self._core.handle(event, time.monotonic()):
             self._do(effect)
+        if isinstance(event, News) and (event.record is None or event.record.state in FINAL_STATES):
+            self.shelf.tidy(event.job)
         if isinstance(event, events.Lending):
             self.link.set_present(event.serving)
         if not isinstance(event, events.SafePoint):

@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections import OrderedDict
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
 from itertools import count
@@ -14,9 +14,9 @@ from aiohttp import web
 
 from tidepool.checkpoint.errors import NoCopy
 from tidepool.checkpoint.tree import remove_tree
-from tidepool.files.blobs import MAX_BLOB_BYTES, BlobFolder
+from tidepool.files.blobs import DAMAGED_SUFFIX, MAX_BLOB_BYTES, BlobFolder
 from tidepool.files.bundle import Entry, read_index
-from tidepool.files.unpack import unpack
+from tidepool.files.unpack import survey, unpack
 from tidepool.host.insisting import insist
 from tidepool.host.lending.throttle import Throttle
 from tidepool.host.runtime.bubblewrap import give_to_jobs
@@ -38,6 +38,9 @@ MAX_BUNDLES = 256
 KEEP_SECONDS = 600.0
 KEEP_SECONDS_A_BYTE = 6 * 3600 / 2**30
 PERMISSION_WAIT_SECONDS = 1.0
+# Unpacked software is read again for each job. If it is large, jobs that start together share one reading.
+LARGE_SOFTWARE_BYTES = 128 * 2**20
+TRUST_LARGE_SOFTWARE_SECONDS = 60.0
 _PEER_DEADLINE = aiohttp.ClientTimeout(connect=2.0, sock_read=5.0, total=120.0)
 
 
@@ -48,9 +51,15 @@ class _Cached:
     users: int = 0
     kept_until: float = 0.0
     files: Path | None = None  # software, once it has been unpacked whole
+    trusted_until: float = 0.0
+    unpacked: int = 0  # how often; a damaged folder stays, for the jobs that are using it
     unpacking: asyncio.Lock = field(default_factory=asyncio.Lock)
     filling: asyncio.Lock = field(default_factory=asyncio.Lock)
     guests: OrderedDict[HostName, None] = field(default_factory=OrderedDict)
+
+    def trust(self, bundle: Bundle, read_at: float) -> None:
+        is_large = bundle.size > LARGE_SOFTWARE_BYTES
+        self.trusted_until = read_at + (TRUST_LARGE_SOFTWARE_SECONDS if is_large else 0.0)
 
 
 class Inputs:
@@ -61,7 +70,9 @@ class Inputs:
         vault: VaultClient,
         spawn: Spawn,
         throttle: Throttle | None = None,
+        on_damage: Callable[[str], None] = lambda _: None,
     ) -> None:
+        self._on_damage = on_damage
         self._throttle = throttle or Throttle()
         self._folders = (folder / str(number) for number in count())  # never one that is being deleted
         self._http = http
@@ -83,13 +94,24 @@ class Inputs:
         if bundle is None:
             yield None
             return
+        asked_at = time.monotonic()
         async with self._using(bundle) as cached:
             async with cached.unpacking:
+                began = time.monotonic()
+                if cached.files and asked_at > cached.trusted_until:
+                    await self._download(order, bundle, cached, only_index=True)
+                    if await in_thread(_is_intact, bundle, cached.blobs, cached.files):
+                        cached.trust(bundle, began)
+                    else:
+                        self._on_damage(f"the unpacked software of job {order.job}")
+                        cached.files = None
                 if cached.files is None:
                     await self._download(order, bundle, cached)
-                    files = cached.blobs.path / "files"
+                    files = cached.blobs.path / f"files{cached.unpacked or ''}"
                     await in_thread(_unpack_software, bundle, cached.blobs, files)
-                    cached.files, cached.size = files, 2 * bundle.size
+                    cached.unpacked += 1
+                    cached.files, cached.size = files, (1 + cached.unpacked) * bundle.size
+                    cached.trust(bundle, began)
             yield cached.files
 
     async def index(self, order: Prepare) -> list[Entry]:
@@ -177,6 +199,8 @@ class Inputs:
                     only_index=only_index,
                 ),
             )
+            if await in_thread(_discard_damaged, cached.blobs):
+                self._on_damage(f"the cached files of job {order.job}")
 
     async def _fetch(self, peer: Peer, bundle: Bundle, digest: Digest) -> bytes | None:
         with suppress(OSError, aiohttp.ClientError):
@@ -196,6 +220,21 @@ def _unpack_software(bundle: Bundle, blobs: BlobFolder, files: Path) -> None:
     remove_tree(files)  # whatever a broken attempt left
     unpack(bundle, blobs.get, files)
     give_to_jobs(files)
+
+
+def _is_intact(bundle: Bundle, blobs: BlobFolder, files: Path) -> bool:
+    try:
+        entries = read_index(bundle, blobs.get)
+        return survey(entries, files, overwrite=True) >= {entry.path for entry in entries}
+    except (TidepoolError, OSError):
+        return False
+
+
+def _discard_damaged(blobs: BlobFolder) -> bool:
+    damaged = list(blobs.path.glob(f"*{DAMAGED_SUFFIX}"))
+    for path in damaged:
+        path.unlink()
+    return bool(damaged)
 
 
 async def _remove(path: Path) -> None:

@@ -2,6 +2,9 @@
 
 import asyncio
 import logging
+import re
+import zlib
+from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 
@@ -11,7 +14,6 @@ from msgspec.structs import replace
 
 from tidepool.durable import write_file
 from tidepool.host.tasks import in_thread
-from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.host_messages import Welcome
 from tidepool.model.ids import Address
 from tidepool.model.job import Stamp
@@ -21,6 +23,7 @@ log = logging.getLogger(__name__)
 Kept = TypeVar("Kept")
 
 WRITE_EVERY_SECONDS = 5.0  # a slightly old stamp only weakens a last defence, so writes are batched
+_CHECKED = re.compile(rb'(.*),"checksum":([0-9]+)}', re.DOTALL)
 
 
 class Known(Struct, frozen=True):
@@ -31,9 +34,9 @@ class Known(Struct, frozen=True):
 
 
 class Memory:
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, on_damage: Callable[[str], None] = lambda _: None) -> None:
         self.path = path
-        self.known = self._written = recall(path, Known)
+        self.known = self._written = recall(path, Known, on_damage)
         self._changed = asyncio.Event()
 
     def witness(self, stamp: Stamp) -> None:
@@ -65,19 +68,28 @@ class Memory:
         known = self.known
         if known != self._written:
             try:
-                await in_thread(write_file, self.path, msgspec.json.encode(known))
+                await in_thread(remember, self.path, known)
                 self._written = known
             except OSError as error:
                 log.warning("Cannot write %s: %s", self.path, error)
 
 
-def recall(path: Path, kind: type[Kept]) -> Kept:
-    """What an earlier run wrote, or else the defaults."""
+def remember(path: Path, kept: object) -> None:
+    """As a JSON object, whose last field is a checksum of all that comes before it."""
+    fields = msgspec.json.encode(kept).removesuffix(b"}")
+    write_file(path, b'%b,"checksum":%d}' % (fields, zlib.crc32(fields)))
+
+
+def recall(path: Path, kind: type[Kept], on_damage: Callable[[str], None]) -> Kept:
+    """What an earlier run wrote, or else the defaults, as on a new disk. 0.3.0 wrote no checksum."""
     try:
-        return msgspec.json.decode(path.read_bytes(), type=kind)
+        content = path.read_bytes()
+        if not (checked := _CHECKED.fullmatch(content)) or zlib.crc32(checked[1]) == int(checked[2]):
+            return msgspec.json.decode(content, type=kind)
     except FileNotFoundError:
         return kind()
-    except msgspec.DecodeError as error:
-        raise TidepoolError(
-            Code.UNKNOWN_FORMAT, f"{path} is damaged ({error}). Delete it and start the agent again."
-        ) from error
+    except ValueError:
+        pass
+    on_damage(path.name)
+    path.unlink()
+    return kind()

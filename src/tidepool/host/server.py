@@ -2,6 +2,7 @@
 
 copies/       checkpoints, its own and other hosts'; the only thing of value
 work/         working directories and cached inputs, which no later run may use (rule 7)
+trash/        what an earlier run left in work/, until it has been deleted
 known.json    the pool's addresses, and the highest generation and stamp seen
 written.json  the bytes written in each hour of the last day
 """
@@ -9,6 +10,7 @@ written.json  the bytes written in each hour of the last day
 import asyncio
 import logging
 import secrets
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -16,9 +18,10 @@ from pathlib import Path
 from aiohttp import web
 
 from tidepool.checkpoint.store import CopyStore
-from tidepool.checkpoint.tree import remove_tree
+from tidepool.checkpoint.tree import remove_tree, throw_away, trash_of
 from tidepool.host.agent import Agent
 from tidepool.host.core import HostCore, events
+from tidepool.host.damage import Damage
 from tidepool.host.lending import footprint, owner, status
 from tidepool.host.lending.lending import Lender
 from tidepool.host.lending.senses import Senses
@@ -47,10 +50,13 @@ async def run(folder: Folder) -> None:
     log.info("Jobs' limits are %s", "kept by cgroups" if in_cgroups else "sampled")
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(THREADS))
     offer, work, runtime = folder.host.offer, folder.data / "work", Runtimes(folder.host.vms)
-    memory = Memory(folder.data / "known.json")
-    meter = WriteMeter(folder.data, offer.daily_writes)
-    store = await in_thread(CopyStore, folder.data / "copies", offer.total.disk)
+    damage = Damage()
+    memory = Memory(folder.data / "known.json", damage.found)
+    meter = WriteMeter(folder.data, offer.daily_writes, damage.found)
+    store = await in_thread(CopyStore, folder.data / "copies", offer.total.disk, damage.found)
     await in_thread(_empty, work)
+    # The agent's end does not wait for it. The next run goes on.
+    threading.Thread(target=_empty_trash, args=(folder.data, folder.data / "copies"), daemon=True).start()
     offer = await runtime.added_to(offer, work)
     copies = await verify_what_is_left(store)
     core = HostCore(folder.name, secrets.token_hex(8), offer, time.monotonic(), copies)
@@ -59,7 +65,8 @@ async def run(folder: Folder) -> None:
     tls = NodeTls(folder)
     http, to_vault = (client_session(each, folder.source_ip) for each in (tls.client, tls.client_of_vault))
     async with http, to_vault, asyncio.TaskGroup() as group:
-        agent = Agent(core, store, runtime, memory, work, folder.brokers, http, to_vault, group)
+        agent = Agent(core, store, runtime, memory, work, folder.brokers, http, to_vault, group, damage.found)
+        agent.spawn(damage.keep_telling(agent.tell))
         agent.tell(events.Probed(problem))
         agent.tell(events.Written(meter.last_day))
         agent.spawn(meter.keep_counting(agent.tell))
@@ -107,5 +114,13 @@ async def _probe(runtime: Runtime, work: Path) -> str:
 
 
 def _empty(work: Path) -> None:
-    remove_tree(work)
+    throw_away(work)
     work.mkdir(0o700)
+
+
+def _empty_trash(*folders: Path) -> None:
+    for folder in folders:
+        try:
+            remove_tree(trash_of(folder))
+        except OSError as error:
+            log.warning("Cannot remove %s: %s", trash_of(folder), error)

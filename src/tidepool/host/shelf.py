@@ -73,6 +73,11 @@ class HostShelf:
         else:
             self._clear(job)
 
+    def tidy(self, job: JobId) -> None:
+        """Deletes the folder of a job that the host has nothing more to do with."""
+        if not self._is_held(job) and self.store.has(job):
+            self._clear(job)
+
     async def open_for(self, job: JobId) -> None:
         """Call before adding to a job, so that no deletion decided earlier can take the new copy."""
         if clearing := self._clearing.get(job):

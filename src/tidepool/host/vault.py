@@ -53,13 +53,14 @@ class VaultClient:
         end: int,
         *,
         uploaded: Output = _NO_OUTPUT,
+        seen: Callable[[bytes], None] = lambda _: None,
     ) -> list[SegmentReceipt]:
-        """Extend the stream from `before` by the file's bytes from `start` to `end`."""
+        """Extend the stream from `before` by the file's bytes from `start` to `end`, as `seen`."""
         other = uploaded.stderr if stream is Stream.STDOUT else uploaded.stdout
         receipts: list[SegmentReceipt] = []
         for offset in range(start, end, segments.SEGMENT_BYTES):
             length = min(segments.SEGMENT_BYTES, end - offset)
-            before, blob = await asyncio.to_thread(_segment, before, file, offset, length)
+            before, blob = await asyncio.to_thread(_segment, before, file, offset, length, seen)
             path = f"/vault/jobs/{job}/output/{stream}/{before.digest}?epoch={epoch}&other={other.length}"
             receipts.append(wire.parse(await self.line.request("PUT", path, blob), SegmentReceipt))
         return receipts
@@ -125,11 +126,14 @@ class VaultClient:
         await _for_each(parts, keep, 1 if rate else wire.PARTS_IN_FLIGHT)
 
 
-def _segment(before: Head, file: Path, offset: int, length: int) -> tuple[Head, bytes]:
+def _segment(
+    before: Head, file: Path, offset: int, length: int, seen: Callable[[bytes], None]
+) -> tuple[Head, bytes]:
     with file.open("rb") as reader:
         content = os.pread(reader.fileno(), length, offset)
     if len(content) != length:
         raise OSError(f"{file} is shorter than the output that was noted in it")
+    seen(content)
     return segments.extend(before, content)
 
 

@@ -90,6 +90,8 @@ class HostInfo(Struct, frozen=True):
     address: Address | None = None  # None if peers cannot dial it
     offer: Offer | None = None  # None until it has first connected
     room: Room | None = None
+    damaged: int = 0  # how often its agent has found something damaged on its disk since it started
+    damage: str = ""  # the latest
 
 
 class Peer(Struct, frozen=True):

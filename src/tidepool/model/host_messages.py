@@ -71,6 +71,8 @@ class Vitals(Message, frozen=True):
     fit: bool = True  # False if the sandbox cannot start
     reason: str = ""  # why it is not lending or not fit
     writes_left: int | None = None  # of `Offer.daily_writes`, before it stops lending
+    damaged: int = 0  # how often this run has found something damaged on its disk
+    damage: str = ""  # the latest
 
 
 class Hello(Message, frozen=True):

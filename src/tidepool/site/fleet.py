@@ -47,6 +47,7 @@ class Host:
         self.can_stock = False  # only this campus's own hosts say so
         self.wear: Link | None = None  # its owner's limit on writes, which stretches intervals as a link does
         self.writes_left = inf
+        self.damaged, self.damage = 0, ""
         self.room = NO_ROOM  # as it reported it, without the bookings
         self.bookings: dict[JobId, Resources] = {}  # slots promised that its reports do not show yet
         self.holdings: dict[JobId, Holding] = {}
@@ -90,7 +91,17 @@ class Host:
     def info(self) -> HostInfo:
         lab, room = self.lab, self.unbooked
         return HostInfo(
-            self.name, lab.campus, lab.name, self.state, self.reason, self.run, self.address, self.offer, room
+            self.name,
+            lab.campus,
+            lab.name,
+            self.state,
+            self.reason,
+            self.run,
+            self.address,
+            self.offer,
+            room,
+            self.damaged,
+            self.damage,
         )
 
     def could_run(self, spec: JobSpec, needs: Resources) -> bool:

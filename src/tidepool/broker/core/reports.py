@@ -164,6 +164,9 @@ class Reports:
             return (), None
         return _page(range(start, len(tasks)), limit, view, lambda position: family.job_id(tasks[position]))
 
+    def damaged_hosts(self) -> Counter[CampusName]:
+        return Counter(line.campus for line in self._directory.lines.values() if line.damaged)
+
     def hosts(
         self,
         *,

@@ -13,6 +13,7 @@ import os
 import threading
 from pathlib import Path
 
+from tidepool.checkpoint.disk.read_back import ReadTimes, open_uncached
 from tidepool.checkpoint.errors import BadCopy
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tables.arrays import (
@@ -20,6 +21,7 @@ from tidepool.checkpoint.tables.arrays import (
     BLOCK_PAGES,
     PAGE,
     Array,
+    block_pages,
     consecutive_runs,
     equal_runs,
     np,
@@ -76,9 +78,13 @@ class WriteBehind:
 class PageFile:
     """Each writer opens its own, because Linux reports a failed write-back once to each open file."""
 
-    def __init__(self, path: Path) -> None:
-        self._descriptor = os.open(path, os.O_RDWR)
+    def __init__(self, path: Path, uncached: bool = False) -> None:
+        self._descriptor = open_uncached(path) if uncached else os.open(path, os.O_RDWR)
         self.behind = WriteBehind(self._descriptor)
+
+    def uncached(self) -> PageFile:
+        """The same file, even if it has been deleted."""
+        return PageFile(Path(f"/proc/self/fd/{self._descriptor}"), uncached=True)
 
     def read(self, slots: Array, buffer: Array | None = None) -> Array:
         pages = np.empty((len(slots), PAGE), np.uint8) if buffer is None else buffer[: len(slots)]
@@ -134,6 +140,11 @@ class Claim:
         merged[: len(shorter)] |= shorter
         self.masks = merged
 
+    def covers(self, slots: Array) -> Array:
+        masks = np.append(self.masks, np.uint16(0))
+        covered: Array = masks[np.minimum(slots // BLOCK_PAGES, len(masks) - 1)] >> (slots % BLOCK_PAGES) & 1
+        return covered.astype(bool)
+
 
 def highest(slots: Array) -> int:
     return max((int(slots[span].max()) for span in spill.spans(len(slots))), default=0)
@@ -152,6 +163,7 @@ class Heap:
         self._lock = threading.Lock()
         self._claims: set[Claim] = set()
         self._abandoned = False
+        self.read_times = ReadTimes()
 
     def open(self) -> PageFile:
         return PageFile(self._path)
@@ -174,6 +186,7 @@ class Heap:
             masks[groups] = 0xFFFF
             claim.add(masks)
             self._claims.add(claim)
+        self.read_times.forget(block_pages(groups))
         return groups
 
     def take_over(self, claim: Claim, slots: Array) -> Array:
@@ -183,6 +196,7 @@ class Heap:
             free: Array = others[slots // BLOCK_PAGES] >> (slots % BLOCK_PAGES) & 1 == 0
             claim.add(_masks_of(slots[free]))
             self._claims.add(claim)
+        self.read_times.forget(slots[free])
         return free
 
     def release(self, claim: Claim) -> None:

@@ -10,12 +10,13 @@ import logging
 import re
 import shutil
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
 from enum import Enum
 from pathlib import Path
 
 from tidepool import durable
+from tidepool.checkpoint.disk import read_back
 from tidepool.checkpoint.disk.heap import Claim, Heap, PageFile, highest
 from tidepool.checkpoint.disk.room import Reservation, Room
 from tidepool.checkpoint.disk.version import (
@@ -29,7 +30,7 @@ from tidepool.checkpoint.disk.version import (
 )
 from tidepool.checkpoint.errors import BadCopy, NoCopy
 from tidepool.checkpoint.tables import spill
-from tidepool.checkpoint.tables.arrays import BLOCK_PAGES, Array, block_pages, np
+from tidepool.checkpoint.tables.arrays import BLOCK_PAGES, PAGE, Array, block_pages, np
 from tidepool.checkpoint.tables.manifest import Manifest
 from tidepool.model.ids import JobId
 from tidepool.model.job import Checkpoint
@@ -48,8 +49,9 @@ class Standing(Enum):
 
 
 class JobShelf:
-    def __init__(self, job: JobId, directory: Path, room: Room) -> None:
+    def __init__(self, job: JobId, directory: Path, room: Room, on_damage: Callable[[str], None]) -> None:
         self.job = job
+        self._on_damage = on_damage
         self.directory = directory
         self.alarms = 0  # how often a bad copy has been found
         self.may_defer = True  # until work left for after a pause fails, which loses that capture
@@ -117,6 +119,7 @@ class JobShelf:
         checkpoint = manifest.checkpoint
         draft.spend(record_bytes(manifest))
         draft.file.sync()
+        self._read_back_shared(draft, manifest, table)
         with self._lock:
             heap = self._load()
             if alarms not in (None, self.alarms):
@@ -129,7 +132,21 @@ class JobShelf:
                 if bad.number <= checkpoint.number:
                     self.drop(bad)
 
+    def _read_back_shared(self, draft: Draft, manifest: Manifest, table: Table) -> None:
+        since = read_back.now() - read_back.trusted_seconds(int(manifest.page_counts.sum()) * PAGE)
+        try:
+            with Reader(draft.heap, lambda: None, draft.watch, manifest, table) as new:
+                new.verify(since, draft.new)
+        except BadCopy:
+            draft.watch.check()
+            for older in self.listed(Standing.VERIFIED):
+                self.verify(older)
+            raise NoCopy(f"A copy of job {self.job} that the new one builds on has gone bad.") from None
+
     def verify(self, checkpoint: Checkpoint) -> bool:
+        """Reads a version whole, from the disk itself."""
+        with suppress(OSError):  # `open` will say
+            read_back.evict(self._record_path(checkpoint))
         try:
             with self.open(checkpoint) as reader, self.guarding(checkpoint):
                 reader.verify()
@@ -156,6 +173,7 @@ class JobShelf:
 
     def set_aside(self, checkpoint: Checkpoint, reason: BadCopy) -> None:
         log.warning("Setting aside checkpoint %d of job %s: %s", checkpoint.number, self.job, reason)
+        self._on_damage(f"checkpoint {checkpoint.number} of job {self.job}")
         with self._lock:
             self.alarms += 1
             if checkpoint in self._standings:
@@ -215,6 +233,7 @@ class JobShelf:
                     self._claims[checkpoint] = heap.hold(read_record(self._record_path(checkpoint))[1].slots)
                 except BadCopy as error:
                     log.warning("Setting aside a copy of job %s: %s", self.job, error)
+                    self._on_damage(f"checkpoint {checkpoint.number} of job {self.job}")
                     self._standings[checkpoint] = Standing.SET_ASIDE
             watch.check()
             heap.sweep()

@@ -6,7 +6,7 @@ import errno
 import os
 import threading
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from dataclasses import dataclass
 from io import BufferedReader
 from itertools import chain
@@ -16,6 +16,7 @@ from typing import Self
 import msgspec
 
 from tidepool import durable
+from tidepool.checkpoint.disk import read_back
 from tidepool.checkpoint.disk.heap import Claim, Heap
 from tidepool.checkpoint.disk.room import Reservation, Room
 from tidepool.checkpoint.errors import BadCopy
@@ -147,10 +148,21 @@ class Reader(Lease):
     def batches(self, rows: Array) -> list[Array]:
         return list(batches(rows, self.manifest.page_counts[rows], READ_PAGES, READ_PAGES))
 
-    def verify(self) -> None:
-        for span in spill.spans(len(self.manifest)):
-            for rows in self.batches(np.arange(span.start, span.stop)):
-                self.read(rows)
+    def verify(self, since: float | None = None, new: Claim | None = None) -> None:
+        """Reads back from the disk all of it, or each block with a page that is not `new` nor read since."""
+        times, buffer = self.heap.read_times, read_back.aligned_pages(READ_PAGES + BLOCK_PAGES)
+        with closing(self.file.uncached()) as disk:
+            for span in spill.spans(len(self.manifest)):
+                slots = self.table.slots[span]
+                unread = slots != 0
+                if since is not None:
+                    unread &= ~times.are_since(slots, since)
+                if new is not None:
+                    unread &= ~new.covers(slots)
+                for rows in self.batches(np.flatnonzero(unread.any(axis=1)) + span.start):
+                    present, moment = self.table.slots[rows][self.manifest.present(rows)], read_back.now()
+                    self.manifest.check(rows, disk.read(present, buffer))
+                    times.note(present, moment)
 
 
 class Draft(Lease):
@@ -165,6 +177,7 @@ class Draft(Lease):
         self._lock = threading.Lock()
         self._groups: Array = np.zeros(0, np.int64)
         self._loose_slots: Array = np.zeros(0, np.int64)
+        self.new = Claim()  # the slots that it shares with no older version
         self.cleanup.callback(self.release_room)
 
     def reserve(self, size: int) -> None:
@@ -201,6 +214,9 @@ class Draft(Lease):
         if len(self._groups) < count:
             more = self.heap.allocate(self.claim, max(count, _ALLOCATE_GROUPS))
             self._groups = np.concatenate([self._groups, more])
+            masks = np.zeros(more[-1] + 1, "<u2")
+            masks[more] = 0xFFFF
+            self.new.add(masks)
         groups, self._groups = self._groups[:count], self._groups[count:]
         return groups
 

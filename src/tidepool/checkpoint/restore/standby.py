@@ -11,7 +11,7 @@ import os
 import stat
 import tempfile
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from itertools import count
@@ -37,7 +37,7 @@ from tidepool.checkpoint.tables.arrays import (
 )
 from tidepool.checkpoint.tables.manifest import Manifest
 from tidepool.checkpoint.tables.spill import pieces, shed_now_and_then
-from tidepool.checkpoint.tree import remove_tree
+from tidepool.checkpoint.tree import remove_tree, throw_away
 from tidepool.model.ids import JobId
 from tidepool.model.job import Checkpoint
 
@@ -50,6 +50,10 @@ _MANIFEST = "manifest"
 
 class Spoilt(Exception):
     """The standby is not what it should be, or is no longer wanted. The copy itself may be fine."""
+
+
+class Rotten(Spoilt):
+    """The disk has changed it."""
 
 
 @dataclass
@@ -126,7 +130,7 @@ class Standby:
                     pages = read_blocks(descriptor, positions[step])
                     present = manifest.present(rows)
                     if pages[~present].any():
-                        raise Spoilt("a page that should be zeros is not")
+                        raise Rotten("a page that should be zeros is not")
                     with _spoilt_if_bad():
                         manifest.check(rows, pages[present])
 
@@ -177,8 +181,9 @@ class Standby:
 class Standbys:
     """At most one for each job. Thread-safe."""
 
-    def __init__(self, directory: Path, room: Room) -> None:
-        remove_tree(directory)
+    def __init__(self, directory: Path, room: Room, on_damage: Callable[[str], None]) -> None:
+        throw_away(directory)
+        self._on_damage = on_damage
         self._directory = directory
         self._room = room
         self._lock = threading.Lock()
@@ -241,6 +246,8 @@ class Standbys:
                 on_failure.pop_all()
             except (Spoilt, NoRoom, OSError) as error:
                 log.info("Job %s: no standby: %s", job, error)
+                if isinstance(error, Rotten):
+                    self._on_damage(f"the standby of job {job}")
 
 
 @contextmanager
@@ -258,4 +265,4 @@ def _spoilt_if_bad() -> Iterator[None]:
     try:
         yield
     except BadCopy as error:
-        raise Spoilt(error.message) from error
+        raise Rotten(error.message) from error

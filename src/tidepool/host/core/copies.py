@@ -26,6 +26,7 @@ class Copies:
         self.kept: dict[Checkpoint, Copy] = {}
         self.transfers: dict[str, Transfer] = {}
         self.verified_at = inf  # of the copy that was verified longest ago, or earlier
+        self.added_at = -inf
         self.base: Checkpoint | None = None
         self.ready: Checkpoint | None = None  # what its standby is up to date with
         self.tried: Checkpoint | None = None  # the last that a standby was ordered for
@@ -35,7 +36,7 @@ class Copies:
 
     def add(self, copy: Copy, now: float) -> None:
         self.kept[copy.checkpoint] = copy
-        self.verified_at = min(self.verified_at, now)
+        self.verified_at, self.added_at = min(self.verified_at, now), now
 
     def forget(self, checkpoint: Checkpoint) -> None:
         self.kept.pop(checkpoint, None)

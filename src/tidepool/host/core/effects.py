@@ -39,6 +39,13 @@ class Continue(InstanceEffect, frozen=True):
     """Answer the safe point, or start the command again after its exit 85."""
 
 
+class UploadOutput(InstanceEffect, frozen=True):
+    """As `Continue`, once the vault has the output so far. A later checkpoint or the end commits it."""
+
+    epoch: int
+    committed: Output
+
+
 class Capture(InstanceEffect, frozen=True):
     """Capture the directory, let the job go on, and upload the output: `Captured` or `CaptureFailed`."""
 
@@ -113,6 +120,8 @@ class DropStandby(Struct, frozen=True):
 
 
 Report: TypeAlias = Holding | Vitals | TransferFailed  # for the controller; dropped while there is none
-InstanceWork: TypeAlias = MakeCandidate | Start | SetDue | Continue | Capture | UploadEnd | Kill | Remove
+InstanceWork: TypeAlias = (
+    MakeCandidate | Start | SetDue | Continue | UploadOutput | Capture | UploadEnd | Kill | Remove
+)
 CopyWork: TypeAlias = SendCopy | ReceiveCopy | SetRate | CancelTransfer | DropCopy | VerifyCopy
 Effect: TypeAlias = Report | InstanceWork | CopyWork | KeepStandby | DropStandby

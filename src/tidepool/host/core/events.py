@@ -27,7 +27,13 @@ class Prepared(InstanceEvent, frozen=True):
 
 
 class SafePoint(InstanceEvent, frozen=True):
-    """The job wrote its byte or exited with 85. It waits for `Continue` or `Capture`."""
+    """The job wrote its byte or exited with 85. It waits for `Continue`, `UploadOutput` or `Capture`."""
+
+    piles: int = 0  # how many times over its waiting output is enough for `OutputPiledUp`
+
+
+class OutputPiledUp(InstanceEvent, frozen=True):
+    """So much output waits for a checkpoint that it threatens the job's disk limit."""
 
 
 class Captured(InstanceEvent, frozen=True):
@@ -79,6 +85,12 @@ class CopyDamaged(Struct, frozen=True):
     checkpoint: Checkpoint
 
 
+class Damaged(Struct, frozen=True):
+    """For the administrator. Whoever found it has already dealt with it."""
+
+    what: str
+
+
 class Lending(Struct, frozen=True):
     lending: bool
     reason: str = ""  # why not, unless its owner has reclaimed it
@@ -106,6 +118,8 @@ class Wake(Struct, frozen=True):
 
 
 Order: TypeAlias = News | Prepare | Discard | Due | Transfer | Abort | Ask
-Progress: TypeAlias = Prepared | SafePoint | Captured | CaptureFailed | Stopped | EndUploaded | ResultsRefused
+Progress: TypeAlias = (
+    Prepared | SafePoint | OutputPiledUp | Captured | CaptureFailed | Stopped | EndUploaded | ResultsRefused
+)
 JobEvent: TypeAlias = Order | Progress | TransferEnded | CopyDamaged | StandbyKept
-Event: TypeAlias = JobEvent | Lending | Written | Probed | Shutdown | Revoked | Wake
+Event: TypeAlias = JobEvent | Damaged | Lending | Written | Probed | Shutdown | Revoked | Wake

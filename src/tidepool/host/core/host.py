@@ -64,8 +64,8 @@ class HostCore:
         self._standbys = Standbys(self._shares, self._capacity, self._effects)
         self._scrubs = Scrubs(self._shares)
         self._wear = Wear(offer.daily_writes)
-        self._sequence = self._tickets = 0
-        self._not_lending = self._unfit = ""
+        self._sequence = self._tickets = self._damaged = 0
+        self._not_lending = self._unfit = self._damage = ""
         for job, copy in copies:
             share = self._share(job)
             self._keep(share, copy, now)
@@ -138,6 +138,9 @@ class HostCore:
             case events.Written():
                 self._wear.count(event.last_day)
                 touched = list(self._shares.values()) if self._wear.reason else []
+            case events.Damaged():
+                touched = []
+                self._damaged, self._damage = self._damaged + 1, event.what
             case events.Probed():
                 touched = []
                 self._unfit = event.problem
@@ -192,7 +195,9 @@ class HostCore:
             return
         match event:
             case events.SafePoint():
-                instance.safe_point(record, share.copies.kept, now)
+                instance.safe_point(record, share.copies.kept, now, event.piles)
+            case events.OutputPiledUp():
+                instance.piled_up()
             case events.Captured():
                 instance.captured(event.proposal)
             case events.CaptureFailed():
@@ -279,7 +284,7 @@ class HostCore:
         share.must_report = True
         if share.record:
             share.copies.prune(share.record)
-        self._scrubs.copy_added(now)
+        self._scrubs.copy_added(share, now)
 
     def _lose_copy(self, share: Share, checkpoint: Checkpoint, now: float) -> None:
         if checkpoint not in share.copies.kept:
@@ -342,13 +347,23 @@ class HostCore:
             is_worth_telling(room, told.room)
             or told.fit == bool(self._unfit)
             or told.reason != self.reason
+            or told.damaged != self._damaged
             or self._wear.is_news(told.writes_left)
         )
 
     def _new_vitals(self, room: Room) -> Vitals:
         self._sequence += 1
         lending = not (self._not_lending or self._wear.reason)
-        return Vitals(self._sequence, room, lending, not self._unfit, self.reason, self._wear.left)
+        return Vitals(
+            self._sequence,
+            room,
+            lending,
+            not self._unfit,
+            self.reason,
+            self._wear.left,
+            self._damaged,
+            self._damage,
+        )
 
     def _holding(self, share: Share, now: float) -> Holding:
         self._sequence += 1

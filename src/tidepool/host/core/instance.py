@@ -8,7 +8,17 @@
 from collections.abc import Container
 from math import inf
 
-from tidepool.host.core.effects import Capture, Continue, Effect, Kill, Remove, SetDue, Start, UploadEnd
+from tidepool.host.core.effects import (
+    Capture,
+    Continue,
+    Effect,
+    Kill,
+    Remove,
+    SetDue,
+    Start,
+    UploadEnd,
+    UploadOutput,
+)
 from tidepool.model.host_messages import Due, InstanceReport, Phase, Prepare
 from tidepool.model.ids import Ticket
 from tidepool.model.job import (
@@ -67,7 +77,7 @@ class Instance:
         self._capture_after = -inf
         self._due: Due | None = None
         self._due_at = inf
-        self._due_shown = False
+        self._due_shown = self._is_piled_up = False
         self._interval = order.spec.checkpoint_every or ASSUMED_INTERVAL_SECONDS
         self._last_safe_point = 0.0
         self._owes_capture = self.origin is None
@@ -130,15 +140,21 @@ class Instance:
             return
         self._due, self._due_at, self._interval = due, now + due.after, due.interval
 
-    def safe_point(self, record: JobRecord, copies: Container[Checkpoint], now: float) -> None:
+    def piled_up(self) -> None:
+        self._is_piled_up = True
+
+    def safe_point(self, record: JobRecord, copies: Container[Checkpoint], now: float, piles: int) -> None:
         if self.phase is not Phase.RUNNING:
             return
+        self._is_piled_up |= piles > 0 and not self._capturing
         rare = now - self._last_safe_point >= RARE_GAP_INTERVALS * self._interval
         self._last_safe_point = now
         # One that must be let pass is made up for at the next, whether or not that is due.
         self._owes_capture |= rare
         if self._can_capture(now) and (self._owes_capture or now >= self._wanted_at()):
             self._capture(record, copies, now)
+        elif piles > 1 and self.is_runner:  # it prints faster than it can be saved
+            self._effects.append(UploadOutput(self.job, self.ticket, self.epoch, record.output))
         else:
             self._effects.append(Continue(self.job, self.ticket))
 
@@ -254,7 +270,7 @@ class Instance:
     def _capture(self, record: JobRecord, copies: Container[Checkpoint], now: float) -> None:
         self._number += 1
         self._capturing = True
-        self._owes_capture = self._due_shown = False
+        self._owes_capture = self._due_shown = self._is_piled_up = False
         base = record.checkpoint if record.checkpoint in copies else None
         self._effects.append(
             Capture(
@@ -270,6 +286,8 @@ class Instance:
         )
 
     def _wanted_at(self) -> float:
+        if self._is_piled_up:
+            return -inf
         due = self._due
         return self._due_at if due and due.epoch == self.epoch and due.number > self._number else inf
 

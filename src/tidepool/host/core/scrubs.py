@@ -7,6 +7,8 @@ from tidepool.host.core.share import Share
 from tidepool.model.ids import JobId
 
 SCRUB_EVERY_SECONDS = 6 * 3600.0
+# A save would otherwise stop to read a large copy back (rule 4). It is read ahead of that, out of its way.
+SCRUB_GROWING_EVERY_SECONDS = 20 * 60.0
 SCRUB_PAUSE_SECONDS = 60.0  # between two jobs' copies, or while the host is busy
 
 
@@ -15,16 +17,21 @@ class Scrubs:
         self.wake_at = inf
         self._shares = shares
 
-    def copy_added(self, now: float) -> None:
-        self.wake_at = min(self.wake_at, now + SCRUB_EVERY_SECONDS)
+    def copy_added(self, share: Share, now: float) -> None:
+        self.wake_at = min(self.wake_at, max(_due_at(share), now))
 
     def advance(self, now: float, *, lending: bool) -> None:
         if now < self.wake_at:
             return
-        held = [share.copies for share in self._shares.values()]
-        oldest = min(held, key=lambda copies: copies.verified_at, default=None)
-        self.wake_at = oldest.verified_at + SCRUB_EVERY_SECONDS if oldest else inf
+        oldest = min(self._shares.values(), key=_due_at, default=None)
+        self.wake_at = _due_at(oldest) if oldest else inf
         if oldest and now >= self.wake_at:
-            if lending and not any(copies.transfers for copies in held):
-                oldest.verify(now)
+            if lending and not any(share.copies.transfers for share in self._shares.values()):
+                oldest.copies.verify(now)
             self.wake_at = now + SCRUB_PAUSE_SECONDS
+
+
+def _due_at(share: Share) -> float:
+    copies = share.copies
+    is_growing = copies.added_at > copies.verified_at
+    return copies.verified_at + (SCRUB_GROWING_EVERY_SECONDS if is_growing else SCRUB_EVERY_SECONDS)

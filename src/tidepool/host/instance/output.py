@@ -1,14 +1,18 @@
 """One instance's output: two spool files, and how much of them the vault has."""
 
 import asyncio
+import errno
 import mmap
 import os
+import zlib
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from tidepool.host.insisting import insist
+from tidepool.host.runtime import spool_file
 from tidepool.host.runtime.interface import OutputPositions
 from tidepool.host.tasks import in_thread
 from tidepool.host.vault import VaultClient
@@ -18,13 +22,23 @@ from tidepool.model.job import Output, SegmentReceipt, Stream, beyond
 
 
 class Spool:
-    def __init__(self, job: JobId, folder: Path, start: Output, vault: VaultClient) -> None:
+    def __init__(
+        self,
+        job: JobId,
+        folder: Path,
+        start: Output,
+        vault: VaultClient,
+        on_damage: Callable[[str], None] = lambda _: None,
+    ) -> None:
         """`start` is the job's committed output, which the spool files continue."""
         self._job = job
         self._folder = folder
         self._start = start
         self._vault = vault
+        self._on_damage = on_damage
         self._uploaded = start
+        self._checksums = dict.fromkeys(Stream, 0)  # of what has been uploaded
+        self._next_marks = dict.fromkeys(Stream, 0)
         self._receipts: list[SegmentReceipt] = []
         self.turn = asyncio.Lock()  # taken as soon as positions are noted, so that uploads keep their order
 
@@ -33,6 +47,10 @@ class Spool:
 
     def positions(self) -> OutputPositions:
         return OutputPositions(self._length(Stream.STDOUT), self._length(Stream.STDERR))
+
+    def waiting_bytes(self) -> int:
+        """What the vault does not have yet, and so takes up the job's disk."""
+        return sum(_size(self.path(stream)) - self._uploaded_of(stream) for stream in Stream)
 
     async def upload(
         self, epoch: int, positions: OutputPositions, committed: Output
@@ -55,27 +73,47 @@ class Spool:
             return after, b""
 
     async def _extend(self, epoch: int, stream: Stream, end: int) -> None:
-        head = self._uploaded.head(stream)
-        begin = head.length - self._start.head(stream).length
+        head, begin = self._uploaded.head(stream), self._uploaded_of(stream)
         assert begin <= end, "a checkpoint must never cover output from after its safe point"
         if begin < end:
-            path = self.path(stream)
-            receipts = await insist(
-                self._job,
-                lambda: self._vault.upload_output(
-                    self._job, epoch, stream, head, path, begin, end, uploaded=self._uploaded
-                ),
-            )
+            path, checksum = self.path(stream), 0
+
+            def see(content: bytes) -> None:
+                nonlocal checksum
+                checksum = zlib.crc32(content, checksum)
+
+            async def send() -> list[SegmentReceipt]:
+                nonlocal checksum
+                checksum = self._checksums[stream]
+                return await self._vault.upload_output(
+                    self._job, epoch, stream, head, path, begin, end, uploaded=self._uploaded, seen=see
+                )
+
+            receipts = await insist(self._job, send)
+            # Without their receipts, the segments can never be committed.
+            mark = await in_thread(spool_file.find_mark, path, end, checksum, self._next_marks[stream])
+            if mark is None:
+                self._on_damage(f"the {stream} of job {self._job}")
+                raise OSError(errno.EIO, f"The host's disk has damaged the job's {stream}")
+            self._checksums[stream], self._next_marks[stream] = checksum, mark
             self._receipts += receipts
             self._uploaded = replace(self._uploaded, **{stream.value: receipts[-1].after})
             if end > MAX_TAIL_BYTES + mmap.PAGESIZE:
                 await in_thread(_free, path, end - MAX_TAIL_BYTES)
 
+    def _uploaded_of(self, stream: Stream) -> int:
+        return self._uploaded.head(stream).length - self._start.head(stream).length
+
     def _length(self, stream: Stream) -> int:
-        try:
-            return self.path(stream).stat().st_size
-        except FileNotFoundError:
-            return 0  # the command never ran here
+        """A file that has been cut short must fail its upload, and not pass for shorter output."""
+        return max(_size(self.path(stream)), spool_file.last_mark(self.path(stream))[0])
+
+
+def _size(path: Path) -> int:
+    try:
+        return path.stat().st_size
+    except FileNotFoundError:
+        return 0  # the command never ran here
 
 
 def _free(path: Path, length: int) -> None:

@@ -23,6 +23,9 @@ log = logging.getLogger(__name__)
 
 _HOST_IS_FULL = (errno.ENOSPC, errno.EDQUOT, errno.ENOMEM)
 FREQUENT_SECONDS = 5.0  # with safe points closer than this, letting one pass costs little
+PILE_SHARE_OF_DISK = 8  # output that takes an eighth of the job's disk brings a save forward
+MAX_PILE_BYTES = 2**30
+PILE_LOOK_SECONDS = 1.0
 
 
 class Worker:
@@ -36,6 +39,7 @@ class Worker:
         self._prepared = self._due = self._killed = False
         self._paused_at = 0.0
         self._may_go_on = asyncio.Event()
+        self._pile_bytes = min(place.order.record.needs.disk // PILE_SHARE_OF_DISK, MAX_PILE_BYTES)
 
     def do(self, effect: effects.InstanceWork) -> None:
         match effect:
@@ -48,6 +52,8 @@ class Worker:
                 self._begin(lambda: self._show_due(effect))
             case effects.Continue():
                 self._may_go_on.set()
+            case effects.UploadOutput():
+                self._begin(lambda: self._upload_output(effect))
             case effects.Capture():
                 self._due = False
                 self._begin(lambda: self._save_end(effect) if effect.end else self._save(effect))
@@ -101,6 +107,7 @@ class Worker:
         self._paused_at = time.monotonic()
         if first := self.place.order.record.saved is None:  # its first safe point is taken without being due
             self._begin(lambda: in_thread(warm_up))
+        self._begin(self._watch_output)
         while not self._killed:
             event = await sandbox.next_event()
             if self._killed:
@@ -109,14 +116,29 @@ class Worker:
                 self._stop(event)
                 break
             previous, self._paused_at = self._paused_at, time.monotonic()
-            if event.exited or not await self._lets_pass(self._paused_at - previous, first):
+            piles = self.place.spool.waiting_bytes() // self._pile_bytes
+            if event.exited or piles or not await self._lets_pass(self._paused_at - previous, first):
                 self._may_go_on.clear()
-                self._services.tell(events.SafePoint(self.place.job, self.place.ticket))
+                self._services.tell(events.SafePoint(self.place.job, self.place.ticket, piles))
                 await self._may_go_on.wait()
             first = False
             if not self._killed:
                 await sandbox.resume()
         await self._kill()
+
+    async def _watch_output(self) -> None:
+        """For a job that offers a safe point only when it is asked."""
+        while not self._killing:
+            await asyncio.sleep(PILE_LOOK_SECONDS)
+            if not self.place.spool.turn.locked() and self.place.spool.waiting_bytes() >= self._pile_bytes:
+                self._services.tell(events.OutputPiledUp(self.place.job, self.place.ticket))
+
+    async def _upload_output(self, order: effects.UploadOutput) -> None:
+        assert self._sandbox is not None
+        async with self.place.spool.turn:
+            if not self._killed and (positions := await self._sandbox.freeze()):
+                await self.place.spool.upload(order.epoch, positions, order.committed)
+        self._may_go_on.set()
 
     async def _lets_pass(self, ran_seconds: float, first: bool) -> bool:
         """Whether to skip a safe point, since the pause will be far shorter once the store is warm."""
@@ -194,6 +216,7 @@ class Worker:
             await in_thread(remove_tree, self.place.folder)
         except OSError as error:
             log.warning("Job %s: cannot remove %s: %s", self.place.job, self.place.folder, error)
+        self._services.shelf.tidy(self.place.job)
         await self.place.borrowed.aclose()
 
 

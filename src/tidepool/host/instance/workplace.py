@@ -1,6 +1,7 @@
 """Where one instance lives, and what all of a host's instances share."""
 
 import asyncio
+from collections.abc import Callable
 from contextlib import AsyncExitStack
 from dataclasses import dataclass
 from pathlib import Path
@@ -26,6 +27,7 @@ class Services:
     vault: VaultClient
     spawn: Spawn
     tell: Tell
+    on_damage: Callable[[str], None]
 
 
 class Workplace:
@@ -36,7 +38,7 @@ class Workplace:
         self.order = order
         self.folder = services.work / ticket
         self.directory = self.folder / "state"
-        self.spool = Spool(order.job, self.folder, order.record.output, services.vault)
+        self.spool = Spool(order.job, self.folder, order.record.output, services.vault, services.on_damage)
         # Whoever reads the directory may briefly change its modes, which another reader must not see.
         self.reading = asyncio.Lock()
         self.results_pacer = Pacer(UNGRANTED_RATE)

@@ -4,16 +4,14 @@ import asyncio
 import logging
 import os
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
-import msgspec
-
 from tidepool import process_tree
-from tidepool.durable import write_file
 from tidepool.host.core import events
 from tidepool.host.core.wear import Diary
-from tidepool.host.memory import recall
+from tidepool.host.memory import recall, remember
 from tidepool.host.tasks import Tell, in_thread
 
 log = logging.getLogger(__name__)
@@ -26,13 +24,15 @@ MOST_FORGETTABLE_BYTES = 64 << 20
 
 
 class WriteMeter:
-    def __init__(self, data: Path, limit: int | None) -> None:
+    def __init__(
+        self, data: Path, limit: int | None, on_damage: Callable[[str], None] = lambda _: None
+    ) -> None:
         self._path = data / WRITES_FILE
         self._every = COUNT_SECONDS if limit else UNLIMITED_COUNT_SECONDS
         self._forgettable = MOST_FORGETTABLE_BYTES
         if limit:
             self._forgettable = min(limit // FORGETTABLE_FRACTION, MOST_FORGETTABLE_BYTES)
-        self._diary = recall(self._path, Diary)
+        self._diary = recall(self._path, Diary, on_damage)
         self._diary.add(0, time.time())
         self._seen = _written_by_tree()
         self._unrecorded = 0
@@ -57,7 +57,7 @@ class WriteMeter:
         self._unrecorded += fresh
         if self._unrecorded > forgettable:
             try:
-                write_file(self._path, msgspec.json.encode(self._diary))
+                remember(self._path, self._diary)
                 self._unrecorded = 0
             except OSError as error:
                 log.warning("Cannot write %s: %s", self._path, error)

@@ -14,6 +14,7 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from tidepool.host.runtime.interface import OutputPositions
+from tidepool.host.runtime.spool_file import SpoolFile
 
 READ_BYTES = 1 << 16
 BURST_CPU_SECONDS = 0.005  # the thread runs at the agent's priority, so it rests after this much work
@@ -32,7 +33,7 @@ class Channels:
         self._unanswered = 0
         self._output_lock = threading.Lock()
         self._offer_lock = threading.Lock()
-        self._files: dict[int, int] = {}  # by the pipe that feeds each
+        self._files: dict[int, SpoolFile] = {}  # by the pipe that feeds each
         self.job_ends: list[int] = []  # stdout, stderr, and the socket for offers
         with ExitStack() as stack:
             for path in (stdout, stderr):
@@ -55,7 +56,12 @@ class Channels:
                 self._copy(pipe, fcntl.fcntl(pipe, fcntl.F_GETPIPE_SZ))
             if self.error or not self._files:
                 return None
-            return OutputPositions(*(os.fstat(file).st_size for file in self._files.values()))
+            try:
+                return OutputPositions(*(file.mark() for file in self._files.values()))
+            except OSError as error:
+                self.error = error
+                self._on_error()
+                return None
 
     def answer(self) -> None:
         with self._offer_lock:
@@ -81,8 +87,8 @@ class Channels:
             self._descriptors.close()
 
     def _open_stream(self, path: Path, stack: ExitStack) -> None:
-        file = os.open(path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
-        stack.callback(os.close, file)
+        file = SpoolFile(path)
+        stack.callback(file.close)
         ours, theirs = os.pipe()
         stack.callback(os.close, ours)
         stack.callback(os.close, theirs)
@@ -111,9 +117,9 @@ class Channels:
 
     def _copy(self, pipe: int, limit: int) -> None:
         try:
-            data = memoryview(os.read(pipe, limit))
-            while data and not self.error:
-                data = data[os.write(self._files[pipe], data) :]
+            data = os.read(pipe, limit)
+            if not self.error:
+                self._files[pipe].append(data)
         except BlockingIOError:
             pass
         except OSError as error:

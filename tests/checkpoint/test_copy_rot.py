@@ -1,0 +1,106 @@
+"""A block that a new version shares with an older one counts only once it has been read back (rule 4)."""
+
+import fcntl
+import os
+import time
+
+import pytest
+
+from tests.checkpoint.copy_helpers import (
+    JOB,
+    MIB,
+    PAGE,
+    attempt,
+    describe,
+    flip,
+    new_store,
+    noise,
+    push,
+    restored,
+    save,
+    write_at,
+)
+from tidepool.checkpoint.store import CopyStore
+
+STATE = noise(MIB)
+
+
+@pytest.fixture
+def wait(monkeypatch):
+    def wait(seconds):
+        before = time.clock_gettime
+        monkeypatch.setattr(time, "clock_gettime", lambda clock: before(clock) + seconds)
+
+    return wait
+
+
+def rot(top, page):
+    [(path, offset)] = [
+        (path, offset)
+        for path in top.glob("jobs/*/*")
+        if (offset := path.read_bytes().find(STATE[page * PAGE :][:PAGE])) >= 0
+    ]
+    flip(path, offset)
+
+
+def saves(runner, work):
+    (work / "state").write_bytes(STATE)
+    checkpoint = None
+    for number in range(1, 10):
+        write_at(work / "state", 0, bytes([number]))
+        yield (checkpoint := save(runner, work, number, checkpoint))
+
+
+@pytest.mark.parametrize("page", [1, 100], ids=["beside a changed page", "in an unchanged block"])
+@pytest.mark.parametrize(("small_bytes", "seconds"), [(MIB, 60), (MIB - 1, 1800)])
+def test_a_holder_vouches_for_nothing_that_rests_on_old_rot(
+    runner, work, tmp_path, wait, monkeypatch, page, small_bytes, seconds
+):
+    monkeypatch.setattr("tidepool.checkpoint.disk.read_back.SMALL_COPY_BYTES", small_bytes)
+    named, made = [], saves(runner, work)
+    holder = CopyStore(tmp_path / "holder", 2**40, named.append)
+    push(runner, holder, next(made))
+    push(runner, holder, next(made))
+    rot(tmp_path / "holder", page)
+    wait(seconds)
+    third = next(made)
+    assert attempt(runner, holder, third)[2] is not None
+    assert holder.versions(JOB) == ()
+    assert "checkpoint 2 of job 7" in named
+    push(runner, holder, third)
+    assert describe(restored(holder, third, tmp_path)) == describe(work)
+
+
+def test_shared_blocks_are_read_past_the_page_cache_and_only_as_often_as_they_must(
+    runner, holder, work, tmp_path, wait, monkeypatch
+):
+    direct, preadv, made = [], os.preadv, saves(runner, work)
+
+    def counting(descriptor, *arguments):
+        length = preadv(descriptor, *arguments)
+        if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_DIRECT:
+            direct.append(length)
+        return length
+
+    def read_for_next():
+        checkpoint = next(made)
+        direct.clear()
+        push(runner, holder, checkpoint)
+        return sum(direct)
+
+    try:
+        os.close(os.open(tmp_path / "holder/format", os.O_DIRECT))
+    except OSError:
+        pytest.skip("this file system has no disk behind its cache")
+    monkeypatch.setattr(os, "preadv", counting)
+    assert read_for_next() == 0
+    assert read_for_next() >= MIB - PAGE
+    assert read_for_next() == 0
+    wait(60)
+    assert read_for_next() >= MIB - PAGE
+
+
+def test_a_damaged_format_marker_is_made_again(runner, work, tmp_path):
+    first = next(saves(runner, work))
+    (tmp_path / "runner/format").write_bytes(b"q\n")
+    assert new_store(tmp_path / "runner").verify(JOB, first)
