@@ -37,7 +37,7 @@ class Action(StrEnum):
     PAUSE_VAULT = "pause_vault"
     # Done to a node's folder. A node that exits because of it is started again when the fault ends.
     FILL_DISK = "fill_disk"
-    FLIP_BITS = "flip_bits"  # in any of its files; its settings and keys are put back at the end
+    FLIP_BITS = "flip_bits"  # in any of its files; at the end it is restarted, with its settings put back
     BREAK = "break"  # a host can make no job's directory
     COPY_DISK = (
         "copy_disk"  # takes the image for the next two, which is otherwise of the node's first moments
@@ -248,9 +248,12 @@ def _problem_with(scenario: Scenario) -> str | None:
     known = set(names)
     if len(known) < len(names):
         return f"the name {next(name for name in names if names.count(name) > 1)} is taken. Choose another."
+    servers = [node.name for node in scenario.nodes() if not node.lab]
     for fault in scenario.faults:
         if fault.target not in known:
             return f"no target is called {fault.target}. Name a node, a lab, a campus or: {', '.join(Group)}."
+        if fault.action is Action.CLONE and fault.target not in (Group.BROKERS, Group.CONTROLLERS, *servers):
+            return f"{fault.target} cannot be cloned. Name a server, brokers or controllers."
         if fault.action in ON_VAULTS and fault.target not in (Group.LEADER, Group.FOLLOWER, Group.BROKERS):
             return f"{fault.target} has no vault. Aim {fault.action} at the leader, a follower or brokers."
     return None

@@ -7,6 +7,7 @@ from drills.history.testimony import UNDECIDED, Attempt, Cancelled, Listing, Ref
 from drills.history.witness import ADMIN
 from drills.real.researcher import OVER
 from drills.record import Answer, Crash, Probe, Submit, Withdraw
+from drills.scenario import Action
 
 
 def a_key_gives_one_job(run: Evidence) -> Iterator[str]:
@@ -76,10 +77,12 @@ def every_job_finishes(run: Evidence) -> Iterator[str]:
 
 
 def no_node_ends_by_itself(run: Evidence) -> Iterator[str]:
-    """But for a broker whose vault was hit, which has a check of its own."""
+    """But for a broker whose vault was hit, which has a check of its own, and a node with flipped bits, which
+    may stop with an error until its settings and keys are put back."""
     excused = [crash for outage in run.outages for crash in run.exits_during(outage)]
     for crash in run.every(Crash):
-        if crash not in excused:
+        flips = (each for each in run.outages_of(crash.node) if each.action is Action.FLIP_BITS)
+        if crash not in excused and not (crash.code and any(f.overlaps(crash.at, crash.at) for f in flips)):
             yield f"{crash.node} ended at {run.when(crash.at)} with code {crash.code}"
 
 

@@ -1,6 +1,6 @@
 """Every check, under the promise that it guards."""
 
-from drills.history import admission, disruption, links, output, reach, resume, saved, upkeep, vault
+from drills.history import admission, disruption, links, output, reach, resume, saved, upkeep, usage, vault
 from drills.history.evidence import Check, Evidence
 
 PROMISES: dict[str, list[Check]] = {
@@ -41,6 +41,7 @@ PROMISES: dict[str, list[Check]] = {
         disruption.no_healthy_job_is_interrupted,
     ],
     "At risk": [saved.unsaved_work_is_shown_at_risk],
+    "Usage": [usage.usage_is_the_time_that_jobs_ran],
     "Links": [links.links_keep_to_their_budgets],
     "Upkeep": [
         upkeep.drained_hosts_get_nothing,

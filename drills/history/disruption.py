@@ -56,7 +56,7 @@ def _blows(run: Evidence) -> Iterator[tuple[list[Outage], Outage]]:
     A vault's long pause has a second effect, when its broker exits.
     """
     groups: list[list[Outage]] = []
-    for fault in _on_servers(run):
+    for fault in on_servers(run):
         first = groups[-1][0] if groups else None
         if first and first.action is fault.action and fault.begins < first.begins + _TAKES_EFFECT_SECONDS:
             groups[-1].append(fault)
@@ -71,7 +71,7 @@ def _blows(run: Evidence) -> Iterator[tuple[list[Outage], Outage]]:
             yield faults, replace(blow, begins=exit.at, cause=f"{cause}, and its exit")
 
 
-def _on_servers(run: Evidence) -> list[Outage]:
+def on_servers(run: Evidence) -> list[Outage]:
     return [each for each in run.outages if any(run.nodes[node].role != "host" for node in each.nodes)]
 
 
@@ -119,7 +119,7 @@ def _explains(run: Evidence, fault: Outage, instance: Json) -> bool:
     if fault.action in _SILENCES and silence < (KEPT_SECONDS if is_campus_cut else _NOTICED_SECONDS):
         return False
     heard_by = fault.ends + _AFTERMATH_SECONDS
-    for outage in _on_servers(run):  # which may keep the host from being heard, or its loss from the ledger
+    for outage in on_servers(run):  # which may keep the host from being heard, or its loss from the ledger
         if outage.begins < heard_by:
             heard_by = max(heard_by, outage.ends + _AFTERMATH_SECONDS)
     return bool(fault.begins <= ended <= heard_by)

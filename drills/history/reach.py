@@ -34,6 +34,7 @@ _WANTED = {
     "promises-delayed": ["saves held up in flight"],
     "promises-holds": ["holds"],
     "promises-decay": ["restores of a job with a damaged copy"],
+    "promises-stale": ["restores of a job with a damaged copy"],
     "promises-long-cut": ["jobs taken from a campus after its five minutes"],
     "promises-rot": ["jobs read back", "shelves rotted", "stories of sharing", "stories of quota"],
 }

@@ -64,9 +64,14 @@ def claims(run: Evidence) -> Iterator[tuple[Survey, Status, Status]]:
             if not (named and after and has_a_save(after)):
                 continue
             saves = [each for number, each in run.saves[job].items() if number <= _number(after)]
-            latest = [each for each in saves if each.view["saved_at"] < moment][-1:]
-            claim = max(named + [each for each in latest if survey.host in holders_of(each)], key=_number)
-            is_replaced = any(_number(each) > _number(claim) for each in latest)
+            before = [each for each in saves if each.view["saved_at"] < min(moment, survey.sent)]
+            claim = max(
+                named + [each for each in before[-1:] if survey.host in holders_of(each)], key=_number
+            )
+            newer = [
+                each for each in saves if _number(each) > _number(claim) and each.view["saved_at"] < moment
+            ]
+            is_replaced = newer and survey.host not in holders_of(newer[-1])
             if not (is_replaced or _harmed(run, survey.host, claim, survey.at)):
                 yield survey, claim, after
 

@@ -46,6 +46,12 @@ class Listing(Entry, frozen=True):
     jobs: list[Json]
 
 
+class Charged(Entry, frozen=True):
+    """What `usage` said when the run was over. Asking earlier would make the leader store its counts."""
+
+    slot_seconds: dict[str, float]  # by user
+
+
 class Copy(Struct, frozen=True):
     """A version in a host's store, read whole."""
 
@@ -159,7 +165,7 @@ class Decay(Entry, frozen=True):
 
 
 _OfVaults: TypeAlias = Shelved | ReadBack | Stock | Rot | Story
-_OfErrands: TypeAlias = Drain | Backup | Certificates | Signalled | Hold | Decay
+_OfErrands: TypeAlias = Drain | Backup | Certificates | Signalled | Hold | Decay | Charged
 Testimony: TypeAlias = (
     Attempt | Cancelled | Refusal | Listing | Survey | Status | Output | Fault | _OfErrands | _OfVaults
 )

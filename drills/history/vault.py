@@ -24,6 +24,7 @@ def a_majority_has_what_was_shown(run: Evidence) -> Iterator[str]:
             if rot.shelf.endswith(f"/jobs/{look.job}") and window[0] < rot.at < look.at + 1
             for name in rot.brokers
         }
+        rotted |= {name for name in brokers if _was_flipped(run, name, *window)}
         if 2 * len({*look.brokers, *wiped, *rotted}) <= len(brokers):
             yield f"the output that job {look.job} showed at {run.when(look.sent)} was only on {look.brokers}"
 
@@ -40,6 +41,7 @@ def level_vaults_lack_nothing(run: Evidence) -> Iterator[str]:
         for broker, job in stock.lacking:
             is_wiped = any(stock.sent < each.begins < stock.at for each in run.wipes_of(broker))
             is_rotted = any(broker in r.brokers and r.shelf.endswith(f"/jobs/{job}") for r in run.every(Rot))
+            is_rotted |= _was_flipped(run, broker, run.begin.at, stock.at)
             if stock.is_last or not (is_wiped or is_rotted):
                 yield f"{broker} lacks some of job {job} at {run.when(stock.sent)}"
 
@@ -65,3 +67,9 @@ def a_broker_ends_with_its_vault(run: Evidence) -> Iterator[str]:
             for each in exits:
                 if not each.code or abs(each.at - due) > _LEEWAY_SECONDS:
                     yield f"after {name}, the broker ended at {run.when(each.at)} with code {each.code}"
+
+
+def _was_flipped(run: Evidence, broker: str, since: float, until: float) -> bool:
+    return any(
+        each.action is Action.FLIP_BITS and since < each.begins < until for each in run.outages_of(broker)
+    )

@@ -30,6 +30,7 @@ from drills.history.testimony import (
     WITNESS_FILE,
     Attempt,
     Cancelled,
+    Charged,
     Listing,
     Refusal,
     Shelved,
@@ -110,6 +111,7 @@ class Witness:
             async with asyncio.timeout(_CLOSING_SECONDS):
                 for user in sorted(self._users):
                     await self._list(user)
+                await self._read_usage()
 
     def _spawn(self, tasks: set[asyncio.Task[None]], work: Coroutine[Any, Any, None]) -> None:
         task = self._group.create_task(work)
@@ -221,6 +223,12 @@ class Witness:
                 after = f"&after={page['next']}"
             await asyncio.sleep(_ROUND_SECONDS)
         self._note(Listing(user, jobs))
+
+    async def _read_usage(self) -> None:
+        while not (usage := await self._read("/v1/usage", ADMIN)):
+            await asyncio.sleep(_ROUND_SECONDS)
+        rows = usage["users"]
+        self._note(Charged({u: sum(r["slot_seconds"] for r in rows if r["user"] == u) for u in self._users}))
 
     async def _read(self, path: str, user: str) -> Json | None:
         answer = await self._ask("GET", path, user, None)

@@ -47,7 +47,7 @@ def run_drill(setting: Setting) -> None:
     network = Namespaces(setting.scenario) if may_make_namespaces() else Loopback(setting.scenario)
     log.info("Network: %s.", network.description)
     with closing(network), network.at(None), ThreadPoolExecutor(1) as thread:
-        pool = Pool(setting.scenario, network, setting.command, setting.folder)
+        pool = Pool(setting.scenario, network, setting.command, setting.folder, setting.seed)
         try:
             with closing(Recorder(setting.folder, setting.hook)) as record:
                 asyncio.run(_Drill(setting, network, pool, thread, record).run())
@@ -106,10 +106,12 @@ class _Drill:
             if index:
                 await self._on_pool(self._pool.enrol, [broker])
             await self._wait_for(broker, is_ready, broker)
+            await self._on_pool(self._pool.take_first_images, [broker])
         await self._on_pool(self._pool.apply_fleet)
         log.info("Enrolling %d hosts.", len(self._pool.with_role("host")))
         await self._on_pool(self._pool.enrol, self._pool.with_role("site", "host"))
         await self._wait_for("every host", hosts_are_ready)
+        await self._on_pool(self._pool.take_first_images, self._pool.with_role("site", "host"))
         if any(lab.closes is not None for lab in self._scenario.labs):
             await self._on_pool(self._pool.apply_fleet)
 

@@ -4,32 +4,36 @@ Its methods block. Call them from one thread that lasts as long as the pool, bec
 """
 
 import os
-import shutil
 import subprocess
 import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from random import Random
 from typing import TypeVar
 
 import msgspec
 
 from drills.real.api import DrillError
+from drills.real.folders import Folder, remove
 from drills.real.network import Network
 from drills.real.processes import NodeProcess
 from drills.record import NodeEntry
-from drills.scenario import DAY, MB, ON_VAULTS, Action, Node, Scenario
+from drills.scenario import DAY, MB, ON_FOLDERS, ON_VAULTS, Action, Node, Scenario
 from drills.trace import Outages
 from tidepool.config.fleet_file import LabEntry
 
 T = TypeVar("T")
 R = TypeVar("R")
 _COMMAND_SECONDS = 180
+_PORTS_APART = 10
 _SLOT_MEMORY, _SLOT_DISK, _DISK_FOR_COPIES = 2048 * MB, 6144 * MB, 24576 * MB
 
 
 class Pool:
-    def __init__(self, scenario: Scenario, network: Network, command: list[str], folder: Path) -> None:
+    def __init__(
+        self, scenario: Scenario, network: Network, command: list[str], folder: Path, seed: int
+    ) -> None:
         self.command = command
         self.nodes = {node.name: node for node in scenario.nodes()}
         self.admin_file = folder / "nodes" / "broker1" / "admin.toml"
@@ -41,6 +45,10 @@ class Pool:
         self._dying: dict[str, NodeProcess] = {}
         self._unpowered: set[str] = set()  # frozen for want of a network that can silence them
         self._reclaimed: set[str] = set()
+        self._actions = {fault.action for fault in scenario.faults}
+        self._folders = {name: Folder(Path(self._dir(name)), Random(f"{seed} {name}")) for name in self.nodes}
+        self._on_folders: dict[str, set[Action]] = {}
+        self._clones: dict[str, NodeProcess] = {}
         for part in ("nodes", "logs", "users"):
             (folder / part).mkdir()
 
@@ -63,6 +71,8 @@ class Pool:
         return self._labs[lab].slots if lab else 0
 
     def found(self) -> None:
+        for folder in self._folders.values() if Action.FILL_DISK in self._actions else ():
+            folder.mount()
         first = self.nodes["broker1"]
         self._run(first.name, "init", self._dir(first.name), "--campus", first.campus, *self._identity(first))
         self._start(first.name)
@@ -76,6 +86,11 @@ class Pool:
         _at_once(lambda node: self._join(node, tokens[_grant(node)].strip()), nodes)
         for name in names:
             self._start(name)
+
+    def take_first_images(self, names: Iterable[str]) -> None:
+        """So the first broker's is from before the pool grew."""
+        for name in names if self._actions & {Action.OLD_DISK, Action.CLONE} else ():
+            self._take_image(name)
 
     def add_users(self, users: list[str]) -> dict[str, Path]:
         """Returns their client files."""
@@ -107,6 +122,7 @@ class Pool:
         wanted = {name: under[name] for name in changed}
         self._obey_owners(wanted)
         for name, actions in wanted.items():
+            self._impose_on_folder(name, actions & ON_FOLDERS)
             self._impose_on(name, actions)
         for name, actions in wanted.items():
             if Action.WIPE in actions:
@@ -122,14 +138,17 @@ class Pool:
     def stop(self, keep_data: bool) -> None:
         for name in list(self._processes):
             self._kill(name)
+        for name in list(self._clones):
+            self._end_clone(name)
         for name in self.nodes:
             self._wait_until_gone(name)
+            self._folders[name].unmount()
         if not keep_data:
             for part in ("nodes", "users"):
-                _remove(self._folder / part)
+                remove(self._folder / part)
 
     def _impose_on(self, name: str, actions: set[Action]) -> None:
-        killing, freezing = {Action.KILL, Action.WIPE}, {Action.PAUSE}
+        killing, freezing = {Action.KILL, Action.WIPE, Action.OLD_DISK}, {Action.PAUSE}
         if self._network.isolates:
             killing.add(Action.POWER_OFF)
         else:
@@ -151,6 +170,58 @@ class Pool:
             self._processes[name].thaw()
         else:
             self._start(name)
+
+    def _impose_on_folder(self, name: str, actions: set[Action]) -> None:
+        folder, before = self._folders[name], self._on_folders.get(name, set())
+        self._on_folders[name] = actions
+        for action in sorted(before ^ actions):
+            match action, action in actions:
+                case Action.FILL_DISK, True:
+                    folder.fill()
+                case Action.FILL_DISK, False:
+                    folder.make_room()
+                case Action.FLIP_BITS, True:
+                    folder.flip_bits(self._folder / "logs" / "flips.log")
+                case Action.FLIP_BITS, False:
+                    self._kill(name)
+                    folder.put_settings_back()
+                case Action.BREAK, True:
+                    folder.break_work()
+                case Action.BREAK, False:
+                    folder.mend_work()
+                case Action.COPY_DISK, True:
+                    self._take_image(name)
+                case Action.OLD_DISK, True:
+                    self._kill(name)
+                    self._wait_until_gone(name)
+                    folder.put_image_back()
+                case Action.CLONE, True:
+                    self._start_clone(name)
+                case Action.CLONE, False:
+                    self._end_clone(name)
+
+    def _take_image(self, name: str) -> None:
+        if process := self._processes.get(name):
+            process.freeze()
+        self._folders[name].take_image()
+        if process:
+            process.thaw()
+
+    def _start_clone(self, name: str) -> None:
+        """On a host's machine, with its settings changed as far as they must be for it to listen there."""
+        machine, clone = self.with_role("host")[0], self._folders[name].clone()
+        settings = msgspec.toml.decode((clone / "node.toml").read_bytes())
+        port = self._network.port + _PORTS_APART * (1 + list(self.nodes).index(name))
+        settings["listen"] = f"{self._network.ips[machine]}:{port}"
+        (clone / "node.toml").write_bytes(msgspec.toml.encode(settings))
+        command = [*self.command, self.nodes[name].role, "run", str(clone)]
+        with self._network.at(machine):
+            self._clones[name] = NodeProcess(command, self._folder / "logs" / f"{clone.name}.log")
+
+    def _end_clone(self, name: str) -> None:
+        clone = self._clones.pop(name)
+        clone.kill()
+        clone.wait_until_gone()
 
     def _obey_owners(self, wanted: dict[str, set[Action]]) -> None:
         hosts = [
@@ -179,7 +250,7 @@ class Pool:
 
     def _erase_data(self, name: str) -> None:
         self._wait_until_gone(name)
-        _remove(Path(self._dir(name)) / "data")
+        remove(Path(self._dir(name)) / "data")
 
     def _join(self, node: Node, token: str) -> None:
         lent = _lending(self._labs[node.lab]) if node.lab else []
@@ -232,9 +303,3 @@ def _lab_table(lab: LabEntry) -> dict[str, str]:
     if lab.closes is not None:
         table["closes"] = time.strftime("%H:%M:%S", time.gmtime((time.time() + lab.closes) % DAY))
     return table
-
-
-def _remove(folder: Path) -> None:
-    if folder.exists():
-        subprocess.run(["chmod", "-R", "u+rwX", folder], check=True)  # a job may have locked its own folders
-        shutil.rmtree(folder)

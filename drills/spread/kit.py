@@ -15,7 +15,7 @@ from msgspec import Struct, field, structs
 
 from drills.real.api import DrillError
 from drills.record import NodeEntry
-from drills.scenario import ON_VAULTS, Group, Scenario, read_scenario
+from drills.scenario import ON_FOLDERS, ON_VAULTS, Group, Scenario, read_scenario
 from tidepool.client.deployment import ADMIN_FILE, admin_config, init_pool
 from tidepool.config.reader import read_toml
 from tidepool.durable import write_file
@@ -106,8 +106,13 @@ def prepare(scenario_file: Path, layout_file: Path, seed: int, folder: Path) -> 
     brokers = [node for node in kit.nodes() if node.role is Role.BROKER]
     if any(fault.target in (Group.RUNNER, Group.HOLDERS) for fault in kit.scenario.faults):
         raise DrillError("No machine knows a job's runner or holders. Aim those faults at hosts or labs.")
-    if any(fault.target == Group.FOLLOWER or fault.action in ON_VAULTS for fault in kit.scenario.faults):
-        raise DrillError("Only a drill on one machine can aim at a follower, or at a vault alone.")
+    if any(
+        fault.target == Group.FOLLOWER or fault.action in ON_VAULTS | ON_FOLDERS
+        for fault in kit.scenario.faults
+    ):
+        raise DrillError(
+            "Only a drill on one machine can aim at a follower, a vault alone or a node's folder."
+        )
     if folder.exists():
         raise DrillError(f"{folder} exists. Name a new folder.")
     founder = init_pool(folder / FOUNDER, FOUNDER, brokers[0].grant.campus, brokers[0].settings)

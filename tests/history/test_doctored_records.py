@@ -4,7 +4,7 @@ import pytest
 from click.testing import CliRunner
 from msgspec import json, structs
 
-from drills.history import admission, disruption, links, output, reach, resume, saved, upkeep, vault
+from drills.history import admission, disruption, links, output, reach, resume, saved, upkeep, usage, vault
 from drills.history.__main__ import main
 from drills.history.checks import PROMISES, breaches
 from drills.history.evidence import Evidence
@@ -14,6 +14,7 @@ from drills.history.testimony import (
     Backup,
     Cancelled,
     Certificates,
+    Charged,
     Copy,
     Decay,
     Drain,
@@ -244,6 +245,10 @@ def decayed(host, job="1", at=2):
     return {"decay": Decay(host, job, at=at)}
 
 
+def charged(seconds):
+    return {"usage": Charged({"ada": seconds}, at=35)}
+
+
 def sized(state):
     return {"submit": structs.replace(sound_run()["submit"], tasks=(Task(30, state),))}
 
@@ -285,6 +290,7 @@ ONE_MACHINE = {
     "controller dies": fault(3.01, Action.KILL, "site"),
     "controller returns": fault(9, Action.KILL, "site", begins=False),
 }
+LONG_AT_WORK = printed(*TEXTS[:5], "step epoch=2 time=29.5")
 HELD = {"answer": None, "end": status(30, 3, epoch=2, state="held", reason="Every copy is gone.")}
 FORGERIES = {
     saved.two_labs_hold_each_save: [
@@ -396,6 +402,7 @@ FORGERIES = {
     admission.every_job_finishes: [{"answer": None}, HELD, HELD | {"wipe": fault(24, Action.WIPE, "b1")}],
     admission.no_node_ends_by_itself: [
         {"crash": Crash("b2", 1, at=9)},
+        {"crash": Crash("b2", 1, at=9), "full": fault(8, Action.FILL_DISK, "b2")},
         {"crash": Crash("broker2", 1, lost_its_vault=True, at=9)},
         vault_hit(Action.KILL_VAULT, 5, exit_at=46),
     ],
@@ -425,6 +432,7 @@ FORGERIES = {
         runner_had(Action.PAUSE, at=10, lasts=5),
         runner_had(Action.KILL, at=-4, lasts=1),
     ],
+    usage.usage_is_the_time_that_jobs_ran: [charged(33), charged(0) | LONG_AT_WORK],
     links.links_keep_to_their_budgets: [
         carried("north", 1.01, since=20),
         carried("north", 2, since=20, budget=1e6),
@@ -502,6 +510,10 @@ INNOCENT = {
     "a vault's short pause": vault_hit(Action.PAUSE_VAULT, 5),
     "a job restored after a signal": {"signal": Signalled("7", 1, "SIGTERM", "succeeded", "2\n", at=9)},
     "a link that is all but full": carried("north", 0.99, since=20),
+    "a charge for the time that the job ran": charged(29),
+    "a node that stops on damaged settings": {"flip": fault(8, Action.FLIP_BITS, "b2")}
+    | {"crash": Crash("b2", 1, at=9)},
+    "a slow look that began before the next save": {"survey": Survey(3, "b1", "1", [copy(1)], at=5.7)},
     "a machine with a broker and a controller": ONE_MACHINE,
     "a runner that was given up while it was paused": runner_had(Action.PAUSE, at=15, lasts=5.5),
     "damage of less than a minute ago": ROTTEN_FOR_A_MINUTE | decayed("b1", at=-58),

@@ -4,7 +4,7 @@ from collections.abc import Callable, Coroutine
 from typing import Any
 
 from drills.history.errands.backups import take_backups
-from drills.history.errands.decay import decay_copies
+from drills.history.errands.decay import decay_copies, decay_every_holder
 from drills.history.errands.deposing import cut_off_leaders
 from drills.history.errands.holding import hold_jobs
 from drills.history.errands.hosts import age_certificates, drain_labs, limit_hosts
@@ -25,6 +25,10 @@ ERRANDS: dict[str, list[Callable[[Scene], Coroutine[Any, Any, None]]]] = {
     "promises-rot": [take_stock, read_back, keep_files, rot_shelves],
     "promises-holds": [hold_jobs],
     "promises-decay": [decay_copies],
+    "promises-stale": [decay_every_holder],
+    "promises-flips": [take_stock, read_back],
+    "promises-full": [take_stock],
+    "promises-cold": [take_stock],
     "promises-mayhem": [take_stock],
     "promises-servers": [take_stock],
     "promises-one-broker": [take_stock],

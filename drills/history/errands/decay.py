@@ -7,9 +7,11 @@ from random import Random
 
 from drills.history.errands.scene import Scene, flip_a_bit
 from drills.history.testimony import Decay
+from drills.record import NodeEntry
 
 _GAP_SECONDS = 0.5
 _FLIPS = 4  # some fall in slots that no version uses
+_SETTLED_SAVES = 5
 
 
 async def decay_copies(scene: Scene) -> None:
@@ -22,9 +24,28 @@ async def decay_copies(scene: Scene) -> None:
             view = chance.choice(running)
             lab = labs.setdefault(view["id"], chance.choice([view, *view["holders"]])["lab"])
             for host in scene.nodes("host"):
-                pages = Path(host.dir, "data/copies/jobs", view["id"], "pages")
-                with suppress(FileNotFoundError):
-                    if host.lab == lab and (size := pages.stat().st_size):
-                        scene.note(Decay(host.name, view["id"]))
-                        for _ in range(_FLIPS):
-                            flip_a_bit(pages, chance.randrange(size))
+                if host.lab == lab:
+                    _decay(scene, host, view["id"], chance)
+
+
+async def decay_every_holder(scene: Scene) -> None:
+    """Each job's holders at once, and only once. Its runner must then live for the minute of rule 4."""
+    chance, done = Random(scene.begin.seed), set()
+    while scene.seconds_left > 0:
+        await asyncio.sleep(_GAP_SECONDS)
+        for view in scene.jobs("running"):
+            if view["id"] not in done and view["saved_checkpoint"] >= _SETTLED_SAVES:
+                done.add(view["id"])
+                holders = {holder["host"] for holder in view["holders"]}
+                for host in scene.nodes("host"):
+                    if host.name in holders:
+                        _decay(scene, host, view["id"], chance)
+
+
+def _decay(scene: Scene, host: NodeEntry, job: str, chance: Random) -> None:
+    pages = Path(host.dir, "data/copies/jobs", job, "pages")
+    with suppress(FileNotFoundError):
+        if size := pages.stat().st_size:
+            scene.note(Decay(host.name, job))
+            for _ in range(_FLIPS):
+                flip_a_bit(pages, chance.randrange(size))

@@ -1,4 +1,8 @@
-"""Signals one process of a job that would hide it: a shell that exits with 0, or outlives its child."""
+"""Signals a job that would hide it: a shell that exits with 0, or outlives its child.
+
+It acts as the killers of rule 12 do. A shutdown or a logout signals every process of the sandbox, and an
+out-of-memory killer the one with the highest score.
+"""
 
 import asyncio
 import itertools
@@ -16,6 +20,8 @@ from tidepool import process_tree
 from tidepool.client import Client, JobSpec
 
 _SIGNALS = (Signals.SIGKILL, Signals.SIGTERM, Signals.SIGHUP, Signals.SIGINT, Signals.SIGQUIT)
+_EVERY, _HIGHEST = "every process", "the process with the highest oom_score"
+_BLOWS = [*((each, _EVERY) for each in _SIGNALS), (Signals.SIGKILL, _HIGHEST), (Signals.SIGTERM, _HIGHEST)]
 _PATIENCE_SECONDS = 90.0
 _SCRIPT = "trap 'exit 0' TERM HUP INT QUIT; sleep 3; echo $TIDEPOOL_EPOCH"
 
@@ -25,29 +31,45 @@ async def signal_jobs(scene: Scene) -> None:
     with Client(scene.admin_on_every_broker()) as admin:
         await asyncio.to_thread(admin.admin.set_user, "signalled")
         with Client(await asyncio.to_thread(admin.admin.add_token, "signalled")) as pool:
-            for number, program in itertools.cycle(itertools.product(_SIGNALS, ("sh", "sleep"))):
+            for number, whom in itertools.cycle(_BLOWS):
                 if scene.seconds_left <= 0:
                     return
-                scene.note(await asyncio.to_thread(_signal_one, pool, number, program, chance.random()))
+                scene.note(await asyncio.to_thread(_signal_one, pool, number, whom, chance.random()))
 
 
-def _signal_one(pool: Client, number: Signals, program: str, mark: float) -> Signalled:
+def _signal_one(pool: Client, number: Signals, whom: str, mark: float) -> Signalled:
     spec = JobSpec(("sh", "-c", _SCRIPT), env={"MARK": str(mark)}, memory=128 * MB, disk=64 * MB)
     job, deadline = pool.submit(spec), time.monotonic() + _PATIENCE_SECONDS
-    while not (epoch := _send(number, program, str(mark))) and time.monotonic() < deadline:
+    while not (epoch := _send(number, whom, str(mark))) and time.monotonic() < deadline:
         time.sleep(0.05)
     state = pool.wait(job, timeout=_PATIENCE_SECONDS).state if epoch else "was never seen running"
-    return Signalled(job, epoch, f"{number.name} for {program}", state, b"".join(pool.logs(job)).decode())
+    return Signalled(job, epoch, f"{number.name} for {whom}", state, b"".join(pool.logs(job)).decode())
 
 
-def _send(number: Signals, program: str, mark: str) -> int:
+def _send(number: Signals, whom: str, mark: str) -> int:
     """Looks only among the drill's own descendants. Returns the epoch that it hit, or 0."""
-    for pid in process_tree.tree(os.getpid()):
+    ours = list(process_tree.tree(os.getpid()))
+    for pid in ours:
         with suppress(OSError):
-            if Path(f"/proc/{pid}/comm").read_text().strip() == program:
+            if Path(f"/proc/{pid}/comm").read_text().strip() == "sleep":
                 words = Path(f"/proc/{pid}/environ").read_text().split("\0")
                 variables = dict(word.partition("=")[::2] for word in words)
-                if variables.get("MARK") == mark:
-                    os.kill(pid, number)
+                if variables.get("MARK") == mark and (space := _pid_space(pid)):
+                    victims = [each for each in ours if _pid_space(each) == space]
+                    for victim in victims if whom == _EVERY else [max(victims, key=_oom_score)]:
+                        with suppress(ProcessLookupError):
+                            os.kill(victim, number)
                     return int(variables["TIDEPOOL_EPOCH"])
     return 0
+
+
+def _pid_space(pid: int) -> str | None:
+    """None if it is gone, or is in no sandbox."""
+    with suppress(OSError):
+        if (space := os.readlink(f"/proc/{pid}/ns/pid")) != os.readlink("/proc/self/ns/pid"):
+            return space
+    return None
+
+
+def _oom_score(pid: int) -> int:
+    return int(Path(f"/proc/{pid}/oom_score").read_text())

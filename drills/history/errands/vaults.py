@@ -102,26 +102,41 @@ def _stock(scene: Scene, sent: float, is_last: bool) -> Stock:
 
 
 async def rot_shelves(scene: Scene) -> None:
-    """Flips bits on one or two brokers, but only in a shelf that is the same on all three."""
-    chance, brokers = Random(scene.begin.seed), scene.nodes("broker")
+    """Flips bits on one or two brokers, but never in the last sound copy of a blob."""
+    chance = Random(scene.begin.seed)
+    vaults = {each.name: shelves.vault_of(each.dir) for each in scene.nodes("broker")}
+    first = next(iter(vaults.values()))
     while scene.seconds_left > 0:
         await asyncio.sleep(_GAP_SECONDS)
-        vault = shelves.vault_of(brokers[0].dir)
-        if found := sorted(vault.glob("*/*/*")):
-            shelf = chance.choice(found).relative_to(vault)
-            copies = {each.name: shelves.vault_of(each.dir) / shelf for each in brokers}
-            victims = chance.sample(sorted(copies), chance.randint(1, len(copies) - 1))
-            if await asyncio.to_thread(_rot_if_level, copies, victims, chance):
-                scene.note(Rot(str(shelf), victims))
+        if found := sorted(first.glob("*/*/*")):
+            shelf = chance.choice(found).relative_to(first)
+            victims = chance.sample(sorted(vaults), chance.randint(1, len(vaults) - 1))
+            for each in await asyncio.to_thread(rot_shelf, vaults, shelf, victims, chance):
+                scene.note(Rot(str(each), victims))
 
 
-def _rot_if_level(copies: dict[str, Path], victims: list[str], chance: Random) -> bool:
+def rot_shelf(vaults: dict[str, Path], shelf: Path, victims: list[str], chance: Random) -> set[Path]:
+    """Returns the shelves that it damaged. Uploads share parts by hard links, which differ by broker."""
     with suppress(FileNotFoundError):
         # Measured first, so that no bit falls in a record that was appended after the comparison.
-        sizes = {file: file.stat().st_size for name in victims for file in shelves.files_of(copies[name])}
-        contents = {frozenset(shelves.sound_blobs(shelf)) for shelf in copies.values()}
-        if len(contents) == 1 and sizes and all(sizes.values()):
+        sizes = {
+            file: file.stat().st_size for name in victims for file in shelves.files_of(vaults[name] / shelf)
+        }
+        hit = {
+            other.parent.relative_to(vaults[name])
+            for name in victims
+            for file in shelves.files_of(vaults[name] / shelf)
+            for other in (file, *file.parents[1].glob(f"*/{file.name}"))
+            if other.samefile(file)
+        }
+        if sizes and all(sizes.values()) and all(_is_safe_elsewhere(vaults, each, victims) for each in hit):
             for file, size in sizes.items():
                 flip_a_bit(file, chance.randrange(size))
-            return True
-    return False
+            return hit
+    return set()
+
+
+def _is_safe_elsewhere(vaults: dict[str, Path], shelf: Path, victims: list[str]) -> bool:
+    sound = {name: shelves.sound_blobs(vault / shelf).keys() for name, vault in vaults.items()}
+    spared = {blob for name in vaults if name not in victims for blob in sound[name]}
+    return all(sound[name] <= spared for name in victims)

@@ -1,0 +1,50 @@
+"""A user is charged for the time that their jobs ran, and a server's fault takes back nothing earlier."""
+
+import math
+from collections.abc import Iterator
+
+from drills.history.disruption import STALL_SECONDS, on_servers
+from drills.history.evidence import Evidence, grouped
+from drills.history.testimony import Charged
+from drills.record import Submit
+
+_GRAIN_SECONDS = 1.0  # the leader counts once a second, so each end of a span may be that far out
+
+
+def usage_is_the_time_that_jobs_ran(run: Evidence) -> Iterator[str]:
+    """At most the life of their instances, and at least the time in which those did work that was kept."""
+    for report in run.every(Charged):
+        for user, submits in grouped(run.every(Submit), lambda submit: submit.user).items():
+            jobs = [job for submit in submits for job in submit.jobs]
+            if not run.instances.keys() >= set(jobs):
+                continue
+            lives = [
+                (each["ended_at"] or report.at) - each["started_at"]
+                for job in jobs
+                for each in run.instances[job]
+            ]
+            work = [seconds for job in jobs for seconds in _watched_work(run, job)]
+            least, most = sum(work) - _leeway(work), sum(lives) + _leeway(lives)
+            if not least <= (charged := report.slot_seconds.get(user, 0.0)) <= most:
+                yield f"{user} was charged {charged:.0f} s, for jobs that ran {least:.0f} to {most:.0f} s"
+
+
+def _leeway(spans: list[float]) -> float:
+    """Those errors are independent, and this is five standard deviations of their sum."""
+    return 5 * _GRAIN_SECONDS * math.sqrt(len(spans) / 6)
+
+
+def _watched_work(run: Evidence, job: str) -> Iterator[float]:
+    """From an instance's first kept step to its last, but for when the pool may not have seen it."""
+    steps = grouped(
+        (line for line in run.lines.get(job, ()) if "time" in line.facts), lambda s: s.facts["epoch"]
+    )
+    for instance in run.instances[job]:
+        if times := [float(line.facts["time"]) for line in steps.get(str(instance["epoch"]), ())]:
+            since, until = max(times[0], instance["started_at"]), times[-1]
+            faults = [*on_servers(run), *run.outages_of(instance["host"])]
+            for fault in sorted(faults, key=lambda fault: fault.begins):
+                if fault.overlaps(since - STALL_SECONDS, until):
+                    yield max(0.0, fault.begins - since)
+                    since = max(since, fault.ends + STALL_SECONDS)
+            yield max(0.0, until - since)
