@@ -18,7 +18,8 @@ from drills.chaos.trial import Result, run_seed
 @click.option("--trace", is_flag=True, help="Print every fault, message and write, in one process.")
 @click.option("--reached", is_flag=True, help="Print how often each rare event came about.")
 @click.option("--upkeep", is_flag=True, help="Also drain labs, change classes and stock software.")
-def main(seeds: str, jobs: int, trace: bool, reached: bool, upkeep: bool) -> None:
+@click.option("--damage", is_flag=True, help="Instead, also break a lab, fill disks, rot and start cold.")
+def main(seeds: str, jobs: int, trace: bool, reached: bool, upkeep: bool, damage: bool) -> None:
     """Run the product's cores under seeded faults. Exits 1 if any seed breaks a promise."""
     if not (bounds := re.fullmatch(r"(\d+)(?:-(\d+))?", seeds)) or int(bounds[2] or bounds[1]) < int(
         bounds[1]
@@ -26,7 +27,7 @@ def main(seeds: str, jobs: int, trace: bool, reached: bool, upkeep: bool) -> Non
         raise click.BadParameter("give one seed, or a rising range such as 0-999", param_hint="--seeds")
     chosen = range(int(bounds[1]), int(bounds[2] or bounds[1]) + 1)
     logging.disable(logging.WARNING)
-    run = partial(run_seed, upkeep=upkeep)
+    run = partial(run_seed, upkeep=upkeep, damage=damage)
     if trace:
         results = [_report(run(seed, click.echo)) for seed in chosen]
     else:

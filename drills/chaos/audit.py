@@ -110,7 +110,7 @@ def _with_room(world: World, job: str, size: int) -> list[Machine]:
     def is_needed(key: Key) -> bool:
         return not world.oracle.records[key[0]].has_outlived(key[1])
 
-    usable = (machine for machine in world.machines.values() if not machine.is_revoked)
+    usable = (machine for machine in world.machines.values() if not (machine.is_revoked or machine.trouble))
     return [each for each in usable if each.agent and each.agent.has_room_for(job, size, is_needed)]
 
 

@@ -14,6 +14,7 @@ class Ledger:
         self.term = ""
         self.lease_ends = 0.0
         self.doubtful_share = 0.0  # of writes whose outcome the broker never learns
+        self.is_full = False
         self._on_write = on_write
 
     def reread(self) -> BrokerCore:
@@ -21,7 +22,7 @@ class Ledger:
         return BrokerCore(self.pairs.items(), "reader", NOTARY, now=0.0, wall=0.0)
 
     def write(self, term: str, batch: Batch) -> bool:
-        if term != self.term:
+        if term != self.term or (self.is_full and batch.writes):
             return False
         for key, value in batch.writes.items():
             if value is None:

@@ -14,10 +14,11 @@ class Machine(Hardware):
         super().__init__(desktop, node)
         self.agent: Agent | None = None
         self._world = world
+        self._is_scrapped = False
 
     def start(self) -> None:
         self._world.network.unpowered.discard(self.node)
-        if self.agent is None:
+        if self.agent is None and not self._is_scrapped:
             self.agent = Agent(self._world, self)
             self.port = self.agent.peers
             self.lend(self.is_lent)
@@ -77,6 +78,11 @@ class Machine(Hardware):
         self.power_off()
         self._world.oracle.before_damage(self, list(self.disk.synced))
         self.disk = disk
+
+    def scrap(self) -> None:
+        """The end of a clone, and of whatever it was given in its twin's name."""
+        self.replace_disk(Disk())
+        self._is_scrapped = self.is_revoked = True
 
     def _stop(self, agent: Agent) -> None:
         if self.agent is agent:

@@ -3,7 +3,7 @@
 It believes no report. It knows what is on every disk, and what every instance began with and printed.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from math import inf
 
 import msgspec
@@ -20,12 +20,12 @@ from tidepool.model.fleet import HostState
 from tidepool.model.host_messages import Prepare, TurnAway
 from tidepool.model.ids import JobId, submission_of
 from tidepool.model.job import FINAL_STATES, Cause, Checkpoint, JobRecord, JobState, Outcome, Placement
+from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import Directory, JobNews, ToCampus
 from tidepool.site.controller import CLONE
 
-ALL_COPIES_GONE = "Every copy of checkpoint"
-WAITS_FOR_SLOT = "Waiting for a free slot"
 SHUNNED_SECONDS = 70.0
+UNREAD_SECONDS = 60.0  # rule 4, for copies as small as these
 _decode_record = msgspec.msgpack.Decoder(JobRecord | None).decode
 
 
@@ -37,11 +37,12 @@ class Oracle:
         self.ledger_went_back = False  # no promise can outlast that, and the broker must halt instead
         self.stopped_by_owner: set[JobId] = set()
         self.faults_stopped_at = inf
+        self.changes_of_state: Counter[str] = Counter()  # by user
         self._world = world
         self._labels: dict[JobId, set[str]] = {}
         self._changed_at: dict[JobId, float] = {}
         self._captures: dict[Key, tuple[Run, State]] = {}
-        self._damaged: set[tuple[str, Key]] = set()  # had been whole and synced there
+        self._damaged: dict[tuple[str, Key], float] = {}  # and when its blocks were last sound there
         self._dropped: set[Key] = set()
         self._named: defaultdict[Key, set[str]] = defaultdict(
             set
@@ -64,7 +65,15 @@ class Oracle:
 
     def before_damage(self, machine: Hardware, keys: list[Key]) -> None:
         """A copy that is destroyed between its vouch and the commit is beyond anyone's knowledge."""
-        self._damaged.update((machine.desktop.name, key) for key in keys if self._is_whole(machine, key))
+        whole = ((machine.desktop.name, key) for key in keys if self._is_whole(machine, key))
+        self._damaged |= dict.fromkeys(whole, self._world.clock.now)
+
+    def sharing_rot(self, machine: Hardware, older: Key, new: Key) -> None:
+        """A holder is about to vouch for a copy that shares a rotten block with an older one."""
+        name = machine.desktop.name
+        self._damaged[name, new] = since = self._damaged.get((name, older), -inf)
+        is_recent = self._world.clock.now <= since + UNREAD_SECONDS
+        self._require(is_recent, "rule 4", f"{name} vouches for a block of {new[0]} that rotted long ago")
 
     def written(self, batch: Batch) -> None:
         """One write may stand for several changes to a job. Those before the last show only in its news."""
@@ -89,7 +98,9 @@ class Oracle:
             require(len(twins) > 1, "blame", f"{receiver} was told that it is a clone")
         for line in item.hosts if isinstance(item, Directory) else ():
             if line.state is HostState.BENCHED:
-                self._require(machines[line.name].has_been_broken, "blame", f"{line.name}: {line.reason}")
+                twins = [each for each in machines.values() if each.desktop.name == line.name]
+                was_broken = any(each.has_been_broken for each in twins)
+                self._require(was_broken, "blame", f"{line.name}: {line.reason}")
 
     def shown(self, record: JobRecord) -> None:
         known = self.records.get(record.id)
@@ -162,6 +173,7 @@ class Oracle:
         self._world.log("ledger", new)
         old = self.records.get(new.id) or JobRecord(new.id, new.user, -1, JobState.QUEUED, new.needs)
         self.records[new.id], self._changed_at[new.id] = new, self._world.clock.now
+        self.changes_of_state[new.user] += new.state is not old.state
         if new.runner:
             self._answered[new.id, new.runner.epoch] = _last_answered(new)
         if not self.ledger_went_back:
@@ -192,12 +204,11 @@ class Oracle:
                 self._check_grant(old, new, placement)
         if old.runner and new.runner != old.runner:
             self._check_close(old, new, self.runs[old.runner.ticket])
-        if (
-            new.state is JobState.HELD
-            and new.reason.startswith(ALL_COPIES_GONE)
-            and old.state is not new.state
-        ):
-            self._check_all_gone(new)
+        if new.state is JobState.HELD and old.state is not new.state:
+            if new.reason_code == Reason.ALL_COPIES_GONE:
+                self._check_all_gone(new)
+            elif new.reason_code == Reason.CANNOT_SET_UP:
+                self._check_cannot_set_up(old)
 
     def _check_output(self, old: JobRecord, new: JobRecord) -> None:
         job, before, after = new.id, self.output(old), self.output(new)
@@ -264,7 +275,9 @@ class Oracle:
         """Only once no host can still be shunned for a fault."""
         now = self._world.clock.now
         for other in self.records.values() if now > self.faults_stopped_at + SHUNNED_SECONDS else ():
-            waits = other.reason.startswith(WAITS_FOR_SLOT) and now > self._changed_at[other.id] + 5.0
+            waits = (
+                other.reason_code == Reason.RESTORE_WAITS_FOR_SLOT and now > self._changed_at[other.id] + 5.0
+            )
             fits = waits and other.needs.within(new.needs) and self._labels[other.id] <= set(host.labels)
             passed_over = fits and host.dialable and not other.faults and other.campus == host.campus
             require(not passed_over, "rule 13", f"{new.id} got a slot while {other.id} waited to be restored")
@@ -282,15 +295,30 @@ class Oracle:
             require(
                 new.results and new.results.digest == digest_of(run.lines), "P3", f"{job} has wrong results"
             )
-        elif self.hosts_are_sound and run.is_executing and "quota" not in new.reason:
+        elif self.hosts_are_sound and run.is_executing and new.reason_code != Cause.OVER_QUOTA:
             asked = submission_of(job) in self.stopped_by_owner
             require(asked and not new.runner, "rule 13", f"{job} was healthy, and was taken from its host")
 
     def _is_its_fault(self, run: Run) -> bool:
         if run.fate is None or run.fate == Outcome(Cause.EXITED, 0):
             return False
+        if run.fate.cause is Cause.CANNOT_START and run.program.starts:
+            return self._has_failed_in_several_labs(run.job)
         faults = self._faults[run.job]
         return run.fate.cause is not Cause.KILLED or len(set(faults)) > 1 or len(faults) > 2
+
+    def _check_cannot_set_up(self, old: JobRecord) -> None:
+        is_live = old.runner and self.runs[old.runner.ticket].is_executing
+        require(not is_live, "rule 12", f"{old.id} was stopped, because it could not be set up elsewhere")
+        require(self._has_failed_in_several_labs(old.id), "rule 12", f"{old.id} was held for one lab's fault")
+
+    def _has_failed_in_several_labs(self, job: JobId) -> bool:
+        """Or in the only one that could run it."""
+        runs = [run for run in self.runs.values() if run.job == job and run.met_a_broken_host]
+        desktops = (each.desktop for each in self._world.machines.values() if not each.is_revoked)
+        possible = {each.lab for each in desktops if self._labels[job] <= set(each.labels)}
+        failed = {run.machine.desktop.lab for run in runs}
+        return len(failed) > 1 or possible <= failed
 
     def _check_all_gone(self, record: JobRecord) -> None:
         assert record.checkpoint is not None

@@ -22,3 +22,4 @@ class Run:
     is_executing: bool = False
     fate: Outcome | None = None  # how its command really ended
     mishap: str = ""  # what happened to it from outside
+    met_a_broken_host: bool = False

@@ -2,14 +2,16 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import Callable
+from math import inf
 
 from msgspec.structs import replace
 
-from drills.chaos.disk import SHARING, Key
+from drills.chaos.disk import SHARING, Key, is_intact
 from drills.chaos.hardware import Hardware
 from drills.chaos.process import sleep
 from drills.chaos.program import State
 from drills.chaos.servers import Servers
+from tidepool.checkpoint.disk import read_back
 from tidepool.host.core import HostCore, events
 from tidepool.model.host_messages import JobOrder
 from tidepool.model.job import Stamp
@@ -23,6 +25,7 @@ class Shell(ABC):
         self.known = disk.known
         self.process = world.new_process(machine.node)
         self.jobs = world.new_process(machine.node)  # which a pause of the agent may leave running
+        self._read_back_at: dict[str, float] = {}  # by job
         left = [(key, state) for key in list(disk.written) if (state := disk.verify(key))]
         disk.sync()
         copies = [(job, events.Copy(checkpoint, state.size, 0)) for (job, checkpoint), state in left]
@@ -63,8 +66,24 @@ class Shell(ABC):
         return not self.disk.is_full and used <= self.core.offer.total.disk - self.core.instance_bytes
 
     async def keep(self, key: Key, state: State) -> events.Copy | None:
-        """None if the copy was deleted before it was synced."""
+        """None if the copy was deleted before it was synced, or builds on one that is found rotten."""
+        older = [each for each in self.disk.written if each[0] == key[0] and self.world.copies_share_rot]
+        if not self._read_back_if_due(key[0], older, state.size):
+            return None
+        rotten = next((each for each in older if not is_intact(each[1], self.disk.written[each])), None)
         self.disk.written[key] = state
+        if rotten:
+            self.world.note("a new copy shared a rotten block")
+            self.world.oracle.sharing_rot(self.machine, rotten, key)
+            self.disk.corrupt(key)
         await sleep(self.world.random.uniform(0.001, 0.2))
         self.disk.sync()
         return events.Copy(key[1], state.size, state.size // SHARING) if key in self.disk.written else None
+
+    def _read_back_if_due(self, job: str, older: list[Key], size: int) -> bool:
+        """As the store does. False if that finds rot."""
+        now = self.world.clock.now
+        if now < self._read_back_at.get(job, -inf) + read_back.trusted_seconds(size):
+            return True
+        self._read_back_at[job] = now
+        return None not in [self.read(key) for key in older]

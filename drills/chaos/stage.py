@@ -30,6 +30,7 @@ class Stage(ABC):
         self.wall_errors: dict[str, float] = {}
         self.repeat_share = 0.0  # of the orders and reports about jobs
         self.jobs_linger = True
+        self.copies_share_rot = False  # as a store's do, whose versions share blocks
         self._trace = trace
         self._ids = count(1)
         self.traffic = Traffic(self.clock, self.note)

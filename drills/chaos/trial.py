@@ -7,9 +7,11 @@ from dataclasses import dataclass
 from random import Random
 
 from drills.chaos import audit, rollback
+from drills.chaos.damage import Damage, with_a_large_lab
 from drills.chaos.faults import Faults
 from drills.chaos.layout import random_layout
 from drills.chaos.upkeep import Upkeep
+from drills.chaos.usage import Usage
 from drills.chaos.users import Users
 from drills.chaos.verdict import Broken, require
 from drills.chaos.watchdog import watchdog
@@ -33,17 +35,24 @@ class Result:
     reached: Counter[str]
 
 
-def run_seed(seed: int, trace: Callable[[str], None] | None = None, *, upkeep: bool = False) -> Result:
-    """Of every ten seeds, two fail only servers, and one brings back an old ledger."""
+def run_seed(
+    seed: int, trace: Callable[[str], None] | None = None, *, upkeep: bool = False, damage: bool = False
+) -> Result:
+    """Of every ten seeds, two fail only servers, and one brings back an old ledger.
+
+    With `damage`, three have a broken lab instead of that one.
+    """
     random = Random(f"chaos {seed}")
     only_servers = seed % 10 in (0, 5)
-    world = World(random_layout(random, may_move_jobs=not only_servers), seed, trace)
+    layout = random_layout(random, may_move_jobs=not only_servers)
+    world = World(with_a_large_lab(layout) if damage and seed % 10 > 6 else layout, seed, trace)
     world.oracle.hosts_are_sound = only_servers
     world.log(world.layout)
     promise = how = ""
     try:
         with watchdog(SEED_CPU_SECONDS):
-            _run(world, random, old_ledger=seed % 10 == 9, upkeep=upkeep)
+            mix = Damage if damage else Upkeep if upkeep else Faults
+            _run(world, random, mix, old_ledger=seed % 10 == 9 and not damage)
     except Broken as broken:
         promise, how = broken.promise, str(broken)
     except Exception:
@@ -51,9 +60,9 @@ def run_seed(seed: int, trace: Callable[[str], None] | None = None, *, upkeep: b
     return Result(seed, promise, how, world.clock.now, world.reached)
 
 
-def _run(world: World, random: Random, *, old_ledger: bool, upkeep: bool) -> None:
-    users = Users(world, Random(random.random()), brings_software=upkeep)
-    faults = (Upkeep if upkeep else Faults)(world, Random(random.random()))
+def _run(world: World, random: Random, mix: type[Faults], *, old_ledger: bool) -> None:
+    users = Users(world, Random(random.random()), brings_software=mix is Upkeep)
+    faults, usage = mix(world, Random(random.random())), Usage(world)
     kinds = faults.server_faults + ([] if world.oracle.hosts_are_sound else faults.host_faults)
     users.begin(FAULT_SECONDS)
     faults.plan(kinds, FAULT_SECONDS)
@@ -77,6 +86,9 @@ def _run(world: World, random: Random, *, old_ledger: bool, upkeep: bool) -> Non
     if old_ledger:
         return
     users.check_the_ledger_has_their_jobs()
+    if isinstance(faults, Damage):
+        usage.check()
+        faults.mend_lab()
     if not world.run_until(lambda: not any(audit.leaks(world)), 60.0, step=2.0):
         world.note("something was left until the next resync", next(audit.leaks(world)))
     _expect_none(world, "leak", lambda: audit.leaks(world), 2 * RESYNC_SECONDS)

@@ -7,7 +7,6 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from drills.chaos.layout import MIB, SLOT
-from drills.chaos.oracle import ALL_COPIES_GONE
 from drills.chaos.process import sleep
 from drills.chaos.program import Program, digest_of
 from drills.chaos.servers import USERS
@@ -17,6 +16,7 @@ from tidepool.broker.core import BrokerCore
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JobId, submission_of
 from tidepool.model.job import FINAL_STATES, JobRecord, JobState
+from tidepool.model.reasons import Reason
 from tidepool.model.spec import Bundle, JobSpec
 from tidepool.model.views import JobView, ReleaseRequest, SubmitRequest, UserRequest
 
@@ -160,7 +160,7 @@ class Users:
 
     async def _resolve(self, user: str, view: JobView) -> None:
         self._world.oracle.stopped_by_owner.add(submission_of(view.id))
-        if view.reason.startswith(ALL_COPIES_GONE):
+        if view.reason_code == Reason.ALL_COPIES_GONE:
             await self.call(lambda core: core.control.cancel(user, view.id))
         else:
             await self.call(lambda core: core.control.release(user, view.id, ReleaseRequest(SLOT.memory)))

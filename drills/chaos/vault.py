@@ -10,6 +10,7 @@ NOTARY = Notary(bytes(SECRET_BYTES))
 
 class Vault:
     def __init__(self) -> None:
+        self.is_full = False
         self._streams: dict[tuple[JobId, Head], Lines] = {}
 
     def append(self, job: JobId, before: Head, lines: Lines) -> SegmentReceipt:

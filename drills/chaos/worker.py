@@ -95,6 +95,7 @@ class Worker:
         agent, run = self._agent, self.run
         await sleep(self._world.random.choice(PREPARE_SECONDS))
         if agent.machine.trouble is Cause.HOST_FAULT:
+            run.met_a_broken_host = True
             return self._fail(Cause.HOST_FAULT, "its host is broken")
         if agent.disk.is_full:
             return self._fail(Cause.NO_ROOM if run.origin else Cause.LOST, "its host's disk is full")
@@ -114,6 +115,7 @@ class Worker:
     async def _execute(self) -> None:
         agent, run, program, random = self._agent, self.run, self.run.program, self._world.random
         if not program.starts or agent.machine.trouble is Cause.CANNOT_START:
+            run.met_a_broken_host = program.starts
             return self._exit(Outcome(Cause.CANNOT_START))
         while len(run.lines) < program.steps or (program.lingers and self._world.jobs_linger):
             await sleep(program.step_seconds)
@@ -177,6 +179,8 @@ class Worker:
 
     async def _room(self, epoch: int) -> int:
         """Leave to write to the vault, as what is left of the quota."""
+        while self._world.vault.is_full:
+            await sleep(RETRY_SECONDS)
         answer = await self._ask_vault(
             WriteForJob(self._agent.machine.desktop.name, self.run.job, epoch).put_to
         )

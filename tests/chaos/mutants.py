@@ -1,44 +1,92 @@
-"""Each takes one safeguard out of every layer that enforces it."""
+"""Each takes one safeguard out, at a seam that outlasts a rewrite of what lies behind it.
+
+The seams are the messages on the wire, the events and effects of a host's core, the batches of a broker's,
+the records' own methods, and the imitated shells.
+"""
 
 from msgspec.structs import replace
 
-from drills.chaos import disk, worker
-from tidepool.broker.core import changes
+from drills.chaos import disk, network, servers, worker
+from tidepool.broker.core import Batch, BrokerCore
 from tidepool.broker.vault.questions import WriteForJob
-from tidepool.model.job import FINAL_STATES, JobRecord
-from tidepool.site.tending import choosing, copies, saving
+from tidepool.checkpoint.disk import read_back
+from tidepool.host.core import HostCore, effects, events
+from tidepool.model.host_messages import Due, Holding, News
+from tidepool.model.job import FINAL_STATES, Cause, Ending, JobRecord, JobState, Outcome
+from tidepool.model.reasons import Reason
+from tidepool.model.site_messages import (
+    Change,
+    End,
+    FromCampus,
+    Hold,
+    JobNews,
+    Load,
+    Note,
+    Save,
+    ToCampus,
+)
+
+
+def on_the_wire(patch, tamper):
+    """`tamper(item, records)` returns the items to send in its place. `records` are as last announced."""
+    send, records = network.End.send, {}
+
+    def send_others(end, message):
+        if not isinstance(message, FromCampus | ToCampus):
+            for each in tamper(message, records):
+                send(end, each)
+            return
+        records.update((item.record.id, item.record) for item in message.items if isinstance(item, JobNews))
+        send(
+            end, replace(message, items=tuple(new for item in message.items for new in tamper(item, records)))
+        )
+
+    patch(network.End, "send", send_others)
+
+
+def controllers_ask(patch, rewrite):
+    """`rewrite(action, record)` returns the action that the broker gets, or None to leave it."""
+
+    def tamper(item, records):
+        action = isinstance(item, Change) and rewrite(item.action, records[item.job])
+        return [replace(item, action=action) if action else item]
+
+    on_the_wire(patch, tamper)
+
+
+def hosts_act(patch, act):
+    """`act(event, handle, now)` returns the effects, and may have the real core `handle` any event."""
+    handle = HostCore.handle
+    patch(HostCore, "handle", lambda core, event, now: act(event, lambda each: handle(core, each, now), now))
 
 
 def no_epoch_check(patch):
-    def take_any_proposal(self, job, *_):
-        wanted = (job.record.checkpoint.number if job.record.saved else 0) + 1
-        for host in self._desk.present.get(job.id, ()):
-            proposal = (instance := job.instance_on(host)) and instance.proposal
-            if proposal and proposal.checkpoint.number == wanted:
-                job.proposal = job.proposal or proposal
+    """A stale instance runs to its end, and that is taken for its successor's."""
+    put_to, ends = WriteForJob.put_to, {}
 
-    def let_anyone_write(self, core):
-        runner = core.storage.record(self.job).runner
-        return put_to(replace(self, host=runner.host, epoch=runner.epoch) if runner else self, core)
+    def let_anyone_write(question, core):
+        runner = core.storage.record(question.job).runner
+        return put_to(replace(question, host=runner.host, epoch=runner.epoch) if runner else question, core)
 
-    put_to, runner_of = WriteForJob.put_to, changes._runner_of
+    def tamper(item, records):
+        if isinstance(item, Holding) and item.instance and item.instance.ending:
+            ends.setdefault(item.job, item.instance.ending)
+        if isinstance(item, Change) and isinstance(item.action, Save | End) and item.job in ends:
+            return [replace(item, action=End(records[item.job].epoch, ends[item.job], 0.0))]
+        return [item]
+
     patch(JobRecord, "has_closed", lambda record, epoch: record.state in FINAL_STATES)
     patch(WriteForJob, "put_to", let_anyone_write)
-    patch(saving.Saving, "_take_proposal", take_any_proposal)
-    patch(changes, "_runner_of", lambda record, epoch: runner_of(record, record.epoch))
+    on_the_wire(patch, tamper)
 
 
-def no_second_lab(patch):
-    def any_holder(self, job, runner, beside, nearer_than=None):
-        hosts = (host for host in self._desk.fleet.hosts.values() if host.in_touch and host.address)
-        return None if nearer_than else next((h for h in hosts if h is not runner and h not in beside), None)
+def every_host_is_its_own_lab(patch):
+    member = servers.Member
 
-    holders = changes.Changes._holders
-    patch(choosing.Chooser, "holder", any_holder)
-    patch(copies, "spans_two_labs", lambda hosts: len(hosts) > 1)
-    patch(
-        changes.Changes, "_holders", lambda *given: [replace(each, lab=each.name) for each in holders(*given)]
-    )
+    def enrol(name, role, campus, lab=None, **more):
+        return member(name, role, campus, lab and f"lab-of-{name}", **more)
+
+    patch(servers, "Member", enrol)
 
 
 def no_sync(patch):
@@ -51,10 +99,13 @@ def no_verification(patch):
 
 def output_apart_from_checkpoint(patch):
     """A save commits the checkpoint and leaves the output for later."""
-    save = changes.Changes._save
-    patch(changes.Changes, "_save", lambda self, old, new: replace(save(self, old, new), output=old.output))
-    patch(changes.Changes, "_check_chain", lambda *_: None)
-    patch(worker, "covers", lambda state, committed: True)
+
+    def rewrite(action, record):
+        if isinstance(action, Save):
+            return replace(action, proposal=replace(action.proposal, output=record.output, receipts=()))
+        return None
+
+    controllers_ask(patch, rewrite)
 
 
 def output_past_safe_point(patch):
@@ -68,11 +119,140 @@ def output_past_safe_point(patch):
     patch(worker.Worker, "_upload", upload_all)
 
 
-CAUGHT_BY = {
-    no_epoch_check: {"P3"},
-    no_second_lab: {"P1"},
-    no_sync: {"P1"},
-    no_verification: {"P1", "P2"},
-    output_apart_from_checkpoint: {"rule 2"},
-    output_past_safe_point: {"rule 2"},
-}
+def shared_blocks_are_never_read_again(patch):
+    patch(read_back, "trusted_seconds", lambda size: 6 * 3600.0)
+
+
+def copies_go_with_their_runner(patch):
+    """Hosts take a job that has lost its runner for one that was removed."""
+
+    def act(event, handle, now):
+        is_lost = isinstance(event, News) and event.record and event.record.state is JobState.RESTORING
+        return handle(replace(event, record=None) if is_lost else event)
+
+    hosts_act(patch, act)
+
+
+def a_trial_takes_itself_for_the_runner(patch):
+    def act(event, handle, now):
+        if not (isinstance(event, News) and event.record and (trial := event.record.trial)):
+            return handle(event)
+        promoted = replace(event, record=replace(event.record, runner=trial, trial=None))
+        return handle(promoted) + handle(Due(event.job, trial.epoch, event.record.next_number, 0.0, 1.0))
+
+    hosts_act(patch, act)
+
+
+def a_killed_command_is_started_again(patch):
+    starts = {}
+
+    def act(event, handle, now):
+        if isinstance(event, events.Stopped) and event.outcome.cause is Cause.KILLED:
+            return [starts[event.ticket]]
+        done = handle(event)
+        starts.update((each.ticket, each) for each in done if isinstance(each, effects.Start))
+        return done
+
+    hosts_act(patch, act)
+
+
+def copies_out_of_reach_are_given_up(patch):
+    def rewrite(action, record):
+        if isinstance(action, Note) and action.state is JobState.STRANDED:
+            return Hold("No copy is left.", code=Reason.ALL_COPIES_GONE)
+        return None
+
+    controllers_ask(patch, rewrite)
+
+
+def the_broker_speaks_before_it_stores(patch):
+    drain, unwritten = BrokerCore.drain, []
+
+    def write_next_time(core):
+        batches = drain(core)
+        if not any(batch.messages for batch in batches):
+            batches, unwritten[:] = unwritten + batches, []
+            return batches
+        unwritten.extend(Batch(batch.writes) for batch in batches)
+        return [Batch(messages=batch.messages, closes=batch.closes) for batch in batches]
+
+    patch(BrokerCore, "drain", write_next_time)
+
+
+def an_unanswered_save_is_followed_by_another(patch):
+    captures = {}
+
+    def act(event, handle, now):
+        done = handle(event)
+        captures.update((each.ticket, (each, now)) for each in done if isinstance(each, effects.Capture))
+        if isinstance(event, events.SafePoint) and event.ticket in captures:
+            last, at = captures[event.ticket]
+            if now > at + 15:
+                captures[event.ticket] = (again := replace(last, number=last.number + 1), now)
+                return [again]
+        return done
+
+    hosts_act(patch, act)
+
+
+def hosts_stop_when_servers_are_silent(patch):
+    heard = {}
+
+    def act(event, handle, now):
+        if isinstance(event, events.Prepared | Due):
+            heard[event.job] = now
+        is_alone = isinstance(event, events.SafePoint) and now > heard[event.job] + 20
+        return handle(events.Revoked() if is_alone else event)
+
+    hosts_act(patch, act)
+
+
+def a_lost_host_is_the_jobs_failure(patch):
+    def act(event, handle, now):
+        if isinstance(event, events.Lending) and not event.lending:
+            return [
+                each for start in starts for each in handle(events.Stopped(*start, Outcome(Cause.EXITED, 1)))
+            ]
+        done = handle(event)
+        starts.extend((each.job, each.ticket) for each in done if isinstance(each, effects.Start))
+        return done
+
+    starts = []
+    hosts_act(patch, act)
+
+
+def one_broken_lab_holds_a_job(patch):
+    failed = set()
+
+    def tamper(item, records):
+        if isinstance(item, Holding) and item.instance and item.instance.ending:
+            failed.add(item.job)
+        if isinstance(item, Change) and item.job in failed:
+            return [replace(item, action=Hold("It cannot be set up.", code=Reason.CANNOT_SET_UP))]
+        return [item]
+
+    on_the_wire(patch, tamper)
+
+
+def a_full_campus_evicts(patch):
+    def tamper(item, records):
+        running = [each for each in records.values() if each.runner and each.saved]
+        if isinstance(item, Load) and not item.openings and running:
+            end = End(running[0].epoch, Ending(Outcome(Cause.LOST)), 0.0)
+            return [item, Change(running[0].id, running[0].version, end)]
+        return [item]
+
+    on_the_wire(patch, tamper)
+
+
+def a_waiting_restore_is_passed_over(patch):
+    """The ledger says that it waits for a slot, but its controller is told to forget it."""
+
+    def tamper(item, records):
+        if isinstance(item, JobNews) and item.record.reason_code == Reason.RESTORE_WAITS_FOR_SLOT:
+            return [replace(item, record=replace(item.record, campus="elsewhere"))]
+        if isinstance(item, News) and item.record and item.record.campus == "elsewhere":
+            return []
+        return [item]
+
+    on_the_wire(patch, tamper)

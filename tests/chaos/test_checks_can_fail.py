@@ -1,11 +1,15 @@
 """With any one safeguard removed, the oracle objects to a story that it otherwise accepts."""
 
+from math import inf
+
 import pytest
 
 from drills.chaos.layout import grid
+from drills.chaos.program import Program
 from drills.chaos.verdict import Broken
-from tests.chaos.mutants import CAUGHT_BY
+from tests.chaos import mutants
 from tests.chaos.scripted import Pool
+from tidepool.model.job import Cause, Outcome
 
 
 def a_stale_runner_wakes_and_then_every_copy_rots():
@@ -29,13 +33,150 @@ def a_stale_runner_wakes_and_then_every_copy_rots():
     pool.finish(job)
 
 
-def test_the_story_passes_with_every_safeguard_in_place():
-    a_stale_runner_wakes_and_then_every_copy_rots()
+def a_stale_runner_finishes_first():
+    pool = Pool(grid("north", 3, 3))
+    job = pool.saved_job(Program(steps=40, safe_every=20), checkpoint_every=10.0)
+    stale = pool.runner(job)
+    stale.pause(jobs_too=False)
+    pool.until(lambda: pool.runner(job) is not stale)
+    stale.resume()
+    pool.finish(job)
 
 
-@pytest.mark.parametrize("mutant", CAUGHT_BY)
+def a_job_runs_in_the_only_lab():
+    pool = Pool(grid("north", 1, 3))
+    job = pool.submit()
+    pool.run(30)
+    pool.finish(job)
+
+
+def holders_rot_and_later_the_runner_dies():
+    pool = Pool()
+    pool.copies_share_rot = True
+    job = pool.saved_job()
+    pool.until_saved(job)
+    for machine in pool.holders(job):
+        for key in list(machine.disk.written):
+            machine.corrupt(key)
+    pool.run(75)
+    pool.runner(job).power_off()
+    pool.finish(job)
+
+
+def a_runner_with_much_unsaved_work_is_paused():
+    pool = Pool()
+    job = pool.saved_job(checkpoint_every=1000.0)
+    pool.run(300)
+    runner = pool.runner(job)
+    runner.pause()
+    pool.until(lambda: len(pool.starts(job)) > 1)
+    pool.run(10)
+    runner.resume()
+    pool.finish(job)
+
+
+def a_job_is_killed_and_its_next_host_reclaimed():
+    pool = Pool()
+    job = pool.saved_job()
+    (worker,) = pool.runner(job).agent.workers.values()
+    worker.run.fate = Outcome(Cause.KILLED)
+    worker.signal(worker.run.fate)
+    pool.until(lambda: pool.status(job).epoch > 1)
+    pool.until_saved(job)
+    pool.runner(job).lend(False)
+    pool.run(10)
+    pool.finish(job)
+
+
+def a_runner_and_its_holders_are_away():
+    pool = Pool()
+    job = pool.saved_job()
+    away = [pool.runner(job), *pool.holders(job)]
+    for machine in away:
+        machine.power_off()
+    pool.run(60)
+    for machine in away:
+        machine.start()
+    pool.finish(job)
+
+
+def the_servers_are_silent():
+    pool = Pool()
+    job = pool.saved_job()
+    pool.run(2)
+    (controller,) = pool.controllers.values()
+    controller.process.pause()
+    pool.run(60)
+    controller.process.resume()
+    pool.finish(job)
+
+
+def a_lab_is_broken():
+    pool = Pool(grid("north", 3, 2))
+    for machine in pool.machines.values():
+        if machine.desktop.lab == "north-a":
+            machine.trouble, machine.has_been_broken = Cause.HOST_FAULT, True
+    jobs = [pool.submit() for _ in range(4)]
+    pool.run(30)
+    pool.finish(*jobs)
+
+
+def more_jobs_come_than_there_are_slots():
+    pool = Pool()
+    pool.oracle.hosts_are_sound = True
+    jobs = [pool.saved_job(), *(pool.submit() for _ in range(5))]
+    pool.run(30)
+    pool.finish(*jobs)
+
+
+def a_slot_comes_free_for_a_restore_or_a_queued_job():
+    pool = Pool()
+    pool.oracle.faults_stopped_at = -inf
+    brief = pool.saved_job(Program(steps=150))
+    jobs = [pool.saved_job() for _ in range(3)]
+    jobs.append(pool.submit())
+    pool.runner(jobs[0]).power_off()
+    pool.until_state(brief, "succeeded", 300)
+    pool.run(60)
+    pool.finish(*jobs)
+
+
+CAUGHT = {
+    mutants.no_epoch_check: (a_stale_runner_finishes_first, "P3"),
+    mutants.every_host_is_its_own_lab: (a_job_runs_in_the_only_lab, "P1"),
+    mutants.no_sync: (a_stale_runner_wakes_and_then_every_copy_rots, "P1"),
+    mutants.no_verification: (a_stale_runner_wakes_and_then_every_copy_rots, "P2"),
+    mutants.output_apart_from_checkpoint: (a_stale_runner_wakes_and_then_every_copy_rots, "rule 2"),
+    mutants.output_past_safe_point: (a_stale_runner_wakes_and_then_every_copy_rots, "rule 2"),
+    mutants.shared_blocks_are_never_read_again: (holders_rot_and_later_the_runner_dies, "rule 4"),
+    mutants.copies_go_with_their_runner: (a_runner_with_much_unsaved_work_is_paused, "rule 5"),
+    mutants.a_trial_takes_itself_for_the_runner: (a_runner_with_much_unsaved_work_is_paused, "rule 6"),
+    mutants.a_killed_command_is_started_again: (a_job_is_killed_and_its_next_host_reclaimed, "rule 7"),
+    mutants.copies_out_of_reach_are_given_up: (a_runner_and_its_holders_are_away, "rule 8"),
+    mutants.the_broker_speaks_before_it_stores: (the_servers_are_silent, "rule 9"),
+    mutants.an_unanswered_save_is_followed_by_another: (the_servers_are_silent, "rule 10"),
+    mutants.hosts_stop_when_servers_are_silent: (the_servers_are_silent, "rule 11"),
+    mutants.a_lost_host_is_the_jobs_failure: (a_job_is_killed_and_its_next_host_reclaimed, "rule 12"),
+    mutants.one_broken_lab_holds_a_job: (a_lab_is_broken, "rule 12"),
+    mutants.a_full_campus_evicts: (more_jobs_come_than_there_are_slots, "rule 13"),
+    mutants.a_waiting_restore_is_passed_over: (a_slot_comes_free_for_a_restore_or_a_queued_job, "rule 13"),
+}
+
+
+@pytest.mark.parametrize("story", dict.fromkeys(story for story, _ in CAUGHT.values()))
+def test_a_story_passes_with_every_safeguard_in_place(story):
+    story()
+
+
+@pytest.mark.parametrize("mutant", CAUGHT)
 def test_a_missing_safeguard_is_caught(mutant, monkeypatch):
+    """One whose seam has gone fails here too: it cannot be put in, or the story passes in spite of it."""
+    story, promise = CAUGHT[mutant]
     mutant(monkeypatch.setattr)
     with pytest.raises(Broken) as caught:
-        a_stale_runner_wakes_and_then_every_copy_rots()
-    assert caught.value.promise in CAUGHT_BY[mutant], caught.value
+        story()
+    assert caught.value.promise == promise, caught.value
+
+
+def test_each_of_rules_4_to_13_has_a_mutant():
+    assert {promise for _, promise in CAUGHT.values()} >= {f"rule {number}" for number in range(4, 14)}
