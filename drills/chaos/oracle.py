@@ -310,7 +310,9 @@ class Oracle:
     def _check_cannot_set_up(self, old: JobRecord) -> None:
         is_live = old.runner and self.runs[old.runner.ticket].is_executing
         require(not is_live, "rule 12", f"{old.id} was stopped, because it could not be set up elsewhere")
-        require(self._has_failed_in_several_labs(old.id), "rule 12", f"{old.id} was held for one lab's fault")
+        lacks_files = any(run.lacked_its_files for run in self.runs.values() if run.job == old.id)
+        is_evident = lacks_files or self._has_failed_in_several_labs(old.id)
+        require(is_evident, "rule 12", f"{old.id} was held for one lab's fault")
 
     def _has_failed_in_several_labs(self, job: JobId) -> bool:
         """Or in the only one that could run it."""
