@@ -13,7 +13,6 @@ from tests.checkpoint.copy_helpers import (
     attempt,
     describe,
     flip,
-    new_store,
     noise,
     push,
     restored,
@@ -100,7 +99,12 @@ def test_shared_blocks_are_read_past_the_page_cache_and_only_as_often_as_they_mu
     assert read_for_next() >= MIB - PAGE
 
 
-def test_a_damaged_format_marker_is_made_again(runner, work, tmp_path):
-    first = next(saves(runner, work))
-    (tmp_path / "runner/format").write_bytes(b"q\n")
-    assert new_store(tmp_path / "runner").verify(JOB, first)
+@pytest.mark.parametrize("name", ["format", "format.again"])
+def test_a_format_marker_with_any_bit_flipped_is_made_again(runner, work, tmp_path, name):
+    first, marker = next(saves(runner, work)), tmp_path / "runner" / name
+    sound = marker.read_bytes()
+    for bit in range(8 * len(sound)):
+        marker.write_bytes((int.from_bytes(sound) ^ 1 << bit).to_bytes(len(sound)))
+        named = []
+        assert CopyStore(tmp_path / "runner", 2**40, named.append).verify(JOB, first)
+        assert (marker.read_bytes(), len(named)) == (sound, 1)
