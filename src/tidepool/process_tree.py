@@ -7,7 +7,6 @@ import os
 import signal
 import time
 from contextlib import suppress
-from pathlib import Path
 
 STOP_SECONDS = 30.0
 _STILL_STATES = "TtZX"  # stopped, stopped by a tracer, or dead
@@ -23,12 +22,12 @@ def read_fields(path: str) -> dict[str, str]:
 
 
 def children(pid: int) -> list[int]:
-    lists = (_read(f"/proc/{pid}/task/{thread}/children") for thread in _threads(pid))
+    lists = (_read(f"/proc/{pid}/task/{thread}/children") for thread in threads(pid))
     return [int(child) for listed in lists for child in listed.split()]
 
 
 def thread_statuses(pid: int) -> list[dict[str, str]]:
-    statuses = (read_fields(f"/proc/{pid}/task/{thread}/status") for thread in _threads(pid))
+    statuses = (read_fields(f"/proc/{pid}/task/{thread}/status") for thread in threads(pid))
     return [status for status in statuses if status]
 
 
@@ -46,15 +45,13 @@ def tree(root: int) -> list[int]:
     return found
 
 
-def stillness(root: int) -> Stillness | None:
-    """None if any thread of the tree can run. Two equal answers mean that none ran between them."""
-    switches: Stillness = {}
-    for pid in tree(root):
-        threads = _still_threads(pid)
-        if threads is None:
-            return None
-        switches |= threads
-    return switches
+def switches(status: dict[str, str]) -> int:
+    return int(status["voluntary_ctxt_switches"]) + int(status["nonvoluntary_ctxt_switches"])
+
+
+def has_signal(mask: str, number: int) -> bool:
+    """Reads a set of signals as procfs prints it."""
+    return bool(int(mask, 16) >> (number - 1) & 1)
 
 
 def stop_tree(root: int, timeout: float = STOP_SECONDS) -> Stillness:
@@ -86,34 +83,31 @@ def send_signal(pid: int, number: int) -> None:
 
 def _stop_pass(root: int) -> Stillness | None:
     """Stops a child only after its parent, which inside vfork could never stop if the child went first."""
-    switches: Stillness = {}
+    found: Stillness = {}
     settled = True
     reached = [root]
     for pid in reached:
-        threads = _still_threads(pid)
-        if threads is None:
+        still = _still_threads(pid)
+        if still is None:
             send_signal(pid, signal.SIGSTOP)
             settled = False
         else:
-            switches |= threads
+            found |= still
             reached.extend(children(pid))
-    return switches if settled else None
+    return found if settled else None
 
 
 def _still_threads(pid: int) -> Stillness | None:
-    switches: Stillness = {}
+    found: Stillness = {}
     for status in thread_statuses(pid):
-        if status["State"][0] not in _STILL_STATES:
-            if is_kernels_worker(status):
-                continue
+        if status["State"][0] in _STILL_STATES:
+            found[int(status["Pid"])] = switches(status)
+        elif not is_kernels_worker(status):
             return None
-        switches[int(status["Pid"])] = sum(
-            int(status[f"{kind}_ctxt_switches"]) for kind in ("voluntary", "nonvoluntary")
-        )
-    return switches
+    return found
 
 
-def _threads(pid: int) -> list[int]:
+def threads(pid: int) -> list[int]:
     try:
         return [int(name) for name in os.listdir(f"/proc/{pid}/task")]
     except (FileNotFoundError, ProcessLookupError):
@@ -122,6 +116,7 @@ def _threads(pid: int) -> list[int]:
 
 def _read(path: str) -> str:
     try:
-        return Path(path).read_bytes().decode("latin-1")  # a process may give itself any name
+        with open(path, "rb", buffering=0) as file:
+            return file.readall().decode("latin-1")  # a process may give itself any name
     except (FileNotFoundError, ProcessLookupError):
         return ""

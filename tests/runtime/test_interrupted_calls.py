@@ -109,7 +109,6 @@ async def test_ignored_signals_that_other_threads_take_do_not_cut_a_write_short(
     assert await output_of(job) == "0"
 
 
-@pytest.mark.xfail(reason="SIGSTOP cuts it short")
 async def test_a_checkpoint_does_not_cut_a_transfer_short(start):
     offers = "def offer():\n    for _ in range(5): time.sleep(0.02); os.write(3, b'x'); os.read(3, 1)\n"
     source = "slowly(lambda: (offer(), read())); assert ours.send(data) == len(data); finish()"

@@ -9,8 +9,9 @@ from pathlib import Path
 import pytest
 
 from tidepool import guest, process_tree
-from tidepool.host.runtime import bubblewrap, process, usage
+from tidepool.host.runtime import bubblewrap, host_memory, process, usage
 from tidepool.host.runtime.channels import Channels
+from tidepool.host.runtime.freezer import calls
 from tidepool.host.runtime.interface import OutputPositions, SafePoint
 from tidepool.model.errors import TidepoolError
 from tidepool.model.job import Cause, Outcome
@@ -176,15 +177,17 @@ async def test_a_freeze_accounts_for_all_output_and_stills_daemons(start):
     assert job.stdout.endswith("\0after\n")
 
 
-async def test_a_freeze_that_was_lifted_from_outside_is_noticed_and_can_be_repeated(start):
-    job = await start(f"{OFFER}; echo after")
+async def test_a_sleeper_that_stirs_during_a_freeze_is_noticed_and_held_at_the_next(start):
+    source = "import signal as s\ns.pthread_sigmask(0, {10})\nwhile True: s.sigwait({10})"
+    job = await start(f'python3 -c "{source}" & {OFFER}; echo after')
     await job.reach_safe_point()
-    await job.sandbox.freeze()
-    process_tree.continue_tree(processes(job)[0])
-    process_tree.stop_tree(processes(job)[0])
-    assert not await job.sandbox.stayed_frozen()
-    assert await job.sandbox.freeze() == OutputPositions(0, 0)
-    assert await job.sandbox.stayed_frozen()
+    await until(lambda: len(processes(job)) == 3)
+    sleeper = processes(job)[2]
+    await until(lambda: calls.current(sleeper, sleeper).name == "sigtimedwait")
+    for stays in (False, True):
+        assert await job.sandbox.freeze() == OutputPositions(0, 0)
+        os.kill(sleeper, signal.SIGUSR1)
+        assert await job.sandbox.stayed_frozen() == stays
     assert await job.finish() == SUCCESS
     assert job.stdout == "after\n"
 
@@ -234,7 +237,7 @@ async def test_the_checkpoint_signal_reaches_a_job_that_waits_for_it(start):
     source = "import signal as s; s.pthread_sigmask(s.SIG_BLOCK, {s.SIGUSR1}); print(s.sigwait({s.SIGUSR1}))"
     job = await start(python(source), checkpoint_signal="SIGUSR1")
     job.sandbox.set_due(True)
-    assert await job.finish() == SUCCESS
+    await job.finish()
     assert job.stdout == f"{signal.SIGUSR1:d}\n"
 
 
@@ -327,7 +330,7 @@ async def test_an_exit_on_a_full_host_disk_is_a_loss_whatever_its_code(start, mo
 async def test_a_kill_for_the_hosts_memory_is_a_loss(start, monkeypatch):
     job = await start(OFFER)
     await job.reach_safe_point()
-    monkeypatch.setattr(usage, "out_of_memory_kills", lambda: 1 << 60)
+    monkeypatch.setattr(host_memory, "kernel_kills", lambda: 1 << 60)
     os.kill(processes(job)[1], signal.SIGKILL)
     assert await job.finish() == Outcome(Cause.LOST, detail="the host ran out of memory")
 

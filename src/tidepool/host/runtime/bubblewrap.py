@@ -6,6 +6,7 @@ from importlib.resources import files
 from pathlib import Path
 
 from tidepool.checkpoint.tree import remove_tree
+from tidepool.host.runtime import machine
 from tidepool.host.runtime.folders import hand_over
 from tidepool.host.runtime.interface import Launch
 from tidepool.model.job_paths import SHARED_MEMORY, SOFTWARE, TMP, WORK
@@ -22,13 +23,13 @@ SETTINGS = ("java-*-openjdk", "R", "matplotlibrc", "fonts", "openmpi")
 _ETC = {
     "passwd": "job:x:1000:1000:Tidepool job:/tmp:/bin/sh\n",
     "group": "job:x:1000:\n",
-    "hosts": "127.0.0.1 localhost tidepool\n::1 localhost\n",
+    "hosts": "",  # written at each start
 }
 # `Run` leaves the terminal before bubblewrap starts. `--new-session` would start a second session, whose
 # share of the CPU the agent has not lowered.
 _ISOLATION = (
     *("--unshare-all", "--unshare-user", "--disable-userns", "--cap-drop", "ALL"),
-    *("--uid", "1000", "--gid", "1000", "--hostname", "tidepool", "--die-with-parent", "--as-pid-1"),
+    *("--uid", "1000", "--gid", "1000", "--die-with-parent", "--as-pid-1"),
 )
 _INIT = "tidepool.host.runtime.init"
 _RUN_INIT = f"import sys; sys.path.append('{CONTROL}/init'); from {_INIT}.main import main; main()"
@@ -51,7 +52,6 @@ def environment(launch: Launch) -> dict[str, str]:
         "HOME": TMP,
         "USER": "job",
         "LANG": "C.UTF-8",
-        "OMP_NUM_THREADS": str(launch.limits.cores),
         "PYTHONDONTWRITEBYTECODE": "1",  # or the caches would be among the results
         "PYTHONUSERBASE": CONTROL,  # finds tidepool.guest even after a script replaces PYTHONPATH
     }
@@ -66,7 +66,7 @@ def environment(launch: Launch) -> dict[str, str]:
         "TIDEPOOL_DUE": f"{CONTROL}/due",
         "TIDEPOOL_FD": "3",
     }
-    return defaults | launch.spec.env | fixed
+    return defaults | machine.environment(launch.limits, launch.spec.env) | fixed
 
 
 def prepare(launch: Launch) -> None:
@@ -75,12 +75,19 @@ def prepare(launch: Launch) -> None:
     for name in ("tmp", "shm", "work", "software"):
         (launch.scratch / name).mkdir(parents=True)
     package = f"{_site_packages()}/tidepool"
-    order = (list(launch.spec.command), environment(launch), MAX_PROCESSES, _oom_score(launch))
+    order = (
+        list(launch.spec.command),
+        environment(launch),
+        MAX_PROCESSES,
+        launch.limits.memory,
+        _oom_score(launch),
+    )
     contents = {
         "order": marshal.dumps(order, 4),  # a format that every Python 3 reads without an import
         f"{package}/__init__.py": b"",
         f"{package}/guest.py": (files("tidepool") / "guest.py").read_bytes(),
     } | {name: text.encode() for name, text in _ETC.items()}
+    contents |= {f"machine{path}": text.encode() for path, text in machine.files(launch.limits).items()}
     for source in files(_INIT).iterdir():
         if source.name.endswith(".py"):
             contents[f"init/{_INIT.replace('.', '/')}/{source.name}"] = source.read_bytes()
@@ -100,10 +107,13 @@ def give_to_jobs(folder: Path) -> None:
 def command(bwrap: str, launch: Launch, descriptors: list[int]) -> list[str]:
     """Each program in the chain executes the next, so that bubblewrap is the agent's own child."""
     init = [PYTHON, "-I", "-S", "-c", _RUN_INIT, f"{CONTROL}/order", *map(str, descriptors)]
+    name = machine.new_name()
+    (launch.scratch / "control/hosts").write_text(f"127.0.0.1 localhost {name} tidepool\n::1 localhost\n")
+    isolated = [bwrap, *_ISOLATION, "--hostname", name]
     directory, scratch = launch.directory.absolute(), launch.scratch.absolute()
     software = launch.software and launch.software.absolute()
     if os.geteuid() != 0:
-        return [bwrap, *_ISOLATION, *_mounts(directory, scratch, software, launch.devices), *init]
+        return [*isolated, *_mounts(directory, scratch, software, launch.devices), *init]
     groups = ",".join(str(group) for device in launch.devices if (group := device.stat().st_gid))
     mounts = _mounts(_STAGE / "work", _STAGE, software and _STAGE / "software", launch.devices)
     return [
@@ -111,7 +121,7 @@ def command(bwrap: str, launch: Launch, descriptors: list[int]) -> list[str]:
         str(software or ""),
         *("setpriv", f"--reuid={JOB_USER}", f"--regid={JOB_USER}"),
         f"--groups={groups}" if groups else "--clear-groups",
-        *(bwrap, *_ISOLATION, *mounts, *init),
+        *(*isolated, *mounts, *init),
     ]
 
 
@@ -125,6 +135,7 @@ def _mounts(directory: Path, scratch: Path, software: Path | None, devices: tupl
     return [
         *arguments,
         *("--proc", "/proc", "--dev", "/dev", "--ro-bind", f"{scratch}/control", CONTROL),
+        *(word for at in machine.MOUNTS for word in ("--ro-bind", f"{scratch}/control/machine{at}", at)),
         *("--bind", f"{scratch}/tmp", TMP, "--bind", f"{scratch}/shm", SHARED_MEMORY),
         *(word for device in map(str, devices) for word in ("--dev-bind", device, device)),
         *("--bind", str(directory), WORK, "--chdir", "/"),
@@ -137,8 +148,8 @@ def _oom_score(launch: Launch) -> int:
 
     Killers add a process's share of the machine's memory to this, in thousandths, and process 1 has 1000.
     """
-    machine = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
-    return max(0, 990 - 2 * 1000 * launch.limits.memory // machine)  # twice, for mapped files and overshoot
+    total = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    return max(0, 990 - 2 * 1000 * launch.limits.memory // total)  # twice, for mapped files and overshoot
 
 
 def _site_packages() -> str:

@@ -56,6 +56,14 @@ def claimed() -> Path | None:
     return jobs if is_ours and (jobs / "cgroup.subtree_control").read_text().strip() else None
 
 
+def own_memory_events() -> list[Path]:
+    """The files that may count kills for memory in this process's cgroup, the narrowest first."""
+    lines = (line.split(":", 2) for line in MEMBERSHIP.read_text().splitlines())
+    old = [ROOT / f"memory{path}/memory.oom_control" for _, names, path in lines if names == "memory"]
+    own = _own()
+    return old + [each / "memory.events" for each in (own, *own.parents) if each.is_relative_to(ROOT)]
+
+
 def has_controllers(cgroup: Path) -> bool:
     listed = cgroup / "cgroup.controllers"
     return listed.exists() and set(CONTROLLERS) <= set(listed.read_text().split())

@@ -11,7 +11,7 @@ from contextlib import AbstractAsyncContextManager, nullcontext
 from pathlib import Path
 
 from tidepool.checkpoint.tree import remove_tree
-from tidepool.host.runtime import bubblewrap
+from tidepool.host.runtime import bubblewrap, freezer
 from tidepool.host.runtime.interface import Launch, Sandbox
 from tidepool.host.runtime.sandbox import ProcessSandbox
 from tidepool.model.errors import Code, TidepoolError
@@ -33,6 +33,11 @@ NAMESPACE_FIX = (
     "Jobs need bubblewrap 0.8 or newer, not setuid, and unprivileged user namespaces: see `bwrap --version` "
     "and `sysctl user.max_user_namespaces kernel.unprivileged_userns_clone`. A container must be allowed to "
     "create namespaces and mounts."
+)
+HOLDING_FIX = (
+    "a process may not trace its children here, so no job could be held still for a checkpoint. Set "
+    "`sysctl kernel.yama.ptrace_scope` to 1 or 0, allow ptrace in any container or unit around the agent, "
+    "and do not run it under `strace -f`."
 )
 
 
@@ -95,6 +100,8 @@ def _check_machine(folder: Path) -> None:
         raise _unfit(f"{bubblewrap.PYTHON} is missing. Install it with `sudo apt install python3`.")
     if not os.path.exists("/proc/thread-self/children"):
         raise _unfit("the kernel does not list a process's children. Use one with CONFIG_PROC_CHILDREN.")
+    if not freezer.can_hold():
+        raise _unfit(HOLDING_FIX)
     for software in SOFTWARE:
         if folder.resolve().is_relative_to(software):
             raise _unfit(f"{folder} is under {software}, which jobs can read. Move it, say to /var/lib.")

@@ -10,7 +10,7 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from tidepool import linux, process_tree
-from tidepool.host.runtime import bubblewrap
+from tidepool.host.runtime import bubblewrap, machine
 from tidepool.host.runtime.cgroups import JobCgroup
 from tidepool.host.runtime.interface import Launch
 from tidepool.host.tasks import in_thread
@@ -18,8 +18,6 @@ from tidepool.model.job import Cause, Outcome
 
 START_SECONDS = 120.0
 _SENT_FROM_OUTSIDE = frozenset({"SIGKILL", "SIGTERM", "SIGHUP", "SIGINT", "SIGQUIT"})
-_MAIN_PID_INSIDE = "2"
-BLOCKED_LOOKS = 8  # in a row: a shell blocks every signal for a moment as it forks, and would die of it
 _PROCESS_MRELEASE = 448
 _libc = ctypes.CDLL(None)
 
@@ -31,7 +29,6 @@ class Run:
         self._cgroup = cgroup
         self._init_handle: int | None = None
         self._killed = False
-        self._blocked_looks = 0
         self._reports, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self._reports.setblocking(False)
         with theirs:
@@ -84,20 +81,9 @@ class Run:
     def pids(self) -> list[int]:
         return process_tree.tree(init) if (init := self.init) else []
 
-    def signal_if_handled(self, number: int) -> bool:
-        """Signals the main process if it catches or blocks the signal, which would otherwise kill it.
-
-        The job must be stopped, as only then does a thread in `sigwait` show its mask.
-        """
-        for pid in process_tree.children(init) if (init := self.init) else []:
-            threads = [status for status in process_tree.thread_statuses(pid) if status["State"][0] != "Z"]
-            if threads and threads[0]["NStgid"].split()[-1] == _MAIN_PID_INSIDE:
-                blocks = all(_has_bit(status["SigBlk"], number) for status in threads)
-                self._blocked_looks = self._blocked_looks + 1 if blocks else 0
-                if _has_bit(threads[0]["SigCgt"], number) or self._blocked_looks >= BLOCKED_LOOKS:
-                    process_tree.send_signal(pid, number)
-                    return True
-        return False
+    def main(self) -> int | None:
+        """The command's own process, which process 1 lists before the orphans that it adopts."""
+        return next(iter(process_tree.children(init)), None) if (init := self.init) else None
 
     def set_session_nice(self, nice: int) -> bool:
         """Some kernels share the CPU between sessions first. False if this one says to try again later."""
@@ -113,9 +99,10 @@ class Run:
 
     async def _release(self) -> bool:
         """Takes hold of the waiting init, so that a kill can never reach a reused pid, and lets it go on."""
-        with suppress(IndexError, ProcessLookupError):
+        with suppress(IndexError, ProcessLookupError, FileNotFoundError):
             init = process_tree.children(self._process.pid)[0]
             self.init, self._init_handle = init, linux.pidfd_open(init)
+            await asyncio.to_thread(machine.choose_first_pid, init)
             if self._cgroup and not self._killed:
                 await asyncio.to_thread(self._cgroup.take, init)
             if not self._killed:
@@ -175,10 +162,6 @@ def _kill_and_free(init: int, init_handle: int) -> None:
             with suppress(ProcessLookupError):
                 linux.pidfd_send_signal(handle, signal.SIGKILL)
                 _libc.syscall(_PROCESS_MRELEASE, handle, 0)  # does nothing before Linux 5.15
-
-
-def _has_bit(mask: str, number: int) -> bool:
-    return bool(int(mask, 16) >> (number - 1) & 1)
 
 
 async def _exit_of(child: int) -> None:

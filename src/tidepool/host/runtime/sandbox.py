@@ -1,24 +1,21 @@
 """One instance of a job under bubblewrap: its safe points, its restarts in place and its limits."""
 
 import asyncio
-import signal
-import time
 from contextlib import suppress
 
-from tidepool import process_tree
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.runtime import bubblewrap, cgroups, usage
 from tidepool.host.runtime.channels import Channels
+from tidepool.host.runtime.freezer import Freezer
 from tidepool.host.runtime.interface import Launch, OutputPositions, SafePoint
 from tidepool.host.runtime.run import Run
+from tidepool.host.runtime.signaller import RESTART, Signaller
+from tidepool.host.runtime.watch import Watch
 from tidepool.model.job import Cause, Outcome
-from tidepool.model.spec import CHECKPOINT_EXIT_CODE
 
-WATCH_SECONDS = 0.25
 LOWEST_NICE = 19
-DISK_CHECK_SHARE = 0.02  # of a core, which spaces out the walks of a large directory
-MAX_DISK_CHECK_GAP_SECONDS = 60.0
-_RESTART = Outcome(Cause.EXITED, CHECKPOINT_EXIT_CODE)
+ASKING_SECONDS = 0.25  # between looks for a handler of the checkpoint signal
+DRAINS = 5  # each may wake a thread that was writing output
 
 
 class ProcessSandbox:
@@ -32,12 +29,14 @@ class ProcessSandbox:
         self._due = self._wanted = self._signalled = False
         self._safe_point: SafePoint | None = None
         self._given: SafePoint | None = None  # the one that the caller is working on
-        self._stillness: process_tree.Stillness | None = None
+        self._freezer: Freezer | None = None
         self._verdict: Outcome | None = None  # why we ended it, which outranks how it died
-        self._host_memory = usage.HostMemoryWatch()
+        self._limits: Watch | None = None
         self._cgroup: cgroups.JobCgroup | None = None
-        self._next_disk_check = 0.0
-        self._signalling = asyncio.Lock()  # which stops the job too, and then continues it
+        name = launch.spec.checkpoint_signal
+        self._signaller = Signaller(launch, name) if name else None
+        self._fell_due = asyncio.Event()
+        self._signalling = asyncio.Lock()  # which freezes the job too
         self._news = asyncio.Event()
         self._go_on = asyncio.Event()
         self._life = asyncio.create_task(self._live())
@@ -55,6 +54,7 @@ class ProcessSandbox:
     def set_due(self, due: bool) -> None:
         if due != self._due:
             self._due, self._signalled = due, False
+            self._fell_due.set()
             self._show_due()
 
     def set_wanted(self, wanted: bool) -> None:
@@ -62,44 +62,46 @@ class ProcessSandbox:
         self._hold_offers_if_wanted()
 
     async def freeze(self) -> OutputPositions | None:
-        self._given, self._stillness = self._safe_point, None
+        self._given = self._safe_point
         if self._safe_point and self._safe_point.exited:
             sizes = (path.stat().st_size for path in (self._launch.stdout, self._launch.stderr))
             return None if self._verdict else OutputPositions(*sizes)
         if not (self._safe_point and self._channels and (init := self._init())):
             return None
-        channels = self._channels
-        try:
-            async with self._signalling:
-                self._stillness = await asyncio.to_thread(process_tree.stop_tree, init)
-        except TimeoutError:
-            return None
-        positions = await asyncio.to_thread(channels.drain)
+        channels, positions = self._channels, None
+        async with self._signalling:
+            freezer = self._freezer = self._freezer or Freezer(init)
+            for _ in range(DRAINS):
+                if not await asyncio.to_thread(freezer.freeze):
+                    return None
+                positions = await asyncio.to_thread(channels.drain)
+                if await asyncio.to_thread(freezer.is_still):
+                    break
         self._end(usage.check_host_disk(self._launch.directory))  # or we might save a failed write
-        return positions if self._stillness and self._init() == init else None
+        self._end(self._limits.check_kills() if self._limits else None)  # or what a victim left half done
+        return positions if self._init() == init else None
 
     async def stayed_frozen(self) -> bool:
         if self._safe_point and self._safe_point.exited:
             return self._given is self._safe_point  # otherwise it was frozen at an offer, and ran on
-        if not (self._stillness and (init := self._init())):
-            return False
-        return await asyncio.to_thread(process_tree.stillness, init) == self._stillness
+        return bool(self._freezer and self._init() and await asyncio.to_thread(self._freezer.is_still))
 
     async def resume(self) -> None:
         if self._given is not self._safe_point:
             return  # it went on to exit 85, which is a safe point of its own
-        point, self._safe_point, self._stillness = self._safe_point, None, None
+        point, self._safe_point = self._safe_point, None
         if point and point.exited:
             self._go_on.set()
-        elif point and self._channels and (init := self._init()):
+        elif point and self._channels and self._init():
             self._channels.answer()
-            await asyncio.to_thread(process_tree.continue_tree, init)
+        self._thaw()
 
     async def kill(self) -> None:
         self._verdict = self._verdict or Outcome(Cause.LOST, detail="stopped by the host")
         self._go_on.set()
         if self._run:
             await self._run.kill_and_free()
+        self._thaw()
         await asyncio.shield(self._life)
         await asyncio.to_thread(self._clear_away)
 
@@ -108,6 +110,7 @@ class ProcessSandbox:
         if jobs := cgroups.claimed():
             self._cgroup = cgroups.JobCgroup(jobs, self._launch.limits)
             self._cgroup.make()
+        self._limits = Watch(self._bwrap, self._launch, self._cgroup)
 
     def _clear_away(self) -> None:
         if self._cgroup:
@@ -123,9 +126,18 @@ class ProcessSandbox:
             self._go_on.set()
             if self._run:
                 self._run.kill()
+            self._thaw()
+
+    def _thaw(self) -> None:
+        """A held thread cannot even be reaped until this."""
+        if freezer := self._freezer:
+            self._freezer = None
+            freezer.thaw()
 
     def _announce(self, point: SafePoint) -> None:
         self._safe_point = point
+        if self._signaller and not point.exited:
+            self._signaller.offered()
         self._news.set()
 
     async def _live(self) -> Outcome:
@@ -135,7 +147,7 @@ class ProcessSandbox:
                 outcome = await self._run_once()
                 if self._verdict:
                     break
-                if outcome != _RESTART:
+                if outcome != RESTART:
                     return outcome
                 self._go_on.clear()
                 self._announce(SafePoint(exited=True))
@@ -162,40 +174,25 @@ class ProcessSandbox:
             self._run = self._channels = None
             await asyncio.to_thread(channels.close)
         self._end(_cannot_write(channels.error))
-        self._end(await asyncio.to_thread(self._check_limits, []))
-        return outcome
+        assert self._limits is not None
+        self._end(await asyncio.to_thread(self._limits.check, []))
+        return await asyncio.to_thread(self._signaller.judge, outcome) if self._signaller else outcome
 
     async def _watch(self, run: Run) -> Outcome:
-        ending = asyncio.create_task(run.wait())
-        lowered = False
+        ending, asking = asyncio.create_task(run.wait()), asyncio.create_task(self._keep_asking(run))
+        limits, lowered = self._limits, False
+        assert limits is not None
         try:
-            while not (await asyncio.wait([ending], timeout=WATCH_SECONDS))[0]:
+            while not (await asyncio.wait([ending], timeout=limits.gap))[0]:
                 if run.init:
                     lowered = lowered or run.set_session_nice(LOWEST_NICE)
-                    await self._signal_if_due(run)
-                    self._end(await asyncio.to_thread(lambda: self._check_limits(run.pids())))
+                    self._end(await asyncio.to_thread(lambda: limits.check(run.pids())))
         finally:
             run.kill()
-            await asyncio.wait([ending])
+            asking.cancel()
+            self._thaw()
+            await asyncio.wait([ending, asking])
         return ending.result()
-
-    def _check_limits(self, pids: list[int]) -> Outcome | None:
-        """The job's own limits come first, as passing them may be what exhausted the host."""
-        return (
-            usage.check_memory(pids, self._launch.limits.memory)
-            or self._check_disk(pids)
-            or usage.check_host_disk(self._launch.directory)
-            or (self._cgroup.check() if self._cgroup else self._host_memory.check(pids))
-        )
-
-    def _check_disk(self, pids: list[int]) -> Outcome | None:
-        if self._verdict or (pids and time.monotonic() < self._next_disk_check):
-            return None
-        began = time.monotonic()
-        verdict = usage.check_disk(self._bwrap, self._launch, pids)
-        gap = min((time.monotonic() - began) / DISK_CHECK_SHARE, MAX_DISK_CHECK_GAP_SECONDS)
-        self._next_disk_check = time.monotonic() + gap
-        return verdict
 
     def _show_due(self) -> None:
         self._hold_offers_if_wanted()
@@ -211,17 +208,31 @@ class ProcessSandbox:
         if self._channels:
             self._channels.wanted = self._due or self._wanted
 
-    async def _signal_if_due(self, run: Run) -> None:
+    async def _keep_asking(self, run: Run) -> None:
+        if signaller := self._signaller:
+            signaller.began()
+            while True:
+                self._fell_due.clear()
+                if self._due and not self._signalled:
+                    await self._signal(run, signaller)
+                    await asyncio.sleep(ASKING_SECONDS)
+                else:
+                    await self._fell_due.wait()
+
+    async def _signal(self, run: Run, signaller: Signaller) -> None:
         """Never into an offer: that could cut short the job's wait, and it would run past its safe point."""
-        name, channels, init = self._launch.spec.checkpoint_signal, self._channels, self._init()
-        if not (name and channels and init and self._due) or self._signalled or self._safe_point:
+        channels, init, main = self._channels, self._init(), run.main()
+        if not (channels and init and main) or self._safe_point or not signaller.is_awaited(main):
             return
         async with self._signalling:
-            with suppress(TimeoutError):
-                await asyncio.to_thread(process_tree.stop_tree, init)
-                if self._due and channels.is_between_offers():
-                    self._signalled = run.signal_if_handled(signal.Signals[name])
-            await asyncio.to_thread(process_tree.continue_tree, init)
+            freezer = Freezer(init)
+            try:
+                is_frozen = not self._safe_point and await asyncio.to_thread(freezer.freeze)
+                if is_frozen and self._due and channels.is_between_offers() and signaller.is_awaited(main):
+                    signaller.send(main)
+                    self._signalled = True
+            finally:
+                freezer.thaw()
 
 
 def _cannot_write(error: OSError | None) -> Outcome | None:

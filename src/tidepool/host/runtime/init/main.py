@@ -38,10 +38,11 @@ def adjust_oom_score(adjustment: int) -> None:
         pass
 
 
-def confine(max_processes: int) -> None:
+def confine(max_processes: int, memory: int) -> None:
     libc.syscall(KEYCTL, KEYCTL_JOIN_SESSION_KEYRING, None)  # no namespace hides the owner's keyring
     libc.syscall(IOPRIO_SET, IOPRIO_WHO_PROCESS, 0, IOPRIO_IDLE)
     resource.setrlimit(resource.RLIMIT_NPROC, (max_processes, max_processes))
+    resource.setrlimit(resource.RLIMIT_RSS, (memory // 2, memory))  # not enforced, but `sort` heeds it
     for limit in (resource.RLIMIT_CORE, resource.RLIMIT_NICE, resource.RLIMIT_RTPRIO):
         resource.setrlimit(limit, (0, 0))
     os.setpgid(0, 0)  # `kill 0` must not reach bubblewrap, which is outside
@@ -115,8 +116,8 @@ def watch(job: int) -> str:
 
 def main() -> None:
     with open(sys.argv[1], "rb") as file:
-        command, environment, max_processes, oom_score = marshal.load(file)
-    confine(max_processes)
+        command, environment, max_processes, memory, oom_score = marshal.load(file)
+    confine(max_processes, memory)
     report("ready")
     if not os.read(0, 1):
         return  # the agent died before bubblewrap had tied our life to it

@@ -1,0 +1,73 @@
+"""The system call in which a thread sleeps, and what would become of it if the thread were woken."""
+
+import ctypes
+import os
+from typing import NamedTuple
+
+BRIEF_MILLISECONDS = 1000
+_NUMBERS = {  # on x86_64, and on arm64
+    "read": ((0,), (63,)),
+    "write": ((1,), (64,)),
+    "writev": ((20,), (66,)),
+    "pwritev2": ((328,), (287,)),
+    "sendto": ((44,), (206,)),
+    "sendmsg": ((46,), (211,)),
+    "recvfrom": ((45,), (207,)),
+    "recvmsg": ((47,), (212,)),
+    "sendfile": ((40,), (71,)),
+    "getrandom": ((318,), (278,)),
+    "splice": ((275, 278, 307), (76, 75, 269)),  # vmsplice and sendmmsg too
+    "sigtimedwait": ((128,), (137,)),
+    "epoll_wait": ((232, 281), (22,)),
+    # epoll_pwait2, semop, semtimedop, io_getevents, accept and accept4
+    "other wait": ((441, 65, 220, 208, 43, 288), (441, 193, 192, 4, 202, 242)),
+    # futex, poll, select, the sleeps, the waits for a child or a handler, and restart_syscall
+    "restarted": (
+        (202, 7, 271, 23, 270, 35, 230, 61, 247, 34, 130, 219),
+        (98, 73, 72, 101, 115, 260, 95, 133, 128),
+    ),
+    "vfork": ((56, 58, 435), (220, 435)),  # and the clones, which can do the same
+}
+IS_X86_64 = os.uname().machine == "x86_64"
+NAMES = {number: name for name, numbers in _NUMBERS.items() for number in numbers[0 if IS_X86_64 else 1]}
+_SENDS = ("write", "writev", "pwritev2", "sendto", "sendmsg", "sendfile", "splice")
+MSG_PEEK, MSG_WAITALL = 0x2, 0x100
+
+
+class Call(NamedTuple):
+    name: str = ""
+    arguments: tuple[int, ...] = ()
+
+    @property
+    def is_transfer(self) -> bool:
+        """Whether it may have moved a part of its data, and be waiting to move the rest."""
+        if self.name in ("recvfrom", "recvmsg"):
+            return self.flags & (MSG_WAITALL | MSG_PEEK) == MSG_WAITALL
+        return self.name in _SENDS
+
+    @property
+    def flags(self) -> int:
+        place = {"sendto": 3, "recvfrom": 3, "sendmsg": 2, "recvmsg": 2}.get(self.name)
+        return self.arguments[place] if place else 0
+
+    @property
+    def resumes_unseen(self) -> bool:
+        """A wait that begins anew ends late, but a brief one would otherwise end during the capture."""
+        if self.name == "epoll_wait":
+            return IS_X86_64 and ctypes.c_int(self.arguments[3]).value <= BRIEF_MILLISECONDS
+        return self.name in ("read", "restarted")
+
+
+def current(pid: int, thread: int) -> Call:
+    """It has no name if the thread runs, or hides itself."""
+    try:
+        with open(f"/proc/{pid}/task/{thread}/syscall", "rb", buffering=0) as file:
+            number, *arguments = file.read(256).split()
+        return Call(NAMES.get(int(number), ""), tuple(int(word, 16) for word in arguments[:6]))
+    except (OSError, ValueError):
+        return Call()
+
+
+def memory(thread: int, address: int, length: int) -> bytes:
+    with open(f"/proc/{thread}/mem", "rb", buffering=0) as file:
+        return os.pread(file.fileno(), length, address)

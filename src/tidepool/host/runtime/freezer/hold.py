@@ -1,0 +1,112 @@
+"""Holds single threads with ptrace. Unlike SIGSTOP, it leaves their siblings asleep and tells no parent."""
+
+import os
+import signal
+import threading
+from collections.abc import Callable
+from concurrent.futures import Future
+from contextlib import suppress
+from queue import SimpleQueue
+from typing import Any, TypeVar
+
+from tidepool import process_tree
+from tidepool.host.runtime.freezer import ptrace
+from tidepool.host.runtime.freezer.mending import Transfer, mend
+
+_OWN_TRACEES = 0x40000000 | 0x20000000  # __WALL and __WNOTHREAD
+_CALL_STOP = signal.SIGTRAP | 0x80
+_IGNORED_BY_DEFAULT = (signal.SIGCHLD, signal.SIGCONT, signal.SIGURG, signal.SIGWINCH)
+
+T = TypeVar("T")
+
+
+class Hold:
+    """A tracer is one thread, so this has its own. Use all but `release` only within `run`."""
+
+    def __init__(self) -> None:
+        self.is_released = False
+        self._asked: dict[int, int | None] = {}  # by thread: its wait status, once it has stopped
+        self._transfers: dict[int, Transfer] = {}
+        self._work: SimpleQueue[tuple[Callable[[], Any], Future[Any]] | None] = SimpleQueue()
+        self._queueing = threading.Lock()
+        threading.Thread(target=self._serve, name="job-hold", daemon=True).start()
+
+    def run(self, work: Callable[[], T]) -> T | None:
+        """None once it is released."""
+        answer: Future[T] = Future()
+        with self._queueing:
+            if self.is_released:
+                return None
+            self._work.put((work, answer))
+        return answer.result()
+
+    def release(self) -> None:
+        """Returns at once. The next hold waits for any thread that this has yet to let go of."""
+        with self._queueing:
+            self.is_released = True
+            self._work.put(None)
+
+    def ask(self, thread: int) -> bool:
+        """False if it has gone, or has a debugger."""
+        if ptrace.ask(ptrace.SEIZE, thread, ptrace.MARK_CALL_STOPS):
+            self._asked[thread] = None
+            ptrace.ask(ptrace.INTERRUPT, thread)
+        return thread in self._asked
+
+    def has_asked(self, thread: int) -> bool:
+        return thread in self._asked
+
+    def has_stopped(self, thread: int) -> bool:
+        return self._asked.get(thread) is not None
+
+    def collect(self) -> None:
+        """Notes the threads that have stopped, and hands the dead on to their parents."""
+        with suppress(ChildProcessError):
+            while (news := os.waitpid(-1, _OWN_TRACEES | os.WNOHANG))[0]:
+                if os.WIFSTOPPED(news[1]):
+                    self._asked[news[0]] = news[1]
+                else:
+                    self._asked.pop(news[0], None)
+
+    def _serve(self) -> None:
+        while item := self._work.get():
+            work, answer = item
+            try:
+                answer.set_result(work())
+            except Exception as error:
+                answer.set_exception(error)
+        for thread, status in reversed(self._asked.items()):  # parents first
+            if status is not None:
+                self._let_go_of(thread, status)
+        with suppress(ChildProcessError):  # until those that were slow to stop, and the transfers, are done
+            while True:
+                thread, status = os.waitpid(-1, _OWN_TRACEES)
+                if os.WIFSTOPPED(status):
+                    self._let_go_of(thread, status)
+
+    def _let_go_of(self, thread: int, status: int) -> None:
+        number, is_interrupt = os.WSTOPSIG(status), status >> 16
+        arriving = 0 if is_interrupt or number == _CALL_STOP else number
+        transfer = self._transfers.pop(thread, None)
+        if transfer is None:
+            transfer = mend(thread)
+            goes_on = not arriving or _is_ignored(thread, arriving)
+        elif number == _CALL_STOP:
+            goes_on = transfer.stopped_at_call()
+        else:  # a handler finds the transfer ended, as it would anywhere
+            goes_on = _is_ignored(thread, arriving) if arriving else number == signal.SIGTRAP
+        if transfer and goes_on:
+            self._transfers[thread] = transfer
+            ptrace.ask(ptrace.SYSCALL, thread)
+            return
+        if transfer:
+            transfer.end()
+        ptrace.ask(ptrace.DETACH, thread, arriving)
+
+
+def _is_ignored(thread: int, number: int) -> bool:
+    status = process_tree.read_fields(f"/proc/{thread}/status")
+    caught, ignored = (
+        process_tree.has_signal(status.get(mask, "0"), number) for mask in ("SigCgt", "SigIgn")
+    )
+    return ignored or (number in _IGNORED_BY_DEFAULT and not caught)

@@ -1,0 +1,76 @@
+"""Keeps a want of memory on the host from passing for the job's own end (rule 12).
+
+Out-of-memory killers pick the sandbox's process 1 first, and the whole job goes with it. This covers those
+that may not: the kernel's, within a cgroup around the agent, and one that was told what to prefer.
+"""
+
+import os
+import re
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+
+from tidepool import process_tree
+from tidepool.host.runtime import cgroups
+from tidepool.model.job import Cause, Outcome
+
+OUT_OF_MEMORY = Outcome(Cause.LOST, detail="the host ran out of memory")
+KILLERS = (b"earlyoom\n", b"nohang\n")  # systemd-oomd kills whole cgroups, and so process 1
+MARGIN_PERCENT = 2.0
+FASTEST_KILOBYTES_A_SECOND = 6 << 20
+SHORTEST_GAP_SECONDS = 0.05
+MEMINFO = "/proc/meminfo"
+
+
+def kernel_kills() -> int:
+    """How many processes the kernel has killed for memory: in the agent's cgroup, or else anywhere."""
+    for path in (*cgroups.own_memory_events(), Path("/proc/vmstat")):
+        with suppress(OSError, KeyError):
+            return int(dict(line.split() for line in path.read_text().splitlines())["oom_kill"])
+    return 0
+
+
+class Killer(NamedTuple):
+    """A program like earlyoom, which acts once both memory and swap are down to these percentages."""
+
+    memory: float = 10.0
+    swap: float = 10.0
+
+    def seconds_away(self) -> float:
+        """How soon it could act. At 0 the job must go, so that it is never the killer's choice."""
+        sizes = _kilobytes()
+        spare = max(
+            sizes["MemAvailable"] - sizes["MemTotal"] * (self.memory + MARGIN_PERCENT) / 100,
+            0,
+        ) + max(sizes["SwapFree"] - sizes["SwapTotal"] * (self.swap + MARGIN_PERCENT) / 100, 0)
+        return spare and max(spare / FASTEST_KILOBYTES_A_SECOND, SHORTEST_GAP_SECONDS)
+
+
+def find_killer() -> Killer | None:
+    """Where there is none, a job may use the host's memory to the last."""
+    for pid in filter(str.isdigit, os.listdir("/proc")):
+        with suppress(OSError), open(f"/proc/{pid}/comm", "rb", buffering=0) as name:
+            if name.read() in KILLERS and _is_outside_sandboxes(pid):
+                return killer_with(Path(f"/proc/{pid}/cmdline").read_text("latin-1").split("\0")[1:])
+    return None
+
+
+def killer_with(arguments: list[str]) -> Killer:
+    """earlyoom takes a percentage, or a size in KiB, or the lower of the two."""
+    sizes, levels = _kilobytes(), []
+    for letter, total in (("m", sizes["MemTotal"]), ("s", sizes["SwapTotal"])):
+        given = re.findall(rf"(?i) -({letter}) ?(\d+\.?\d*)", " " + " ".join(arguments))
+        percentages = [
+            float(size) if flag == letter else 100 * float(size) / max(total, 1) for flag, size in given
+        ]
+        levels.append(min(percentages, default=10.0))
+    return Killer(*levels)
+
+
+def _is_outside_sandboxes(pid: str) -> bool:
+    """A job may give itself any name."""
+    return len(process_tree.read_fields(f"/proc/{pid}/status").get("NSpid", "").split()) == 1
+
+
+def _kilobytes() -> dict[str, int]:
+    return {name: int(value.split()[0]) for name, value in process_tree.read_fields(MEMINFO).items()}

@@ -1,0 +1,103 @@
+"""Sends a job its `checkpoint_signal`, and keeps an end that it brought from passing for the job's own."""
+
+import ctypes
+import signal
+import time
+from contextlib import suppress
+
+from tidepool import process_tree
+from tidepool.host.runtime.folders import walk
+from tidepool.host.runtime.freezer import calls
+from tidepool.host.runtime.interface import Launch
+from tidepool.model.job import Cause, Outcome
+from tidepool.model.spec import CHECKPOINT_EXIT_CODE
+
+RESTART = Outcome(Cause.EXITED, CHECKPOINT_EXIT_CODE)
+BLOCKED_LOOKS = 8  # in a row: a shell blocks every signal for a moment as it forks, and would die of it
+LEAVING_SECONDS = 60.0  # for which a job that was told to stop may still be on its way out
+PATIENCE_FACTOR = 4
+_ASKING_TO_STOP = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT)
+_FILE_CLOCK_LAG_SECONDS = 0.01
+_libc = ctypes.CDLL(None)
+
+
+class Signaller:
+    def __init__(self, launch: Launch, name: str) -> None:
+        self._launch = launch
+        self._number = signal.Signals[name]
+        self._asks_to_stop = self._number in _ASKING_TO_STOP
+        self._has_offered = False
+        self._signal_after = 0.0
+        # Whether the job has shown that it outlives the signal. One that has been saved before has offered.
+        self._goes_on = not self._asks_to_stop and launch.checkpoint > 0
+        self.began()
+
+    def began(self) -> None:
+        """At each start of the command."""
+        self._began_at = self._offered_at = time.monotonic()
+        self._sent_at: float | None = None
+        self._sent_wall_time = 0.0
+        self._blocked_looks = 0
+
+    def offered(self) -> None:
+        self._has_offered, self._offered_at = True, time.monotonic()
+        self._goes_on |= not self._asks_to_stop
+
+    def is_awaited(self, main: int) -> bool:
+        """Whether the process has a handler, or means to ask for the signal. It would otherwise die of it."""
+        if time.monotonic() - self._began_at < self._signal_after:
+            return False
+        threads = [status for status in process_tree.thread_statuses(main) if status["State"][0] != "Z"]
+        if not threads or process_tree.has_signal(threads[0]["SigCgt"], self._number):
+            return bool(threads)
+        blocks = all(self._blocks(main, status) for status in threads)
+        self._blocked_looks = self._blocked_looks + 1 if blocks else 0
+        return self._blocked_looks >= BLOCKED_LOOKS
+
+    def send(self, main: int) -> None:
+        """To a frozen job. The first thread is named if it will do, as the kernel passes over a held one."""
+        self._goes_on |= self._is_answered()
+        self._sent_at, self._sent_wall_time = time.monotonic(), time.time()
+        first = process_tree.read_fields(f"/proc/{main}/status")
+        if first and first["State"][0] != "Z" and not self._blocks(main, first):
+            _libc.tgkill(main, main, self._number)
+        else:
+            process_tree.send_signal(main, self._number)
+
+    def judge(self, outcome: Outcome) -> Outcome:
+        """What the command's end means. Where that is in doubt, the job goes back to its saved checkpoint."""
+        if self._sent_at is None or outcome.cause not in (Cause.EXITED, Cause.KILLED):
+            return outcome
+        if outcome == RESTART:
+            self._goes_on = True
+            return outcome
+        if outcome.exit_code != 128 + self._number:
+            has_stayed = self._is_answered() and time.monotonic() - self._offered_at > LEAVING_SECONDS
+            if self._goes_on or has_stayed or outcome.cause is Cause.KILLED:
+                return outcome
+            if outcome.exit_code == 0 and self._asks_to_stop and not self._has_offered and self._has_saved():
+                return RESTART
+        ran = self._sent_at - (self._began_at if self._is_answered() else self._offered_at)
+        wait = PATIENCE_FACTOR * max(ran, self._signal_after, 0.25)
+        detail = (
+            f"it ended with code {outcome.exit_code} after its checkpoint_signal, {self._number.name}, which "
+            f"will now wait for {wait:.0f} s after each start. Have it save, then offer or exit with 85."
+        )
+        return Outcome(Cause.LOST, detail=detail)
+
+    def _is_answered(self) -> bool:
+        return self._sent_at is not None and self._offered_at > self._sent_at
+
+    def _has_saved(self) -> bool:
+        since = self._sent_wall_time - _FILE_CLOCK_LAG_SECONDS
+        with suppress(OSError):
+            return any(status.st_mtime >= since for _, status in walk(self._launch.directory))
+        return False
+
+    def _blocks(self, pid: int, thread: dict[str, str]) -> bool:
+        """While a thread is in `sigwait`, procfs shows what it waits for as not blocked."""
+        mask = int(thread["SigBlk"], 16)
+        if (call := calls.current(pid, int(thread["Pid"]))).name == "sigtimedwait":
+            with suppress(OSError):
+                mask |= int.from_bytes(calls.memory(pid, call.arguments[0], 8), "little")
+        return process_tree.has_signal(f"{mask:x}", self._number)
