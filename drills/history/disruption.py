@@ -121,7 +121,9 @@ def _explains(run: Evidence, fault: Outage, instance: Json) -> bool:
     heard_by = fault.ends + _AFTERMATH_SECONDS
     for outage in on_servers(run):  # which may keep the host from being heard, or its loss from the ledger
         if outage.begins < heard_by:
-            heard_by = max(heard_by, outage.ends + _AFTERMATH_SECONDS)
+            fails_over = len(outage.nodes) == 1 and outage.action is not Action.CUT_OFF
+            served_by = outage.begins + STALL_SECONDS if fails_over else outage.ends
+            heard_by = max(heard_by, served_by + _AFTERMATH_SECONDS)
     return bool(fault.begins <= ended <= heard_by)
 
 

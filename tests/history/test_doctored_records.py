@@ -431,6 +431,7 @@ FORGERIES = {
         runner_had(Action.PAUSE, at=20, lasts=0.1),
         runner_had(Action.PAUSE, at=10, lasts=5),
         runner_had(Action.KILL, at=-4, lasts=1),
+        runner_had(Action.PAUSE, at=2, lasts=5) | {"leader returns": None},
     ],
     usage.usage_is_the_time_that_jobs_ran: [charged(33), charged(0) | LONG_AT_WORK],
     links.links_keep_to_their_budgets: [
