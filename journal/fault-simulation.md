@@ -78,6 +78,8 @@ also meant that a job with no room anywhere was expected to save. And the oracle
 | Committing output with its checkpoint | Rule 2 | 87 |
 | Stopping the output at the safe point | Rule 2 | 68 |
 
+These six have since been rebuilt, and twelve added: see [checks-that-can-fail](checks-that-can-fail.md).
+
 Verification is the weak one: a copy must rot and be restored from before the next save replaces it.
 
 ## Runs
