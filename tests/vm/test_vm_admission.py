@@ -9,7 +9,8 @@ from msgspec.structs import replace
 from tests.broker_core.harness import OFFER, Pool, refused
 from tidepool.client.job_file import JobFile
 from tidepool.host.runtime.choice import Runtimes
-from tidepool.host.runtime.vm import qemu
+from tidepool.host.runtime.host_disk import HostDisk
+from tidepool.host.runtime.vm import qemu, trial
 from tidepool.host.runtime.vm.runtime import VmRuntime
 from tidepool.image.build import build_image
 from tidepool.model.errors import Code
@@ -139,19 +140,12 @@ def test_a_build_that_cannot_work_changes_nothing(tmp_path, monkeypatch):
 
 
 async def test_a_host_offers_vms_only_if_it_has_qemu_and_is_allowed(tmp_path, monkeypatch):
-    offer = await Runtimes(Vms.EMULATED).added_to(OFFER, tmp_path)
+    offer = await Runtimes(Vms.EMULATED, HostDisk(tmp_path)).added_to(OFFER, tmp_path)
     assert "vm" in offer.runtimes
     assert [flavour.uses_kvm for flavour in offer.flavours] == [False]
-    assert await Runtimes(Vms.OFF).added_to(OFFER, tmp_path) == OFFER
+    assert await Runtimes(Vms.OFF, HostDisk(tmp_path)).added_to(OFFER, tmp_path) == OFFER
     monkeypatch.setattr(qemu, "PROGRAM", "no-such-qemu")
-    assert await Runtimes(Vms.EMULATED).added_to(OFFER, tmp_path) == OFFER
-
-
-async def test_the_trial_that_guards_kvm_tells_a_machine_that_starts_from_one_that_does_not(tmp_path):
-    runtime = VmRuntime()
-    (emulated,) = await runtime.flavours(tmp_path)
-    assert await runtime._starts(emulated, tmp_path)
-    assert not await runtime._starts(replace(emulated, cpu="no-such-model"), tmp_path)
+    assert await Runtimes(Vms.EMULATED, HostDisk(tmp_path)).added_to(OFFER, tmp_path) == OFFER
 
 
 @pytest.fixture
@@ -160,13 +154,16 @@ def fake_kvm(monkeypatch):
     extra, real = [], qemu.bare_command
     monkeypatch.delenv("TIDEPOOL_NO_KVM")
     monkeypatch.setattr(qemu, "KVM_DEVICE", Path("/dev/full"))
-    monkeypatch.setattr(qemu, "kvm_cpu", lambda: "Nehalem")
+    monkeypatch.setattr(qemu, "kvm_cpu", lambda: "Haswell-noTSX")
     monkeypatch.setattr(qemu, "bare_command", lambda kind: [*real(replace(kind, accelerator="tcg")), *extra])
     return extra
 
 
 async def accelerators(vms, folder):
-    return [flavour.accelerator for flavour in (await Runtimes(vms).added_to(OFFER, folder)).flavours]
+    return [
+        flavour.accelerator
+        for flavour in (await Runtimes(vms, HostDisk(folder)).added_to(OFFER, folder)).flavours
+    ]
 
 
 async def test_a_host_offers_kvm_beside_emulation_unless_told_not_to(fake_kvm, tmp_path, monkeypatch):
@@ -178,9 +175,32 @@ async def test_a_host_offers_kvm_beside_emulation_unless_told_not_to(fake_kvm, t
 
 @pytest.mark.parametrize("fault", ["missing", "refuses", "never runs"])
 async def test_a_host_whose_kvm_does_not_work_emulates(fake_kvm, tmp_path, monkeypatch, fault):
-    monkeypatch.setattr(qemu, "TRIAL_SECONDS", 0.5)
+    monkeypatch.setattr(trial, "TRIAL_SECONDS", 3)
     if fault == "missing":
         monkeypatch.setattr(qemu, "KVM_DEVICE", tmp_path / "kvm")
     else:
-        fake_kvm.append("-S" if fault == "never runs" else "-no-such-option")
+        fake_kvm.extend(
+            ["-boot", "menu=on,splash-time=60000"] if fault == "never runs" else ["-no-such-option"]
+        )
     assert await accelerators(Vms.KVM, tmp_path) == ["tcg"]
+
+
+@pytest.mark.parametrize("lost", ["memory", "devices"])
+async def test_kvm_is_not_offered_if_a_restored_guest_is_not_exact(fake_kvm, tmp_path, monkeypatch, lost):
+    save = trial._save
+
+    async def lossy_save(guest, directory, copy):
+        saved = await save(guest, directory, copy)
+        if lost == "devices":
+            (copy / "devices").unlink()  # so it boots again
+        else:
+            with (copy / "memory").open("r+b") as memory:
+                memory.seek(0x280000)
+                memory.write(bytes(4096))
+        return saved
+
+    monkeypatch.setattr(trial, "_save", lossy_save)
+    runtime = VmRuntime(kvm=True)
+    assert [flavour.accelerator for flavour in await runtime.flavours(tmp_path)] == ["tcg"]
+    assert runtime.kvm_problem == "the trial guest did not resume from its checkpoint: its answer was wrong"
+    assert list(tmp_path.iterdir()) == []

@@ -8,12 +8,12 @@ import subprocess
 from pathlib import Path
 
 from tidepool.host.runtime import bubblewrap
+from tidepool.host.runtime.vm import trial_guest
 from tidepool.image.layout import INITRD, KERNEL, ROOT
 from tidepool.model.flavours import Flavour
 
 PROGRAM = "qemu-system-x86_64"
 OLDEST_VERSION = (7, 2)
-TRIAL_SECONDS = 60
 KVM_DEVICE = Path("/dev/kvm")
 EMULATED_CPU = "Nehalem"  # the oldest that today's binary packages for Python accept
 # With AVX2, and one for each maker, because a running guest cannot move between them.
@@ -29,6 +29,7 @@ _DRIVE_OPTIONS = (
     "cache=unsafe,"  # nothing is synced: only a checkpoint has to outlive the host
     "werror=stop,rerror=stop"  # by default the guest would be shown the host's faults, and fail of them
 )
+_PORTS = {"stdout": "/tmp/stdout", "stderr": "/tmp/stderr", "status": "status"}
 _BARE = (
     *("-nodefaults", "-no-user-config", "-nic", "none", "-display", "none", "-no-reboot"),
     *("-sandbox", "on,obsolete=deny,elevateprivileges=deny,spawn=deny,resourcecontrol=deny"),
@@ -62,31 +63,37 @@ def bare_command(flavour: Flavour) -> list[str]:
     return [PROGRAM, "-machine", flavour.machine, "-accel", accelerator, "-cpu", cpu, *_BARE]
 
 
-def trial_command(flavour: Flavour) -> tuple[str, ...]:
-    """Succeeds only if a guest really runs: its firmware must get as far as saying that it has no disk."""
-    script = f'timeout -s KILL {TRIAL_SECONDS} "$@" | grep -a "No bootable device"'
-    firmware = ("-boot", "reboot-timeout=0", "-debugcon", "stdio", "-global", "isa-debugcon.iobase=0x402")
-    return ("sh", "-c", script, "sh", *bare_command(flavour), *firmware)
+def trial_command(flavour: Flavour, memory_mib: int, kernel: str) -> list[str]:
+    """A job's machine without its drives, for `trial_guest`."""
+    output = ("-device", f"isa-debugcon,chardev=stdout,iobase={trial_guest.OUTPUT_PORT}")
+    return [*_machine(flavour, memory_mib, 1), "-kernel", kernel, *output]
 
 
 def command(flavour: Flavour, memory_mib: int, cores: int, salvage: bool) -> list[str]:
     """To be run in the job's directory. The guest finds its drives by their order."""
     image = bubblewrap.OWN_SOFTWARE
-    drives = (f"{image}/{ROOT},readonly=on", "disk", "orders,readonly=on", "parcel")
+    arguments = [
+        *_machine(flavour, memory_mib, cores),
+        *("-kernel", f"{image}/{KERNEL}", "-initrd", f"{image}/{INITRD}"),
+        *("-append", _KERNEL_OPTIONS + (" tidepool.salvage" if salvage else "")),
+    ]
+    for drive in (f"{image}/{ROOT},readonly=on", "disk", "orders,readonly=on", "parcel"):
+        arguments += ["-drive", f"file={drive},{_DRIVE_OPTIONS}"]
+    for port in _PORTS:
+        arguments += ["-device", f"virtserialport,chardev={port},name={port}"]
+    return arguments
+
+
+def _machine(flavour: Flavour, memory_mib: int, cores: int) -> list[str]:
     arguments = [
         *bare_command(flavour),
         "-S",
         *("-smp", str(cores), "-m", f"{memory_mib}M", "-machine", "memory-backend=memory"),
         *("-object", f"memory-backend-file,id=memory,size={memory_mib}M,mem-path=memory,share=on"),
-        *("-kernel", f"{image}/{KERNEL}", "-initrd", f"{image}/{INITRD}"),
-        *("-append", _KERNEL_OPTIONS + (" tidepool.salvage" if salvage else "")),
         *("-chardev", "file,id=console,path=console,append=on", "-serial", "chardev:console"),
         *("-device", "virtio-serial-pci", "-device", "virtio-rng-pci"),
         *("-device", "virtio-balloon-pci,free-page-reporting=on"),  # freed memory becomes holes
     ]
-    for drive in drives:
-        arguments += ["-drive", f"file={drive},{_DRIVE_OPTIONS}"]
-    for port, path in (("stdout", "/tmp/stdout"), ("stderr", "/tmp/stderr"), ("status", "status")):
+    for port, path in _PORTS.items():
         arguments += ["-chardev", f"file,id={port},path={path},append=on"]
-        arguments += ["-device", f"virtserialport,chardev={port},name={port}"]
     return arguments

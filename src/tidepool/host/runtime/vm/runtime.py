@@ -1,4 +1,4 @@
-"""The runtime that runs a job in a virtual machine: a sandboxed process job whose command is monitor.py."""
+"""The runtime that runs a job in a virtual machine."""
 
 import asyncio
 import dataclasses
@@ -7,37 +7,28 @@ import os
 import stat
 import tempfile
 from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager, suppress
-from importlib.resources import files
+from contextlib import asynccontextmanager
 from pathlib import Path
 
-import msgspec
-
-from tidepool.host.runtime import bubblewrap
-from tidepool.host.runtime.interface import Launch, OutputPositions, SafePoint, Sandbox
+from tidepool.host.runtime.interface import Launch, Sandbox
 from tidepool.host.runtime.process import ProcessRuntime
-from tidepool.host.runtime.vm import qemu
+from tidepool.host.runtime.vm import qemu, trial
+from tidepool.host.runtime.vm.sandbox import MIB, VmSandbox, monitors_launch
 from tidepool.model.flavours import Flavour
 from tidepool.model.job import Cause, Outcome
-from tidepool.model.limits import MIN_VM_MEMORY_BYTES
-from tidepool.model.spec import JobSpec, Resources
+from tidepool.model.spec import JobSpec
 
 log = logging.getLogger(__name__)
 
-MIB = 1 << 20
-QEMU_MEMORY_BYTES = 512 * MIB  # the most that it may use besides the guest's
-DRIVE_TIMES_LIMIT = 8  # a drive cannot grow, so it leaves room for a release with more disk
-SMALLEST_DRIVE_BYTES = 1 << 30
 SALVAGE_SECONDS = 600.0
 SALVAGE_BYTES_A_SECOND = 5 * MIB
-MAX_ENDING_BYTES = 4096
-_MONITORS_CAUSES = {Cause.EXITED, Cause.KILLED, Cause.CANNOT_START, Cause.DISK_LIMIT, Cause.HOST_FAULT}
 
 
 class VmRuntime:
     """Implements `Runtime`. Unless `kvm` is set, it never opens /dev/kvm."""
 
     def __init__(self, kvm: bool = False) -> None:
+        self.kvm_problem = ""  # why `flavours` left it out
         self._kvm = kvm
         self._processes = ProcessRuntime()
 
@@ -47,12 +38,15 @@ class VmRuntime:
         if machine is None:
             return ()
         emulated = Flavour(machine, "tcg", qemu.EMULATED_CPU)
-        if self._kvm and qemu.KVM_DEVICE.exists() and (cpu := qemu.kvm_cpu()):
-            accelerated = Flavour(machine, "kvm", cpu)
-            if await self._starts(accelerated, folder):
-                return accelerated, emulated
-            log.warning("KVM failed a trial, so guests are emulated. It needs AVX2, and access to /dev/kvm.")
-        return (emulated,)
+        if not self._kvm:
+            return (emulated,)
+        accelerated = Flavour(machine, "kvm", qemu.kvm_cpu() or "")
+        self.kvm_problem = _kvm_obstacle(accelerated) or await trial.problem_with(accelerated, folder)
+        if self.kvm_problem:
+            log.warning("Guests are emulated, without KVM: %s", self.kvm_problem)
+            return (emulated,)
+        log.info("Guests may use KVM: a trial guest was saved and restored exactly")
+        return accelerated, emulated
 
     async def probe(self, folder: Path) -> None:
         await self._processes.probe(folder)
@@ -79,7 +73,7 @@ class VmRuntime:
         return await self._start(launch, salvage=False)
 
     async def _start(self, launch: Launch, salvage: bool) -> Sandbox:
-        monitor = await asyncio.to_thread(_monitors_launch, launch, salvage)
+        monitor = await asyncio.to_thread(monitors_launch, launch, salvage)
         return VmSandbox(await self._processes.start(monitor), launch.directory)
 
     async def _salvage(self, launch: Launch) -> None:
@@ -95,103 +89,14 @@ class VmRuntime:
         finally:
             await sandbox.kill()
 
-    async def _starts(self, flavour: Flavour, folder: Path) -> bool:
-        spec = JobSpec(qemu.trial_command(flavour))
-        return await self._processes.try_job(spec, folder, _devices(flavour)) == Outcome(Cause.EXITED, 0)
 
-
-class VmSandbox:
-    """Implements `Sandbox`. It is the monitor's own, but for the outcome."""
-
-    def __init__(self, monitor: Sandbox, directory: Path) -> None:
-        self._monitor = monitor
-        self._directory = directory
-
-    async def next_event(self) -> SafePoint | Outcome:
-        event = await self._monitor.next_event()
-        if isinstance(event, SafePoint) or event.cause not in (Cause.EXITED, Cause.CANNOT_START):
-            return event
-        if event == Outcome(Cause.EXITED, 0) and (ending := _read_ending(self._directory)):
-            return ending
-        return Outcome(Cause.HOST_FAULT, detail=f"the VM's monitor failed: {event.detail or event.exit_code}")
-
-    def set_due(self, due: bool) -> None:
-        self._monitor.set_due(due)
-
-    def set_wanted(self, wanted: bool) -> None:
-        self._monitor.set_wanted(wanted)
-
-    async def freeze(self) -> OutputPositions | None:
-        return await self._monitor.freeze()
-
-    async def stayed_frozen(self) -> bool:
-        return await self._monitor.stayed_frozen()
-
-    async def resume(self) -> None:
-        await self._monitor.resume()
-
-    async def kill(self) -> None:
-        await self._monitor.kill()
-
-
-def _monitors_launch(launch: Launch, salvage: bool) -> Launch:
-    flavour, limits = launch.spec.flavour, launch.limits
-    assert flavour is not None, "the broker binds every VM job to one"
-    # The spec's size and not the limits, which a release may raise: a guest resumes only as it booted.
-    memory, cores = (MIN_VM_MEMORY_BYTES, 1) if salvage else (launch.spec.memory, launch.spec.cores)
-    order = {
-        "qemu": qemu.command(flavour, memory // MIB, cores, salvage),
-        "orders": f"{bubblewrap.CONTROL}/orders",
-        "drive_bytes": max(limits.disk * DRIVE_TIMES_LIMIT // MIB * MIB, SMALLEST_DRIVE_BYTES),
-        "disk_limit": limits.disk * (DRIVE_TIMES_LIMIT if salvage else 1),
-        "salvage": salvage,
-    }
-    here = files("tidepool.host.runtime.vm")
-    control = {
-        "monitor.py": (here / "monitor.py").read_bytes(),
-        "monitor.json": msgspec.json.encode(order),
-        "orders/tidepool/init.py": (here / "guest_init.py").read_bytes(),
-        "orders/tidepool/order": msgspec.json.encode(
-            {"command": launch.spec.command, "environment": _guests_environment(launch)}
-        ),
-        "orders/tidepool/python/tidepool/__init__.py": b"",
-        "orders/tidepool/python/tidepool/guest.py": (files("tidepool") / "guest.py").read_bytes(),
-    }
-    monitor = (f"{bubblewrap.CONTROL}/monitor.py", f"{bubblewrap.CONTROL}/monitor.json")
-    return dataclasses.replace(
-        launch,
-        spec=JobSpec((bubblewrap.PYTHON, "-S", *monitor), env={"PATH": bubblewrap.SYSTEM_PATH}),
-        # The monitor holds the guest to the job's limits. The parcel and the memory come on top of them.
-        limits=Resources(memory + QEMU_MEMORY_BYTES, 2 * limits.disk + memory, limits.cores),
-        control_files=control,
-        devices=_devices(flavour),
-    )
-
-
-def _guests_environment(launch: Launch) -> dict[str, str]:
-    """As a process would have it, but the image's Python may be of another version than the host's."""
-    environment = bubblewrap.environment(dataclasses.replace(launch, software=None))
-    python_path = [launch.spec.env.get("PYTHONPATH"), f"{bubblewrap.CONTROL}/python"]
-    return environment | {"PYTHONPATH": ":".join(filter(None, python_path))}
-
-
-def _devices(flavour: Flavour) -> tuple[Path, ...]:
-    return (qemu.KVM_DEVICE,) if flavour.uses_kvm else ()
+def _kvm_obstacle(flavour: Flavour) -> str:
+    if not qemu.KVM_DEVICE.exists():
+        return f"there is no {qemu.KVM_DEVICE}. Turn on virtualisation in the machine's firmware"
+    if not os.access(qemu.KVM_DEVICE, os.R_OK | os.W_OK):
+        return f"the agent may not open {qemu.KVM_DEVICE}. Add its user to the group kvm, and restart it"
+    return "" if flavour.cpu else "the processor is neither Intel's nor AMD's"
 
 
 def _is_folder(path: Path) -> bool:
     return os.path.lexists(path) and stat.S_ISDIR(path.lstat().st_mode)
-
-
-def _read_ending(directory: Path) -> Outcome | None:
-    """A guest that has taken QEMU over could have left anything under this name."""
-    with suppress(OSError, msgspec.DecodeError):
-        descriptor = os.open(directory / "ending", os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)
-        try:
-            text = os.read(descriptor, MAX_ENDING_BYTES)
-        finally:
-            os.close(descriptor)
-        cause, code, detail = msgspec.json.decode(text, type=tuple[Cause, int | None, str])
-        if cause in _MONITORS_CAUSES and (cause is not Cause.EXITED or code in range(256)):
-            return Outcome(cause, code if code in range(256) else None, detail)
-    return None

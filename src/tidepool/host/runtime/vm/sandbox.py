@@ -1,0 +1,118 @@
+"""A virtual machine as a sandboxed process job, whose command is monitor.py."""
+
+import dataclasses
+import os
+from contextlib import suppress
+from importlib.resources import files
+from pathlib import Path
+
+import msgspec
+
+from tidepool.host.runtime import bubblewrap
+from tidepool.host.runtime.interface import Launch, OutputPositions, SafePoint, Sandbox
+from tidepool.host.runtime.vm import qemu
+from tidepool.model.flavours import Flavour
+from tidepool.model.job import Cause, Outcome
+from tidepool.model.limits import MIN_VM_MEMORY_BYTES
+from tidepool.model.spec import JobSpec, Resources
+
+MIB = 1 << 20
+QEMU_MEMORY_BYTES = 512 * MIB  # the most that it may use besides the guest's
+DRIVE_TIMES_LIMIT = 8  # a drive cannot grow, so it leaves room for a release with more disk
+SMALLEST_DRIVE_BYTES = 1 << 30
+MAX_ENDING_BYTES = 4096
+_MONITORS_CAUSES = {Cause.EXITED, Cause.KILLED, Cause.CANNOT_START, Cause.DISK_LIMIT, Cause.HOST_FAULT}
+
+
+class VmSandbox:
+    """Implements `Sandbox`. It is the monitor's own, but for the outcome."""
+
+    def __init__(self, monitor: Sandbox, directory: Path) -> None:
+        self._monitor = monitor
+        self._directory = directory
+
+    async def next_event(self) -> SafePoint | Outcome:
+        event = await self._monitor.next_event()
+        if isinstance(event, SafePoint) or event.cause not in (Cause.EXITED, Cause.CANNOT_START):
+            return event
+        if event == Outcome(Cause.EXITED, 0) and (ending := _read_ending(self._directory)):
+            return ending
+        return Outcome(Cause.HOST_FAULT, detail=f"the VM's monitor failed: {event.detail or event.exit_code}")
+
+    def set_due(self, due: bool) -> None:
+        self._monitor.set_due(due)
+
+    def set_wanted(self, wanted: bool) -> None:
+        self._monitor.set_wanted(wanted)
+
+    async def freeze(self) -> OutputPositions | None:
+        return await self._monitor.freeze()
+
+    async def stayed_frozen(self) -> bool:
+        return await self._monitor.stayed_frozen()
+
+    async def resume(self) -> None:
+        await self._monitor.resume()
+
+    async def kill(self) -> None:
+        await self._monitor.kill()
+
+
+def monitors_launch(launch: Launch, salvage: bool = False, command: list[str] | None = None) -> Launch:
+    """`command` is QEMU's, for a guest that does not boot from the job's image."""
+    flavour, limits = launch.spec.flavour, launch.limits
+    assert flavour is not None, "the broker binds every VM job to one"
+    # The spec's size and not the limits, which a release may raise: a guest resumes only as it booted.
+    memory, cores = (MIN_VM_MEMORY_BYTES, 1) if salvage else (launch.spec.memory, launch.spec.cores)
+    order = {
+        "qemu": command or qemu.command(flavour, memory // MIB, cores, salvage),
+        "orders": f"{bubblewrap.CONTROL}/orders",
+        "drive_bytes": max(limits.disk * DRIVE_TIMES_LIMIT // MIB * MIB, SMALLEST_DRIVE_BYTES),
+        "disk_limit": limits.disk * (DRIVE_TIMES_LIMIT if salvage else 1),
+        "salvage": salvage,
+    }
+    here = files("tidepool.host.runtime.vm")
+    control = {
+        "monitor.py": (here / "monitor.py").read_bytes(),
+        "monitor.json": msgspec.json.encode(order),
+        "orders/tidepool/init.py": (here / "guest_init.py").read_bytes(),
+        "orders/tidepool/order": msgspec.json.encode(
+            {"command": launch.spec.command, "environment": _guests_environment(launch)}
+        ),
+        "orders/tidepool/python/tidepool/__init__.py": b"",
+        "orders/tidepool/python/tidepool/guest.py": (files("tidepool") / "guest.py").read_bytes(),
+    }
+    monitor = (f"{bubblewrap.CONTROL}/monitor.py", f"{bubblewrap.CONTROL}/monitor.json")
+    return dataclasses.replace(
+        launch,
+        spec=JobSpec((bubblewrap.PYTHON, "-S", *monitor), env={"PATH": bubblewrap.SYSTEM_PATH}),
+        # The monitor holds the guest to the job's limits. The parcel and the memory come on top of them.
+        limits=Resources(memory + QEMU_MEMORY_BYTES, 2 * limits.disk + memory, limits.cores),
+        control_files=control,
+        devices=_devices(flavour),
+    )
+
+
+def _guests_environment(launch: Launch) -> dict[str, str]:
+    """As a process would have it, but the image's Python may be of another version than the host's."""
+    environment = bubblewrap.environment(dataclasses.replace(launch, software=None))
+    python_path = [launch.spec.env.get("PYTHONPATH"), f"{bubblewrap.CONTROL}/python"]
+    return environment | {"PYTHONPATH": ":".join(filter(None, python_path))}
+
+
+def _devices(flavour: Flavour) -> tuple[Path, ...]:
+    return (qemu.KVM_DEVICE,) if flavour.uses_kvm else ()
+
+
+def _read_ending(directory: Path) -> Outcome | None:
+    """A guest that has taken QEMU over could have left anything under this name."""
+    with suppress(OSError, msgspec.DecodeError):
+        descriptor = os.open(directory / "ending", os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)
+        try:
+            text = os.read(descriptor, MAX_ENDING_BYTES)
+        finally:
+            os.close(descriptor)
+        cause, code, detail = msgspec.json.decode(text, type=tuple[Cause, int | None, str])
+        if cause in _MONITORS_CAUSES and (cause is not Cause.EXITED or code in range(256)):
+            return Outcome(cause, code if code in range(256) else None, detail)
+    return None
