@@ -12,6 +12,7 @@ from aiohttp import web
 from tidepool.broker.core import BrokerCore
 from tidepool.broker.leadership import Leadership
 from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.fleet import HostInfo
 from tidepool.model.ids import Address
 from tidepool.model.views import Member, UserRequest
 from tidepool.net.addresses import checked_address
@@ -21,6 +22,7 @@ from tidepool.node.authority import Authority, checked_public_key, proves_key, p
 from tidepool.node.create import certify, fingerprint
 from tidepool.node.enrolment import (
     ENROL_PATH,
+    NEIGHBOURS_PATH,
     RENEW_PATH,
     SERVERS_PATH,
     Enrolled,
@@ -79,7 +81,16 @@ def enrolment_routes(
             return json_response(Servers(tuple(known_brokers().values()), ()))
         return json_response(await leadership.call(lambda core: _servers(core, campus)))
 
-    return [web.post(ENROL_PATH, enrol), web.post(RENEW_PATH, renew), web.get(SERVERS_PATH, servers)]
+    async def neighbours(request: web.Request) -> web.Response:
+        host = require_member(request, Role.HOST)
+        return json_response(await leadership.call(lambda core: _neighbours(core, host)))
+
+    return [
+        web.post(ENROL_PATH, enrol),
+        web.post(RENEW_PATH, renew),
+        web.get(SERVERS_PATH, servers),
+        web.get(NEIGHBOURS_PATH, neighbours),
+    ]
 
 
 def next_certificate(keys: PoolKeys, member: Member, holder: Identity, public_key: bytes) -> str:
@@ -108,6 +119,18 @@ def _servers(core: BrokerCore, campus: str) -> Servers:
     sites = sorted(core.members.of_role(Role.SITE), key=lambda site: site.campus != campus)
     controllers = tuple(site.address for site in sites if site.address and not site.revoked)
     return Servers(core.members.brokers(), controllers)
+
+
+def _neighbours(core: BrokerCore, asker: Identity) -> list[HostInfo]:
+    """Its own line, and two hosts in touch from each other lab of its campus and from each other campus."""
+    core.members.require(asker.name)
+    groups: dict[tuple[str, str], list[HostInfo]] = {}
+    for host in core.reports.host_lines():
+        if host.state.in_touch and (host.name == asker.name or (host.address and host.lab != asker.lab)):
+            group = groups.setdefault((host.campus, host.lab if host.campus == asker.campus else ""), [])
+            if len(group) < 2:
+                group.append(HostInfo(host.name, host.campus, host.lab, host.state, address=host.address))
+    return [host for group in groups.values() for host in group]
 
 
 async def _read(request: web.Request, kind: type[T]) -> T:

@@ -4,7 +4,7 @@ import asyncio
 import shutil
 import ssl
 import tempfile
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Iterator, Sequence
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import NamedTuple
@@ -13,12 +13,13 @@ from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 
 from tidepool.broker.replication.process import NEEDS_ETCD, etcd_version
-from tidepool.host.lending import status
+from tidepool.host.lending import awake, status
 from tidepool.host.memory import Known, Memory
 from tidepool.host.runtime import cgroups
 from tidepool.host.runtime.folders import walk
 from tidepool.host.runtime.process import ProcessRuntime
 from tidepool.model.errors import TidepoolError
+from tidepool.model.fleet import HostInfo
 from tidepool.model.ids import Address
 from tidepool.model.spec import GIB
 from tidepool.model.units import format_size
@@ -28,7 +29,7 @@ from tidepool.net.identity import Role, tls_name
 from tidepool.net.tls import client_context
 from tidepool.node.enrolment import Servers
 from tidepool.node.folder import Folder
-from tidepool.node.servers import ask_for_servers
+from tidepool.node.servers import ask_for_neighbours, ask_for_servers
 
 OLDEST_ETCD = (3, 4, 23)
 LEAST_FREE_BYTES = GIB
@@ -54,7 +55,8 @@ async def examine_node(folder: Folder) -> AsyncIterator[Finding]:
     role = folder.identity.role
     if role is Role.HOST:
         yield await _sandbox(folder.path)
-        yield _job_limits(folder.path)
+        for finding in _ask_agent(folder):
+            yield finding
     yield _disk(
         folder.data if folder.data.exists() else folder.path, folder.host.disk if role is Role.HOST else 0
     )
@@ -65,6 +67,7 @@ async def examine_node(folder: Folder) -> AsyncIterator[Finding]:
     brokers = [*([folder.address] if role is Role.BROKER else []), *known.brokers, *folder.brokers]
     async with client_session(client_context(folder.credentials), folder.source_ip) as http:
         told = await ask_for_servers(http, list(dict.fromkeys(brokers)))
+        neighbours = await ask_for_neighbours(http, told.brokers) if told and role is Role.HOST else []
     servers = told or Servers(tuple(brokers), known.controllers)
     if role is Role.BROKER:
         yield _etcd(needed=len(set(servers.brokers)) > 1)
@@ -76,6 +79,7 @@ async def examine_node(folder: Folder) -> AsyncIterator[Finding]:
         reached += await _reach(folder, Role.SITE, servers.controllers or known.controllers)
         if told and not told.controllers:
             reached.append(Finding("Controller", False, NO_CONTROLLER))
+        reached += await _reach_hosts(folder, neighbours)
     for finding in reached:
         yield finding
 
@@ -92,12 +96,22 @@ async def _sandbox(folder: Path) -> Finding:
     return Finding("Sandbox", True, "A trial job ran.")
 
 
-def _job_limits(node: Path | None) -> Finding:
-    """Only a running agent knows whether it was given a cgroup."""
+def _ask_agent(folder: Folder) -> Iterator[Finding]:
+    """Only a running agent knows what its service was given."""
     try:
-        agent = node and status.ask(node)
+        agent = status.ask(folder.path)
     except (OSError, TidepoolError) as error:
-        return Finding("Job limits", False, f"Cannot ask the agent: {error}")
+        yield Finding("Job limits", False, f"Cannot ask the agent: {error}")
+        return
+    yield _job_limits(agent)
+    if agent and agent.sleep_problem:
+        problem = f"The machine may suspend under its jobs: {agent.sleep_problem.rstrip('.')}."
+        yield Finding("Sleep", False, f"{problem}\n{awake.POLKIT_FIX}")
+    if agent and agent.kvm_problem:
+        yield Finding("KVM", True, f"Not used, so guests are emulated: {agent.kvm_problem.rstrip('.')}.")
+
+
+def _job_limits(agent: status.Status | None) -> Finding:
     if agent and agent.in_cgroups:
         return Finding("Job limits", True, "Kept by cgroups: memory, processes and cores.")
     sampled = "memory is sampled, and cores are not limited"
@@ -159,22 +173,59 @@ async def _reach(folder: Folder, role: Role, addresses: Sequence[Address]) -> li
 
 async def _dial(folder: Folder, role: Role, address: Address) -> Finding:
     subject = "Broker" if role is Role.BROKER else "Controller"
+    error = await _shake_hands(folder, address, tls_name(role))
+    if error is None:
+        return Finding(subject, True, f"{address} answers.")
+    if isinstance(error, ssl.SSLError):
+        problem = f"is not a {subject.lower()} of this pool. See what else listens there."
+    elif isinstance(error, ConnectionRefusedError):
+        problem = f"refuses connections. Start it there: tidepool {role} run DIR"
+    else:
+        problem = (
+            f"is out of reach ({_why(error)}). Check its machine, the firewall, and `listen` in node.toml."
+        )
+    return Finding(subject, False, f"{address} {problem}")
+
+
+async def _reach_hosts(folder: Folder, neighbours: list[HostInfo]) -> list[Finding]:
+    """Checkpoints go straight from lab to lab, on a way that nothing else uses."""
+    findings = []
+    if any(host.name == folder.name and not host.address for host in neighbours):
+        where = folder.settings.advertise or f"TCP port {split_address(folder.listen)[1]}"
+        fix = "Open that in the firewall. Behind NAT, forward a port and set `advertise` in node.toml."
+        problem = f"Its controller cannot dial this host at {where}, so it is not relied on to keep copies."
+        findings.append(Finding("Own port", False, f"{problem}\n{fix}"))
+    others = {host: host.address for host in neighbours if host.address and host.name != folder.name}
+    dials = (_shake_hands(folder, others[host], tls_name(Role.HOST, host.name)) for host in others)
+    errors = dict(zip(others, await asyncio.gather(*dials), strict=True))
+    if reached := {host.lab for host, error in errors.items() if not error}:
+        findings.append(Finding("Other labs", True, f"Hosts answer in {', '.join(sorted(reached))}."))
+    if failed := {host: error for host, error in errors.items() if error and host.lab not in reached}:
+        ports = ", ".join(map(str, sorted({split_address(others[host])[1] for host in failed})))
+        lines = [
+            "These hosts are in touch with their controller, but cannot be dialled from here:",
+            *(f"  {host.name} in {host.lab}, at {host.address} ({_why(failed[host])})" for host in failed),
+            "A firewall between the labs is the likely cause. No checkpoint can be saved across it.",
+            f"Allow TCP port {ports} between the labs' hosts, both ways, or correct their `advertise`.",
+        ]
+        findings.append(Finding("Other labs", False, "\n".join(lines)))
+    return findings
+
+
+def _why(error: OSError) -> str:
+    return "something else answers" if isinstance(error, ssl.SSLError) else error.strerror or "no answer"
+
+
+async def _shake_hands(folder: Folder, address: Address, name: str) -> OSError | None:
     try:
         async with asyncio.timeout(ANSWER_SECONDS):
             _, writer = await asyncio.open_connection(
                 *split_address(address),
                 ssl=client_context(folder.credentials),
-                server_hostname=tls_name(role),
+                server_hostname=name,
                 local_addr=(folder.source_ip, 0) if folder.source_ip else None,
             )
-    except ssl.SSLError:
-        problem = f"is not a {subject.lower()} of this pool. See what else listens there."
-    except ConnectionRefusedError:
-        problem = f"refuses connections. Start it there: tidepool {role} run DIR"
     except OSError as error:
-        why = error.strerror or "no answer"
-        problem = f"is out of reach ({why}). Check its machine, the firewall, and `listen` in node.toml."
-    else:
-        writer.transport.abort()
-        return Finding(subject, True, f"{address} answers.")
-    return Finding(subject, False, f"{address} {problem}")
+        return error
+    writer.transport.abort()
+    return None

@@ -87,6 +87,7 @@ class Hello(Message, frozen=True):
     stamp: Stamp | None  # the highest that it has seen
     can_stock: bool = False  # it understands `Prepare.stock_seconds`
     transfers: tuple[tuple[JobId, str], ...] = ()  # under way, by job and id
+    advertise: Address | None = None  # where peers reach it instead
 
 
 class Beat(Message, frozen=True):

@@ -12,6 +12,7 @@ from tidepool.node.folder import PoolKeys
 ENROL_PATH = "/v1/enrol"
 RENEW_PATH = "/v1/renew"
 SERVERS_PATH = "/servers"  # outside /v1, since a follower cannot pass a member's certificate on
+NEIGHBOURS_PATH = "/neighbours"  # a few hosts of other labs, for `doctor` to dial; only the leader knows any
 
 LIFETIME = timedelta(days=365)  # of a member's certificate
 EXPIRY_LABEL = "Valid until "  # begins a line above the certificate, where PEM allows any text

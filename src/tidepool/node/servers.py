@@ -1,14 +1,19 @@
 """How a node finds the pool's servers when those that it knew have changed."""
 
+import asyncio
 import random
 from collections.abc import Sequence
+from typing import TypeVar
 
 import aiohttp
 import msgspec
 
+from tidepool.model.fleet import HostInfo
 from tidepool.model.ids import Address
 from tidepool.net.identity import Role, tls_name
-from tidepool.node.enrolment import SERVERS_PATH, Servers
+from tidepool.node.enrolment import NEIGHBOURS_PATH, SERVERS_PATH, Servers
+
+T = TypeVar("T")
 
 _DEADLINE = aiohttp.ClientTimeout(total=5)
 
@@ -18,22 +23,29 @@ async def ask_for_servers(session: aiohttp.ClientSession, brokers: Sequence[Addr
     to_ask = random.sample(brokers, len(brokers))
     servers = None
     for broker in to_ask:
-        servers = await _ask(session, broker) or servers
+        servers = await _ask(session, broker, SERVERS_PATH, Servers) or servers
         if servers and servers.controllers:
             break
         to_ask.extend(named for named in (servers.brokers if servers else ()) if named not in to_ask)
     return servers
 
 
-async def _ask(session: aiohttp.ClientSession, broker: Address) -> Servers | None:
+async def ask_for_neighbours(session: aiohttp.ClientSession, brokers: Sequence[Address]) -> list[HostInfo]:
+    answers = await asyncio.gather(
+        *(_ask(session, each, NEIGHBOURS_PATH, list[HostInfo]) for each in brokers)
+    )
+    return next(filter(None, answers), [])
+
+
+async def _ask(session: aiohttp.ClientSession, broker: Address, path: str, kind: type[T]) -> T | None:
     try:
         async with session.get(
-            f"https://{broker}{SERVERS_PATH}",
+            f"https://{broker}{path}",
             server_hostname=tls_name(Role.BROKER),
             timeout=_DEADLINE,
             raise_for_status=True,
             headers={"Connection": "close"},  # a broker should not hold a socket for every host
         ) as response:
-            return msgspec.json.decode(await response.read(), type=Servers)
+            return msgspec.json.decode(await response.read(), type=kind)
     except (OSError, aiohttp.ClientError, msgspec.DecodeError):
         return None

@@ -6,6 +6,7 @@ import random
 import time
 from collections import deque
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from typing import Any, assert_never
 
@@ -24,7 +25,7 @@ from tidepool.model.site_messages import (
     Roster,
     ToSite,
 )
-from tidepool.net.addresses import join_address
+from tidepool.net.addresses import checked_address, join_address
 from tidepool.net.channel import SMALL_FRAME_BYTES, Channel, accept, connect
 from tidepool.net.http import client_session, require_member, serve
 from tidepool.net.identity import Role, tls_name
@@ -148,7 +149,7 @@ class Controller:
                         reports += 1
                     elif isinstance(message, Hello) and 0 < message.port < 1 << 16:
                         greeted = True
-                        address = join_address(channel.peer_ip, message.port)
+                        address = _address_of(message, channel.peer_ip)
                         self._core.host_connected(
                             channel, peer.name, peer.campus, address, message, time.monotonic(), peer.lab
                         )
@@ -260,3 +261,9 @@ class Controller:
             self._leader = None
             self._leaderless.set()
             self._core.broker_lost(time.monotonic())
+
+
+def _address_of(hello: Hello, connected_from: str) -> Address:
+    with suppress(TidepoolError):
+        return checked_address(hello.advertise or "")
+    return join_address(connected_from, hello.port)

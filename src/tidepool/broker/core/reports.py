@@ -167,6 +167,9 @@ class Reports:
     def damaged_hosts(self) -> Counter[CampusName]:
         return Counter(line.campus for line in self._directory.lines.values() if line.damaged)
 
+    def host_lines(self) -> list[HostInfo]:
+        return list(self._directory.lines.values())
+
     def hosts(
         self,
         *,
