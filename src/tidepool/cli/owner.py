@@ -38,6 +38,7 @@ def host() -> None:
 @click.option(
     "--listen", default="0.0.0.0:7720", show_default=True, metavar="IP:PORT", help="For other hosts."
 )
+@click.option("--advertise", metavar="HOST:PORT", help="Where they dial it, if not at its own address.")
 @click.option("--slots", type=click.IntRange(1, 4096), help="Jobs at once.  [default: as many of 2GB as fit]")
 @click.option("--cores", type=click.IntRange(1, 4096), help="Cores to lend.  [default: all]")
 @click.option("--memory", type=SIZE, help="Memory to lend.  [default: three quarters]")
@@ -62,6 +63,11 @@ def host() -> None:
     help="Whether it serves its copies while it is not lent.  [default: it does]",
 )
 @click.option(
+    "--stay-awake/--no-stay-awake",
+    default=True,
+    help="Whether it keeps from suspending while it is lent and has jobs or copies.  [default: it does]",
+)
+@click.option(
     "--network-rate",
     type=Parsed("rate", parse_rate),
     help="The most that it sends, and receives, as in 100Mbit.  [default: no limit]",
@@ -71,7 +77,13 @@ def host() -> None:
 )
 @service_option
 def host_join(
-    directory: Path, join_token: str, name: str | None, listen: str, service: bool, **lent: Any
+    directory: Path,
+    join_token: str,
+    name: str | None,
+    listen: str,
+    advertise: str | None,
+    service: bool,
+    **lent: Any,
 ) -> None:
     """Make DIR a host's folder.
 
@@ -84,7 +96,7 @@ def host_join(
         settings = host_settings(directory, **lent)
     except BadValue as error:
         raise click.UsageError(str(error)) from None
-    asked = node_settings(listen, host=settings)
+    asked = node_settings(listen, advertise, host=settings)
     settings = join_node(Role.HOST, directory, join_token, name, asked, service).host
     click.echo(
         f"It lends slots: {settings.slots}, cores: {settings.cores}, "

@@ -22,6 +22,7 @@ def host_settings(
     always: bool = False,
     hours: tuple[str, ...] = (),
     serve_in_use: bool = True,
+    stay_awake: bool = True,
     network_rate: int | None = None,
     daily_writes: int | None = None,
 ) -> HostSettings:
@@ -45,6 +46,7 @@ def host_settings(
         always=always,
         hours=hours,
         serve_in_use=serve_in_use,
+        stay_awake=stay_awake,
         network_rate=network_rate,
         daily_writes=daily_writes,
     )

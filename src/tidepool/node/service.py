@@ -1,5 +1,6 @@
 """Hands a node's folder to systemd, as the user `tidepool`, with the unit in `units/`."""
 
+import grp
 import os
 import pwd
 import subprocess
@@ -15,6 +16,7 @@ from tidepool.model.views import Role
 USER = "tidepool"
 HOME = Path("/var/lib/tidepool")
 UNITS = Path("/etc/systemd/system")
+POLKIT_RULE = Path("/etc/polkit-1/rules.d/50-tidepool.rules")
 _USUAL_PROGRAM = "/usr/local/bin/tidepool"
 
 
@@ -54,6 +56,8 @@ def start_service(role: Role) -> None:
     """Now, and at every boot. One that runs already is restarted, to read its settings again."""
     _call("chown", "--recursive", "--no-dereference", f"{USER}:", str(HOME / role))
     write_file(UNITS / unit_name(role), unit_text(role).encode(), 0o644)
+    if role is Role.HOST:
+        _grant_hosts_rights()
     _call("systemctl", "daemon-reload")
     _call("systemctl", "enable", unit_name(role))
     _call("systemctl", "restart", unit_name(role), advice=f"See `journalctl -u {unit_name(role)}`.")
@@ -66,8 +70,18 @@ def remove_service(role: Role, path: Path) -> bool:
         return False
     _call("systemctl", "disable", "--now", unit.name, advice="Run this with sudo.")
     unit.unlink()
+    if role is Role.HOST:
+        POLKIT_RULE.unlink(missing_ok=True)
     _call("systemctl", "daemon-reload")
     return True
+
+
+def _grant_hosts_rights() -> None:
+    """A desktop gives both to whoever sits at it, and neither to a service."""
+    with suppress(KeyError):
+        _call("usermod", "--append", "--groups", grp.getgrnam("kvm").gr_name, USER)
+    if POLKIT_RULE.parent.is_dir():
+        write_file(POLKIT_RULE, (files("tidepool.node") / "units" / POLKIT_RULE.name).read_bytes(), 0o644)
 
 
 def _program() -> Path:

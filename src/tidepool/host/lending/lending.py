@@ -27,6 +27,10 @@ class Lender:
         self._not_idle = "" if settings.always else UNMEASURED
         self._told: events.Lending | None = None
 
+    @property
+    def is_lent(self) -> bool:
+        return self._allowed and not self._not_idle
+
     def allow(self, allowed: bool) -> None:
         """The owner's own wish, which outranks idleness."""
         self._allowed = allowed
@@ -49,7 +53,7 @@ class Lender:
                     break
 
     def _announce(self) -> None:
-        lending = self._allowed and not self._not_idle
+        lending = self.is_lent
         reason = self._not_idle if self._allowed else ""
         event = events.Lending(lending, reason, serving=lending or self._settings.serve_in_use)
         if event != self._told:

@@ -23,6 +23,8 @@ class Status(msgspec.Struct, frozen=True):
     in_touch: bool
     written: int = 0  # in the last day
     in_cgroups: bool = False  # the kernel keeps its jobs' limits
+    sleep_problem: str = ""  # why it cannot keep the machine awake
+    kvm_problem: str = ""  # why its guests are emulated, though it was to use KVM
 
 
 def answer(directory: Path, status: Status) -> None:
