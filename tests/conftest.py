@@ -80,3 +80,22 @@ def tidepool():
         return done
 
     return run
+
+
+@pytest.fixture
+def mount():
+    """`mount(folder, *arguments)` mounts a file system for the length of the test."""
+    if os.geteuid() != 0:
+        pytest.skip("mounting needs root")
+    folders = []
+
+    def mount(folder, *arguments):
+        folder.mkdir(parents=True, exist_ok=True)
+        if subprocess.run(["mount", *arguments, folder]).returncode:
+            pytest.skip("this machine cannot mount that")
+        folders.append(folder)
+        return folder
+
+    yield mount
+    for folder in reversed(folders):
+        subprocess.run(["umount", "--lazy", folder], check=True)

@@ -39,8 +39,12 @@ class HostSettings(Struct, frozen=True):
     hours: tuple[Annotated[str, parsed_by(checked_period)], ...] = ()
     busy_cores: Annotated[float, Meta(gt=0, le=1 << 31)] = 0.75  # of other work, above which it is not idle
     serve_in_use: bool = True
+    stay_awake: bool = True  # while it is lent and has jobs or copies
     network_rate: Rate | None = None  # each way
     daily_writes: Size | None = None
+    # Offers each slot at the default size even if that is not free. Off, as a job that then outgrows the disk
+    # is restarted, and a refused `fallocate` goes unseen. For hosts that share a disk: journal/host-disk.md.
+    overcommit_disk: bool = False
 
     def __post_init__(self) -> None:
         if self.always and self.hours:
@@ -64,7 +68,7 @@ class HostSettings(Struct, frozen=True):
 
 class NodeFile(Struct, frozen=True):
     listen: Annotated[str, parsed_by(checked_listen_address)]
-    advertise: HostAndPort | None = None  # where others reach a server, if not at `listen`
+    advertise: HostAndPort | None = None  # where others reach it, if not at `listen`
     brokers: tuple[HostAndPort, ...] = ()  # the first to try; empty for the broker that founded the pool
     broker: BrokerSettings | None = None
     host: HostSettings | None = None

@@ -64,6 +64,7 @@ class Agent:
         on_damage: Callable[[str], None],
     ) -> None:
         self.port = 0
+        self.advertise: Address | None = None
         self.link = Link(http, memory, brokers, self)
         self.shelf = HostShelf(store, self.spawn, self.tell, core.has_any_of)
         self._core = core
@@ -106,7 +107,7 @@ class Agent:
     def hello(self) -> Hello:
         known = self._memory.known
         hello = self._core.hello(self.port, known.generation, known.stamp, time.monotonic())
-        return replace(hello, can_stock=True)
+        return replace(hello, can_stock=True, advertise=self.advertise)
 
     def obey(self, order: JobOrder) -> None:
         if isinstance(order, News):
@@ -185,7 +186,7 @@ class Agent:
 
     def _divide_disk(self) -> None:
         lent, store = self._core.offer.total.disk, self.shelf.store
-        store.set_limit(max(lent - self._core.instance_bytes, 0))
+        store.set_limit(self._core.store_bytes)
         self._inputs.trim(min(lent // INPUTS_SHARE_OF_DISK, store.room() // 2))
 
     def _set_alarm(self) -> None:

@@ -13,9 +13,11 @@ import secrets
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from tidepool.checkpoint.store import CopyStore
 from tidepool.checkpoint.tree import remove_tree, throw_away, trash_of
@@ -23,12 +25,14 @@ from tidepool.host.agent import Agent
 from tidepool.host.core import HostCore, events
 from tidepool.host.damage import Damage
 from tidepool.host.lending import footprint, owner, status
+from tidepool.host.lending.awake import Awake
 from tidepool.host.lending.lending import Lender
 from tidepool.host.lending.senses import Senses
 from tidepool.host.lending.writes import WriteMeter
 from tidepool.host.memory import Memory
 from tidepool.host.runtime import cgroups
 from tidepool.host.runtime.choice import Runtimes
+from tidepool.host.runtime.host_disk import HostDisk
 from tidepool.host.runtime.interface import Runtime
 from tidepool.host.shelf import verify_what_is_left
 from tidepool.host.tasks import in_thread
@@ -40,6 +44,7 @@ from tidepool.node.renewal import NodeTls
 log = logging.getLogger(__name__)
 
 PROBE_AGAIN_SECONDS = 30.0
+MEASURE_DISK_SECONDS = 1.0
 THREADS = 64  # made only when needed; so many that a paused job does not queue behind transfers
 
 
@@ -49,7 +54,9 @@ async def run(folder: Folder) -> None:
     in_cgroups = cgroups.claim()
     log.info("Jobs' limits are %s", "kept by cgroups" if in_cgroups else "sampled")
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(THREADS))
-    offer, work, runtime = folder.host.offer, folder.data / "work", Runtimes(folder.host.vms)
+    offer, work = folder.host.offer, folder.data / "work"
+    disk = HostDisk(work, offer.slots if folder.host.overcommit_disk else 0)
+    runtime = Runtimes(folder.host.vms, disk)
     damage = Damage()
     memory = Memory(folder.data / "known.json", damage.found)
     meter = WriteMeter(folder.data, offer.daily_writes, damage.found)
@@ -67,6 +74,7 @@ async def run(folder: Folder) -> None:
     async with http, to_vault, asyncio.TaskGroup() as group:
         agent = Agent(core, store, runtime, memory, work, folder.brokers, http, to_vault, group, damage.found)
         agent.spawn(damage.keep_telling(agent.tell))
+        agent.spawn(_keep_measuring(agent, disk))
         agent.tell(events.Probed(problem))
         agent.tell(events.Written(meter.last_day))
         agent.spawn(meter.keep_counting(agent.tell))
@@ -74,27 +82,41 @@ async def run(folder: Folder) -> None:
         agent.spawn(footprint.keep_trimmed(lambda: agent.is_busy))
         agent.spawn(memory.keep_written())
         agent.spawn(tls.keep_renewed(lambda: memory.known.brokers))
-        await _serve(folder, tls, agent, meter)
+        await _serve(folder, tls, agent, meter, runtime.kvm_problem)
 
 
-async def _serve(folder: Folder, tls: NodeTls, agent: Agent, meter: WriteMeter) -> None:
+async def _serve(folder: Folder, tls: NodeTls, agent: Agent, meter: WriteMeter, kvm_problem: str) -> None:
     lender, in_cgroups = Lender(folder.host, agent.tell), cgroups.claimed() is not None
+    awake = Awake(lambda: lender.is_lent, lambda: agent.is_busy)
 
     def answer_owner(allowed: bool) -> None:
         lender.allow(allowed)
-        agent.spawn(in_thread(status.answer, folder.path, agent.status(meter.last_day, in_cgroups)))
+        now = agent.status(meter.last_day, in_cgroups)
+        now = replace(now, sleep_problem=awake.problem, kvm_problem=kvm_problem)
+        agent.spawn(in_thread(status.answer, folder.path, now))
 
+    agent.advertise = folder.settings.advertise
     app = web.Application()
     app.add_routes(agent.routes())
     async with serve(app, folder.listen, tls.server) as agent.port:
         with owner.obeying(folder.path, answer_owner):
             agent.spawn(lender.keep_watch(Senses(), lambda: agent.has_jobs))
+            if folder.host.stay_awake:
+                agent.spawn(awake.keep())
             agent.spawn(agent.link.keep_connected())
             agent.spawn(agent.shelf.keep_swept())
             try:
                 await asyncio.Future()
             finally:
                 await agent.stop()
+
+
+async def _keep_measuring(agent: Agent, disk: HostDisk) -> None:
+    """A job that is placed on old news is caught by the disk's own guard."""
+    while True:
+        with suppress(OSError):
+            agent.tell(events.DiskMeasured(*disk.usable(agent.shelf.store.used())))
+        await asyncio.sleep(MEASURE_DISK_SECONDS)
 
 
 async def _keep_probing(agent: Agent, runtime: Runtime, work: Path, problem: str) -> None:

@@ -116,6 +116,8 @@ def _host_settings(lab: LabEntry) -> HostSettings:
         architecture=lab.architecture or platform.machine(),
         vms=lab.vms,
         always=True,
+        stay_awake=False,
+        overcommit_disk=True,
     )
 
 

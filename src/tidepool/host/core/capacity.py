@@ -14,6 +14,19 @@ class Capacity:
         self.instances: dict[JobId, Instance] = {}
         self._offer = offer
         self._kept_bytes = self._evictable_bytes = self._arriving_bytes = 0
+        self._usable = self._total = offer.total.disk
+
+    def measure(self, usable: int, overcommitted: int) -> None:
+        self._usable, self._total = usable, min(self._offer.total.disk, usable + overcommitted)
+
+    def can_back(self, needs: Resources) -> bool:
+        """Only a job of the default size is ever promised more than is really there."""
+        return needs.disk == Resources().disk or needs.disk <= self._usable - self._kept_bytes
+
+    @property
+    def store_bytes(self) -> int:
+        """What is not set aside for directories and their inputs."""
+        return max(min(self._total - self.instance_bytes, self._usable), 0)
 
     @property
     def instance_bytes(self) -> int:
@@ -22,7 +35,7 @@ class Capacity:
     @property
     def spare_bytes(self) -> int:
         """The free disk, less what is set aside for copies on their way."""
-        return self._offer.total.disk - self._kept_bytes - self._arriving_bytes - self.instance_bytes
+        return self._total - self._kept_bytes - self._arriving_bytes - self.instance_bytes
 
     @property
     def idle_bytes(self) -> int:
@@ -49,7 +62,7 @@ class Capacity:
     def room(self) -> Room:
         """As it is reported. The controller allows for the transfers that it has ordered."""
         slots, total = self._offer.slots, self._offer.total
-        memory, disk, cores = total.memory, total.disk - self._kept_bytes, total.cores
+        memory, disk, cores = total.memory, self._total - self._kept_bytes, total.cores
         for instance in self.instances.values():
             needs = instance.needs
             disk -= instance.disk_bytes

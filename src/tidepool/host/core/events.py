@@ -101,6 +101,11 @@ class Written(Struct, frozen=True):
     last_day: int  # bytes, by the agent and its jobs
 
 
+class DiskMeasured(Struct, frozen=True):
+    usable: int  # what jobs and copies could really take, with what they have
+    overcommitted: int = 0  # offered on top of that
+
+
 class Probed(Struct, frozen=True):
     problem: str  # why the sandbox cannot start, with the fix; empty if it can
 
@@ -122,4 +127,4 @@ Progress: TypeAlias = (
     Prepared | SafePoint | OutputPiledUp | Captured | CaptureFailed | Stopped | EndUploaded | ResultsRefused
 )
 JobEvent: TypeAlias = Order | Progress | TransferEnded | CopyDamaged | StandbyKept
-Event: TypeAlias = JobEvent | Damaged | Lending | Written | Probed | Shutdown | Revoked | Wake
+Event: TypeAlias = JobEvent | Damaged | Lending | DiskMeasured | Written | Probed | Shutdown | Revoked | Wake

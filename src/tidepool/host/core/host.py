@@ -88,8 +88,12 @@ class HostCore:
 
     @property
     def instance_bytes(self) -> int:
-        """What is set aside for directories and their inputs. The rest of the offer is the store's."""
+        """What is set aside for directories and their inputs."""
         return self._capacity.instance_bytes
+
+    @property
+    def store_bytes(self) -> int:
+        return self._capacity.store_bytes
 
     @property
     def instances(self) -> int:
@@ -141,6 +145,9 @@ class HostCore:
             case events.Damaged():
                 touched = []
                 self._damaged, self._damage = self._damaged + 1, event.what
+            case events.DiskMeasured():
+                touched = []
+                self._capacity.measure(event.usable, event.overcommitted)
             case events.Probed():
                 touched = []
                 self._unfit = event.problem
@@ -237,7 +244,7 @@ class HostCore:
             return Outcome(Cause.NO_ROOM, detail="the host may not write that much more today")
         # A job that needs the whole offer is not refused for its inputs, or it could run nowhere.
         wanted = max(candidate.needs.disk, min(candidate.disk_bytes, self.offer.total.disk))
-        if wanted > self._capacity.spare_bytes:
+        if wanted > self._capacity.spare_bytes or not self._capacity.can_back(candidate.needs):
             return Outcome(Cause.NO_ROOM, detail="the host's lent disk is full")
         if candidate.has_slot and not self._capacity.room().fits(candidate.needs):
             return Outcome(Cause.NO_ROOM, detail="the host has no free slot of that size")

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from tidepool.host.runtime.host_disk import HostDisk
 from tidepool.host.runtime.interface import Launch, Runtime, Sandbox
 from tidepool.host.runtime.process import ProcessRuntime
 from tidepool.host.runtime.vm.runtime import VmRuntime
@@ -18,10 +19,15 @@ from tidepool.model.spec import VM, JobSpec
 class Runtimes:
     """Implements `Runtime`."""
 
-    def __init__(self, vms: Vms) -> None:
+    def __init__(self, vms: Vms, disk: HostDisk) -> None:
+        self._disk = disk
         self._vms = vms
         self._process = ProcessRuntime()
         self._vm = VmRuntime(kvm=vms is Vms.KVM and not os.environ.get("TIDEPOOL_NO_KVM"))
+
+    @property
+    def kvm_problem(self) -> str:
+        return self._vm.kvm_problem
 
     async def added_to(self, offer: Offer, folder: Path) -> Offer:
         """The offer, with the virtual machines that this host can run."""
@@ -40,7 +46,7 @@ class Runtimes:
         return self._for(launch.spec).job_files(launch)
 
     async def start(self, launch: Launch) -> Sandbox:
-        return await self._for(launch.spec).start(launch)
+        return self._disk.guard(await self._for(launch.spec).start(launch), launch)
 
     def _for(self, spec: JobSpec) -> Runtime:
         return self._vm if spec.runtime == VM else self._process

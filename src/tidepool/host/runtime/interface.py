@@ -25,6 +25,11 @@ from tidepool.model.job import Outcome
 from tidepool.model.spec import JobSpec, Resources
 
 
+@dataclass
+class Gauge:
+    bytes: int = 0
+
+
 @dataclass(frozen=True)
 class Launch:
     """One instance. Its paths belong under a folder that only the agent's user may enter."""
@@ -42,6 +47,7 @@ class Launch:
     software: Path | None = None  # the spec's, unpacked; shared with other jobs, so never written
     control_files: dict[str, bytes] = field(default_factory=dict)  # for a runtime that builds on another
     devices: tuple[Path, ...] = ()  # likewise
+    disk_used: Gauge = field(default_factory=Gauge)  # as last measured against its limit
 
 
 @dataclass(frozen=True)

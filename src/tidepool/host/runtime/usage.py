@@ -1,6 +1,7 @@
 """Measures a sandbox against its limits, and notices when the host itself runs out. All of it blocks."""
 
 import os
+import shutil
 import stat
 import subprocess
 from collections.abc import Iterable, Iterator
@@ -40,21 +41,25 @@ def check_memory(pids: list[int], limit: int) -> Outcome | None:
 
 def check_disk(bwrap: str, launch: Launch, pids: list[int]) -> Outcome | None:
     """Counts the directory, /tmp, the output and deleted files that are still open. Holes are free."""
-    roots = [launch.directory, launch.scratch / "tmp", launch.scratch / "shm", launch.stdout, launch.stderr]
-    try:
-        found = ((status.st_ino, status.st_blocks) for root in roots for _, status in walk(root))
-        entries = list(islice(found, len(roots) + MAX_FILES + 1))
-    except OSError:
-        entries, is_whole = _list_locked(bwrap, roots)
-        if pids and not is_whole:
-            return Outcome(Cause.DISK_LIMIT, detail=_UNMEASURED)
+    roots = _roots(launch)
+    entries, is_whole = _list(bwrap, roots)
+    if pids and not is_whole:
+        return Outcome(Cause.DISK_LIMIT, detail=_UNMEASURED)
     if len(entries) - len(roots) > MAX_FILES:
         return Outcome(Cause.TOO_LARGE, detail=f"it made more than {MAX_FILES:,} files")
-    used = 512 * sum(dict([*entries, *_deleted_but_open(pids)]).values())
-    if used <= launch.limits.disk:
-        return None
-    detail = f"used {used // MIB} MB of disk, over its limit of {launch.limits.disk // MIB} MB"
-    return Outcome(Cause.DISK_LIMIT, detail=detail)
+    used = launch.disk_used.bytes = _bytes_of([*entries, *_deleted_but_open(pids)])
+    return over_disk_limit(used, launch.limits.disk) if used > launch.limits.disk else None
+
+
+def disk_used(launch: Launch) -> int:
+    """As `check_disk` counts it, but for deleted files."""
+    return _bytes_of(_list(shutil.which("bwrap") or "bwrap", _roots(launch))[0])
+
+
+def over_disk_limit(used: int, limit: int) -> Outcome:
+    return Outcome(
+        Cause.DISK_LIMIT, detail=f"used {used // MIB} MB of disk, over its limit of {limit // MIB} MB"
+    )
 
 
 def check_host_disk(directory: Path) -> Outcome | None:
@@ -92,6 +97,22 @@ def _kilobytes(pids: Iterable[int], file: str, names: tuple[str, ...]) -> int:
             fields = process_tree.read_fields(f"/proc/{pid}/{file}")
             total += sum(int(fields[name].split()[0]) for name in names if name in fields)
     return total
+
+
+def _roots(launch: Launch) -> list[Path]:
+    return [launch.directory, launch.scratch / "tmp", launch.scratch / "shm", launch.stdout, launch.stderr]
+
+
+def _list(bwrap: str, roots: list[Path]) -> tuple[list[Entry], bool]:
+    try:
+        found = ((status.st_ino, status.st_blocks) for root in roots for _, status in walk(root))
+        return list(islice(found, len(roots) + MAX_FILES + 1)), True
+    except OSError:
+        return _list_locked(bwrap, roots)
+
+
+def _bytes_of(entries: list[Entry]) -> int:
+    return 512 * sum(dict(entries).values())
 
 
 def _deleted_but_open(pids: list[int]) -> Iterator[Entry]:

@@ -1,0 +1,191 @@
+"""The disk that a host's jobs share with its owner: what may be offered, and whose writes may have failed.
+
+No kernel tells an ordinary user that another process was refused a write, so two rules stand in:
+
+- A job runs only while the rest of its `disk` is really free. So it cannot run out alone, however suddenly.
+- A thread notes any moment at which the disk is nearly full, whoever filled it.
+
+A job that ran while either did not hold is lost, and nothing that it did since is saved (rule 12).
+"""
+
+import asyncio
+import os
+import threading
+import time
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+
+from tidepool.host.runtime import usage
+from tidepool.host.runtime.interface import Launch, OutputPositions, SafePoint, Sandbox
+from tidepool.model.job import Cause, Outcome
+from tidepool.model.spec import GIB, Resources
+from tidepool.model.units import format_size
+
+# With less than this free, the disk may have been full between two samples. Twice as much is never offered.
+RESERVE_BYTES = 64 << 20
+RESERVE_INODES = 4096
+FASTEST_FILL_BYTES_A_SECOND = 100 * GIB  # by fallocate; writes are far slower
+SAMPLE_SECONDS = (0.002, 0.05)  # least and most
+WATCH_SECONDS = 0.25
+OVERCOMMIT_PAUSE_SECONDS = 10.0  # after a loss, doubled for each further one
+MOST_OVERCOMMIT_HEADROOM = GIB
+DEFAULT_DISK = Resources().disk
+FULL = "the host's disk was full"
+_OWN_FAULTS = (Cause.DISK_LIMIT, Cause.TOO_LARGE, Cause.MEMORY_LIMIT)
+
+
+class Space(NamedTuple):
+    free: int  # bytes
+    inodes: int | None  # None if the file system makes them as it goes
+
+    @classmethod
+    def of(cls, path: Path) -> "Space":
+        space = os.statvfs(path)
+        return cls(space.f_bavail * space.f_frsize, space.f_favail if space.f_files else None)
+
+    def beyond(self, reserves: int) -> int:
+        """The bytes that are free above that many reserves. Negative if either kind is short."""
+        if self.inodes is not None and self.inodes < reserves * RESERVE_INODES:
+            return -1
+        return self.free - reserves * RESERVE_BYTES
+
+
+class HostDisk:
+    """`overcommitted_slots` are offered at the default size even if that is not free, as in a local pool."""
+
+    def __init__(self, folder: Path, overcommitted_slots: int = 0) -> None:
+        self._folder = folder
+        self._overcommitted_slots = overcommitted_slots
+        self._overcommit_at = 0.0
+        self._overcommit_pause = OVERCOMMIT_PAUSE_SECONDS
+        self._guarded: frozenset[GuardedSandbox] = frozenset()  # replaced whole, as the thread reads it
+        self._stop_sampling = threading.Event()
+
+    def usable(self, stored: int) -> tuple[int, int]:
+        """What jobs and copies could really take in all, and how much more is offered without being free."""
+        launches = [each.launch for each in self._guarded]
+        spare = Space.of(self._folder).beyond(2)
+        usable = max(spare + stored + sum(launch.disk_used.bytes for launch in launches), 0)
+        if spare < 0 or time.monotonic() < self._overcommit_at:
+            return usable, DEFAULT_DISK * sum(map(self._is_overcommitted, launches))
+        return usable, DEFAULT_DISK * self._overcommitted_slots
+
+    def guard(self, sandbox: Sandbox, launch: Launch) -> Sandbox:
+        guarded = GuardedSandbox(self, sandbox, launch)
+        was_idle, self._guarded = not self._guarded, self._guarded | {guarded}
+        if was_idle:
+            self._stop_sampling = threading.Event()
+            threading.Thread(target=self._keep_sampling, args=(self._stop_sampling,), daemon=True).start()
+        return guarded
+
+    def release(self, guarded: "GuardedSandbox") -> None:
+        self._guarded -= {guarded}
+        if not self._guarded:
+            self._stop_sampling.set()
+
+    def check(self, guarded: "GuardedSandbox") -> Outcome | None:
+        """It blocks. The job's own limit comes first, as passing it may be what filled the disk."""
+        launch, free = guarded.launch, self._sample().free
+        if not guarded.saw_full_disk and free >= self._headroom(launch, launch.disk_used.bytes):
+            return None
+        used = max(usage.disk_used(launch), launch.disk_used.bytes)  # which has deleted files too
+        if used > launch.limits.disk + launch.spec.extra_disk:
+            return usage.over_disk_limit(used, launch.limits.disk)
+        free = max(free, self._sample().free)  # the job may have freed some before it was measured
+        if guarded.saw_full_disk:
+            detail = FULL
+        elif free < self._headroom(launch, used):
+            detail = f"the host's disk has only {format_size(free)} free, too little for the job's `disk`"
+        else:
+            return None
+        if (now := time.monotonic()) >= self._overcommit_at:
+            self._overcommit_at = now + self._overcommit_pause
+            self._overcommit_pause *= 2
+        return Outcome(Cause.LOST, detail=detail)
+
+    def _is_overcommitted(self, launch: Launch) -> bool:
+        return self._overcommitted_slots > 0 and launch.limits.disk == DEFAULT_DISK
+
+    def _headroom(self, launch: Launch, used: int) -> int:
+        """An overcommitted job needs as much again as it has, so the one that grows is the one to leave."""
+        rest = launch.limits.disk - used
+        return min(rest, used, MOST_OVERCOMMIT_HEADROOM) if self._is_overcommitted(launch) else rest
+
+    def _sample(self) -> Space:
+        guarded, space = self._guarded, Space.of(self._folder)
+        if space.beyond(1) < 0:
+            for each in guarded:
+                each.saw_full_disk = True
+        return space
+
+    def _keep_sampling(self, stop: threading.Event) -> None:
+        (least, most), gap = SAMPLE_SECONDS, 0.0
+        while not stop.wait(gap):
+            gap = most
+            with suppress(OSError):  # which `check` meets too, and reports
+                gap = min(max(self._sample().beyond(1) / FASTEST_FILL_BYTES_A_SECOND, least), most)
+
+
+class GuardedSandbox:
+    """Implements `Sandbox`, around one of any runtime. It believes no end and no safe point unchecked."""
+
+    def __init__(self, disk: HostDisk, sandbox: Sandbox, launch: Launch) -> None:
+        self.launch = launch
+        self.saw_full_disk = False
+        self._disk = disk
+        self._sandbox = sandbox
+        self._verdict: Outcome | None = None
+        self._killing: asyncio.Task[None] | None = None
+        self._watching = asyncio.create_task(self._watch())
+
+    async def next_event(self) -> SafePoint | Outcome:
+        event = await self._sandbox.next_event()
+        if isinstance(event, SafePoint) or event.cause in _OWN_FAULTS:
+            return event
+        await self._check()
+        self._watching.cancel()
+        return self._verdict or event
+
+    def set_due(self, due: bool) -> None:
+        self._sandbox.set_due(due)
+
+    def set_wanted(self, wanted: bool) -> None:
+        self._sandbox.set_wanted(wanted)
+
+    async def freeze(self) -> OutputPositions | None:
+        positions = await self._sandbox.freeze()
+        await self._check()
+        return None if self._verdict else positions
+
+    async def stayed_frozen(self) -> bool:
+        return await self._sandbox.stayed_frozen()
+
+    async def resume(self) -> None:
+        if not self._verdict:
+            await self._sandbox.resume()
+
+    async def kill(self) -> None:
+        self._watching.cancel()
+        await asyncio.shield(self._kill())
+
+    def _kill(self) -> asyncio.Task[None]:
+        self._disk.release(self)
+        self._killing = self._killing or asyncio.create_task(self._sandbox.kill())
+        return self._killing
+
+    async def _check(self) -> None:
+        if self._killing:
+            return
+        try:
+            verdict = await asyncio.to_thread(self._disk.check, self)
+        except OSError as error:
+            verdict = Outcome(Cause.HOST_FAULT, detail=f"the host's disk cannot be measured: {error}")
+        if verdict and not self._verdict:
+            self._verdict = verdict
+            self._kill()
+
+    async def _watch(self) -> None:
+        while not self._killing:
+            await asyncio.sleep(WATCH_SECONDS)
+            await self._check()
