@@ -10,6 +10,7 @@ import os
 import re
 import secrets
 import subprocess
+import time
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -18,7 +19,7 @@ from tidepool.model.spec import Resources
 log = logging.getLogger(__name__)
 
 CPUS = "/sys/devices/system/cpu"
-MOUNTS = ("/sys", "/proc/cpuinfo", "/proc/meminfo")
+MOUNTS = ("/sys", "/proc/cpuinfo", "/proc/meminfo", "/proc/stat")
 HEAP_PERCENT = 70  # of the job's memory; a runtime needs the rest for its code, stacks and buffers
 _COUNTS_OF_CORES = (
     *("TIDEPOOL_CORES", "OMP_NUM_THREADS", "GOMAXPROCS", "PYTHON_CPU_COUNT", "NUMBA_NUM_THREADS"),
@@ -55,6 +56,7 @@ def files(limits: Resources) -> dict[str, str]:
     return {
         "/proc/cpuinfo": _cpuinfo(limits.cores),
         "/proc/meminfo": "".join(f"{name + ':':15} {sizes.get(name, 0):8} kB\n" for name in names),
+        "/proc/stat": _stat(limits.cores),
         f"{CPUS}/online": f"0-{limits.cores - 1}\n",
         f"{CPUS}/present": f"0-{limits.cores - 1}\n",
         f"{CPUS}/possible": possible,
@@ -80,6 +82,14 @@ def choose_first_pid(init: int) -> None:
         done = subprocess.run(command, pass_fds=(pids, owner), env={}, capture_output=True, check=False)
     if done.returncode:
         log.warning("Jobs here will all start with the same process id: %s", done.stderr.decode().strip())
+
+
+def _stat(cores: int) -> str:
+    """Node counts its lines, and `ps` needs the time of the host's boot."""
+    idle = " 0 0 0 1 0 0 0 0 0 0\n"
+    booted = int(time.time() - time.clock_gettime(time.CLOCK_BOOTTIME))
+    counts = f"intr 0\nctxt 0\nbtime {booted}\nprocesses 0\nprocs_running 1\nprocs_blocked 0\n"
+    return "".join(f"cpu{number}{idle}" for number in (" ", *range(cores))) + counts
 
 
 def _cpuinfo(cores: int) -> str:

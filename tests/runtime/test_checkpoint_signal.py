@@ -1,0 +1,89 @@
+"""The pool's own signal never ends a job, as a success or as a failure."""
+
+import asyncio
+
+import pytest
+
+from tidepool.host.runtime.interface import SafePoint
+from tidepool.model.job import Cause, Outcome
+
+SUCCESS = Outcome(Cause.EXITED, 0)
+# It trains until the file `enough` appears, and answers the signal in the given way.
+TRAINER = """
+import os, pathlib, signal, sys, time, tidepool.guest as guest
+told, state, number = [], pathlib.Path("state"), signal.Signals[sys.argv[1]]
+step = int(state.read_text()) if state.exists() else 0
+def save(): state.write_text(str(step))
+def die(): signal.signal(number, signal.SIG_DFL); os.kill(os.getpid(), number)
+signal.signal(number, lambda *_: told.append(1))
+while not os.path.exists("enough"):
+    step += 1; print(step, flush=True); time.sleep(0.01)
+    if told: told.clear(); exec(sys.argv[2])
+print("done")
+"""
+
+
+async def trainer(start, name, answer):
+    return await start(["python3", "-c", TRAINER, name, answer], checkpoint_signal=name)
+
+
+async def next_step(job):
+    before = job.stdout if job.launch.stdout.exists() else ""
+    while not job.launch.stdout.exists() or job.stdout == before:
+        await asyncio.sleep(0.01)
+
+
+@pytest.mark.parametrize(
+    ("name", "answer"),
+    [
+        ("SIGTERM", "save(); sys.exit(0)"),
+        ("SIGINT", "save(); sys.exit(0)"),
+        ("SIGTERM", "save(); sys.exit(85)"),
+        ("SIGTERM", "save(); guest.safe_point()"),
+        ("SIGUSR1", "save(); guest.safe_point()"),
+    ],
+)
+async def test_a_trainer_that_saves_when_told_is_checkpointed_and_goes_on_to_its_end(start, name, answer):
+    job = await trainer(start, name, answer)
+    for _ in range(3):
+        await next_step(job)
+        job.sandbox.set_due(True)
+        assert isinstance(await job.sandbox.next_event(), SafePoint)
+        job.sandbox.set_due(False)
+        await job.sandbox.resume()
+    (job.work / "enough").touch()
+    assert await job.finish() == SUCCESS
+    *steps, last = job.stdout.split()
+    assert (steps, last) == ([str(step + 1) for step in range(len(steps))], "done")
+
+
+@pytest.mark.parametrize(
+    ("name", "answer"),
+    [
+        ("SIGTERM", "save(); die()"),
+        ("SIGTERM", "save(); sys.exit(143)"),
+        ("SIGTERM", "save(); sys.exit(1)"),
+        ("SIGTERM", "sys.exit(0)"),
+        ("SIGTERM", "save(); guest.safe_point(); sys.exit(0)"),
+        ("SIGUSR1", "save(); sys.exit(0)"),
+        ("SIGUSR1", "save(); guest.safe_point(); die()"),
+    ],
+)
+async def test_any_other_end_in_answer_goes_back_to_the_saved_checkpoint(start, name, answer):
+    job = await trainer(start, name, answer)
+    await asyncio.sleep(0.1)  # so that its directory is older than the signal
+    job.sandbox.set_due(True)
+    outcome = await job.finish()
+    assert outcome.cause is Cause.LOST and "checkpoint_signal" in outcome.detail
+
+
+async def test_pythons_own_handler_of_sigint_fails_no_job_that_is_still_loading(start):
+    job = await start(["python3", "-c", "import time; time.sleep(600)"], checkpoint_signal="SIGINT")
+    job.sandbox.set_due(True)
+    assert (await job.finish()).cause is Cause.LOST
+
+
+async def test_a_job_that_has_outlived_the_signal_may_fail_by_itself(start):
+    job = await trainer(start, "SIGUSR1", "save(); guest.safe_point(); sys.exit(3)")
+    job.sandbox.set_due(True)
+    assert await job.finish() == Outcome(Cause.EXITED, 3)

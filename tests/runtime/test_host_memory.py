@@ -1,0 +1,65 @@
+"""A killer that was told what to prefer may pass over process 1, so the job goes before it can act."""
+
+import subprocess
+
+import pytest
+
+from tidepool.host.runtime import host_memory
+from tidepool.host.runtime.host_memory import OUT_OF_MEMORY, Killer
+from tidepool.model.job import Cause, Outcome
+
+GIB = 1 << 20  # in KiB
+
+
+@pytest.fixture
+def set_free(tmp_path, monkeypatch):
+    """In percent of 10 GiB of memory, and as much swap."""
+    monkeypatch.setattr(host_memory, "MEMINFO", str(tmp_path / "meminfo"))
+
+    def set_free(memory, swap):
+        sizes = {"MemTotal": 100, "MemAvailable": memory, "SwapTotal": 100, "SwapFree": swap}
+        (tmp_path / "new").write_text("".join(f"{name}: {n * GIB // 10} kB\n" for name, n in sizes.items()))
+        (tmp_path / "new").replace(tmp_path / "meminfo")
+
+    set_free(50, 50)
+    return set_free
+
+
+@pytest.mark.parametrize(
+    ("arguments", "killer"),
+    [
+        ("-r 3600", Killer(10, 10)),
+        ("-m 4,2 -s100 --prefer python", Killer(4, 100)),
+        (f"-m 20 -M {GIB // 2} --sort-by-rss", Killer(5, 10)),
+    ],
+)
+def test_earlyooms_levels_are_read_from_its_command(set_free, arguments, killer):
+    assert host_memory.killer_with(arguments.split()) == killer
+
+
+def test_the_nearer_the_killer_the_sooner_the_next_look(set_free):
+    gaps = []
+    for free in [(90, 90), (50, 11), (11, 20), (11, 11)]:
+        set_free(*free)
+        gaps.append(Killer().seconds_away())
+    assert gaps[0] > gaps[1] > gaps[2] > gaps[3] == 0
+
+
+@pytest.mark.parametrize(("killer", "outcome"), [(Killer(), OUT_OF_MEMORY), (None, Outcome(Cause.EXITED, 0))])
+async def test_a_job_goes_before_a_killer_acts_and_stays_if_there_is_none(
+    start, set_free, monkeypatch, killer, outcome
+):
+    monkeypatch.setattr(host_memory, "find_killer", lambda: killer)
+    set_free(11, 0)
+    assert await (await start("sleep 600" if killer else "sleep 1")).finish() == outcome
+
+
+async def test_a_killer_is_found_by_its_name_unless_it_is_a_job(start, set_free, monkeypatch, tmp_path):
+    monkeypatch.setattr(host_memory, "KILLERS", (b"mock-killer\n",))
+    job = await start("printf mock-killer >/proc/$$/comm; printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD")
+    await job.reach_safe_point()
+    assert host_memory.find_killer() is None
+    script = "printf mock-killer >/proc/$$/comm; echo; read _"
+    with subprocess.Popen(["sh", "-c", script, "-m", "30"], stdin=-1, stdout=-1) as mock:
+        mock.stdout.readline()
+        assert host_memory.find_killer() == Killer(30, 10)
