@@ -25,3 +25,17 @@ def test_a_part_that_uploads_share_on_some_brokers_keeps_a_sound_copy(tmp_path):
     assert rot_shelf(vaults, OLD, ["c"], Random(1)) == set()  # though all three have that shelf whole
     assert digest in sound_blobs(vaults["c"] / NEW)
     assert rot_shelf(vaults, OLD, ["a"], Random(1)) == {OLD}
+
+
+def test_nor_is_the_last_copy_hit_of_an_upload_that_one_broker_has_missed(tmp_path):
+    vaults = {name: tmp_path / name for name in "abc"}
+    digest, blob = blobs.encode(Random(1).randbytes(10_000))
+    for name, vault in vaults.items():
+        (vault / OLD).mkdir(parents=True)
+        (vault / OLD / digest).write_bytes(blob)
+        if name != "c":
+            (vault / NEW).mkdir()
+            (vault / NEW / digest).hardlink_to(vault / OLD / digest)
+
+    assert rot_shelf(vaults, OLD, ["a", "b"], Random(1)) == set()
+    assert rot_shelf(vaults, OLD, ["a", "c"], Random(1)) == {OLD, NEW}

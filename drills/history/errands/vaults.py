@@ -34,7 +34,9 @@ async def read_back(scene: Scene) -> None:
             await asyncio.sleep(_GAP_SECONDS)
         await scene.stock_taken.wait()  # since a read repairs what it finds damaged
         for view in _fetched(scene):
-            scene.note(await asyncio.to_thread(_read_back, scene, broker, view))
+            scene.note(read := await asyncio.to_thread(_read_back, scene, broker, view))
+            if read.problem:  # which fails the run, and a broker that is down would take long over the rest
+                break
 
     await asyncio.gather(*map(through, scene.nodes("broker")))
 
@@ -118,10 +120,8 @@ async def rot_shelves(scene: Scene) -> None:
 def rot_shelf(vaults: dict[str, Path], shelf: Path, victims: list[str], chance: Random) -> set[Path]:
     """Returns the shelves that it damaged. Uploads share parts by hard links, which differ by broker."""
     with suppress(FileNotFoundError):
-        # Measured first, so that no bit falls in a record that was appended after the comparison.
-        sizes = {
-            file: file.stat().st_size for name in victims for file in shelves.files_of(vaults[name] / shelf)
-        }
+        # Measured first, so that no bit falls in a record or a link that was added after the comparison.
+        files = {file: file.stat() for name in victims for file in shelves.files_of(vaults[name] / shelf)}
         hit = {
             other.parent.relative_to(vaults[name])
             for name in victims
@@ -129,9 +129,12 @@ def rot_shelf(vaults: dict[str, Path], shelf: Path, victims: list[str], chance: 
             for other in (file, *file.parents[1].glob(f"*/{file.name}"))
             if other.samefile(file)
         }
-        if sizes and all(sizes.values()) and all(_is_safe_elsewhere(vaults, each, victims) for each in hit):
-            for file, size in sizes.items():
-                flip_a_bit(file, chance.randrange(size))
+        is_safe = all(_is_safe_elsewhere(vaults, each, victims) for each in hit)
+        if is_safe and all(
+            was.st_size and file.stat().st_nlink == was.st_nlink for file, was in files.items()
+        ):
+            for file, was in files.items():
+                flip_a_bit(file, chance.randrange(was.st_size))
             return hit
     return set()
 
