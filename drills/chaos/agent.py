@@ -3,6 +3,7 @@
 from math import inf
 from typing import assert_never
 
+from drills.chaos.exports import Exports
 from drills.chaos.hardware import Hardware
 from drills.chaos.link import Link
 from drills.chaos.peers import Peers
@@ -15,6 +16,7 @@ from tidepool.host.memory import WRITE_EVERY_SECONDS
 from tidepool.model.host_messages import (
     AskTail,
     Drain,
+    Export,
     Holding,
     JobOrder,
     News,
@@ -33,6 +35,7 @@ class Agent(Shell):
         self._alarm_at = inf
         self.peers = Peers(self)
         self.link = Link(self)
+        self._exports = Exports(self, self.link.send)
         self.process.spawn(self._keep_written)
 
     @property
@@ -46,6 +49,8 @@ class Agent(Shell):
             self.witness(order.stamp)
         if isinstance(order, Prepare) and order.stock_seconds:
             self.process.spawn(self._stock, order)
+        elif isinstance(order, Export):
+            self._exports.obey(order)
         elif not isinstance(order, ShareInputs | Drain | AskTail):
             self.tell(order)
 

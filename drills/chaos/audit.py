@@ -63,7 +63,9 @@ def unrepaired(world: World, users: Users) -> list[str]:
     """Held jobs whose checkpoint could be in two labs, and is not. Rot shows only when a copy is read."""
     found = []
     for record in records(world, users):
-        if record.state is JobState.HELD and record.saved:
+        if (
+            record.state is JobState.HELD or (record.state in FINAL_STATES and record.export)
+        ) and record.saved:
             key = (record.id, record.saved.checkpoint)
             keepers = [
                 each

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from tidepool.broker.core import Settings
 from tidepool.model.fleet import CampusPlan, LabPlan, Offer
-from tidepool.model.spec import Resources
+from tidepool.model.spec import FEATURES, Resources
 from tidepool.policy.tuning import Tuning
 
 MIB = 1 << 20
@@ -31,7 +31,7 @@ class Desktop:
     @property
     def offer(self) -> Offer:
         total = Resources(self.slots * SLOT.memory, self.slots * SLOT.disk + self.spare_disk, self.slots)
-        offer = Offer(self.slots, total, self.architecture, self.labels)
+        offer = Offer(self.slots, total, self.architecture, self.labels, features=FEATURES)
         return replace(offer, network_rate=self.network_rate, daily_writes=self.daily_writes)
 
 

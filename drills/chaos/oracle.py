@@ -7,6 +7,7 @@ from collections import Counter, defaultdict
 from math import inf
 
 import msgspec
+from msgspec.structs import replace
 
 from drills.chaos.disk import Key
 from drills.chaos.hardware import Hardware
@@ -16,12 +17,14 @@ from drills.chaos.run import Run
 from drills.chaos.stage import Stage
 from drills.chaos.verdict import require
 from tidepool.broker.core import Batch
+from tidepool.broker.core.schema import Kept
 from tidepool.model.fleet import HostState
 from tidepool.model.host_messages import Prepare, TurnAway
 from tidepool.model.ids import JobId, submission_of
 from tidepool.model.job import FINAL_STATES, Cause, Checkpoint, JobRecord, JobState, Outcome, Placement
 from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import Directory, JobNews, ToCampus
+from tidepool.model.spec import Origin
 from tidepool.site.controller import CLONE
 
 SHUNNED_SECONDS = 70.0
@@ -36,6 +39,7 @@ class Oracle:
         self.hosts_are_sound = False  # only servers fail, so nothing may interrupt a job
         self.ledger_went_back = False  # no promise can outlast that, and the broker must halt instead
         self.stopped_by_owner: set[JobId] = set()
+        self.being_removed: set[JobId] = set()
         self.faults_stopped_at = inf
         self.changes_of_state: Counter[str] = Counter()  # by user
         self._world = world
@@ -43,6 +47,9 @@ class Oracle:
         self._changed_at: dict[JobId, float] = {}
         self._captures: dict[Key, tuple[Run, State]] = {}
         self._damaged: dict[tuple[str, Key], float] = {}  # and when its blocks were last sound there
+        self._saved: dict[tuple[JobId, int], Checkpoint] = {}
+        self._in_vault: dict[JobId, Origin | None] = {}
+        self._may_go: set[JobId] = set()  # ended jobs whose last checkpoint need no longer be held
         self._dropped: set[Key] = set()
         self._named: defaultdict[Key, set[str]] = defaultdict(
             set
@@ -79,6 +86,9 @@ class Oracle:
         """One write may stand for several changes to a job. Those before the last show only in its news."""
         parcels = (message.items for _, message in batch.messages if isinstance(message, ToCampus))
         told = [item.record for items in parcels for item in items if isinstance(item, JobNews)]
+        kept = {key[5:]: value for key, value in batch.writes.items() if key.startswith("kept/")}
+        for job, value in kept.items():
+            self._in_vault[job] = msgspec.msgpack.decode(value, type=Kept).origin if value else None
         for key, value in batch.writes.items():
             if (
                 key.startswith("job/")
@@ -90,6 +100,14 @@ class Oracle:
                 for version in sorted(each for each in steps if since < each < last.version):
                     self._take(steps[version])
                 self._take(last)
+        for job in kept:
+            if origin := self._in_vault[job]:
+                self.exported(job, origin)
+
+    def exported(self, job: JobId, origin: Origin) -> None:
+        checkpoint = self._saved.get((job, origin.number))
+        is_right = checkpoint and self._captures[job, checkpoint][1].bundle == origin.bundle
+        self._require(is_right, "P2", f"the vault has files for {job} that are no saved checkpoint's")
 
     def overhear(self, receiver: str, item: object) -> None:
         machines = self._world.machines
@@ -146,7 +164,9 @@ class Oracle:
         self._world.log(machine.node, "deletes", key)
         self._dropped.add(key)
         record = self.records[key[0]]
-        needed = key[1] in (record.checkpoint, record.draft) and record.state not in FINAL_STATES
+        needed = (
+            key[1] in (record.checkpoint, record.draft) and record.id not in self._may_go | self.being_removed
+        )
         self._require(
             not needed, "rule 5", f"{machine.node} deleted the saved checkpoint or the draft of {record.id}"
         )
@@ -174,10 +194,28 @@ class Oracle:
         old = self.records.get(new.id) or JobRecord(new.id, new.user, -1, JobState.QUEUED, new.needs)
         self.records[new.id], self._changed_at[new.id] = new, self._world.clock.now
         self.changes_of_state[new.user] += new.state is not old.state
+        if new.checkpoint:
+            self._saved[new.id, new.checkpoint.number] = new.checkpoint
+        if new.state in FINAL_STATES and new.id not in self._may_go:
+            self._check_keeping(new)
         if new.runner:
             self._answered[new.id, new.runner.epoch] = _last_answered(new)
         if not self.ledger_went_back:
             self._check_change(old, new)
+
+    def _check_keeping(self, record: JobRecord) -> None:
+        """The last safe point of a job that did not succeed stays on its holders until the vault has it."""
+        job, checkpoint, origin = record.id, record.checkpoint, self._in_vault.get(record.id)
+        is_wanted = checkpoint and record.state is not JobState.SUCCEEDED and job not in self.being_removed
+        if not (checkpoint and is_wanted) or self._captures[job, checkpoint][1].fate:
+            self._may_go.add(job)
+        elif origin and origin.number == checkpoint.number:
+            self._world.note("an ended job's checkpoint was kept")
+            self._may_go.add(job)
+        elif record.export is None:
+            if not self.ledger_went_back:
+                self._check_all_gone(record)
+            self._may_go.add(job)
 
     def _require(self, holds: object, promise: str, how: str) -> None:
         require(holds or self.ledger_went_back, promise, how)
@@ -187,7 +225,10 @@ class Oracle:
 
     def _check_change(self, old: JobRecord, new: JobRecord) -> None:
         job = new.id
-        require(old.state not in FINAL_STATES, "rule 1", f"{job} changed after its end")
+        if old.state in FINAL_STATES:
+            copies = {"holders": new.holders, "former_holders": new.former_holders, "export": new.export}
+            is_same = old.export is not None and replace(old, version=new.version, **copies) == new
+            require(is_same, "rule 1", f"{job} changed after its end")
         require(new.version > old.version, "rule 1", f"the version of {job} did not rise")
         if new.state in FINAL_STATES or new.state is JobState.HELD:
             require(not (new.runner or new.trial), "rule 1", f"{job} is {new.state} with an open epoch")

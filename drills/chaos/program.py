@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from drills.chaos.layout import MIB, SLOT
 from tidepool.model.job import Outcome, Output
-from tidepool.model.spec import JobSpec
+from tidepool.model.spec import Bundle, JobSpec
 
 Lines: TypeAlias = tuple[str, ...]
 
@@ -50,6 +50,11 @@ class State(Struct, frozen=True):
     @property
     def root(self) -> str:
         return digest_of(self)
+
+    @property
+    def bundle(self) -> Bundle:
+        """Of its files, in the vault."""
+        return Bundle(digest_of(("files", self.lines)), self.size)
 
 
 def digest_of(value: object) -> str:

@@ -17,8 +17,8 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JobId, submission_of
 from tidepool.model.job import FINAL_STATES, JobRecord, JobState
 from tidepool.model.reasons import Reason
-from tidepool.model.spec import Bundle, JobSpec
-from tidepool.model.views import JobView, ReleaseRequest, SubmitRequest, UserRequest
+from tidepool.model.spec import Bundle, JobSpec, Origin
+from tidepool.model.views import JobView, ReleaseRequest, RerunRequest, SubmitRequest, UserRequest
 
 T = TypeVar("T")
 
@@ -34,6 +34,7 @@ class Users:
         self._random = random
         self._brings_software = brings_software
         self._keys = 0
+        self._rescuing = Random(str(random.getstate()))  # of its own, so that the rest draw as they did
         self._acknowledged: set[JobId] = set()
 
     def begin(self, seconds: float) -> None:
@@ -46,6 +47,8 @@ class Users:
             self._later(random.uniform(0, seconds), self._read)
         if random.random() < 0.15:
             self._later(random.uniform(0, seconds / 2), self.set_quota, random.choice((1500, 6000)))
+        for _ in range(self._rescuing.choice((0, 1, 3))):
+            self._later(self._rescuing.uniform(0, seconds), self._rescue)
         world.log("users begin")
 
     async def call(self, use: Callable[[BrokerCore], T]) -> T | TidepoolError:
@@ -137,7 +140,43 @@ class Users:
             world.note("a user removed a job", target)
             for each in [each for each in self.owners if target in (each, submission_of(each))]:
                 del self.owners[each]
+            world.oracle.being_removed.update(
+                each for each in world.oracle.records if target in (each, submission_of(each))
+            )
             await self.call(lambda core: core.control.remove(user, target))
+
+    async def _rescue(self) -> None:
+        """As `fetch --checkpoint`, and then perhaps `rerun --resume`."""
+        if not self.owners:
+            return
+        world, (job, user) = self._world, self._rescuing.choice(list(self.owners.items()))
+        before = world.oracle.records.get(job)
+        await self.call(lambda core: core.exports.ask(user, job))
+        for _ in range(15):
+            await sleep(2.0)
+            page = await self.call(lambda core: core.exports.page(user, job, None, 1))
+            if isinstance(page, TidepoolError):
+                return
+            if not (view := page.checkpoints[0]).pending:
+                break
+        if view.files is None or before is None or before.saved is None or before.saved.end:
+            return
+        world.note("a user fetched a checkpoint", job)
+        is_latest = view.number >= before.saved.checkpoint.number
+        require(is_latest or world.oracle.ledger_went_back, "P2", f"{job} gave an older checkpoint")
+        world.oracle.exported(job, Origin(view.files, view.number))
+        if self._rescuing.random() < 0.5:
+            await self._resume(user, job)
+
+    async def _resume(self, user: str, job: JobId) -> None:
+        self._keys += 1
+        request = RerunRequest(f"key{self._keys}", resume=True)
+        answer = await self.call(lambda core: core.admission.rerun(user, job, request).id)
+        if not isinstance(answer, TidepoolError):
+            self._world.note("a user resumed a job", job, answer)
+            self._acknowledged.add(answer)
+            new = answer + job.removeprefix(submission_of(job))
+            self.owners[new], self.specs[new] = user, self.specs[job]
 
     async def _read(self) -> None:
         if self.owners:

@@ -108,8 +108,8 @@ class Worker:
                 return self._fail(Cause.CANNOT_START, "its checkpoint does not go with the committed output")
             run.began_with = run.lines = state.lines
             run.fate = state.fate
-        elif self._order.spec.inputs:
-            await self._ask_vault(ReadInputs(agent.machine.desktop.name, run.job).put_to)
+        elif files := self._order.spec.first_files:
+            await self._ask_vault(ReadInputs(agent.machine.desktop.name, run.job, files.digest).put_to)
         self._is_prepared = True
         return agent.tell(events.Prepared(*self._names))
 

@@ -18,7 +18,7 @@ jobs_argument = click.argument("jobs", nargs=-1, required=True, metavar="JOB..."
 @jobs_argument
 @user_option
 def cancel(jobs: tuple[str, ...], user: str | None) -> None:
-    """End jobs or arrays for good. Their committed output stays."""
+    """End jobs or arrays for good. Their committed output stays, and for a week their checkpoints."""
     _apply(connect(user).cancel, jobs, "cancelled")
 
 
@@ -46,20 +46,29 @@ def release(jobs: tuple[str, ...], user: str | None, **limits: Any) -> None:
 @jobs_argument
 @user_option
 def remove(jobs: tuple[str, ...], user: str | None) -> None:
-    """Delete jobs or arrays that are over, with their output and results."""
+    """Delete jobs or arrays that are over, with their output, results and checkpoints."""
     _apply(connect(user).remove, jobs, "removed")
 
 
 @click.command()
 @click.argument("job", shell_complete=complete_job)
+@click.option("--resume", is_flag=True, help="Start from the latest saved checkpoint, not from the inputs.")
+@click.option("--time-limit", type=DURATION, help="With --resume. The new job's time starts from nothing.")
+@click.option("--memory", type=SIZE, help="With --resume.")
+@click.option("--disk", type=SIZE, help="With --resume.")
 @click.option("--key", help="The same key gives the same job, however often it is used.")
 @json_option
-def rerun(job: str, key: str | None, as_json: bool) -> None:
+def rerun(job: str, as_json: bool, **options: Any) -> None:
     """Run an array's failed jobs again, and print the new id.
 
     They start from their inputs and keep their TIDEPOOL_TASK. JOB may also be a single job.
+
+    --resume takes cancelled jobs too, and if there are neither, those that are held or still running.
     """
-    new = connect().rerun(job, key=key)
+    client = connect()
+    new = client.rerun(job, **options)
+    if options["resume"] and not (old := client.status(job)).is_over and old.counts is None:
+        note(f"{job} is still {old.state}. If {new} is to replace it, run `tidepool cancel {job}`.")
     if as_json:
         print_json({"id": new})
     else:

@@ -66,6 +66,7 @@ def _progress(view: JobView) -> list[tuple[str, object]]:
         ("Warning", None if view.warning == view.reason else view.warning),
         ("Output", f"{format_size(view.output_bytes)} committed"),
         ("Results", format_size(view.results.size) if view.results else None),
+        ("Partial", f"{format_size(view.partial.size)} of files that may be torn" if view.partial else None),
         ("Retries", f"{view.retries_used} used" if view.retries_used else None),
     ]
 

@@ -5,6 +5,16 @@ from tidepool.client.config import ClientConfig
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job import JobState, Stream
 from tidepool.model.spec import JobSpec
-from tidepool.model.views import JobView
+from tidepool.model.views import CheckpointView, JobView
 
-__all__ = ["Client", "ClientConfig", "Code", "JobSpec", "JobState", "JobView", "Stream", "TidepoolError"]
+__all__ = [
+    "CheckpointView",
+    "Client",
+    "ClientConfig",
+    "Code",
+    "JobSpec",
+    "JobState",
+    "JobView",
+    "Stream",
+    "TidepoolError",
+]

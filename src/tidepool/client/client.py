@@ -10,6 +10,7 @@ from msgspec import structs
 
 from tidepool.client.admin import Admin
 from tidepool.client.calls import Caller, batches
+from tidepool.client.checkpoints import exported
 from tidepool.client.config import ClientConfig
 from tidepool.client.inputs import input_sources
 from tidepool.client.progress import Progress, ignore
@@ -31,8 +32,9 @@ from tidepool.model.routes import (
     StatusQuery,
     TailQuery,
 )
-from tidepool.model.spec import Bundle, JobSpec
+from tidepool.model.spec import VM, Bundle, JobSpec
 from tidepool.model.views import (
+    CheckpointView,
     History,
     JobPage,
     JobView,
@@ -233,11 +235,13 @@ class Client:
         directory: Path | str,
         *,
         overwrite: bool = False,
+        partial: bool = False,
         progress: Progress = ignore,
     ) -> list[str]:
         """Download the results of one job that is over, and return their paths within `directory`.
 
-        Giving its status, as `tasks` yields it, saves a request.
+        Giving its status, as `tasks` yields it, saves a request. A job that was cut short has no results.
+        `partial` then gives its files as they were at that instant, though any of them may be torn.
         """
         from tidepool.client.vault import fetch_results
 
@@ -249,10 +253,46 @@ class Client:
             raise TidepoolError(
                 Code.CONFLICT, f"{job} is {view.state}, and has results only once it is over. Wait for it."
             )
-        if view.results is None:
+        files = view.results or (view.partial if partial else None)
+        if files is None:
             return []
-        return fetch_results(
-            self._transport, job, view.results, Path(directory), progress, overwrite=overwrite
+        return fetch_results(self._transport, job, files, Path(directory), progress, overwrite=overwrite)
+
+    def checkpoints(self, job: JobId) -> list[CheckpointView]:
+        """Have the latest saved checkpoint of a job, or of each job of an array, brought to the vault.
+
+        It waits for them. One that cannot get there has no `files`, and its `reason` says why.
+        """
+        if self.spec(job).runtime == VM:
+            raise TidepoolError(
+                Code.INVALID,
+                f"The checkpoint of a VM is a running machine, not a set of files. `tidepool rerun {job} "
+                "--resume` lets it finish, and its results can then be fetched.",
+            )
+        return exported(self._call, job)
+
+    def fetch_checkpoint(
+        self,
+        job: JobId | CheckpointView,
+        directory: Path | str,
+        *,
+        overwrite: bool = False,
+        progress: Progress = ignore,
+    ) -> list[str]:
+        """As `fetch`, for the files of the latest saved checkpoint of one job that has not succeeded."""
+        from tidepool.client.vault import fetch_checkpoint
+
+        if isinstance(job, str):
+            if self.status(job).counts is not None:
+                raise TidepoolError(Code.INVALID, f"{job} is an array. Fetch each of its `checkpoints`.")
+            [job] = self.checkpoints(job)
+        if job.files is None:
+            again = " Try again later." if job.pending or job.can_ask else ""
+            raise TidepoolError(
+                Code.CONFLICT, f"No checkpoint of {job.id} can be fetched. {job.reason}{again}"
+            )
+        return fetch_checkpoint(
+            self._transport, job.id, job.files, Path(directory), progress, overwrite=overwrite
         )
 
     def cancel(self, job: JobId) -> int:
@@ -277,11 +317,25 @@ class Client:
     def remove(self, job: JobId) -> int:
         return self._call(routes.REMOVE, Nothing(), job).jobs
 
-    def rerun(self, job: JobId, *, key: str | None = None) -> JobId:
-        """Run what failed again from its inputs, under a new id and with the same task numbers."""
+    def rerun(
+        self,
+        job: JobId,
+        *,
+        key: str | None = None,
+        resume: bool = False,
+        time_limit: float | None = None,
+        memory: int | None = None,
+        disk: int | None = None,
+    ) -> JobId:
+        """Run what failed again from its inputs, under a new id and with the same task numbers.
+
+        With `resume`, start from the latest saved checkpoints instead, and with any limit that is given.
+        """
         key = _new_key() if key is None else key
+        if resume:
+            exported(self._call, job, to_resume=True)
         try:
-            return self._call(routes.RERUN, RerunRequest(key), job).id
+            return self._call(routes.RERUN, RerunRequest(key, resume, time_limit, memory, disk), job).id
         except TidepoolError as error:
             raise _with_key(error, key) from None
 

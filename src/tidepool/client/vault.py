@@ -6,6 +6,7 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 from tidepool.client.progress import Progress, ignore
@@ -65,11 +66,31 @@ def fetch_results(
     A different file that is in the way is a conflict, found before the data is fetched, unless `overwrite`
     is set. Parts wait in a hidden folder there, which a broken fetch leaves for the next.
     """
+    download = partial(_download, transport, f"/vault/jobs/{job}/results")
+    return _fetch(download, _small_results(transport, job), bundle, directory, progress, overwrite)
+
+
+def fetch_checkpoint(
+    transport: Transport, job: JobId, bundle: Bundle, directory: Path, progress: Progress, *, overwrite: bool
+) -> list[str]:
+    """As `fetch_results`."""
+    download = partial(_download, transport, f"/vault/jobs/{job}/checkpoint/{bundle.digest}")
+    return _fetch(download, {}, bundle, directory, progress, overwrite)
+
+
+def _fetch(
+    download: Callable[[Digest], bytes],
+    described: dict[Digest, bytes],
+    bundle: Bundle,
+    directory: Path,
+    progress: Progress,
+    overwrite: bool,
+) -> list[str]:
     spool = BlobFolder(directory / f".tidepool-parts-{bundle.digest[:16]}")
-    manifest, described = _describe(transport, job, bundle)
+    manifest = _describe(download, described, bundle)
 
     def keep(digest: Digest) -> None:
-        spool.put(digest, _download(transport, job, digest))
+        spool.put(digest, download(digest))
 
     def source(digest: Digest) -> bytes:
         return described.get(digest) or spool.get(digest)
@@ -86,27 +107,26 @@ def fetch_results(
         if spool.path.exists():
             shutil.rmtree(spool.path)
     except OSError as error:
-        message = f"Cannot write the results in {directory}: {error.strerror}. Fix that and fetch again."
+        message = f"Cannot write the files in {directory}: {error.strerror}. Fix that and fetch again."
         raise TidepoolError(Code.INVALID, message) from error
     return [os.fsdecode(entry.path) for entry in entries]
 
 
-def _describe(transport: Transport, job: JobId, bundle: Bundle) -> tuple[Manifest, dict[Digest, bytes]]:
-    """The manifest, and in memory at least the blobs that say what the results hold."""
-    blobs = _small_results(transport, job)
+def _describe(download: Callable[[Digest], bytes], blobs: dict[Digest, bytes], bundle: Bundle) -> Manifest:
+    """Adds to `blobs` those that say what the bundle holds."""
 
     def get(digest: Digest) -> bytes:
-        blobs[digest] = blobs.get(digest) or _download(transport, job, digest)
+        blobs[digest] = blobs.get(digest) or download(digest)
         return blobs[digest]
 
     manifest = read_manifest(bundle, get)
     for part in manifest.index:
         get(part.digest)
-    return manifest, blobs
+    return manifest
 
 
-def _download(transport: Transport, job: JobId, digest: Digest) -> bytes:
-    return transport.request("GET", f"/vault/jobs/{job}/results/{digest}", wait=WAIT_SECONDS).body
+def _download(transport: Transport, path: str, digest: Digest) -> bytes:
+    return transport.request("GET", f"{path}/{digest}", wait=WAIT_SECONDS).body
 
 
 def _small_results(transport: Transport, job: JobId) -> dict[Digest, bytes]:

@@ -24,7 +24,8 @@ MAX_INDEX_BYTES = 256 << 20
 MAX_FILE_BYTES = 1 << 43
 MAX_PATH_BYTES = 4095
 MAX_NAME_BYTES = 255
-PERMISSIONS = 0o777  # setuid, setgid and sticky bits are never carried
+PERMISSIONS = 0o777  # setuid and setgid bits are never carried
+STICKY = 0o1000  # only a checkpoint's bundle carries it, and named pipes
 MAX_MTIME_NS = (1 << 63) - 1
 
 _Length: TypeAlias = Annotated[int, Meta(ge=0, le=MAX_FILE_BYTES)]
@@ -36,12 +37,13 @@ class Kind(IntEnum):
     DIRECTORY = 1
     SYMLINK = 2
     HARD_LINK = 3
+    FIFO = 4
 
 
 class Entry(Struct, frozen=True, array_like=True, gc=False):
     path: bytes
     kind: Kind
-    mode: Annotated[int, Meta(ge=0, le=PERMISSIONS)]
+    mode: Annotated[int, Meta(ge=0, le=PERMISSIONS | STICKY)]
     mtime_ns: Annotated[int, Meta(ge=-MAX_MTIME_NS, le=MAX_MTIME_NS)]
     target: bytes = b""  # of a symbolic link, or the earlier file that a hard link shares
     size: _Length = 0
@@ -146,7 +148,7 @@ def _is_sound(entry: Entry, kinds: dict[bytes, Kind]) -> bool:
     match entry.kind:
         case Kind.FILE:
             return _extents_fit(entry)
-        case Kind.DIRECTORY:
+        case Kind.DIRECTORY | Kind.FIFO:
             return not entry.extents
         case Kind.SYMLINK:
             return not entry.extents and 0 < len(entry.target) <= MAX_PATH_BYTES and b"\0" not in entry.target

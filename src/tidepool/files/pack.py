@@ -24,6 +24,7 @@ from tidepool.files.bundle import (
     MAX_MTIME_NS,
     MAX_PARTS,
     PERMISSIONS,
+    STICKY,
     Entry,
     Kind,
     Manifest,
@@ -118,7 +119,14 @@ def pack_inputs(sources: Iterable[tuple[str, Path]]) -> Packed:
     return pack(gather(sources))
 
 
-def pack(chosen: Mapping[bytes, Found], *, force: bool = False) -> Packed:
+def pack_whole(directory: Path) -> Packed:
+    """All that a checkpoint keeps of a job's directory, for a job to go on from."""
+    with Cursor(force=True) as cursor:
+        everything = {found.place.path: found for found in tree.walk(cursor, directory, fifos=True)}
+    return pack(everything, force=True, mode_bits=PERMISSIONS | STICKY)
+
+
+def pack(chosen: Mapping[bytes, Found], *, force: bool = False, mode_bits: int = PERMISSIONS) -> Packed:
     """Pack what was found, each under its key. Directories that only the keys imply are made up."""
     entries: dict[bytes, Entry] = {}
     first_names: dict[tuple[int, int], bytes] = {}
@@ -127,11 +135,13 @@ def pack(chosen: Mapping[bytes, Found], *, force: bool = False) -> Packed:
         for path in sorted(chosen, key=lambda path: (parent_of(path).split(b"/"), path)):
             place, status = chosen[path]
             mtime_ns = max(-MAX_MTIME_NS, min(status.st_mtime_ns, MAX_MTIME_NS))
-            entry = partial(Entry, path, mode=status.st_mode & PERMISSIONS, mtime_ns=mtime_ns)
+            entry = partial(Entry, path, mode=status.st_mode & mode_bits, mtime_ns=mtime_ns)
             _imply_directories(entries, path, mtime_ns)
             with reading(place):
                 if stat.S_ISDIR(status.st_mode):
                     entries[path] = entry(Kind.DIRECTORY)
+                elif stat.S_ISFIFO(status.st_mode):
+                    entries[path] = entry(Kind.FIFO)
                 elif stat.S_ISLNK(status.st_mode):
                     entries[path] = entry(Kind.SYMLINK, target=cursor.link_target(place))
                 elif (first := _first_name(first_names, path, status)) != path:

@@ -26,7 +26,7 @@ class Found(NamedTuple):
     status: os.stat_result
 
 
-def walk(cursor: Cursor, root: Path) -> Iterator[Found]:
+def walk(cursor: Cursor, root: Path, *, fifos: bool = False) -> Iterator[Found]:
     """Every file, directory and link below the root, each after its directory. Other types are left out."""
     waiting, count = [b""], 0
     while waiting:
@@ -42,7 +42,7 @@ def walk(cursor: Cursor, root: Path) -> Iterator[Found]:
             path = parent + b"/" + name if parent else name
             if len(path) > MAX_PATH_BYTES:
                 raise too_large(f"the path {shown(path)} is longer than {MAX_PATH_BYTES} bytes")
-            if stat.S_IFMT(status.st_mode) in _PACKED_TYPES:
+            if stat.S_IFMT(status.st_mode) in _PACKED_TYPES or (fifos and stat.S_ISFIFO(status.st_mode)):
                 yield Found(Place(root, path), status)
             if stat.S_ISDIR(status.st_mode):
                 waiting.append(path)

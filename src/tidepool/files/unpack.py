@@ -75,6 +75,8 @@ def _is_same(cursor: Cursor, place: Place, mode: int, entry: Entry) -> bool:
         return stat.S_ISDIR(mode)
     if entry.kind is Kind.SYMLINK:
         return stat.S_ISLNK(mode) and cursor.link_target(place) == entry.target
+    if entry.kind is Kind.FIFO:
+        return stat.S_ISFIFO(mode)
     if not stat.S_ISREG(mode):
         return False
     try:
@@ -132,6 +134,10 @@ def _make(cursor: Cursor, root: Path, entry: Entry, data: _Data, temporary: byte
         elif entry.kind is Kind.SYMLINK:
             os.symlink(entry.target, temporary, dir_fd=parent)
             os.utime(temporary, ns=(entry.mtime_ns, entry.mtime_ns), dir_fd=parent, follow_symlinks=False)
+        elif entry.kind is Kind.FIFO:
+            os.mkfifo(temporary, 0o600, dir_fd=parent)
+            os.utime(temporary, ns=(entry.mtime_ns, entry.mtime_ns), dir_fd=parent)
+            os.chmod(temporary, entry.mode, dir_fd=parent)
         else:
             with Cursor() as other:
                 origin, first = other.beside(Place(root, entry.target))

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from tidepool.checkpoint.store import CopyStore
 from tidepool.host.core import HostCore, effects, events
+from tidepool.host.exports import Exports
 from tidepool.host.inputs import INPUTS_PATH, Inputs
 from tidepool.host.instance.worker import Worker
 from tidepool.host.instance.workplace import Services, Workplace
@@ -30,6 +31,7 @@ from tidepool.model.errors import TidepoolError
 from tidepool.model.host_messages import (
     AskTail,
     Drain,
+    Export,
     Hello,
     Holding,
     JobOrder,
@@ -43,6 +45,7 @@ from tidepool.model.host_messages import (
 )
 from tidepool.model.ids import Address, Ticket
 from tidepool.model.job import FINAL_STATES
+from tidepool.model.spec import FEATURES
 
 log = logging.getLogger(__name__)
 
@@ -77,6 +80,9 @@ class Agent:
         self._services = Services(
             work, runtime, self.shelf, self._inputs, vault, self.spawn, self.tell, on_damage
         )
+        self._exports = Exports(
+            work / "exports", self.shelf, vault, self.spawn, self.link.send, core.would_write
+        )
         self._workers: dict[Ticket, Worker] = {}
         self._tasks: set[asyncio.Task[None]] = set()
         self._alarm: asyncio.Task[None] | None = None
@@ -107,7 +113,9 @@ class Agent:
     def hello(self) -> Hello:
         known = self._memory.known
         hello = self._core.hello(self.port, known.generation, known.stamp, time.monotonic())
-        return replace(hello, can_stock=True, advertise=self.advertise)
+        return replace(
+            hello, offer=replace(hello.offer, features=FEATURES), can_stock=True, advertise=self.advertise
+        )
 
     def obey(self, order: JobOrder) -> None:
         if isinstance(order, News):
@@ -120,6 +128,8 @@ class Agent:
                     worker.place.results_pacer.rate = order.rate
         elif isinstance(order, Prepare) and order.stock_seconds:
             self.spawn(self._stock(order))
+        elif isinstance(order, Export):
+            self._exports.obey(order)
         elif isinstance(order, AskTail):
             self.spawn(self._send_tail(order))
         else:
@@ -186,7 +196,7 @@ class Agent:
 
     def _divide_disk(self) -> None:
         lent, store = self._core.offer.total.disk, self.shelf.store
-        store.set_limit(self._core.store_bytes)
+        store.set_limit(max(self._core.store_bytes - self._exports.disk_bytes, 0))
         self._inputs.trim(min(lent // INPUTS_SHARE_OF_DISK, store.room() // 2))
 
     def _set_alarm(self) -> None:

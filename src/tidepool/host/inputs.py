@@ -82,7 +82,7 @@ class Inputs:
         self._permitted = asyncio.Event()
 
     async def unpack(self, order: Prepare, directory: Path) -> None:
-        if bundle := order.spec.inputs:
+        if bundle := order.spec.first_files:
             async with self._using(bundle) as cached:
                 await self._download(order, bundle, cached)
                 await in_thread(unpack, bundle, cached.blobs.get, directory)

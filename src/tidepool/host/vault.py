@@ -77,6 +77,14 @@ class VaultClient:
         """Send the parts that the vault lacks. `uploaded` is the job's whole output, which counts too."""
         path = f"/vault/jobs/{job}/results/{packed.bundle.digest}"
         query = f"?epoch={epoch}&output={uploaded.stdout.length + uploaded.stderr.length}"
+        receipt = (await self._upload(path, query, packed, pacer)).receipt
+        assert receipt is not None
+        return receipt
+
+    async def upload_checkpoint(self, job: JobId, packed: Packed, pacer: Pacer) -> None:
+        await self._upload(f"/vault/jobs/{job}/checkpoint/{packed.bundle.digest}", "", packed, pacer)
+
+    async def _upload(self, path: str, query: str, packed: Packed, pacer: Pacer | None) -> wire.Wanted:
         manifest = await asyncio.to_thread(packed.blob, packed.bundle.digest)
 
         async def send(part: Digest) -> None:
@@ -87,10 +95,10 @@ class VaultClient:
 
         for _ in range(wire.MAX_OFFERS):
             wanted = wire.parse(await self.line.request("PUT", path + query, manifest), wire.Wanted)
-            if wanted.receipt:
-                return wanted.receipt
+            if not wanted.parts:
+                return wanted
             await _for_each(wanted.parts, send)
-        raise TidepoolError(Code.UNAVAILABLE, "The brokers keep losing parts of the results.")
+        raise TidepoolError(Code.UNAVAILABLE, "The brokers keep losing parts of the upload.")
 
     async def download_inputs(
         self,

@@ -44,6 +44,11 @@ class Offer(Struct, frozen=True):
     flavours: tuple[Flavour, ...] = ()  # of virtual machine
     network_rate: int | None = None  # its owner's limit, each way, on all that it moves for jobs
     daily_writes: int | None = None  # its owner's limit on the bytes written to its disk in any 24 hours
+    # The newer fields of a spec that it can read. An older controller drops this, and gets no such job.
+    features: tuple[str, ...] = ()
+
+    def has(self, features: tuple[str, ...]) -> bool:
+        return all(feature in self.features for feature in features)
 
     def suits(self, spec: JobSpec) -> bool:
         """Whether the job could run here, sizes aside."""
@@ -52,6 +57,7 @@ class Offer(Struct, frozen=True):
             and spec.runtime in self.runtimes
             and (spec.flavour is None or spec.flavour in self.flavours)
             and all(label in self.labels for label in spec.labels)
+            and self.has(spec.features)
         )
 
 

@@ -11,7 +11,7 @@ from msgspec import Struct, field
 from tidepool.model.fleet import Offer, Peer, Room
 from tidepool.model.ids import Address, Digest, HostName, JobId, RunId, Ticket
 from tidepool.model.job import Checkpoint, Ending, JobRecord, Proposal, Stamp, Stream
-from tidepool.model.spec import JobSpec
+from tidepool.model.spec import JobSpec, Origin
 
 BUSY_BEAT_SECONDS = 1.0  # for a host with an instance or a copy
 IDLE_BEAT_SECONDS = 4.0
@@ -182,6 +182,25 @@ class Drain(Message, frozen=True):
     rate: int
 
 
+class Export(Message, frozen=True):
+    """Upload that copy's files to the vault. The host gives up unless this is repeated every few seconds."""
+
+    job: JobId
+    id: str
+    checkpoint: Checkpoint
+    rate: int
+
+
+class ExportEnded(Message, frozen=True):
+    """It answers each repeat too."""
+
+    job: JobId
+    id: str
+    origin: Origin | None
+    trouble: str = ""  # for the job's owner, if it failed
+    for_good: bool = False  # no host would do better
+
+
 class Discard(Message, frozen=True):
     """Give up a candidate that has no epoch, or a trial. A runner ignores it."""
 
@@ -247,7 +266,9 @@ class Tail(Message, frozen=True):
     data: bytes
 
 
-JobReport: TypeAlias = Holding | TransferFailed | Tail
-JobOrder: TypeAlias = News | Prepare | ShareInputs | Drain | Discard | Due | Transfer | Abort | Ask | AskTail
+JobReport: TypeAlias = Holding | TransferFailed | Tail | ExportEnded
+JobOrder: TypeAlias = (
+    News | Prepare | ShareInputs | Drain | Discard | Due | Transfer | Abort | Ask | AskTail | Export
+)
 FromHost: TypeAlias = Hello | Beat | Vitals | Stocked | JobReport
 ToHost: TypeAlias = Welcome | Summons | TurnAway | Beat | JobOrder

@@ -95,10 +95,17 @@ class Cause(StrEnum):
     BAD_COPY = "bad_copy"
 
 
+CUT_SHORT = frozenset({Cause.TIME_LIMIT, Cause.KILLED})  # perhaps in the middle of writing a file
+
+
 class Outcome(Struct, frozen=True):
     cause: Cause
     exit_code: int | None = None
     detail: str = ""
+
+    @property
+    def is_success(self) -> bool:
+        return self.cause is Cause.EXITED and self.exit_code == 0
 
 
 class Proposal(Struct, frozen=True):
@@ -142,6 +149,14 @@ class Placement(Struct, frozen=True, array_like=True):
     epoch: int
 
 
+class WantedExport(Struct, frozen=True):
+    """The saved checkpoint, this one or a later one, is to be brought to the vault."""
+
+    number: int
+    asked: int = 0  # how often its owner has asked. Otherwise it is only being kept, and nobody waits.
+    trouble: str = ""  # why the latest try failed
+
+
 class JobRecord(Struct, frozen=True, omit_defaults=True):
     id: JobId
     user: UserName
@@ -168,6 +183,17 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     draft: Checkpoint | None = None
     reason_code: str = ""  # see reasons.py
     lost_at: float | None = None  # when `runner` was last heard, if it is lost. Wall clock, for people only.
+    export: WantedExport | None = None  # the one field that can change once the job is over, and only to go
+
+    @property
+    def is_settled(self) -> bool:
+        """It is over, and needs nothing more of any host."""
+        return self.state in FINAL_STATES and self.export is None
+
+    @property
+    def resumable(self) -> Checkpoint | None:
+        """The saved checkpoint, if it is of a safe point and not of the job's end."""
+        return self.saved.checkpoint if self.saved and not self.saved.end else None
 
     @property
     def checkpoint(self) -> Checkpoint | None:
@@ -197,7 +223,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
         Once true of a record, it is true of all later ones, so a late or repeated record is harmless.
         """
         if self.state in FINAL_STATES:
-            return True
+            return self.export is None or checkpoint != self.checkpoint
         if self.saved:
             if checkpoint == self.saved.checkpoint:
                 return False

@@ -52,6 +52,8 @@ def check_spec(spec: JobSpec) -> None:
         check_range("array", spec.array, 1, MAX_ARRAY)
     if len(spec.name) > MAX_NAME_CHARACTERS or _CONTROL_CHARACTER.search(spec.name):
         raise _invalid(f"name must be at most {MAX_NAME_CHARACTERS} characters, with no control characters.")
+    if spec.resume:
+        raise _invalid("The pool sets `resume`. To start from a checkpoint, rerun the job that saved it.")
     if spec.runtime not in RUNTIMES:
         raise _invalid(f"runtime must be one of {', '.join(RUNTIMES)}, not {spec.runtime[:80]!r}.")
     check_name("architecture", spec.architecture)

@@ -9,7 +9,7 @@ from typing import Annotated, Any, Generic, TypeAlias, TypeVar
 from msgspec import Meta, Struct
 
 from tidepool.model.fleet import CampusPlan
-from tidepool.model.ids import CampusName, HostName, JobId, LabName
+from tidepool.model.ids import JOB_ID_PATTERN, CampusName, HostName, JobId, LabName
 from tidepool.model.job import JobState, Stream
 from tidepool.model.limits import MAX_PAGE
 from tidepool.model.overview import Overview
@@ -18,6 +18,7 @@ from tidepool.model.spec import Bundle, JobSpec
 from tidepool.model.upkeep import MONTH_PATTERN, Drains, DrainView, Usage
 from tidepool.model.views import (
     Affected,
+    CheckpointPage,
     History,
     HistoryPage,
     HostPage,
@@ -64,6 +65,17 @@ class BatchAnswer(Struct, frozen=True):
 class JobsQuery(Request, frozen=True):
     state: JobState | None = None
     after: JobId | None = None
+    limit: Limit = 100
+
+
+class ExportRequest(Request, frozen=True):
+    """With `to_resume`, only for those of an array's jobs that a rerun would resume."""
+
+    to_resume: bool = False
+
+
+class CheckpointsQuery(Request, frozen=True):
+    after: Annotated[JobId, Meta(pattern=JOB_ID_PATTERN)] | None = None
     limit: Limit = 100
 
 
@@ -166,6 +178,7 @@ class Route(Generic[Q, A]):
 
 
 _JOB = "/v1/jobs/{job}"
+_CHECKPOINTS = f"{_JOB}/checkpoints"
 _TOKENS = "/v1/users/{name}/tokens"
 
 SUBMIT = Route("POST", "/v1/jobs", SubmitRequest, Submitted, "Submit a job or an array")
@@ -181,7 +194,9 @@ TAIL = Route("GET", f"{_JOB}/tail", TailQuery, LiveTail, "Read the running insta
 CANCEL = Route("POST", f"{_JOB}/cancel", Nothing, Affected, "End a job or an array")
 HOLD = Route("POST", f"{_JOB}/hold", Nothing, Affected, "Stop a job or an array until it is released")
 RELEASE = Route("POST", f"{_JOB}/release", ReleaseRequest, Affected, "Resume what is held")
-RERUN = Route("POST", f"{_JOB}/rerun", RerunRequest, Submitted, "Run what failed again, under a new id")
+RERUN = Route("POST", f"{_JOB}/rerun", RerunRequest, Submitted, "Run what failed again, or resume it")
+EXPORT = Route("POST", _CHECKPOINTS, ExportRequest, Affected, "Bring saved checkpoints to the vault")
+CHECKPOINTS = Route("GET", _CHECKPOINTS, CheckpointsQuery, CheckpointPage, "Show whether they are there")
 REMOVE = Route("DELETE", _JOB, Nothing, Affected, "Forget what is over, with its output and results")
 HOSTS = Route("GET", "/v1/hosts", HostsQuery, HostPage, "List the hosts")
 POOL = Route("GET", "/v1/pool", Nothing, PoolView, "Show the campuses, links and queue")

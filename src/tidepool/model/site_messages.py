@@ -8,7 +8,7 @@ from tidepool.model.fleet import CampusPlan, HostInfo
 from tidepool.model.host_messages import Beat, JobOrder, JobReport, Message
 from tidepool.model.ids import Address, CampusName, HostName, JobId, LabName, Ticket
 from tidepool.model.job import Checkpoint, Ending, JobRecord, JobState, Proposal, Stamp
-from tidepool.model.spec import JobSpec, Resources
+from tidepool.model.spec import JobSpec, Origin, Resources
 
 SITE_BEAT_SECONDS = 0.5
 SITE_SILENCE_SECONDS = 2.0  # after this, either end gives the connection up
@@ -75,13 +75,21 @@ class HandBack(Message, frozen=True):
     """This campus has no slot for a job without a runner or a saved checkpoint. It keeps its turn."""
 
 
-Action: TypeAlias = Save | Draft | Claim | SetHolders | Note | End | Hold | HandBack
+class Exported(Message, frozen=True):
+    """The wanted export is in the vault, or why it is not. With neither, it is being tried again."""
+
+    origin: Origin | None = None
+    trouble: str = ""
+    for_good: bool = False
+
+
+Action: TypeAlias = Save | Draft | Claim | SetHolders | Note | End | Hold | HandBack | Exported
 
 
 class Change(Message, frozen=True):
     """Applied only to that version of the record. Answered with a `JobNews` that has `answers` set.
 
-    One for a removed job needs no answer: only a final job is removed, and its campus was sent that record.
+    One for a removed job needs no answer: only a settled job is removed, and its campus was sent that record.
     """
 
     job: JobId
@@ -165,7 +173,7 @@ class Plans(Message, frozen=True):
 
 
 class JobNews(Message, frozen=True):
-    """Sent on every change. A record that is final or names another campus is the last of that job."""
+    """Sent on every change. A record that is settled or names another campus is the last of that job."""
 
     record: JobRecord
     spec: JobSpec | None = None  # given when the campus first hears of the job

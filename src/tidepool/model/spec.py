@@ -9,6 +9,9 @@ GIB = 1 << 30
 CHECKPOINT_EXIT_CODE = 85
 VM = "vm"
 HOST_ARCHITECTURE = "x86_64"  # the only one that the sandbox runs on
+# The fields of a spec that 0.3.0 cannot read. A host offers them by name, and gets only jobs that it knows.
+RESUME = "resume"
+FEATURES = (RESUME,)
 _LINUX_NAMES = {"amd64": "x86_64", "x86-64": "x86_64", "arm64": "aarch64"}
 
 
@@ -23,6 +26,13 @@ class Bundle(Struct, frozen=True):
 
     digest: Digest
     size: int  # of the files once unpacked
+
+
+class Origin(Struct, frozen=True, array_like=True):
+    """A checkpoint's files in the vault, and the number that its job gave it."""
+
+    bundle: Bundle
+    number: int
 
 
 class Resources(Struct, frozen=True):
@@ -54,6 +64,16 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     runtime: str = "process"
     software: Bundle | None = None  # read-only, and never part of a checkpoint; for a VM, its image
     flavour: Flavour | None = None  # of a VM; the broker chooses it at admission
+    resume: Origin | None = None  # what it starts from in place of its inputs; the broker sets it
+
+    @property
+    def features(self) -> tuple[str, ...]:
+        return tuple(name for name in FEATURES if getattr(self, name))
+
+    @property
+    def first_files(self) -> Bundle | None:
+        """What its directory holds until it has saved anything."""
+        return self.resume.bundle if self.resume else self.inputs
 
     @property
     def needs(self) -> Resources:
@@ -61,7 +81,7 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
 
     def bundles(self, resuming: bool = False) -> list[Bundle]:
         """What a host must fetch to start the job."""
-        return [bundle for bundle in (None if resuming else self.inputs, self.software) if bundle]
+        return [bundle for bundle in (None if resuming else self.first_files, self.software) if bundle]
 
     @property
     def extra_disk(self) -> int:

@@ -19,8 +19,14 @@ class SubmitRequest(Request, frozen=True):
     key: str | None = None  # the same key from the same user gives the same job
 
 
-class RerunRequest(Request, frozen=True):
+class RerunRequest(Request, frozen=True, omit_defaults=True):
+    """With `resume`, the jobs start from their checkpoints, and any limit that is given replaces theirs."""
+
     key: str | None = None
+    resume: bool = False
+    time_limit: float | None = None
+    memory: int | None = None
+    disk: int | None = None
 
 
 class ReleaseRequest(Request, frozen=True):
@@ -81,6 +87,7 @@ class JobView(Struct, frozen=True):
     started_at: float | None = None
     ended_at: float | None = None
     reason_code: str = ""  # for programs; see reasons.py. An array has that of its queued jobs.
+    partial: Bundle | None = None  # in place of results, if it was cut short: any of these files may be torn
 
     @property
     def is_over(self) -> bool:
@@ -90,6 +97,21 @@ class JobView(Struct, frozen=True):
 class JobPage(Struct, frozen=True):
     jobs: tuple[JobView, ...]
     next: JobId | None = None  # pass it as `after` for the next page; a page may be short and not the last
+
+
+class CheckpointView(Struct, frozen=True):
+    id: JobId
+    number: int = 0  # 0 if it has none
+    files: Bundle | None = None  # once they are in the vault
+    kept_until: float | None = None
+    pending: bool = False  # on its way there
+    can_ask: bool = False  # it is only on its holders, and has not been asked for
+    reason: str = ""  # why there are no files
+
+
+class CheckpointPage(Struct, frozen=True):
+    checkpoints: tuple[CheckpointView, ...]
+    next: JobId | None = None
 
 
 class InstanceView(Struct, frozen=True):

@@ -10,6 +10,7 @@ from typing import NamedTuple, assert_never
 from tidepool.model.fleet import CampusPlan
 from tidepool.model.host_messages import (
     Abort,
+    ExportEnded,
     Hello,
     Holding,
     JobOrder,
@@ -24,7 +25,7 @@ from tidepool.model.host_messages import (
     Vitals,
 )
 from tidepool.model.ids import Address, CampusName, HostName, JobId
-from tidepool.model.job import FINAL_STATES, Stamp
+from tidepool.model.job import Stamp
 from tidepool.model.site_messages import (
     Assign,
     Book,
@@ -214,6 +215,8 @@ class CampusCore:
             self._records.heard(job, host, report, greeting=greeting)
         elif isinstance(report, TransferFailed):
             self._transfers.failed(job, report)
+        elif isinstance(report, ExportEnded):
+            self._tending.exports.heard(job, host, report)
 
     def _report_abroad(self, host: Host, report: JobReport) -> None:
         self.desk.report_abroad(host, report)
@@ -251,7 +254,7 @@ class CampusCore:
             return  # its controller hears nothing, and tries another host
         if isinstance(order, Abort):
             self._guests.dismiss(order.id)
-        over = isinstance(order, News) and (order.record is None or order.record.state in FINAL_STATES)
+        over = isinstance(order, News) and (order.record is None or order.record.is_settled)
         if over and order.job not in desk.jobs and host.in_touch:  # or it is told when it returns
             self._attendance.forget_holding(host, order.job)
         desk.order(host, order)

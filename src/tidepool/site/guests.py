@@ -35,7 +35,7 @@ class Guests:
         """Room is kept for about as long as they will take."""
         if not order.input_rate:
             return True
-        size = sum(bundle.size for bundle in (order.spec.inputs, order.spec.software) if bundle)
+        size = sum(bundle.size for bundle in order.spec.bundles())
         flow = Flow[Cargo](order, self._desk.fleet.path_from_vault(host), size, Worth.RESTORE, self._desk.now)
         self.dismiss(order.job)
         if admitted := self._rationing.admit(flow, order.input_rate):

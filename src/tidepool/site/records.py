@@ -39,7 +39,7 @@ class Records:
 
     def take(self, news: JobNews) -> None:
         desk, record = self._desk, news.record
-        ours = record.campus == desk.fleet.campus and record.state not in FINAL_STATES
+        ours = record.campus == desk.fleet.campus and not record.is_settled
         job = desk.jobs.get(record.id)
         if job is None:
             if ours and news.spec:
@@ -130,14 +130,14 @@ class Records:
         for host in list(desk.present.get(job.id, ())):
             holding = host.holdings[job.id]
             empty = not (holding.instance or holding.copies)
-            if not host.local or empty or (job.record.state in FINAL_STATES and host.in_touch):
+            if not host.local or empty or (job.record.is_settled and host.in_touch):
                 self._attendance.forget_holding(host, job.id)
             elif job.record.campus != desk.fleet.campus and host.in_touch:
                 desk.report_abroad(host, holding)
 
 
 def _concerns(holding: Holding, old: JobRecord, new: JobRecord) -> bool:
-    if new.state in FINAL_STATES:
+    if new.state in FINAL_STATES and (new.is_settled or old.state is not new.state):
         return True
     if _for_hosts(old) != _for_hosts(new):
         return holding.instance is not None or not all(map(old.has_outlived, holding.copies))

@@ -40,7 +40,7 @@ class Inventory:
     def __init__(self, records: list[Record], keys: PoolKeys) -> None:
         self.core = BrokerCore(records, "backup", Notary(keys.secret), now=0.0, wall=0.0)
         self.needs = [
-            Need(VaultShelf.of_job(job.user, job.id), job.output, job.results)
+            Need(VaultShelf.of_job(job.user, job.id), job.output, _files_of(job))
             for job in self._jobs()
             if job.output != Output() or job.results
         ]
@@ -110,3 +110,7 @@ class Reader:
 
     def _not_stored(self, _name: str, _shelf: VaultShelf) -> None:
         raise TidepoolError(Code.UNFIT_MACHINE, "The backup's disk is full, or cannot be written.")
+
+
+def _files_of(job: JobView | JobRecord) -> Bundle | None:
+    return job.results or (job.partial if isinstance(job, JobView) else None)

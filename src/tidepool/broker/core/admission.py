@@ -3,11 +3,13 @@
 from collections import Counter
 from collections.abc import Collection
 
+import msgspec
 from msgspec.structs import replace
 
 from tidepool.broker.core.accounts import Accounts
 from tidepool.broker.core.directory import Demand, Directory
-from tidepool.broker.core.family import to_bitmap
+from tidepool.broker.core.exports import Exports
+from tidepool.broker.core.family import Family, to_bitmap
 from tidepool.broker.core.jobs import Jobs
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.schema import Submission
@@ -18,11 +20,13 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.flavours import Flavour, choose_flavour
 from tidepool.model.fleet import HostState, Offer
 from tidepool.model.ids import JobId, UserName, task_of
-from tidepool.model.job import JobState
+from tidepool.model.job import JobRecord, JobState
 from tidepool.model.spec import VM, JobSpec
 from tidepool.model.units import format_size
 from tidepool.model.views import RerunRequest, SubmitRequest, Submitted
 from tidepool.policy.fair_share import FairQueue
+
+MAX_SUBMISSION_BYTES = 480 << 10  # what one step may write. It holds about 5,000 checkpoints.
 
 
 def why_too_much(demand: Demand, offers: Collection[Offer]) -> str:
@@ -55,6 +59,9 @@ def _why_unsuited(demand: Demand, offers: Collection[Offer]) -> str:
         return f"no host has the runtime {demand.runtime}"
     if demand.flavour and not any(demand.flavour in offer.flavours for offer in offers):
         return f"no host has virtual machines of the flavour {demand.flavour}"
+    for feature in demand.features:
+        if not any(feature in offer.features for offer in offers):
+            return f"no host, with its site controller, is of a release that knows `{feature}`"
     for label in demand.labels:
         if not any(label in offer.labels for offer in offers):
             return f"no host has the label {label}"
@@ -77,6 +84,7 @@ class Admission:
         accounts: Accounts,
         directory: Directory,
         storage: Storage,
+        exports: Exports,
         clock: Clock,
         settings: Settings,
     ) -> None:
@@ -86,6 +94,7 @@ class Admission:
         self._accounts = accounts
         self._directory = directory
         self._storage = storage
+        self._exports = exports
         self._clock = clock
         self._settings = settings
 
@@ -97,6 +106,10 @@ class Admission:
     def rerun(self, user: UserName, job: JobId, request: RerunRequest) -> Submitted:
         """Submits the failed jobs afresh, under a new id with the same task numbers (rule 1)."""
         family, record = self._jobs.owned(user, job)
+        if request.resume:
+            return self._resume(job, family, record, request)
+        if request != RerunRequest(request.key):
+            raise TidepoolError(Code.INVALID, "Only a job that resumes takes new limits. Add --resume.")
         spec = family.submission.spec
         asked = Submission(
             user, spec, self._clock.wall, request.key, rerun_of=job, lender=family.submission.lender
@@ -112,26 +125,59 @@ class Admission:
         only = to_bitmap(failed, spec.array) if spec.array else None
         return self._admit(replace(asked, only=only), len(failed))
 
-    def _repeat_of(self, submission: Submission) -> Submitted | None:
-        if submission.key is None:
-            return None
-        limits.check_key(submission.key)
-        number = self._jobs.portfolios[submission.user].keys.get(submission.key)
-        if number is None:
-            return None
-        family = self._jobs.numbered(number)
-        if not _is_repeated_by(family.submission, submission):
+    def _resume(self, job: JobId, family: Family, only: JobRecord | None, request: RerunRequest) -> Submitted:
+        old = family.submission
+        if first := self._with_key(old.user, request.key):
+            spec = first.submission.spec
+            if not (
+                first.submission.origins
+                and first.submission.rerun_of == job
+                and spec == _with_limits(spec, request)
+            ):
+                raise _key_is_taken(first)
+            return Submitted(str(first.number), len(first.tasks), repeated=True)
+        tasks = self._exports.to_resume(family, only)
+        if not tasks:
+            raise TidepoolError(Code.CONFLICT, f"{job} has succeeded, so there is nothing to resume.")
+        origins = self._exports.origins(family, tasks)
+        records = filter(None, (self._jobs.record(family, task) for task in origins))
+        spec = _with_limits(_as_released(old.spec, list(records)), request)
+        limits.check_spec(spec)
+        if spec.runtime == VM and spec.memory != old.spec.memory:
+            raise TidepoolError(Code.INVALID, "A VM resumes only with the memory that it booted with.")
+        if spec.runtime != VM and (size := max(each.bundle.size for each in origins.values())) > spec.disk:
+            raise TidepoolError(Code.INVALID, f"The checkpoint takes {format_size(size)}. Ask for more disk.")
+        chosen = to_bitmap(tasks, spec.array) if spec.array else None
+        new = Submission(
+            old.user, spec, self._clock.wall, request.key, job, chosen, lender=old.lender, origins=origins
+        )
+        if len(msgspec.msgpack.encode(new)) > MAX_SUBMISSION_BYTES:
             raise TidepoolError(
-                Code.CONFLICT,
-                f"The key {submission.key!r} belongs to job {family.number}, which is different. "
-                "Use another key for a new job.",
+                Code.TOO_LARGE,
+                f"{len(origins):,} checkpoints are more than one array can resume. Resume its jobs singly, "
+                f"as in `tidepool rerun {family.job_id(tasks[0])} --resume`.",
             )
+        return self._admit(new, len(tasks))
+
+    def _with_key(self, user: UserName, key: str | None) -> Family | None:
+        if key is None:
+            return None
+        limits.check_key(key)
+        number = self._jobs.portfolios[user].keys.get(key)
+        return None if number is None else self._jobs.numbered(number)
+
+    def _repeat_of(self, submission: Submission) -> Submitted | None:
+        family = self._with_key(submission.user, submission.key)
+        if family is None:
+            return None
+        if not _is_repeated_by(family.submission, submission):
+            raise _key_is_taken(family)
         return Submitted(str(family.number), len(family.tasks), repeated=True)
 
     def _admit(self, submission: Submission, count: int) -> Submitted:
         submission = self._bound(submission)
         user, spec = submission.user, submission.spec
-        demand = Demand.of(spec, spec.needs)
+        demand = Demand.of(submission, spec.needs)
         self._accounts.get(user)
         require_offered(demand, self._directory)
         for bundle, owner in submission.uploads.items():
@@ -147,11 +193,16 @@ class Admission:
     def _bound(self, submission: Submission) -> Submission:
         """A VM gets its flavour and its image for good, so that any host that suits it can resume it."""
         spec, lender = submission.spec, submission.lender
+        if submission.origins:
+            return submission  # as its checkpoints were made
         if spec.flavour:
             submission = replace(submission, spec=(spec := replace(spec, flavour=None)))
         if spec.runtime != VM:
             return submission
-        flavour, image = self._flavour_for(spec), spec.software or self._storage.default_image
+        flavour, image = (
+            self._flavour_for(Demand.of(submission, spec.needs)),
+            spec.software or self._storage.default_image,
+        )
         if image is None:
             raise TidepoolError(
                 Code.INVALID,
@@ -162,8 +213,7 @@ class Admission:
             lender = self._storage.image_lender
         return replace(submission, spec=replace(spec, flavour=flavour, software=image), lender=lender)
 
-    def _flavour_for(self, spec: JobSpec) -> Flavour:
-        demand = Demand.of(spec, spec.needs)
+    def _flavour_for(self, demand: Demand) -> Flavour:
         require_offered(demand, self._directory)
         hosts: Counter[Flavour] = Counter()
         for offer, count in self._directory.offers.items():
@@ -207,11 +257,34 @@ class Admission:
             )
 
 
+def _as_released(spec: JobSpec, records: list[JobRecord]) -> JobSpec:
+    """With the largest limits that those jobs had come to have. A VM keeps the size that it booted with."""
+    time_limit = spec.time_limit and max(record.time_limit or 0 for record in records)
+    spec = replace(spec, disk=max(record.needs.disk for record in records), time_limit=time_limit)
+    if spec.runtime == VM:
+        return spec
+    needs = [record.needs for record in records]
+    return replace(spec, memory=max(each.memory for each in needs), cores=max(each.cores for each in needs))
+
+
+def _with_limits(spec: JobSpec, request: RerunRequest) -> JobSpec:
+    given = {"time_limit": request.time_limit, "memory": request.memory, "disk": request.disk}
+    return replace(spec, **{name: value for name, value in given.items() if value is not None})
+
+
+def _key_is_taken(family: Family) -> TidepoolError:
+    return TidepoolError(
+        Code.CONFLICT,
+        f"The key {family.submission.key!r} belongs to job {family.number}, which is different. "
+        "Use another key for a new job.",
+    )
+
+
 def _is_repeated_by(first: Submission, again: Submission) -> bool:
     """Apart from what the broker filled in."""
     software = again.spec.software or (first.spec.software if first.lender else None)
     spec = replace(again.spec, flavour=first.spec.flavour, software=software)
-    return (first.spec, first.rerun_of) == (spec, again.rerun_of)
+    return (first.spec, first.rerun_of) == (spec, again.rerun_of) and not first.origins
 
 
 def _waiting(counts: Counter[JobState]) -> int:

@@ -8,6 +8,7 @@ from tidepool.broker.core import endings, transitions
 from tidepool.broker.core.directory import Directory
 from tidepool.broker.core.dispatch import Dispatcher
 from tidepool.broker.core.endings import Verdict
+from tidepool.broker.core.exports import Exports
 from tidepool.broker.core.history import Histories
 from tidepool.broker.core.jobs import Jobs, looked_after_by
 from tidepool.broker.core.outbox import Outbox
@@ -18,6 +19,7 @@ from tidepool.broker.notary import Notary
 from tidepool.model.fleet import HostInfo
 from tidepool.model.ids import CampusName, HostName
 from tidepool.model.job import (
+    FINAL_STATES,
     Cause,
     Checkpoint,
     JobRecord,
@@ -36,6 +38,7 @@ from tidepool.model.site_messages import (
     Claim,
     Draft,
     End,
+    Exported,
     HandBack,
     Hold,
     JobNews,
@@ -61,6 +64,7 @@ class Changes:
         histories: Histories,
         directory: Directory,
         storage: Storage,
+        exports: Exports,
         dispatcher: Dispatcher,
         notary: Notary,
         clock: Clock,
@@ -70,6 +74,7 @@ class Changes:
         self._histories = histories
         self._directory = directory
         self._storage = storage
+        self._exports = exports
         self._dispatcher = dispatcher
         self._notary = notary
         self._clock = clock
@@ -116,6 +121,10 @@ class Changes:
                 if record.runner or record.saved:
                     raise RefusedError("a job with a runner or a saved checkpoint cannot be handed back")
                 return replace(transitions.closed(record, JobState.QUEUED, ""), campus=None)
+            case Exported():
+                if record.export is None:
+                    raise RefusedError("no export is wanted")
+                return self._exports.take(record, action)
             case _:
                 assert_never(action)
 
@@ -251,8 +260,9 @@ def _check_standing(record: JobRecord, campus: CampusName, change: Change) -> No
         raise RefusedError("the record has changed")
     if looked_after_by(record) != campus:
         raise RefusedError("this campus does not look after the job")
-    if record.state is JobState.HELD and not isinstance(change.action, SetHolders):
-        raise RefusedError("the job is held")
+    is_stopped = record.state is JobState.HELD or record.state in FINAL_STATES
+    if is_stopped and not isinstance(change.action, SetHolders | Exported):
+        raise RefusedError(f"the job is {record.state}")
 
 
 def _runner_of(record: JobRecord, epoch: int) -> Placement:

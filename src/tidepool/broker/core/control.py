@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from tidepool.broker.core import transitions
 from tidepool.broker.core.admission import require_offered
 from tidepool.broker.core.directory import Directory
+from tidepool.broker.core.exports import Exports
 from tidepool.broker.core.family import Family, raised
 from tidepool.broker.core.history import Histories
 from tidepool.broker.core.jobs import Jobs
@@ -27,13 +28,20 @@ _NO_LARGER = ReleaseRequest()
 
 class Control:
     def __init__(
-        self, outbox: Outbox, jobs: Jobs, histories: Histories, directory: Directory, storage: Storage
+        self,
+        outbox: Outbox,
+        jobs: Jobs,
+        histories: Histories,
+        directory: Directory,
+        storage: Storage,
+        exports: Exports,
     ) -> None:
         self._outbox = outbox
         self._jobs = jobs
         self._histories = histories
         self._directory = directory
         self._storage = storage
+        self._exports = exports
 
     def hold(self, user: UserName, job: JobId) -> Affected:
         return self._apply(*self._jobs.owned(user, job), Sweep(JobState.HELD))
@@ -48,12 +56,14 @@ class Control:
         return self._apply(family, record, Sweep(JobState.QUEUED, request))
 
     def remove(self, user: UserName, job: JobId) -> Affected:
-        """Forgets jobs that are over, with their output, results and history."""
+        """Forgets jobs that are over, with their output, results, checkpoints and history."""
         if self._jobs.was_removed(job):
             return Affected(job, 0)  # perhaps by this very request, whose answer was lost
         family, record = self._jobs.owned(user, job)
         if not FINAL_STATES.issuperset([record.state] if record else family.counts):
             raise TidepoolError(Code.CONFLICT, f"{job} is not over. Wait for it, or cancel it first.")
+        self._exports.forget(family, record)
+        family, record = self._jobs.owned(user, job)  # as that has left them
         left = len(family.tasks) - family.removed
         self._outbox.boundary()
         if record and left > 1:
@@ -61,6 +71,7 @@ class Control:
             return Affected(job, 1)
         self._jobs.remove_family(family)
         for bundle, owner in family.submission.uploads.items():
+            self._outbox.boundary()
             self._storage.drop_if_unused(owner, bundle.digest)
         return Affected(job, left)
 

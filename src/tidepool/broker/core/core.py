@@ -9,6 +9,7 @@ from tidepool.broker.core.control import Control
 from tidepool.broker.core.directory import Demand, Directory
 from tidepool.broker.core.dispatch import Dispatcher
 from tidepool.broker.core.drains import Drainer
+from tidepool.broker.core.exports import Exports
 from tidepool.broker.core.history import Histories
 from tidepool.broker.core.jobs import Jobs
 from tidepool.broker.core.members import Members
@@ -57,14 +58,17 @@ class BrokerCore:
         histories = Histories(snapshot, outbox, directory, clock)
         jobs = self._jobs = Jobs(snapshot, outbox, queue, histories, settings.volume_jobs)
         storage = Storage(snapshot, outbox, jobs, accounts, directory, clock, settings.inputs_pin_seconds)
+        exports = self.exports = Exports(snapshot, outbox, jobs, storage, clock)
         dispatcher = self._dispatcher = Dispatcher(outbox, jobs, queue, directory, clock, settings)
         postings = Postings(snapshot, outbox, members, directory, jobs, dispatcher, clock, settings)
-        changes = Changes(outbox, jobs, histories, directory, storage, dispatcher, notary, clock)
+        changes = Changes(outbox, jobs, histories, directory, storage, exports, dispatcher, notary, clock)
         self._postings = postings
         self.storage = storage
         self.sites = Sites(outbox, members, directory, jobs, storage, dispatcher, postings, changes, clock)
-        self.admission = Admission(outbox, jobs, queue, accounts, directory, storage, clock, settings)
-        self.control = Control(outbox, jobs, histories, directory, storage)
+        self.admission = Admission(
+            outbox, jobs, queue, accounts, directory, storage, exports, clock, settings
+        )
+        self.control = Control(outbox, jobs, histories, directory, storage, exports)
         self.reports = Reports(
             jobs,
             histories,
@@ -115,6 +119,7 @@ class BrokerCore:
             self._postings.review()
             self._dispatcher.tick()
             self.storage.expire_pins()
+            self.exports.expire()
             self.meter.tick()
             self._jobs.purge()
             self._jobs.pack()

@@ -12,7 +12,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from tidepool.broker.core.outbox import Outbox
-from tidepool.broker.core.schema import Snapshot, Table, is_oversized
+from tidepool.broker.core.schema import Snapshot, Submission, Table, is_oversized
 from tidepool.model.flavours import Flavour
 from tidepool.model.fleet import HostInfo, HostState, Offer, Room
 from tidepool.model.ids import CampusName, HostName, LabName
@@ -32,13 +32,15 @@ class Demand(Struct, frozen=True, cache_hash=True):
     runtime: str
     labels: tuple[str, ...]
     flavour: Flavour | None = None
+    features: tuple[str, ...] = ()
 
     @classmethod
-    def of(cls, spec: JobSpec, needs: Resources) -> "Demand":
-        return cls(needs, spec.architecture, spec.runtime, spec.labels, spec.flavour)
+    def of(cls, submission: Submission, needs: Resources) -> "Demand":
+        spec = submission.spec
+        return cls(needs, spec.architecture, spec.runtime, spec.labels, spec.flavour, submission.features)
 
     def suited_by(self, offer: Offer) -> bool:
-        return offer.suits(
+        return offer.has(self.features) and offer.suits(
             JobSpec(
                 (),
                 architecture=self.architecture,

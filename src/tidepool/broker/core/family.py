@@ -119,7 +119,7 @@ class Family(Struct, eq=False, gc=False):
         return raised(spec.needs, spec.time_limit, limits) if limits else (spec.needs, spec.time_limit)
 
     def demand(self, needs: Resources) -> Demand:
-        return Demand.of(self.submission.spec, needs)
+        return Demand.of(self.submission, needs)
 
     def job_id(self, task: int) -> JobId:
         return f"{self.number}.{task}" if self.is_array else str(self.number)

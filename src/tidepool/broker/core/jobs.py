@@ -3,7 +3,7 @@
 import bisect
 import re
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from itertools import islice
 
@@ -51,7 +51,7 @@ class Portfolio:
 
 
 def looked_after_by(record: JobRecord) -> CampusName | None:
-    return None if record.state in FINAL_STATES else record.campus
+    return None if record.is_settled else record.campus
 
 
 def _remains(family: Family) -> Iterator[JobId | Volume]:
@@ -81,6 +81,7 @@ class Jobs:
         self.on_campus: defaultdict[CampusName, dict[JobId, Family]] = defaultdict(dict)
         self.invited: dict[JobId, tuple[HostName, ...]] = {}  # to read inputs, while a campus has the job
         self.queue_grew = False  # since dispatch last looked
+        self.before_end: Callable[[JobRecord], JobRecord] = lambda record: record
         self._orphans: list[Iterator[JobId | Volume]] = []  # of removed submissions, still to be deleted
         self._load(snapshot)
 
@@ -168,6 +169,8 @@ class Jobs:
         dispatched: bool = False,
     ) -> None:
         """Writes the record, and tells the campus that had the job and the one that has it now."""
+        if new.state in FINAL_STATES and old.state not in FINAL_STATES:
+            new = self.before_end(new)
         self._swap(family, task_of(new.id), old, new)
         if not looked_after_by(new):
             self.invited.pop(new.id, None)
@@ -177,7 +180,7 @@ class Jobs:
         if old.campus:
             outbox.send(old.campus, JobNews(new, answers=answers))
         if new.campus and new.campus != old.campus:
-            outbox.send(new.campus, JobNews(new, family.submission.spec, dispatched))
+            outbox.send(new.campus, JobNews(new, family.submission.spec_of(task_of(new.id)), dispatched))
 
     def remove_task(self, family: Family, record: JobRecord) -> None:
         self._swap(family, task_of(record.id), record, None)
@@ -292,7 +295,7 @@ class Jobs:
             self._count_state(family, family.submission.rest, -1)
             if family.rest_count == 1:
                 self._line_up(family, family.demand(old.needs), REST, -1)
-        elif new and new.state is old.state and new.campus and new.campus == old.campus:
+        elif new and new.state is old.state and looked_after_by(new) and new.campus == old.campus:
             family.records[task] = new  # a save or a repair, which is nearly every change
             self._count_bytes(family, stored_bytes(new) - stored_bytes(old))
             return
@@ -322,7 +325,7 @@ class Jobs:
                 self.on_campus[campus][record.id] = family
             else:
                 del self.on_campus[campus][record.id]
-            if record.state is not JobState.HELD:
+            if record.state is not JobState.HELD and record.state not in FINAL_STATES:
                 self._queue.count_slots(record.user, change)
         elif record.state is JobState.QUEUED:
             self._line_up(family, family.demand(record.needs), task, change)

@@ -222,7 +222,7 @@ class Postings:
 
     def _assign(self, campus: CampusName) -> Assign:
         jobs = tuple(
-            JobNews(record, family.submission.spec)
+            JobNews(record, family.submission.spec_of(task_of(job)))
             for job, family in self._jobs.on_campus[campus].items()
             if (record := self._jobs.record(family, task_of(job)))
         )

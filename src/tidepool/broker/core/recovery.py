@@ -48,8 +48,8 @@ def _job_rows(snapshot: Snapshot, floors: Floors) -> list[tuple[str, bytes | Non
     decode = msgspec.msgpack.Decoder(JobRecord | None).decode
     for job, value in snapshot.raw(Table.JOB).items():
         record: JobRecord | None = decode(value)
-        if record and record.state not in FINAL_STATES:
-            if record.state is not JobState.HELD:
+        if record and not record.is_settled:
+            if record.state is not JobState.HELD and record.state not in FINAL_STATES:
                 record = transitions.closed(
                     record, transitions.waiting_state(record), REASON, code=Reason.LEDGER_RECOVERED
                 )

@@ -7,12 +7,13 @@ from typing import TypeVar
 
 import msgspec
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
 from tidepool.model.ids import Address, JobId, UserName
 from tidepool.model.job import JobState
-from tidepool.model.spec import Bundle, JobSpec
+from tidepool.model.spec import RESUME, Bundle, JobSpec, Origin
 from tidepool.model.views import ReleaseRequest
 
 T = TypeVar("T")
@@ -41,8 +42,9 @@ class Table(StrEnum):
     INPUTS = "inputs"  # user/digest: Inputs
     SUBMISSION = "submission"  # id: Submission
     JOB = "job"  # id: JobRecord, or nil for a task that was removed from its array
+    KEPT = "kept"  # job id: Kept
     HISTORY = "history"  # job id: InstanceViews
-    VOLUME = "volume"  # its first job's id: Volume, in place of its jobs' rows in the last three
+    VOLUME = "volume"  # its first job's id: Volume, in place of its jobs' submissions, records and histories
 
     def key(self, name: str) -> str:
         return f"{self._value_}/{name}"
@@ -91,6 +93,15 @@ class Inputs(Struct, frozen=True):
     is_default_image: bool = False  # which keeps it, and lets any user's job name it
 
 
+class Kept(Struct, frozen=True):
+    """A job's checkpoint, as far as it has reached the vault. See `exports`."""
+
+    user: UserName
+    until: float  # wall clock
+    origin: Origin | None = None
+    trouble: str = ""  # why it never will
+
+
 class Sweep(Struct, frozen=True):
     """A hold, a cancellation or a release, by the state that it leads to."""
 
@@ -111,12 +122,21 @@ class Submission(Struct, frozen=True, omit_defaults=True, gc=False):
     limits: ReleaseRequest | None = None  # that those were released with
     sweep: Sweep | None = None  # begun on its records, which may take many batches
     lender: UserName | None = None  # who uploaded its software, if that was the pool's default image
+    origins: dict[int, Origin] = {}  # by task, the checkpoints of `rerun_of` that they resume
+
+    def spec_of(self, task: int) -> JobSpec:
+        return replace(self.spec, resume=self.origins[task]) if task in self.origins else self.spec
+
+    @property
+    def features(self) -> tuple[str, ...]:
+        return (*self.spec.features, RESUME) if self.origins else self.spec.features
 
     @property
     def uploads(self) -> dict[Bundle, UserName]:
         """The bundles that it keeps in the vault, and whose each is."""
         spec = self.spec
-        return {each: (each == spec.software and self.lender) or self.user for each in spec.bundles()}
+        bundles = [*spec.bundles(), *(origin.bundle for origin in self.origins.values())]
+        return {each: (each == spec.software and self.lender) or self.user for each in bundles}
 
 
 def is_oversized(row: Struct) -> bool:

@@ -12,7 +12,7 @@ from tidepool.broker.core.settings import Clock
 from tidepool.broker.core.transitions import CANCELLED_BY_OWNER, HELD_BY_OWNER
 from tidepool.broker.core.waits import Waits
 from tidepool.model.ids import HostName
-from tidepool.model.job import FINAL_STATES, JobRecord, JobState
+from tidepool.model.job import CUT_SHORT, FINAL_STATES, JobRecord, JobState
 from tidepool.model.reasons import Reason
 from tidepool.model.spec import Resources
 from tidepool.model.units import format_duration
@@ -103,6 +103,8 @@ class Viewer:
             return view
         latest = instances[-1]
         view = replace(view, started_at=instances[0].started_at)
+        if record.state is JobState.FAILED and latest.cause in CUT_SHORT:
+            view = replace(view, results=None, partial=record.results)
         if record.state in FINAL_STATES:
             return replace(
                 view, host=latest.host, lab=latest.lab, campus=latest.campus, ended_at=latest.ended_at

@@ -16,7 +16,7 @@ from tidepool.broker.core.schema import Inputs, Snapshot, Table
 from tidepool.broker.core.settings import Clock
 from tidepool.model import limits
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.ids import Digest, HostName, JobId, UserName
+from tidepool.model.ids import Digest, HostName, JobId, UserName, task_of
 from tidepool.model.job import JobRecord
 from tidepool.model.spec import Bundle
 from tidepool.model.units import format_size
@@ -24,6 +24,7 @@ from tidepool.model.units import format_size
 UPLOAD_COUNTER = "upload"
 MAX_INVITATIONS = 64  # for one job
 EXPIRIES_PER_TICK = 1_000
+SPARE_SHARE_OF_QUOTA = 0.25
 
 
 class Storage:
@@ -55,7 +56,7 @@ class Storage:
             self._inputs[user, digest] = inputs
             self._input_bytes[user] += inputs.bundle.size
             if not jobs.portfolios[user].inputs[digest]:
-                self._pin(user, digest)
+                self.pin(user, digest)
 
     def used(self, user: UserName) -> int:
         return self._jobs.portfolios[user].stored_bytes + self._input_bytes[user]
@@ -88,10 +89,30 @@ class Storage:
             raise TidepoolError(Code.FORBIDDEN, f"{host} has not been given job {job[:80]}.")
         if not self._is_named(host, found[1]):  # its invitation may be on its way, so it asks again
             raise TidepoolError(Code.CONFLICT, f"No controller has yet named {host} for job {job}.")
-        for bundle, owner in found[0].submission.uploads.items():
+        submission = found[0].submission
+        own = replace(submission, origins={}, spec=submission.spec_of(task_of(job)))
+        inputs = {own.spec.inputs: own.user} if own.spec.inputs else {}
+        for bundle, owner in (inputs | own.uploads).items():
             if digest in ("", bundle.digest):
                 return owner, bundle
         raise TidepoolError(Code.NOT_FOUND, f"Job {job} has no such inputs.")
+
+    def for_export(self, host: HostName, job: JobId) -> JobRecord:
+        """A host that the job's controller has named may upload its checkpoint, while that is wanted."""
+        record = self.record(job)
+        if not (record and record.export and self._directory.usable(host)):
+            raise TidepoolError(Code.FORBIDDEN, f"No checkpoint of job {job[:80]} is wanted from {host}.")
+        if host not in self._jobs.invited.get(job, ()):
+            raise TidepoolError(Code.CONFLICT, f"No controller has yet named {host} for job {job}.")
+        return record
+
+    def open_export(self, record: JobRecord, bundle: Bundle) -> int:
+        """As `open_inputs`. One that nobody waits for leaves room for the output of the user's other jobs."""
+        if self.inputs_number(record.user, bundle.digest) is None:
+            is_asked = record.export is not None and record.export.asked > 0
+            spare = 0 if is_asked else int(self._accounts.get(record.user).quota * SPARE_SHARE_OF_QUOTA)
+            self._require_room(record.user, bundle.size, "The checkpoint's files take", spare)
+        return self.open_inputs(record.user, bundle)
 
     def invite(self, host: HostName, job: JobId) -> None:
         """The job's controller has chosen that host. No write keeps this: it tells each new leader."""
@@ -110,7 +131,7 @@ class Storage:
             self._require_room(user, bundle.size - (known.bundle.size if known else 0))
             self._outbox.boundary()
             self._store(user, bundle.digest, Inputs(self._outbox.issue(UPLOAD_COUNTER), bundle))
-        self._pin(user, bundle.digest)
+        self.pin(user, bundle.digest)
         return self._inputs[user, bundle.digest].number
 
     def finish_inputs(self, user: UserName, digest: Digest, number: int) -> None:
@@ -118,7 +139,7 @@ class Storage:
         inputs = self._inputs.get((user, digest))
         if inputs is None or inputs.number != number:
             raise TidepoolError(Code.CONFLICT, "The upload took too long and was dropped. Upload it again.")
-        self._pin(user, digest)
+        self.pin(user, digest)
         if not inputs.whole:
             self._outbox.boundary()
             self._store(user, digest, replace(inputs, whole=True))
@@ -133,9 +154,12 @@ class Storage:
             user, digest
         )
 
-    def require_inputs(self, user: UserName, bundle: Bundle) -> None:
+    def has_inputs(self, user: UserName, bundle: Bundle) -> bool:
         inputs = self._inputs.get((user, bundle.digest))
-        if inputs is None or not inputs.whole or inputs.bundle != bundle:
+        return inputs is not None and inputs.whole and inputs.bundle == bundle
+
+    def require_inputs(self, user: UserName, bundle: Bundle) -> None:
+        if not self.has_inputs(user, bundle):
             raise TidepoolError(
                 Code.INVALID, "The vault does not have these inputs. Upload the inputs again."
             )
@@ -155,6 +179,15 @@ class Storage:
     def unpin(self, user: UserName, digest: Digest) -> None:
         """A submission names the bundle, and keeps it from now on."""
         self._pins.pop((user, digest), None)
+
+    def refer(self, user: UserName, bundle: Bundle) -> None:
+        """Keeps it until `let_go`, as a submission would."""
+        self._jobs.portfolios[user].inputs[bundle.digest] += 1
+        self.unpin(user, bundle.digest)
+
+    def let_go(self, user: UserName, bundle: Bundle) -> None:
+        self._jobs.portfolios[user].inputs[bundle.digest] -= 1
+        self.drop_if_unused(user, bundle.digest)
 
     def drop_if_unused(self, user: UserName, digest: Digest) -> None:
         inputs = self._inputs.get((user, digest))
@@ -177,16 +210,16 @@ class Storage:
         placed = [placement.host for placement in (record.runner, record.trial) if placement]
         return host in (*placed, *record.holders, *self._jobs.invited.get(record.id, ()))
 
-    def _require_room(self, user: UserName, size: int) -> None:
+    def _require_room(self, user: UserName, size: int, what: str = "The inputs take", spare: int = 0) -> None:
         left = max(0, self.quota_left(user))
-        if size > left:
+        if size > max(0, left - spare):
             raise TidepoolError(
                 Code.OVER_QUOTA,
-                f"The inputs take {format_size(size)}, and {format_size(left)} is left of your quota of "
+                f"{what} {format_size(size)}, and {format_size(left)} is left of your quota of "
                 f"{format_size(self._accounts.get(user).quota)}. Remove old jobs or ask for a larger quota.",
             )
 
-    def _pin(self, user: UserName, digest: Digest) -> None:
+    def pin(self, user: UserName, digest: Digest) -> None:
         self._pins[user, digest] = self._clock.now + self._pin_seconds
         self._pins.move_to_end((user, digest))
 

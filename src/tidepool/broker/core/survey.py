@@ -14,7 +14,7 @@ from tidepool.broker.core.reports import Reports
 from tidepool.broker.core.settings import Clock
 from tidepool.model.fleet import HostState
 from tidepool.model.ids import CampusName, HostName, LabName, UserName
-from tidepool.model.job import JobRecord, JobState
+from tidepool.model.job import FINAL_STATES, JobRecord, JobState
 from tidepool.model.overview import BUSY_MARK, MARKS, Exposure, LabView, Overview, Protection, Risk, Share
 from tidepool.policy.fair_share import FairQueue
 
@@ -115,7 +115,7 @@ class Surveyor:
     def _started(self) -> Iterator[tuple[str, JobRecord]]:
         """The name and the record of each job that has something to lose."""
         for family, record in placed_jobs(self._jobs):
-            if record.runner or record.saved:
+            if (record.runner or record.saved) and record.state not in FINAL_STATES:
                 yield family.submission.spec.name, record
 
     def _at_risk_seconds(self, record: JobRecord) -> float:

@@ -82,6 +82,47 @@ class ReadResults(_Question, frozen=True):
         return Answer(Grant(VaultShelf.of_job(record.user, record.id), record.results))
 
 
+class ReadCheckpoint(_Question, frozen=True):
+    token: str
+    job: JobId
+    bundle: Digest
+    as_user: UserName | None = None
+
+    def put_to(self, core: BrokerCore) -> Answer:
+        user = core.accounts.acting_user(self.token, self.as_user)
+        bundle = core.exports.files(user, self.job, self.bundle)
+        return Answer(Grant(_inputs_shelf(core, user, bundle.digest), bundle))
+
+
+class OpenCheckpoint(_Question, frozen=True):
+    """Charges the bundle to the quota of the job's owner, and pins it."""
+
+    host: HostName
+    job: JobId
+    bundle: Bundle
+
+    def put_to(self, core: BrokerCore) -> Answer:
+        record = core.storage.for_export(self.host, self.job)
+        number = core.storage.open_export(record, self.bundle)
+        return Answer(Grant(VaultShelf.of_inputs(record.user, self.bundle.digest, number)))
+
+
+class WriteCheckpoint(_Question, frozen=True):
+    """Without a bundle, it only asks whether that host may."""
+
+    host: HostName
+    job: JobId
+    bundle: Digest = ""
+
+    def put_to(self, core: BrokerCore) -> Answer:
+        user = core.storage.for_export(self.host, self.job).user
+        if not self.bundle:
+            return Answer()
+        shelf = _inputs_shelf(core, user, self.bundle)
+        core.storage.pin(user, self.bundle)  # behind a thin link, it may take longer than one pin lasts
+        return Answer(Grant(shelf))
+
+
 class Authenticate(_Question, frozen=True):
     token: str
 
@@ -142,6 +183,9 @@ Question: TypeAlias = (
     WriteForJob
     | ReadInputs
     | ReadResults
+    | ReadCheckpoint
+    | OpenCheckpoint
+    | WriteCheckpoint
     | Authenticate
     | OpenInputs
     | WriteInputs

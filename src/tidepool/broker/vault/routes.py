@@ -20,8 +20,10 @@ from tidepool.broker.vault.questions import (
     Brokers,
     Grant,
     Question,
+    ReadCheckpoint,
     ReadInputs,
     ReadResults,
+    WriteCheckpoint,
     WriteForJob,
     WriteInputs,
 )
@@ -69,6 +71,13 @@ def routes(
         web.put(
             f"{job}/results/{_BUNDLE}/{_DIGEST}", public.put_results_part, expect_handler=public.give_leave
         ),
+        web.get(f"{job}/checkpoint/{_BUNDLE}/{_DIGEST}", public.get_checkpoint, allow_head=False),
+        web.put(f"{job}/checkpoint/{_BUNDLE}", public.offer_checkpoint, expect_handler=public.give_leave),
+        web.put(
+            f"{job}/checkpoint/{_BUNDLE}/{_DIGEST}",
+            public.put_checkpoint_part,
+            expect_handler=public.give_leave,
+        ),
         *peer_routes(vault, answer, brokers),
     ]
 
@@ -106,8 +115,30 @@ class _Public:
             )
 
     async def put_inputs_part(self, request: web.Request) -> web.Response:
+        bundle = request.match_info["bundle"]
+        return await self._put_part(request, WriteInputs(bearer_token(request), bundle, acting_as(request)))
+
+    async def offer_checkpoint(self, request: web.Request) -> web.Response:
+        host, job, bundle = (
+            require_member(request, Role.HOST).name,
+            _job(request),
+            request.match_info["bundle"],
+        )
+        await self._vault(Vault.ask, WriteCheckpoint(host, job))
+        async with self._upload(request) as blob:
+            return json_response(await self._vault(Vault.offer_checkpoint, host, job, bundle, blob))
+
+    async def put_checkpoint_part(self, request: web.Request) -> web.Response:
+        host, bundle = require_member(request, Role.HOST).name, request.match_info["bundle"]
+        return await self._put_part(request, WriteCheckpoint(host, _job(request), bundle))
+
+    async def get_checkpoint(self, request: web.Request) -> web.StreamResponse:
+        bundle = request.match_info["bundle"]
+        question = ReadCheckpoint(bearer_token(request), _job(request), bundle, acting_as(request))
+        return await self._download(request, question)
+
+    async def _put_part(self, request: web.Request, question: Question) -> web.Response:
         bundle, digest = request.match_info["bundle"], request.match_info["digest"]
-        question = WriteInputs(bearer_token(request), bundle, acting_as(request))
         grant, brokers = await self._vault(Vault.grant, question)
         async with self._upload(request) as blob:
             await self._patiently(

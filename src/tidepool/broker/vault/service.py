@@ -14,7 +14,15 @@ from tidepool.broker.vault.catch_up import CatchUp
 from tidepool.broker.vault.contents import Contents
 from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.peers import Lines, VaultPeers
-from tidepool.broker.vault.questions import Answer, Brokers, FinishInputs, Grant, OpenInputs, Question
+from tidepool.broker.vault.questions import (
+    Answer,
+    Brokers,
+    FinishInputs,
+    Grant,
+    OpenCheckpoint,
+    OpenInputs,
+    Question,
+)
 from tidepool.broker.vault.replicas import Replicas
 from tidepool.broker.vault.rest import Rest
 from tidepool.broker.vault.shelf import VaultShelf
@@ -23,7 +31,7 @@ from tidepool.files import blobs, segments
 from tidepool.files.bundle import Manifest, parse_manifest
 from tidepool.files.wire import LARGE_BLOB_BYTES, Wanted
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.ids import Address, CampusName, Digest, JobId, UserName
+from tidepool.model.ids import Address, CampusName, Digest, HostName, JobId, UserName
 from tidepool.model.job import Head, SegmentReceipt, Stream
 from tidepool.model.spec import Bundle
 from tidepool.net.calls import Reach
@@ -174,8 +182,16 @@ class Vault:
     async def offer_inputs(
         self, token: str, digest: Digest, blob: bytes, as_user: UserName | None = None
     ) -> Wanted:
+        return await self._offer_upload(lambda bundle: OpenInputs(token, bundle, as_user), digest, blob)
+
+    async def offer_checkpoint(self, host: HostName, job: JobId, digest: Digest, blob: bytes) -> Wanted:
+        return await self._offer_upload(partial(OpenCheckpoint, host, job), digest, blob)
+
+    async def _offer_upload(
+        self, opening: Callable[[Bundle], Question], digest: Digest, blob: bytes
+    ) -> Wanted:
         manifest = await self.replicas.off_loop(parse_manifest, digest, blob)
-        grant, brokers = await self.grant(OpenInputs(token, Bundle(digest, manifest.size), as_user))
+        grant, brokers = await self.grant(opening(Bundle(digest, manifest.size)))
         parts = await self._offer(grant.shelf, brokers, digest, blob, manifest)
         if not parts:
             await self.ask(FinishInputs(grant.shelf))

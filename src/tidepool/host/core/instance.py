@@ -41,6 +41,10 @@ CAPTURE_RETRY_SECONDS = 5.0
 LATE_SECONDS = 0.25
 RARE_GAP_INTERVALS = 0.5  # taking safe points this far apart at most doubles the rate of saves
 ASSUMED_INTERVAL_SECONDS = 120.0  # until a controller names one
+LAST_SAVE_SECONDS = (
+    1.0,
+    30.0,
+)  # the least and the most ahead of a time limit, for a job that answers at once
 
 _FINAL_CAUSES = frozenset({Cause.EXITED, Cause.MISSING_RESULT, Cause.TIME_LIMIT})
 _UPLOADED_CAUSES = _FINAL_CAUSES | {Cause.KILLED, Cause.CANNOT_START}
@@ -66,7 +70,7 @@ class Instance:
         self.wake_at = inf
         self._effects = effects
         self._retries = order.spec.retries
-        self._inputs_bytes = order.spec.inputs.size if order.spec.inputs and not self.origin else 0
+        self._inputs_bytes = first.size if (first := order.spec.first_files) and not self.origin else 0
         self._extra_bytes = order.spec.extra_disk
         self._started_at: float | None = None
         self._stopped_at = inf
@@ -81,6 +85,10 @@ class Instance:
         self._interval = order.spec.checkpoint_every or ASSUMED_INTERVAL_SECONDS
         self._last_safe_point = 0.0
         self._owes_capture = self.origin is None
+        self._has_safe_point = record.resumable is not None
+        self._shown_at = self._captured_at = -inf
+        self._answer_seconds = 0.0  # the longest from being due to a safe point
+        self._last_call_at = inf  # for a safe point before its time limit
 
         self._saved_end = record.saved.end if record.saved else None
         self._outcome: Outcome | None = None
@@ -167,6 +175,7 @@ class Instance:
     def capture_failed(self, reason: str, now: float) -> None:
         self.trouble = reason
         self._number -= 1
+        self._captured_at = -inf
         self._capturing = False
         self._owes_capture = True
         self._capture_after = now + CAPTURE_RETRY_SECONDS
@@ -225,13 +234,21 @@ class Instance:
     def _run(self, record: JobRecord, now: float) -> None:
         assert self._started_at is not None
         limit = record.time_limit
+        if limit is not None:
+            self._last_call_at = self._started_at + limit - record.ran_seconds - self._lead(limit)
         if limit is not None and self._is_past(self._started_at + limit - record.ran_seconds, now):
             self._effects.append(Kill(self.job, self.ticket))
             self._finish(Outcome(Cause.TIME_LIMIT), now)
         elif not self._due_shown and self._can_capture(now):
             self._due_shown = self._has_come(self._wanted_at(), now)
             if self._due_shown:
+                self._shown_at = now
                 self._effects.append(SetDue(self.job, self.ticket, record.checkpoint))
+
+    def _lead(self, limit: float) -> float:
+        """Only the safe point need come before the limit. The end is recorded once that has been saved."""
+        least, most = LAST_SAVE_SECONDS
+        return min(max(least, min(limit / 10, most), 3 * self._answer_seconds), limit / 2)
 
     def _is_past(self, limit: float, now: float) -> bool:
         """An agent that was paused over the limit first hears whether the command ended meanwhile."""
@@ -255,9 +272,12 @@ class Instance:
             self._effects.append(UploadEnd(self.job, self.ticket, self.epoch, outcome, record.output))
         if not self._has_come(self._believe_at, now):
             return
+        # A failed job's directory must not take the place of a checkpoint that it could be resumed from.
+        may_save_end = outcome.is_success or (outcome.cause in _FINAL_CAUSES and not self._has_safe_point)
         if self._ending:
-            self.phase = Phase.ENDED
-        elif self._saved_end or outcome.cause not in _FINAL_CAUSES:
+            if may_save_end or not self._capturing:
+                self.phase = Phase.ENDED
+        elif self._saved_end or not may_save_end:
             if self._refusal:
                 self.abandon(self._refusal, now)
         elif self._can_capture(now) and self._has_come(self._save_end_at, now):
@@ -269,7 +289,10 @@ class Instance:
 
     def _capture(self, record: JobRecord, copies: Container[Checkpoint], now: float) -> None:
         self._number += 1
-        self._capturing = True
+        self._capturing, self._captured_at = True, now
+        self._has_safe_point |= self._outcome is None
+        if self._due_shown and self._outcome is None:
+            self._answer_seconds = max(self._answer_seconds, now - self._shown_at)
         self._owes_capture = self._due_shown = self._is_piled_up = False
         base = record.checkpoint if record.checkpoint in copies else None
         self._effects.append(
@@ -289,7 +312,8 @@ class Instance:
         if self._is_piled_up:
             return -inf
         due = self._due
-        return self._due_at if due and due.epoch == self.epoch and due.number > self._number else inf
+        ordered = self._due_at if due and due.epoch == self.epoch and due.number > self._number else inf
+        return min(ordered, self._last_call_at if self._captured_at < self._last_call_at else inf)
 
     def _has_come(self, moment: float, now: float) -> bool:
         """If it has not, ask to be woken then."""

@@ -95,6 +95,8 @@ class Worker:
         place.software = await place.borrowed.enter_async_context(services.inputs.software(place.order))
         if origin := place.order.record.checkpoint:
             await restore(place, origin)
+        elif place.order.spec.resume:  # already a state, whatever the runtime
+            await services.inputs.unpack(place.order, place.directory)
         else:
             await services.runtime.lay_inputs(
                 place.order.spec, place.directory, lambda into: services.inputs.unpack(place.order, into)

@@ -47,11 +47,12 @@ class Workplace:
 
     def launch(self, epoch: int) -> Launch:
         record = self.order.record
+        origin = record.checkpoint or self.order.spec.resume
         return Launch(
             job=self.job,
             task=task_of(self.job),
             epoch=epoch,
-            checkpoint=record.checkpoint.number if record.checkpoint else 0,
+            checkpoint=origin.number if origin else 0,
             spec=self.order.spec,
             limits=record.needs,
             directory=self.directory,

@@ -2,7 +2,7 @@
 
 from tidepool.model.fleet import HostState
 from tidepool.model.host_messages import InstanceReport, Phase
-from tidepool.model.job import Cause, Ending, JobState, Placement
+from tidepool.model.job import FINAL_STATES, Cause, Ending, JobState, Outcome, Placement
 from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import End, Note
 from tidepool.site.bench import Bench
@@ -13,6 +13,7 @@ from tidepool.site.tending.abroad import ask_abroad
 from tidepool.site.tending.candidates import Candidates
 from tidepool.site.tending.choosing import Chooser
 from tidepool.site.tending.copies import Copies
+from tidepool.site.tending.exports import Exports
 from tidepool.site.tending.moves import leave_at, wanted_move
 from tidepool.site.tending.neighbours import Neighbours
 from tidepool.site.tending.pacing import order_next_save
@@ -35,6 +36,7 @@ class Tending:
         self._neighbours = Neighbours(desk, chooser, transfers)
         self._saving = Saving(desk, self._targets, self._copies, self._neighbours, self._candidates)
         self._results = Results(desk, transfers)
+        self.exports = Exports(desk, transfers)
         self.stocking = Stocking(desk, transfers, self._candidates.inputs)
         self.restoration = Restoration(desk, self._candidates, self._copies)
 
@@ -46,12 +48,15 @@ class Tending:
         if desk.now < job.rest_until:
             desk.wake(job, job.rest_until)
             return
+        self.exports.tend(job)
+        if job.changing:
+            return
         self._candidates.discard_strays(job)
         runner = desk.fleet.hosts[record.runner.host] if record.runner else None
         self._results.tend(job, runner)
         if record.runner and runner:
             self._tend_runner(job, record.runner, runner)
-        elif record.state is JobState.HELD:
+        elif record.state is JobState.HELD or record.state in FINAL_STATES:
             self.restoration.stand_down(job)
         else:
             self.restoration.restore(job, None, certain=True)
@@ -65,6 +70,7 @@ class Tending:
         self._results.forget(job)
         self._targets.forget(job)
         self.stocking.forget(job)
+        self.exports.forget(job)
         self._transfers.forget(job)
 
     def _next_runner(self, job: Job, runner: Host | None) -> Host | None:
@@ -79,7 +85,7 @@ class Tending:
             self._tend_healthy(job, placement, host, instance)
             return
         job.moving_since = None
-        if (ending is None or ending.outcome.cause is Cause.LOST) and self._saving.finish(job, host):
+        if (ending is None or _may_resume(ending.outcome)) and self._saving.finish(job, host):
             return
         if instance and ending:
             self._end(job, placement, host, instance, ending)
@@ -155,3 +161,8 @@ class Tending:
         if not job.changing:
             last = cause is Cause.CANNOT_START and not self._candidates.has_untried_host(job, host.name)
             self._desk.change(job, End(placement.epoch, ending, instance.ran_seconds, last))
+
+
+def _may_resume(outcome: Outcome) -> bool:
+    """Whether a checkpoint that is still on its way is worth saving before that end is recorded."""
+    return outcome.cause in (Cause.LOST, Cause.TIME_LIMIT, Cause.EXITED) and not outcome.is_success

@@ -1,0 +1,41 @@
+"""Having saved checkpoints brought to the vault, from where they can be fetched or resumed."""
+
+import time
+from collections.abc import Iterator
+
+from msgspec import structs
+
+from tidepool.client.calls import Caller
+from tidepool.model import routes
+from tidepool.model.ids import JobId
+from tidepool.model.limits import MAX_PAGE
+from tidepool.model.routes import CheckpointsQuery, ExportRequest
+from tidepool.model.views import CheckpointView
+
+LONGEST_PAUSE_SECONDS = 2.0
+TROUBLE_SECONDS = 10.0  # for another host to be tried, or a lost one to return
+
+
+def exported(call: Caller, job: JobId, *, to_resume: bool = False) -> list[CheckpointView]:
+    """Waits until each checkpoint is in the vault, or has been unable to get there for a while."""
+    call(routes.EXPORT, ExportRequest(to_resume), job)
+    pause, moved_at = 0.05, time.monotonic()
+    while True:
+        views = list(_views(call, job))
+        pending = [view for view in views if view.pending]
+        if not all(view.reason for view in pending):
+            moved_at = time.monotonic()
+        if not pending or time.monotonic() > moved_at + TROUBLE_SECONDS:
+            return views
+        time.sleep(pause)
+        pause = min(1.3 * pause, LONGEST_PAUSE_SECONDS)
+
+
+def _views(call: Caller, job: JobId) -> Iterator[CheckpointView]:
+    query = CheckpointsQuery(limit=MAX_PAGE)
+    while True:
+        page = call(routes.CHECKPOINTS, query, job)
+        yield from page.checkpoints
+        if page.next is None:
+            return
+        query = structs.replace(query, after=page.next)

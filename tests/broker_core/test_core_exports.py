@@ -1,0 +1,131 @@
+"""Checkpoints that are kept in the vault, and the jobs that resume them."""
+
+import pytest
+from msgspec.structs import replace
+
+from tests.broker_core.harness import OFFER, Pool, refused
+from tidepool.broker.core.exports import DAY_SECONDS, WEEK_SECONDS
+from tidepool.model import site_messages as site
+from tidepool.model.errors import Code
+from tidepool.model.job import Cause, JobState, Outcome
+from tidepool.model.spec import FEATURES, Bundle, JobSpec, Origin
+from tidepool.model.views import ReleaseRequest, RerunRequest, SubmitRequest, UserRequest
+
+FILES = Bundle("c" * 64, 1000)
+RESUME = RerunRequest(resume=True)
+
+
+@pytest.fixture
+def pool():
+    pool = Pool()
+    pool.report("north", "north-a1", "north-a2", offer=replace(OFFER, features=FEATURES))
+    return pool
+
+
+def saved(pool, **spec):
+    job = pool.running(**spec)
+    assert not pool.save(job, written=0)
+    return job
+
+
+def export(pool, job, files=FILES):
+    storage = pool.core.storage
+    pool.say("north", site.Invite("north-b1", job))
+    number = storage.open_export(storage.for_export("north-b1", job), files)
+    storage.finish_inputs("ada", files.digest, number)
+    assert not pool.change(job, site.Exported(Origin(files, pool.record(job).checkpoint.number)))
+
+
+def view(pool, job):
+    return pool.core.exports.page("ada", job, None, 10).checkpoints[0]
+
+
+def may_delete(pool, job):
+    return pool.record(job).has_outlived(pool.record(job).checkpoint)
+
+
+def test_holders_keep_a_failed_jobs_checkpoint_until_the_vault_has_it_for_a_week(pool):
+    job = saved(pool)
+    assert not pool.end(job, Cause.TIME_LIMIT, None)
+    used = pool.core.storage.used("ada")
+    assert not pool.change(job, site.Exported(Origin(FILES, 1))), "the vault has no such bundle"
+    assert not may_delete(pool, job) and view(pool, job).pending
+    assert pool.change(job, site.Note(JobState.RESTORING, "")) == "the job is failed"
+    refused(Code.CONFLICT, pool.core.admission.rerun, "ada", job, RESUME)
+    refused(Code.CONFLICT, pool.core.storage.for_export, "north-b2", job)
+    export(pool, job)
+    refused(Code.FORBIDDEN, pool.core.storage.for_export, "north-b1", job)
+    refused(Code.NOT_FOUND, pool.core.exports.files, "bob", job, FILES.digest)
+    pool.restart()
+    pool.wait(WEEK_SECONDS - 1)
+    assert may_delete(pool, job) and view(pool, job).files == FILES
+    assert pool.core.storage.used("ada") == used + FILES.size
+    pool.wait(2)
+    assert "no longer kept" in refused(Code.CONFLICT, pool.core.admission.rerun, "ada", job, RESUME)
+    assert pool.core.storage.used("ada") == used
+
+
+@pytest.mark.parametrize("how", ["removed", "lapsed"])
+def test_the_campus_hears_when_a_checkpoint_that_was_never_exported_may_go(pool, how):
+    job = saved(pool)
+    pool.core.control.cancel("ada", job)
+    if how == "removed":
+        pool.core.control.remove("ada", job)
+    pool.wait(WEEK_SECONDS + 1 if how == "lapsed" else 0)
+    assert pool.take_mail(site.JobNews)[-1][1].record.is_settled
+    assert not [key for key in pool.ledger if key.startswith("kept/")]
+
+
+def test_a_saved_end_is_nothing_to_resume_from(pool):
+    job = pool.running()
+    assert not pool.save(job, end=Outcome(Cause.TIME_LIMIT))
+    pool.core.control.cancel("ada", job)
+    assert may_delete(pool, job)
+    assert "only its end" in refused(Code.CONFLICT, pool.core.admission.rerun, "ada", job, RESUME)
+
+
+def test_the_export_of_a_running_job_is_no_stand_in_for_a_later_checkpoint(pool):
+    job = saved(pool)
+    pool.core.exports.ask("ada", job)
+    export(pool, job)
+    assert view(pool, job).kept_until == DAY_SECONDS
+    assert not pool.save(job, written=0)
+    pool.core.control.hold("ada", job)
+    assert (view(pool, job).number, view(pool, job).files) == (2, None)
+    pool.core.control.cancel("ada", job)
+    assert view(pool, job).pending and pool.core.storage.used("ada") == 0
+
+
+def test_an_export_that_nobody_waits_for_leaves_part_of_the_quota(pool):
+    job = saved(pool)
+    pool.core.accounts.set_user(UserRequest("ada", quota=FILES.size))
+    pool.core.control.cancel("ada", job)
+    refused(Code.OVER_QUOTA, export, pool, job)
+    pool.core.exports.ask("ada", job)
+    export(pool, job)
+
+
+def test_a_resumed_job_keeps_its_origin_and_its_raised_limits_and_needs_a_new_host(pool):
+    job = saved(pool, time_limit=10.0)
+    pool.core.control.hold("ada", job)
+    pool.core.control.release("ada", job, ReleaseRequest(memory=3 << 30))
+    pool.core.control.cancel("ada", job)
+    export(pool, job)
+    refused(Code.INVALID, pool.core.admission.rerun, "ada", job, RerunRequest(memory=1 << 30))
+    new = pool.core.admission.rerun("ada", job, RerunRequest("key", True, time_limit=5.0)).id
+    refused(Code.CONFLICT, pool.core.admission.rerun, "ada", job, RerunRequest("key"))
+    pool.core.control.remove("ada", job)
+    pool.wait(2 * WEEK_SECONDS)
+    assert pool.open("south", 1) == []
+    pool.say("north", site.Load(1, pool.seen["north"], 0, {}))
+    [(_, news)] = pool.take_mail(site.JobNews)
+    assert (news.spec.resume, news.spec.memory, news.spec.time_limit) == (Origin(FILES, 1), 3 << 30, 5.0)
+    assert not OFFER.suits(news.spec) and not pool.claim(new, "north-a1")
+    assert pool.core.storage.inputs_for("north-a1", new, FILES.digest) == ("ada", FILES)
+    pool.core.control.cancel("ada", new)
+    assert view(pool, pool.core.admission.rerun("ada", new, RESUME).id).files == FILES
+
+
+def test_a_submission_cannot_name_a_checkpoint(pool):
+    request = SubmitRequest(JobSpec(("work",), resume=Origin(FILES, 1)))
+    assert "rerun" in refused(Code.INVALID, pool.core.admission.submit, "ada", request)
