@@ -45,6 +45,6 @@ def test_a_pool_of_one_lab_says_what_is_at_risk_and_keeps_what_failed_jobs_left(
     world.local("kill", "lab1")
     world.local("wipe", "lab1")
     for job, reason in reasons.items():
-        world.run("fetch", job, world.folder / job)
+        world.run("fetch", *["--partial"] * (job == hung), job, world.folder / job)
         assert world.run("logs", job).stdout == (world.folder / job / "part").read_text() == "begun\n"
         assert reason in world.run("history", job).stdout

@@ -294,7 +294,9 @@ def test_inputs_count_against_the_disk_until_they_are_unpacked():
 
 def test_a_restore_does_not_reset_the_time_limit():
     host = holder(time_limit=100.0, ran_seconds=70.0).run()
-    assert host.wait(29) == ""
+    assert host.wait(19) == ""
+    assert host.wait(1) == "SetDue"
+    assert host.wait(9) == ""
     assert host.wait(1) == "Kill UploadEnd"
     assert host.work[1].outcome.cause is Cause.TIME_LIMIT
 
