@@ -40,7 +40,7 @@ SCRIBBLER = """
     while [ $(cat step) -lt 100 ]; do
         head -c 2M /dev/urandom > /tmp/new; rm /tmp/new; sleep 0.2
         echo $(($(cat step) + 1)) > next; mv next step; cat step
-        printf x >&3; read _ <&3
+        printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD
     done
 """
 
@@ -144,7 +144,7 @@ def network() -> None:
     rate, size = 4 * MIB, 64 * MIB
     with _limited_pool(labs=3, network_rate=rate) as (pool, client):
         (pool.path / "input").write_bytes(os.urandom(size))
-        script = "date +%s.%N; while sleep 0.2; do printf x >&3; read _ <&3; done"
+        script = "date +%s.%N; while sleep 0.2; do printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD; done"
         job = client.submit(JobSpec(("sh", "-c", script), checkpoint_every=1), inputs=[pool.path / "input"])
         began = time.time()
         saved_at = wait_until("a save", lambda: client.status(job).saved_at)

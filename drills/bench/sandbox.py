@@ -32,7 +32,7 @@ began = time.perf_counter()
 for _ in range({count}): {operation}
 print((time.perf_counter() - began) / {count})"""
 OFFERING = """for _ in range({threads} - 1): threading.Thread(target=threading.Event().wait).start()
-while True: os.write(3, b'x'); os.read(3, 1); time.sleep(0.01)"""
+while True: os.write(7, b'x'); os.read(7, 1); time.sleep(0.01)"""
 
 
 @asynccontextmanager
@@ -64,7 +64,7 @@ async def time_starts() -> None:
 
 
 async def weigh_init() -> None:
-    async with running("sh", "-c", "printf x >&3; exec sleep 99") as (sandbox, _):
+    async with running("sh", "-c", "printf x >&$TIDEPOOL_FD; exec sleep 99") as (sandbox, _):
         sandbox.set_wanted(True)
         await sandbox.next_event()
         init = process_tree.tree(os.getpid())[2]

@@ -1,19 +1,19 @@
 """A Python job's side of checkpointing. Outside a sandbox these do nothing, so the job runs anywhere.
 
-This file is copied into every sandbox, so it imports only the standard library.
+They work in any process or thread of a job, whatever it has inherited. This file is copied into every
+sandbox, so it imports only the standard library.
 """
 
 import os
+import socket
 import sys
-import threading
 
-_one_offer_at_a_time = threading.Lock()
+_CONTROL = "/run/tidepool"
 
 
 def due() -> bool:
     """Whether the pool wants a checkpoint now."""
-    path = os.environ.get("TIDEPOOL_DUE")
-    return path is not None and os.path.exists(path)
+    return os.path.exists(os.environ.get("TIDEPOOL_DUE", f"{_CONTROL}/due"))
 
 
 def safe_point() -> None:
@@ -21,15 +21,16 @@ def safe_point() -> None:
 
     Flushes stdout and stderr. Close or flush your own files first.
     """
-    descriptor = os.environ.get("TIDEPOOL_FD")
-    if descriptor is None:
+    if not os.path.exists(f"{_CONTROL}/offers"):
         return
-    with _one_offer_at_a_time:
-        for stream in (sys.stdout, sys.stderr):
-            if stream is not None and not stream.closed:
-                stream.flush()
-        os.write(int(descriptor), b"x")
-        os.read(int(descriptor), 1)
+    for stream in (sys.stdout, sys.stderr):
+        if stream is not None and not stream.closed:
+            stream.flush()
+    with socket.socket(socket.AF_UNIX) as connection:
+        connection.settimeout(None)  # whatever default the program has set
+        connection.connect(f"{_CONTROL}/offers")
+        connection.sendall(b"x")
+        connection.recv(1)
 
 
 def resumed_from() -> int:

@@ -10,6 +10,7 @@ TCP_NOTSENT_LOWAT: int = getattr(socket, "TCP_NOTSENT_LOWAT", 25)
 # These have the same numbers on every architecture.
 _PIDFD_SEND_SIGNAL = 424
 _PIDFD_OPEN = 434
+_PIDFD_GETFD = 438
 _MFD_CLOEXEC = 1
 
 
@@ -19,6 +20,10 @@ def pidfd_open(pid: int) -> int:
 
 def pidfd_send_signal(pidfd: int, number: int) -> None:
     _call("syscall", _PIDFD_SEND_SIGNAL, pidfd, number, None, 0)
+
+
+def pidfd_getfd(pidfd: int, number: int) -> int:
+    return _call("syscall", _PIDFD_GETFD, pidfd, number, 0)
 
 
 def memfd_create(name: str) -> int:

@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-OFFER = "printf x >&3; read _ <&3"
+OFFER = "printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD"
 LOAD = "n=$(cat n 2>/dev/null || echo 0)"
 WHEN_DUE = f'if [ -e "$TIDEPOOL_DUE" ]; then echo $n > n; {OFFER}; fi'
 

@@ -6,7 +6,7 @@ from tidepool.client import Client, JobSpec
 
 COUNTS_ITS_SAFE_POINTS = """
     seq 2000 | head -n $FILES | xargs -r touch
-    for number in $(seq 600); do echo $number; printf x >&3; read _ <&3; sleep 0.1; done
+    for number in $(seq 600); do echo $number; printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD; sleep 0.1; done
 """
 
 

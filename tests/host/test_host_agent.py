@@ -239,7 +239,9 @@ async def test_a_job_that_ends_while_its_capture_settles_is_both_captured_and_en
     monkeypatch.setattr(VaultClient, "upload_output", upload_output)
     monkeypatch.setattr(VaultClient, "upload_results", upload_results)
     host = await pool.start("a", await pool.controller())
-    await host.run(QUEUED, JobSpec(("sh", "-c", "echo a; printf x >&3; read _ <&3; echo b")))
+    await host.run(
+        QUEUED, JobSpec(("sh", "-c", "echo a; printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD; echo b"))
+    )
     ended = await host.reaches(Phase.ENDED)
     assert (ended.ending.outcome.cause, ended.ending.output.stdout.length) == (Cause.EXITED, 4)
     if ended.proposal is None:

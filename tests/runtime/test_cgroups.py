@@ -57,7 +57,7 @@ def test_a_cgroup_that_is_not_wholly_the_agents_is_left_alone(unit, spoil):
 
 @pytest.mark.parametrize(("at_own_limit", "cause"), [(1, Cause.MEMORY_LIMIT), (0, Cause.LOST)])
 async def test_a_job_starts_in_its_cgroup_which_says_whose_memory_ran_out(jobs, start, at_own_limit, cause):
-    job = await start("printf x >&3; read _ <&3", memory=160 * MIB, cores=2)
+    job = await start("printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD", memory=160 * MIB, cores=2)
     await job.reach_safe_point()
     (cgroup,) = (path for path in jobs.iterdir() if path.is_dir())
     limits = [(cgroup / name).read_text() for name in ("memory.max", "pids.max", "cpu.max")]

@@ -110,7 +110,7 @@ async def test_ignored_signals_that_other_threads_take_do_not_cut_a_write_short(
 
 
 async def test_a_checkpoint_does_not_cut_a_transfer_short(start):
-    offers = "def offer():\n    for _ in range(5): time.sleep(0.02); os.write(3, b'x'); os.read(3, 1)\n"
+    offers = "def offer():\n    for _ in range(5): time.sleep(0.02); os.write(7, b'x'); os.read(7, 1)\n"
     source = "slowly(lambda: (offer(), read())); assert ours.send(data) == len(data); finish()"
     job = await start(["python3", "-c", OPENING + offers + source])
     for _ in range(5):

@@ -16,7 +16,7 @@ OPENING = """
 import ctypes, multiprocessing, os, resource, select, subprocess, sys, threading, time
 from signal import *
 libc, TERM = ctypes.CDLL(None), (1 << 14).to_bytes(128, "little")
-def offer(): os.write(3, b"x"); os.read(3, 1)
+def offer(): os.write(7, b"x"); os.read(7, 1)
 """
 BLOCK = "pthread_sigmask(SIG_BLOCK, {15})\n"
 SIGNALFD = f"{BLOCK}fd = libc.signalfd(-1, TERM, 0)\n"
@@ -31,7 +31,7 @@ TAKERS = {
     "an older thread's read": f"{BLOCK}made = threading.Event()\n"
     "threading.Thread(target=lambda: (made.wait(), os.read(fd, 128))).start()\n"
     "fd = libc.signalfd(-1, TERM, 0); offer(); made.set()",
-    "an inherited signalfd": f"{SIGNALFD}reader = f'printf x >&3; read _ <&3; exec head -c 128 <&{{fd}}'\n"
+    "an inherited signalfd": f"{SIGNALFD}reader = f'printf x >&7; read _ <&7; exec head -c 128 <&{{fd}}'\n"
     "os.wait() if os.fork() else os.execlp('sh', 'sh', '-c', reader)",
     "hidden memory": f"libc.prctl(4, 0, 0, 0, 0)\n{SIGNALFD}offer(); os.read(fd, 128)",
     "reading procfs": f"{BLOCK}offer()\n"

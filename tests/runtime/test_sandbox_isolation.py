@@ -29,7 +29,7 @@ async def test_a_job_sees_only_software_and_its_own_files(start, tmp_path):
     seen = {name for name in job.stdout.split() if not name.startswith(("/", "lib"))}
     settings = {path.name for pattern in bubblewrap.SETTINGS for path in Path("/etc").glob(pattern)}
     assert seen - settings <= {
-        *("bin", "dev", "etc", "proc", "run", "sbin", "tmp", "usr", "work", "tidepool"),
+        *("bin", "dev", "etc", "proc", "run", "sbin", "sys", "tmp", "usr", "work", "tidepool"),
         *("alternatives", "group", "hosts", "ld.so.cache", "passwd"),
     }
 
@@ -48,17 +48,17 @@ async def test_everything_but_its_own_folders_is_read_only(start, path):
 
 
 async def test_a_job_sees_nothing_of_another(start):
-    other = await start("touch a /tmp/a /dev/shm/a; printf x >&3; sleep 600")
+    other = await start("touch a /tmp/a /dev/shm/a; printf x >&$TIDEPOOL_FD; sleep 600")
     await other.reach_safe_point()
     job = await start("echo /proc/[0-9]*; find /work /tmp /dev/shm -mindepth 1")
     assert await job.finish() == SUCCESS
-    assert job.stdout == "/proc/1 /proc/2\n"
+    assert len(job.stdout.split()) == 2
 
 
 async def test_a_job_has_no_privileges_and_no_stray_descriptors(start):
     job = await start("grep CapEff /proc/$$/status; ls /proc/$$/fd; ! ls /proc/1/fd && ! unshare -U true")
     assert await job.finish() == SUCCESS
-    assert job.stdout.split() == ["CapEff:", "0" * 16, "0", "1", "2", "3"]
+    assert job.stdout.split() == ["CapEff:", "0" * 16, "0", "1", "2", "7"]
 
 
 async def test_a_jobs_files_never_belong_to_root(start):

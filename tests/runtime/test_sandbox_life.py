@@ -10,9 +10,9 @@ import pytest
 
 from tidepool import guest, process_tree
 from tidepool.host.runtime import bubblewrap, host_memory, process, usage
-from tidepool.host.runtime.channels import Channels
 from tidepool.host.runtime.freezer import calls
 from tidepool.host.runtime.interface import OutputPositions, SafePoint
+from tidepool.host.runtime.safe_points.offers import Offers
 from tidepool.model.errors import TidepoolError
 from tidepool.model.job import Cause, Outcome
 
@@ -142,7 +142,7 @@ async def test_a_job_loses_none_of_its_own_signals_whichever_thread_takes_them(s
         "for turn in range(400):\n"
         "    signal.pthread_kill(side.ident, 15) if turn % 2 else os.kill(os.getpid(), 15)\n"
         "    assert os.read(taken, 9) == bytes([15])\n"
-        "    turn % 20 or (os.write(3, b'x'), os.read(3, 1))"
+        "    turn % 20 or (os.write(7, b'x'), os.read(7, 1))"
     )
     job = await start(python(source))
     for _ in range(20):
@@ -243,8 +243,8 @@ async def test_the_checkpoint_signal_reaches_a_job_that_waits_for_it(start):
 
 async def test_the_checkpoint_signal_never_cuts_short_the_wait_at_a_safe_point(start, monkeypatch):
     """The agent hears of each offer late, so that a checkpoint often falls due while one is on its way."""
-    take_offers = Channels._take_offers
-    monkeypatch.setattr(Channels, "_take_offers", lambda self: time.sleep(0.3) or take_offers(self))
+    take = Offers._take
+    monkeypatch.setattr(Offers, "_take", lambda self, descriptor: time.sleep(0.3) or take(self, descriptor))
     step = f"echo whole > state; {OFFER} || echo cut short >&2; echo torn > state; sleep 0.05"
     script = f"trap : USR1; while :; do {step}; done"
     job = await start(script, checkpoint_signal="SIGUSR1")
@@ -260,7 +260,7 @@ async def test_the_checkpoint_signal_never_cuts_short_the_wait_at_a_safe_point(s
 
 
 async def test_a_job_that_floods_its_descriptors_can_still_be_frozen_and_killed(start):
-    job = await start("yes >&$TIDEPOOL_FD & yes")
+    job = await start("yes >&$TIDEPOOL_FD & cat /dev/zero")
     await job.reach_safe_point()
     assert (await job.sandbox.freeze()).stdout == job.launch.stdout.stat().st_size
     before = processes(job)
@@ -349,7 +349,7 @@ from tidepool.host.runtime.process import ProcessRuntime
 from tidepool.model.spec import JobSpec
 
 async def main():
-    spec = JobSpec(("sh", "-c", "setsid sleep 600 & printf x >&3; sleep 600"))
+    spec = JobSpec(("sh", "-c", "setsid sleep 600 & printf x >&$TIDEPOOL_FD; sleep 600"))
     paths = [pathlib.Path(sys.argv[1], name) for name in ("work", "scratch", "out", "err")]
     paths[0].mkdir()
     sandbox = await ProcessRuntime().start(Launch("j", 0, 1, 0, spec, spec.needs, *paths))

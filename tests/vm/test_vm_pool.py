@@ -67,7 +67,7 @@ def test_a_jobs_software_is_read_only_follows_it_and_stays_out_of_checkpoints(po
     (tmp_path / "name").write_text("ada")
     script = """
         greet; wc -c </software/large; ! touch /software/new 2>/dev/null || exit 1
-        while [ $TIDEPOOL_CHECKPOINT = 0 ]; do printf x >&3; read _ <&3; sleep 0.1; done
+        while [ $TIDEPOOL_CHECKPOINT = 0 ]; do printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD; sleep 0.1; done
     """
     (tmp_path / "job.toml").write_text(
         f'command = {json.dumps(["sh", "-c", script])}\ninputs = ["name"]\nsoftware = "tools"\n'
@@ -86,7 +86,9 @@ def test_a_jobs_software_is_read_only_follows_it_and_stays_out_of_checkpoints(po
 def test_software_comes_from_a_nearby_host_that_has_it(pool, tmp_path):
     (tmp_path / "tools").mkdir()
     (tmp_path / "tools/large").write_bytes(random.Random(1).randbytes(8 << 20))
-    script = "wc -c </software/large; while :; do printf x >&3; read _ <&3; sleep 0.1; done"
+    script = (
+        "wc -c </software/large; while :; do printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD; sleep 0.1; done"
+    )
     with Client(pool.client_file) as client:
         first = client.submit(JobSpec(("sh", "-c", script)), software=tmp_path / "tools")
         sharer = saved_with_output(client, first).host
@@ -101,7 +103,7 @@ def test_holders_fetch_the_software_ahead_so_a_restore_needs_neither_runner_nor_
     (tmp_path / "tools/large").write_bytes(random.Random(1).randbytes(2 << 20))
     script = """
         wc -c </software/large
-        while [ $TIDEPOOL_CHECKPOINT = 0 ]; do printf x >&3; read _ <&3; sleep 0.1; done
+        while [ $TIDEPOOL_CHECKPOINT = 0 ]; do printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD; sleep 0.1; done
     """
     with Client(pool.client_file) as client:
         job = client.submit(JobSpec(("sh", "-c", script)), software=tmp_path / "tools")

@@ -11,6 +11,7 @@ from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom
 from tidepool.host.core import effects, events
 from tidepool.host.instance.workplace import Workplace
 from tidepool.host.runtime.interface import OutputPositions, Sandbox
+from tidepool.host.runtime.safe_points import Declined
 from tidepool.host.tasks import in_thread, uninterrupted
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job import Checkpoint, Output, Proposal, SegmentReceipt
@@ -47,7 +48,11 @@ class Save(ExitStack):
 
     async def take_frozen(self, sandbox: Sandbox) -> None:
         for _ in range(FREEZE_ATTEMPTS):
-            positions = await sandbox.freeze()
+            try:
+                positions = await sandbox.freeze()
+            except Declined as refusal:
+                self._trouble = str(refusal)
+                return
             if positions is None:
                 return
             await self.take(positions)

@@ -9,7 +9,7 @@ from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.runtime import machine
 from tidepool.host.runtime.folders import hand_over
 from tidepool.host.runtime.interface import Launch
-from tidepool.model.job_paths import SHARED_MEMORY, SOFTWARE, TMP, WORK
+from tidepool.model.job_paths import OFFER_DESCRIPTOR, OFFER_PATH, SHARED_MEMORY, SOFTWARE, TMP, WORK
 
 PYTHON = "/usr/bin/python3"
 SYSTEM_PATH = "/usr/bin:/bin:/usr/local/bin"
@@ -64,7 +64,8 @@ def environment(launch: Launch) -> dict[str, str]:
         "TIDEPOOL_EPOCH": str(launch.epoch),
         "TIDEPOOL_CHECKPOINT": str(launch.checkpoint),
         "TIDEPOOL_DUE": f"{CONTROL}/due",
-        "TIDEPOOL_FD": "3",
+        "TIDEPOOL_FD": str(OFFER_DESCRIPTOR),
+        "TIDEPOOL_SAFE_POINT": f"{CONTROL}/{OFFER_PATH}",
     }
     return defaults | machine.environment(launch.limits, launch.spec.env) | fixed
 

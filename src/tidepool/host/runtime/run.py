@@ -6,6 +6,7 @@ import os
 import signal
 import socket
 import subprocess
+import threading
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
@@ -13,8 +14,10 @@ from tidepool import linux, process_tree
 from tidepool.host.runtime import bubblewrap, machine
 from tidepool.host.runtime.cgroups import JobCgroup
 from tidepool.host.runtime.interface import Launch
+from tidepool.host.runtime.safe_points.lingering import finish_filters
 from tidepool.host.tasks import in_thread
 from tidepool.model.job import Cause, Outcome
+from tidepool.model.spec import CHECKPOINT_EXIT_CODE
 
 START_SECONDS = 120.0
 _SENT_FROM_OUTSIDE = frozenset({"SIGKILL", "SIGTERM", "SIGHUP", "SIGINT", "SIGQUIT"})
@@ -28,7 +31,9 @@ class Run:
         self._launch = launch
         self._cgroup = cgroup
         self._init_handle: int | None = None
-        self._killed = False
+        self.is_lingering = False  # the command has ended, but not all that it started
+        self._killed = threading.Event()
+        self._unfinished = ""
         self._reports, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self._reports.setblocking(False)
         with theirs:
@@ -51,6 +56,8 @@ class Run:
                 is_ready = await asyncio.wait_for(self._next_report(), START_SECONDS) == "ready"
                 if is_ready and await self._release():
                     report = await self._next_report()
+                if report == "lingering":
+                    report = await self._let_filters_finish()
             if not report:  # bubblewrap is failing, and its own exit status will say how
                 with suppress(TimeoutError):
                     await asyncio.wait_for(_exit_of(self._process.pid), 1.0)
@@ -60,7 +67,7 @@ class Run:
         return self._outcome(report, complaint)
 
     def kill(self) -> None:
-        self._killed = True
+        self._killed.set()
         if self._init_handle is not None:
             with suppress(ProcessLookupError):
                 linux.pidfd_send_signal(self._init_handle, signal.SIGKILL)
@@ -97,15 +104,23 @@ class Run:
         packet = await asyncio.get_running_loop().sock_recv(self._reports, 1024)
         return packet.decode(errors="replace")
 
+    async def _let_filters_finish(self) -> str:
+        self.is_lingering = True
+        self._unfinished = await asyncio.to_thread(finish_filters, self.pids, self._killed)
+        if self._init_handle is not None:
+            with suppress(ProcessLookupError):
+                linux.pidfd_send_signal(self._init_handle, signal.SIGUSR1)
+        return await self._next_report()
+
     async def _release(self) -> bool:
         """Takes hold of the waiting init, so that a kill can never reach a reused pid, and lets it go on."""
         with suppress(IndexError, ProcessLookupError, FileNotFoundError):
             init = process_tree.children(self._process.pid)[0]
             self.init, self._init_handle = init, linux.pidfd_open(init)
             await asyncio.to_thread(machine.choose_first_pid, init)
-            if self._cgroup and not self._killed:
+            if self._cgroup and not self._killed.is_set():
                 await asyncio.to_thread(self._cgroup.take, init)
-            if not self._killed:
+            if not self._killed.is_set():
                 self._reports.send(b"g")
                 return True
         return False
@@ -130,6 +145,8 @@ class Run:
         code = self._process.returncode
         if kind == "signalled" or code in (-signal.SIGTERM, -signal.SIGHUP):
             return Outcome(Cause.LOST, detail="the host signalled the whole sandbox, as a shutdown does")
+        if kind == "ended" and self._unfinished and int(detail) in (0, CHECKPOINT_EXIT_CODE):
+            return Outcome(Cause.EXITED, 1, self._unfinished)
         if kind == "ended":
             return _ending(int(detail), self._launch.spec.checkpoint_signal)
         if not complaint and (code < 0 or code > 128):

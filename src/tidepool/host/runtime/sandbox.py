@@ -9,6 +9,7 @@ from tidepool.host.runtime.channels import Channels
 from tidepool.host.runtime.freezer import Freezer
 from tidepool.host.runtime.interface import Launch, OutputPositions, SafePoint
 from tidepool.host.runtime.run import Run
+from tidepool.host.runtime.safe_points.gate import Gate
 from tidepool.host.runtime.signaller import RESTART, Signaller
 from tidepool.host.runtime.watch import Watch
 from tidepool.model.job import Cause, Outcome
@@ -26,6 +27,7 @@ class ProcessSandbox:
         self._launch = launch
         self._run: Run | None = None
         self._channels: Channels | None = None
+        self._gate: Gate | None = None
         self._due = self._wanted = self._signalled = False
         self._safe_point: SafePoint | None = None
         self._given: SafePoint | None = None  # the one that the caller is working on
@@ -66,9 +68,13 @@ class ProcessSandbox:
         if self._safe_point and self._safe_point.exited:
             sizes = (path.stat().st_size for path in (self._launch.stdout, self._launch.stderr))
             return None if self._verdict else OutputPositions(*sizes)
-        if not (self._safe_point and self._channels and (init := self._init())):
+        run, channels, gate, positions = self._run, self._channels, self._gate, None
+        if not (self._safe_point and run and channels and gate and (init := self._init())):
             return None
-        channels, positions = self._channels, None
+        if not self._freezer:
+            await asyncio.to_thread(gate.settle, channels.drain)
+        if self._init() != init:
+            return None
         async with self._signalling:
             freezer = self._freezer = self._freezer or Freezer(init)
             for _ in range(DRAINS):
@@ -79,7 +85,7 @@ class ProcessSandbox:
                     break
         self._end(usage.check_host_disk(self._launch.directory))  # or we might save a failed write
         self._end(self._limits.check_kills() if self._limits else None)  # or what a victim left half done
-        return positions if self._init() == init else None
+        return positions if self._init() == init and not run.is_lingering else None
 
     async def stayed_frozen(self) -> bool:
         if self._safe_point and self._safe_point.exited:
@@ -92,8 +98,8 @@ class ProcessSandbox:
         point, self._safe_point = self._safe_point, None
         if point and point.exited:
             self._go_on.set()
-        elif point and self._channels and self._init():
-            self._channels.answer()
+        elif point and self._gate and self._init():
+            self._gate.answer()
         self._thaw()
 
     async def kill(self) -> None:
@@ -162,17 +168,23 @@ class ProcessSandbox:
         channels = self._channels = Channels(
             self._launch.stdout,
             self._launch.stderr,
-            on_offer=lambda: loop.call_soon_threadsafe(self._announce, SafePoint()),
             on_error=lambda: loop.call_soon_threadsafe(self._end, _cannot_write(channels.error)),
         )
         try:
+            self._gate = gate = Gate(
+                self._launch,
+                pids=lambda: run.pids() if (run := self._run) else [],
+                on_offer=lambda: loop.call_soon_threadsafe(self._announce, SafePoint()),
+                on_error=lambda error: loop.call_soon_threadsafe(self._end, _cannot_listen(error)),
+            )
             self._signalled = False
             self._show_due()
-            self._run = Run(self._bwrap, self._launch, channels.job_ends, self._cgroup)
+            self._run = Run(self._bwrap, self._launch, channels.job_ends + gate.job_ends, self._cgroup)
             outcome = await self._watch(self._run)
         finally:
-            self._run = self._channels = None
-            await asyncio.to_thread(channels.close)
+            closing = [each.close for each in (self._gate, channels) if each]
+            self._run = self._channels = self._gate = None
+            await asyncio.to_thread(lambda: [close() for close in closing])
         self._end(_cannot_write(channels.error))
         assert self._limits is not None
         self._end(await asyncio.to_thread(self._limits.check, []))
@@ -205,8 +217,8 @@ class ProcessSandbox:
                     path.unlink(missing_ok=True)
 
     def _hold_offers_if_wanted(self) -> None:
-        if self._channels:
-            self._channels.wanted = self._due or self._wanted
+        if self._gate:
+            self._gate.offers.wanted = self._due or self._wanted
 
     async def _keep_asking(self, run: Run) -> None:
         if signaller := self._signaller:
@@ -221,14 +233,14 @@ class ProcessSandbox:
 
     async def _signal(self, run: Run, signaller: Signaller) -> None:
         """Never into an offer: that could cut short the job's wait, and it would run past its safe point."""
-        channels, init, main = self._channels, self._init(), run.main()
-        if not (channels and init and main) or self._safe_point or not signaller.is_awaited(main):
+        gate, init, main = self._gate, self._init(), run.main()
+        if not (gate and init and main) or self._safe_point or not signaller.is_awaited(main):
             return
         async with self._signalling:
             freezer = Freezer(init)
             try:
                 is_frozen = not self._safe_point and await asyncio.to_thread(freezer.freeze)
-                if is_frozen and self._due and channels.is_between_offers() and signaller.is_awaited(main):
+                if is_frozen and self._due and gate.offers.is_quiet() and signaller.is_awaited(main):
                     signaller.send(main)
                     self._signalled = True
             finally:
@@ -237,3 +249,7 @@ class ProcessSandbox:
 
 def _cannot_write(error: OSError | None) -> Outcome | None:
     return Outcome(Cause.LOST, detail=f"the host could not keep the output: {error}") if error else None
+
+
+def _cannot_listen(error: OSError) -> Outcome:
+    return Outcome(Cause.LOST, detail=f"the host could not take the job's safe points: {error}")

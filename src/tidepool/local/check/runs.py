@@ -17,6 +17,7 @@ from tidepool.files.results import pack_results
 from tidepool.files.unpack import unpack
 from tidepool.host.runtime.interface import Launch, OutputPositions, SafePoint, Sandbox
 from tidepool.host.runtime.process import ProcessRuntime
+from tidepool.host.runtime.safe_points import Declined
 from tidepool.host.tasks import in_thread
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.spec import JobSpec
@@ -57,6 +58,7 @@ class Run:
     restores: list[Restored] = field(default_factory=list)
     results: dict[bytes, object] = field(default_factory=dict)  # by path, what a file holds
     missing: tuple[str, ...] = ()
+    declined: str = ""  # why its latest safe point was, if it was
 
     @property
     def stdout(self) -> Path:
@@ -154,7 +156,11 @@ class Runner:
         sandbox.set_due(True)
         while await self._reaches_safe_point(sandbox, deadline):
             paused_at = time.monotonic()
-            if positions := await sandbox.freeze():
+            try:
+                positions, self._run.declined = await sandbox.freeze(), ""
+            except Declined as refusal:
+                positions, self._run.declined = None, str(refusal)
+            if positions:
                 with closing(await in_thread(store.begin_capture, JOB, self._directory, base)) as capture:
                     if await sandbox.stayed_frozen():
                         sandbox.set_due(False)

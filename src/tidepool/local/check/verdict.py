@@ -45,8 +45,13 @@ def failure_of(run: Run, when: str) -> Verdict | None:
 
 
 def no_safe_point(run: Run) -> Verdict:
+    if run.declined:
+        risk = "So a lost host would make it start again from its inputs."
+        return Verdict(
+            Answer.BROKEN, ["Every safe point that the job offered was declined.", run.declined, risk]
+        )
     span = "before it ended" if run.outcome else f"in {format_duration(run.seconds)}"
-    advice = "Call tidepool.guest.safe_point(), write a byte to TIDEPOOL_FD, or exit with code 85."
+    advice = "Call tidepool.guest.safe_point(), read the file $TIDEPOOL_SAFE_POINT, or exit with code 85."
     return Verdict(
         Answer.BROKEN if run.outcome else Answer.UNKNOWN,
         [

@@ -15,6 +15,8 @@ import signal
 import sys
 
 TERMINATIONS = {signal.SIGHUP, signal.SIGINT, signal.SIGQUIT, signal.SIGTERM}
+FINISH = signal.SIGUSR1  # from the agent, once it has let the job's filters finish
+AWAITED = {signal.SIGCHLD, FINISH, *TERMINATIONS}
 STRAGGLER_SECONDS = 0.02  # what signals processes one by one may reach the job before this process
 FIRST_VICTIM = 1000  # the highest oom_score_adj
 PR_SET_DUMPABLE = 4
@@ -46,17 +48,19 @@ def confine(max_processes: int, memory: int) -> None:
     for limit in (resource.RLIMIT_CORE, resource.RLIMIT_NICE, resource.RLIMIT_RTPRIO):
         resource.setrlimit(limit, (0, 0))
     os.setpgid(0, 0)  # `kill 0` must not reach bubblewrap, which is outside
-    signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGCHLD, *TERMINATIONS})  # for `watch` to take
+    signal.pthread_sigmask(signal.SIG_BLOCK, AWAITED)  # for `watch` to take
 
 
 def become_job(command: list[str], environment: dict[str, str], descriptors: list[int]) -> None:
-    """Moves stdout, stderr and the safe-point socket to 1, 2 and 3, and executes the command."""
+    """Moves stdout, stderr and the safe-point socket into place, and executes the command."""
     agent = os.dup(0)  # closed by a successful exec
     try:
-        agent = os.dup2(agent, max(agent, *descriptors) + 1, inheritable=False)
+        offers = int(environment["TIDEPOOL_FD"])
+        agent = os.dup2(agent, max(agent, offers, *descriptors) + 1, inheritable=False)
         for number, descriptor in enumerate([os.open(os.devnull, os.O_RDONLY), *descriptors]):
-            os.dup2(descriptor, number)
-        os.closerange(4, agent)
+            os.dup2(descriptor, number if number < 3 else offers)
+        os.closerange(3, offers)
+        os.closerange(offers + 1, agent)
         for number in signal.valid_signals() - {signal.SIGKILL, signal.SIGSTOP}:
             signal.signal(number, signal.SIG_DFL)
         signal.pthread_sigmask(signal.SIG_SETMASK, [])
@@ -94,6 +98,14 @@ def reap(job: int) -> int | None:
     return None
 
 
+def has_children() -> bool:
+    try:
+        reap(0)
+    except ChildProcessError:
+        return False
+    return True
+
+
 def is_from_outside(info: signal.struct_siginfo) -> bool:
     """A sender outside the sandbox has no pid in it."""
     return info.si_signo in TERMINATIONS and info.si_pid == 0
@@ -103,9 +115,15 @@ def watch(job: int) -> str:
     """How the job ended. A signal to this process outranks that, even if it comes a moment later."""
     code = None
     while code is None:
-        if is_from_outside(info := signal.sigwaitinfo({signal.SIGCHLD, *TERMINATIONS})):
+        if is_from_outside(info := signal.sigwaitinfo(AWAITED)):
             return f"signalled {info.si_signo}"
         code = reap(job)
+    if has_children():
+        report("lingering")
+        while ((info := signal.sigwaitinfo(AWAITED)).si_signo, info.si_pid) != (FINISH, 0):
+            if is_from_outside(info):
+                return f"signalled {info.si_signo}"
+            has_children()
     for number in signal.sigpending() & TERMINATIONS:
         if is_from_outside(signal.sigwaitinfo({number})):
             return f"signalled {number}"

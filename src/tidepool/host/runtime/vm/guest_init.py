@@ -16,7 +16,7 @@ from typing import Any
 
 DISK, PARCEL = "/dev/vdb", "/dev/vdd"
 JOB_USER = 1000
-OFFERS = 3  # the job's descriptor for safe points
+OFFERS = 7  # the job's descriptor for safe points
 RESTART_CODE = 85
 LOOK_SECONDS = 0.5
 STARVED_KIB = 8192
@@ -89,6 +89,7 @@ def answer_offers() -> None:
     """So that a job written for the process runtime runs unchanged."""
     ours, theirs = socket.socketpair()
     os.dup2(theirs.fileno(), OFFERS)
+    Path("/run/tidepool/safe-point").touch(0o644)
 
     def answer() -> None:
         while offers := ours.recv(4096):

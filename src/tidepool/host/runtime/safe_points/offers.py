@@ -1,0 +1,195 @@
+"""Takes a job's offers of a safe point, on threads, so that a flood never reaches the event loop.
+
+They come in three ways: a byte on the inherited descriptor, a byte on a connection of its own, which is how
+`tidepool.guest` does it, or a read of the path. Once one is held, so is every other until all are answered.
+"""
+
+import os
+import select
+import socket
+import struct
+import threading
+import time
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+from tidepool.host.runtime.safe_points import processes
+from tidepool.host.runtime.safe_points.offer_path import OfferPath
+from tidepool.model.job_paths import OFFER_PATH, OFFER_SOCKET
+
+READ_BYTES = 1 << 12
+MAX_CONNECTIONS = 256  # the rest wait to be accepted
+BURST_CPU_SECONDS = 0.005  # the threads run at the agent's priority, so they rest after this much work
+REST_SECONDS = 0.015
+SWEEP_SECONDS = 2.0
+_CREDENTIALS = struct.Struct("3i")
+
+
+class Offers:
+    """The callbacks are called on other threads. `close` blocks."""
+
+    def __init__(
+        self,
+        control: Path,
+        pids: Callable[[], list[int]],
+        on_offer: Callable[[], object],
+        on_error: Callable[[OSError], object],
+    ) -> None:
+        self.wanted = False
+        self.history = processes.Offerers()
+        self._pids, self._on_offer, self._on_error = pids, on_offer, on_error
+        self._lock = threading.Lock()
+        self._unanswered: dict[socket.socket, int] = {}
+        self._senders: dict[socket.socket, set[int]] = {}  # of the unanswered bytes
+        self._writers: list[int] = []  # of the FIFOs whose readers wait
+        self._connections: dict[int, socket.socket] = {}
+        self._rested_at = threading.local()
+        self._is_closing = False
+        with ExitStack() as stack:
+            self._inherited, theirs = map(stack.enter_context, socket.socketpair())
+            self.job_end = theirs.fileno()
+            self._listener = stack.enter_context(socket.socket(socket.AF_UNIX))
+            for end in (self._inherited, self._listener):
+                end.setblocking(False)
+                end.setsockopt(socket.SOL_SOCKET, socket.SO_PASSCRED, 1)
+            _listen(self._listener, control / OFFER_SOCKET)
+            self._closing = os.eventfd(0)
+            stack.callback(os.close, self._closing)
+            self._path = OfferPath(control / OFFER_PATH, self._take_reader, on_error)
+            self._descriptors = stack.pop_all()
+        self._thread = threading.Thread(target=self._serve, name="job-offers", daemon=True)
+        self._thread.start()
+
+    def answer(self) -> None:
+        with self._lock:
+            self._answer()
+
+    def waiting(self) -> set[int]:
+        """The processes whose offers are held, without any that has given up waiting."""
+        with self._lock:
+            senders = {pid for pids in self._senders.values() for pid in pids}
+            fifos = [os.fstat(writer) for writer in self._writers]
+        return senders | (processes.holders_of(fifos, self._pids()) if fifos else set())
+
+    def is_quiet(self) -> bool:
+        """Whether a stopped job has no offer on its way, unanswered, or with an answer still to be read."""
+        with self._lock:
+            poller = select.poll()
+            for end in (self._inherited.fileno(), self.job_end, self._listener.fileno()):
+                poller.register(end, select.POLLIN)
+            return not (self._is_holding or self._connections or self._path.is_in_use() or poller.poll(0))
+
+    def close(self) -> None:
+        self._is_closing = True
+        os.eventfd_write(self._closing, 1)
+        self._thread.join()
+        self._path.close()
+        with self._lock:
+            self._answer()
+            for connection in self._connections.values():
+                connection.close()
+            self._descriptors.close()
+
+    @property
+    def _is_holding(self) -> bool:
+        return bool(self._unanswered or self._writers)
+
+    def _answer(self) -> None:
+        for connection, count in self._unanswered.items():
+            with suppress(OSError):  # the job does not read its answers
+                connection.send(b"\n" * count)
+        for writer in self._writers:
+            self._path.release(writer)
+        self._unanswered, self._senders, self._writers = {}, {}, []
+
+    def _hold_or_answer(self, was_holding: bool) -> None:
+        if not (was_holding or self.wanted):
+            self._answer()
+        elif not was_holding:
+            self._on_offer()
+
+    def _serve(self) -> None:
+        swept_at = time.monotonic()
+        while True:
+            poller = select.poll()
+            for descriptor in (self._closing, *self._connections):
+                poller.register(descriptor, select.POLLIN)
+            if self._inherited.fileno() >= 0:
+                poller.register(self._inherited, select.POLLIN)
+            if len(self._connections) < MAX_CONNECTIONS:
+                poller.register(self._listener, select.POLLIN)
+            for descriptor, _ in poller.poll(1000 * SWEEP_SECONDS):
+                if descriptor == self._closing:
+                    return
+                self._take(descriptor)
+            if time.monotonic() - swept_at >= SWEEP_SECONDS:
+                self._path.sweep()
+                swept_at = time.monotonic()
+            self._rest_if_busy()
+
+    def _take(self, descriptor: int) -> None:
+        with self._lock:
+            if descriptor == self._listener.fileno():
+                self._accept()
+            else:
+                self._take_bytes(self._connections.get(descriptor, self._inherited))
+
+    def _accept(self) -> None:
+        try:
+            connection, _ = self._listener.accept()
+        except OSError as error:
+            self._on_error(error)
+        else:
+            connection.setblocking(False)
+            self._connections[connection.fileno()] = connection
+
+    def _take_bytes(self, connection: socket.socket) -> None:
+        try:
+            data, notes, _, _ = connection.recvmsg(READ_BYTES, socket.CMSG_SPACE(_CREDENTIALS.size))
+        except BlockingIOError:
+            return None
+        except ConnectionError:
+            data = b""
+        if not data:
+            self._connections.pop(connection.fileno(), None)
+            self._senders.pop(connection, None)
+            return connection.close()
+        sender, was_holding = _CREDENTIALS.unpack(notes[0][2])[0], self._is_holding
+        self.history.note(sender)
+        self._senders.setdefault(connection, set()).add(sender)
+        self._unanswered[connection] = min(self._unanswered.get(connection, 0) + len(data), READ_BYTES)
+        return self._hold_or_answer(was_holding)
+
+    def _take_reader(self, writer: int) -> None:
+        """The reader's `open` may not have returned yet. One that closes it unread has made no offer."""
+        gone, pause = select.poll(), 0.0001
+        gone.register(writer, 0)
+        while not (readers := processes.holders_of([os.fstat(writer)], self._pids())):
+            if gone.poll(0) or self._is_closing or pause > SWEEP_SECONDS:
+                return self._path.release(writer)
+            time.sleep(pause)
+            pause *= 2
+        with self._lock:
+            was_holding = self._is_holding
+            for reader in readers:
+                self.history.note(reader)
+            self._writers.append(writer)
+            self._hold_or_answer(was_holding)
+        return self._rest_if_busy()
+
+    def _rest_if_busy(self) -> None:
+        if time.thread_time() - getattr(self._rested_at, "seconds", 0.0) > BURST_CPU_SECONDS:
+            time.sleep(REST_SECONDS)
+            self._rested_at.seconds = time.thread_time()
+
+
+def _listen(listener: socket.socket, path: Path) -> None:
+    path.unlink(missing_ok=True)
+    folder = os.open(path.parent, os.O_PATH)
+    try:
+        listener.bind(f"/proc/self/fd/{folder}/{path.name}")  # a socket's own name holds only 107 bytes
+    finally:
+        os.close(folder)
+    path.chmod(0o666)
+    listener.listen(socket.SOMAXCONN)

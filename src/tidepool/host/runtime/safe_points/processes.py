@@ -1,0 +1,247 @@
+"""A job's processes as procfs shows them: who descends from whom, what joins them, and what they wait for."""
+
+import errno
+import fcntl
+import os
+import platform
+import select
+import socket
+import stat
+import struct
+import termios
+import time
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import NamedTuple
+
+from tidepool import linux, process_tree
+
+_PTY_SLAVES, _PTY_MASTER = range(136, 144), os.makedev(5, 2)
+MAX_REMEMBERED = 4096
+# The calls that read one descriptor, those that wait for any of several, those that sleep, and futex.
+_READS, _POLLS, _SLEEPS, _FUTEX = (
+    ({63, 65, 76, 77, 207, 212}, {22, 72, 73, 441}, {101, 115}, 98)
+    if platform.machine() == "aarch64"
+    else ({0, 19, 45, 47, 275, 276}, {7, 23, 232, 270, 271, 281, 441}, {35, 230}, 202)
+)
+
+
+class Channel(NamedTuple):
+    """The kernel does not say which sockets are pairs, so all that one process made are one channel."""
+
+    kind: str  # "pipe", "fifo", "pty" or "socket"
+    name: object
+
+
+class End(NamedTuple):
+    channel: Channel
+    reads: bool
+    writes: bool
+
+
+class Thread(NamedTuple):
+    is_asleep: bool
+    switches: int  # rises whenever it has run
+    call: tuple[int, ...]  # the system call that it sleeps in, and its arguments
+
+
+@dataclass
+class Process:
+    pid: int
+    parent: int
+    command: list[str]
+    ends: dict[int, End] | None  # by descriptor; None if the process hides them
+    children: list[int] = field(default_factory=list)
+
+    @property
+    def name(self) -> str:
+        return os.path.basename(self.command[0]).lstrip("-")[:40] if self.command else "a process"
+
+    def reading(self) -> dict[int, Channel]:
+        return {number: end.channel for number, end in (self.ends or {}).items() if end.reads}
+
+    def writing(self) -> dict[int, Channel]:
+        return {number: end.channel for number, end in (self.ends or {}).items() if end.writes}
+
+    def threads(self) -> list[Thread]:
+        return [_thread(self.pid, status) for status in process_tree.thread_statuses(self.pid)]
+
+    def counters(self) -> dict[str, str]:
+        """Of what it has read and written, with the children that it has collected."""
+        with suppress(PermissionError):
+            return process_tree.read_fields(f"/proc/{self.pid}/io")
+        return {}
+
+    def has_variable(self, setting: str) -> bool:
+        with suppress(OSError):
+            return setting.encode() in Path(f"/proc/{self.pid}/environ").read_bytes().split(b"\0")
+        return False
+
+    def unread(self, number: int) -> int:
+        """The bytes that wait to be read from that descriptor."""
+        with suppress(ProcessLookupError, PermissionError), _borrowed(self.pid, number) as descriptor:
+            poller = select.poll()
+            poller.register(descriptor, select.POLLIN)
+            poller.poll(0)  # which makes a terminal finish what it is passing on
+            with suppress(OSError):  # a listening socket, or the number has been used again
+                return int(struct.unpack("i", fcntl.ioctl(descriptor, termios.FIONREAD, bytes(4)))[0])
+        return 0
+
+
+class Job(dict[int, Process]):
+    """All but process 1, by pid. It is one look at processes that may be running."""
+
+    def __init__(self, pids: list[int]) -> None:
+        super().__init__((pid, process) for pid in pids[1:] if (process := _process(pid)))
+        for process in self.values():
+            if process.parent in self:
+                self[process.parent].children.append(process.pid)
+
+    def ancestors(self, pids: Iterable[int]) -> set[int]:
+        found = set()
+        for pid in pids:
+            while (pid := self[pid].parent) in self and pid not in found:
+                found.add(pid)
+        return found
+
+    def descendants(self, pids: Iterable[int]) -> set[int]:
+        found = [child for pid in pids for child in self[pid].children]
+        for pid in found:
+            found += self[pid].children
+        return set(found)
+
+
+class Offerers:
+    """The processes that have offered a safe point, or whose descendants have: how often, and since when."""
+
+    def __init__(self) -> None:
+        self.themselves: set[int] = set()
+        self.counts: dict[int, int] = {}
+        self.first_at: dict[int, float] = {}
+        self._parents: dict[int, int] = {}
+
+    def note(self, pid: int) -> None:
+        if len(self._parents) > MAX_REMEMBERED:
+            self._keep({each for each in self._parents if os.path.exists(f"/proc/{each}")})
+        self.themselves.add(pid)
+        passed = set()
+        while pid and pid not in passed:
+            passed.add(pid)
+            if pid not in self._parents:
+                status = process_tree.read_fields(f"/proc/{pid}/status")
+                is_init = status.get("NSpid", "1").split()[-1] == "1"
+                self._parents[pid], self.first_at[pid] = (
+                    0 if is_init else int(status["PPid"]),
+                    time.monotonic(),
+                )
+            self.counts[pid] = self.counts.get(pid, 0) + 1
+            pid = self._parents[pid]
+
+    def _keep(self, alive: set[int]) -> None:
+        self.themselves &= alive
+        for pid in self._parents.keys() - alive:
+            del self._parents[pid], self.counts[pid], self.first_at[pid]
+
+
+def reads_from(thread: Thread, descriptors: Iterable[int]) -> bool:
+    return bool(thread.call) and thread.call[0] in _READS and thread.call[1] in descriptors
+
+
+def polls(thread: Thread) -> bool:
+    return bool(thread.call) and thread.call[0] in _POLLS
+
+
+def is_at_work(thread: Thread) -> bool:
+    return not thread.is_asleep or (bool(thread.call) and thread.call[0] in _SLEEPS)
+
+
+def waits_for_others(thread: Thread) -> bool:
+    """Whether only another thread can wake it, and not the time."""
+    call = thread.call
+    return thread.is_asleep and bool(call) and (call[0] in _READS or (call[0] == _FUTEX and not call[4]))
+
+
+def holders_of(files: list[os.stat_result], pids: list[int]) -> set[int]:
+    wanted, found = {(file.st_dev, file.st_ino) for file in files}, set()
+    for pid in pids[1:]:
+        with suppress(OSError):
+            if any((status.st_dev, status.st_ino) in wanted for _, status in _open_files(pid)):
+                found.add(pid)
+    return found
+
+
+def _open_files(pid: int) -> Iterator[tuple[int, os.stat_result]]:
+    for name in os.listdir(f"/proc/{pid}/fd"):
+        with suppress(FileNotFoundError, ProcessLookupError):
+            yield int(name), os.stat(f"/proc/{pid}/fd/{name}")
+
+
+def _process(pid: int) -> Process | None:
+    status = process_tree.read_fields(f"/proc/{pid}/status")
+    if not status or (status["State"][0] in "ZX" and status["Threads"] == "1"):
+        return None
+    try:
+        command = Path(f"/proc/{pid}/cmdline").read_bytes().decode(errors="replace").split("\0")[:-1]
+        try:
+            ends = {number: end for number, file in _open_files(pid) if (end := _end(pid, number, file))}
+        except PermissionError:
+            return Process(pid, int(status["PPid"]), command, None)
+    except (FileNotFoundError, ProcessLookupError):
+        return None
+    return Process(pid, int(status["PPid"]), command, ends)
+
+
+def _end(pid: int, number: int, file: os.stat_result) -> End | None:
+    link = f"/proc/{pid}/fd/{number}"
+    with suppress(FileNotFoundError, ProcessLookupError):
+        if stat.S_ISFIFO(file.st_mode):
+            mode, kind = os.lstat(link).st_mode, "pipe" if os.readlink(link).startswith("pipe:") else "fifo"
+            channel = Channel(kind, (file.st_dev, file.st_ino))
+            return End(channel, bool(mode & stat.S_IRUSR), bool(mode & stat.S_IWUSR))
+        if stat.S_ISSOCK(file.st_mode):
+            maker = _maker_of(pid, number)
+            return None if maker == os.getpid() else End(Channel("socket", maker), True, True)
+        if stat.S_ISCHR(file.st_mode) and os.major(file.st_rdev) in _PTY_SLAVES:
+            return End(Channel("pty", os.minor(file.st_rdev)), False, True)
+        if stat.S_ISCHR(file.st_mode) and file.st_rdev == _PTY_MASTER:
+            index = process_tree.read_fields(f"/proc/{pid}/fdinfo/{number}").get("tty-index", -1)
+            return End(Channel("pty", int(index)), True, False)
+    return None
+
+
+def _maker_of(pid: int, number: int) -> int:
+    """0 for a socket that is not a Unix one, or is not connected."""
+    with _borrowed(pid, number) as descriptor, suppress(OSError):  # the number has been used again
+        end = socket.socket(fileno=descriptor)
+        try:
+            return end.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED)
+        finally:
+            end.detach()
+    return 0
+
+
+@contextmanager
+def _borrowed(pid: int, number: int) -> Iterator[int]:
+    """A copy of a process's descriptor. Raises ProcessLookupError if either has gone."""
+    handle = linux.pidfd_open(pid)
+    try:
+        descriptor = linux.pidfd_getfd(handle, number)
+    except OSError as error:
+        raise (ProcessLookupError if error.errno == errno.EBADF else error) from None
+    finally:
+        os.close(handle)
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+def _thread(pid: int, status: dict[str, str]) -> Thread:
+    switches = sum(int(status[f"{kind}_ctxt_switches"]) for kind in ("voluntary", "nonvoluntary"))
+    with suppress(OSError, ValueError):  # it says "running"
+        if status["State"][0] == "S":
+            words = Path(f"/proc/{pid}/task/{status['Pid']}/syscall").read_text().split()
+            return Thread(True, switches, tuple(int(word, 0) for word in words) if len(words) > 6 else ())
+    return Thread(status["State"][0] in "ZX", switches, ())

@@ -1,0 +1,137 @@
+"""Any process of a job can offer a safe point, in any language, and several at once."""
+
+import asyncio
+
+import pytest
+
+from tidepool.host.runtime.interface import SafePoint
+from tidepool.host.runtime.safe_points import Declined
+from tidepool.model.job import Cause, Outcome
+
+SUCCESS = Outcome(Cause.EXITED, 0)
+BY_PATH = 'cat "$TIDEPOOL_SAFE_POINT"'
+
+
+def python(source, *arguments):
+    return ["python3", "-c", source, *arguments]
+
+
+async def count_safe_points(job):
+    job.sandbox.set_wanted(True)
+    count = 0
+    while isinstance(event := await job.sandbox.next_event(), SafePoint):
+        assert await job.sandbox.freeze()
+        count += 1
+        await job.sandbox.resume()
+    assert event == SUCCESS, job.launch.stderr.read_text()
+    return count
+
+
+async def test_a_child_that_inherited_nothing_offers_without_harm_to_its_files(start):
+    child = (
+        "from tidepool import guest\n"
+        "files = [open('data', 'r+b') for _ in range(10)]\n"
+        "guest.safe_point(); guest.safe_point()"
+    )
+    parent = (
+        "import os, subprocess, sys; open('data', 'w').write('AAAAAAAA')\n"
+        "keep = {'PYTHONPATH': os.environ['PYTHONPATH']}\n"
+        "for env in (None, keep): subprocess.run([sys.executable, '-c', sys.argv[1]], env=env, check=True)"
+    )
+    job = await start(python(parent, child))
+    assert await count_safe_points(job) == 4
+    assert (job.work / "data").read_text() == "AAAAAAAA"
+
+
+async def test_a_script_may_use_the_usual_descriptors_for_itself(start):
+    offer = "printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD"
+    job = await start(f"seq 6 >cases; while read n <&3; do echo $n; {offer}; done 3<cases 4>a 5>b 8>c 9>lock")
+    assert await count_safe_points(job) == 6
+    assert job.stdout.split() == list("123456")
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        f"set -e; for _ in $(seq 50); do {BY_PATH}; done",
+        'for _ in $(seq 50); do read _ <"$TIDEPOOL_SAFE_POINT"; done; true',
+        python(
+            "import os\n"
+            "never_closed = []\n"
+            "for _ in range(50):\n"
+            "    never_closed.append(open(os.environ['TIDEPOOL_SAFE_POINT'])); never_closed[-1].read()"
+        ),
+    ],
+)
+async def test_each_read_of_the_path_is_one_offer(start, command):
+    job = await start(command)
+    assert await count_safe_points(job) == 50
+    assert job.stdout == ""
+
+
+async def test_a_read_of_the_path_lasts_until_it_is_answered(start):
+    job = await start(f"{BY_PATH}; echo after")
+    await job.reach_safe_point()
+    await asyncio.sleep(0.2)
+    assert (await job.sandbox.freeze()).stdout == 0
+    assert await job.finish() == SUCCESS
+
+
+async def test_many_processes_offer_at_once_and_none_is_left_waiting(start):
+    by_guest = "python3 -c 'from tidepool import guest\nfor _ in range(300): guest.safe_point()'"
+    by_path = 'for _ in $(seq 300); do read _ <"$TIDEPOOL_SAFE_POINT"; done'
+    job = await start(f"for _ in 1 2 3 4; do {by_guest} & {by_path} & done; wait")
+    job.sandbox.set_wanted(True)
+    assert await asyncio.wait_for(job.finish(), 120) == SUCCESS
+
+
+WORKERS = """
+import multiprocessing, os, sys, time
+from tidepool import guest
+
+def work(name):
+    for step in range(10**6):
+        open(name, "w").write("torn")
+        time.sleep(0.005 + 0.01 * int(name))
+        open(name, "w").write("whole")
+        guest.safe_point() if sys.argv[2] == "guest" else open(os.environ["TIDEPOOL_SAFE_POINT"]).read()
+
+if __name__ == "__main__":
+    multiprocessing.get_context(sys.argv[1]).Pool(5).map(work, "012")  # two have nothing to do
+"""
+
+
+@pytest.mark.parametrize(("method", "way"), [("fork", "guest"), ("spawn", "guest"), ("fork", "path")])
+async def test_workers_that_each_offer_are_saved_only_when_all_have(start, tmp_path, method, way):
+    (work := tmp_path / "inputs").mkdir()
+    (work / "workers.py").write_text(WORKERS)
+    job = await start(["python3", "workers.py", method, way], work=work)
+    for _ in range(8):
+        await job.reach_safe_point()
+        assert await job.sandbox.freeze()
+        assert [(work / name).read_text() for name in "012"] == ["whole"] * 3
+        await job.sandbox.resume()
+
+
+async def test_a_worker_that_does_not_come_to_its_next_offer_has_the_safe_point_declined(start):
+    job = await start(
+        f"({BY_PATH}; touch left; sleep 600; true) & sleep 0.1; until [ -e left ]; do :; done; {BY_PATH}"
+    )
+    await job.reach_safe_point()
+    await job.sandbox.resume()
+    await job.reach_safe_point()
+    with pytest.raises(Declined, match="do not offer safe points together"):
+        await job.sandbox.freeze()
+    assert await job.finish() == SUCCESS
+
+
+async def test_an_offer_that_was_not_waited_for_is_declined(start):
+    job = await start(
+        f"{BY_PATH} & until [ -e go ]; do sleep 0.01; done; kill $!; wait; touch gone; sleep 600"
+    )
+    await job.reach_safe_point()
+    (job.work / "go").touch()
+    while not (job.work / "gone").exists():
+        await asyncio.sleep(0.01)
+    with pytest.raises(Declined, match="did not wait"):
+        await job.sandbox.freeze()

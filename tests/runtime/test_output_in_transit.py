@@ -1,0 +1,136 @@
+"""Output on its way between a job's own processes is in the checkpoint, or there is no checkpoint."""
+
+import asyncio
+import gzip
+
+import pytest
+
+from tidepool.host.runtime.interface import SafePoint
+from tidepool.host.runtime.safe_points import Declined
+from tidepool.model.job import Cause, Outcome
+
+SUCCESS = Outcome(Cause.EXITED, 0)
+FILES = {
+    "count": """#!/usr/bin/python3
+from tidepool import guest
+for step in range(1, 10**6):
+    print(step)
+    if step % 5 == 0:
+        guest.safe_point()
+""",
+    "forward": """#!/usr/bin/python3
+import os, pty, socket, subprocess, sys, time, tty
+ends = {"pipe": os.pipe, "pty": pty.openpty, "socket": lambda: [end.detach() for end in socket.socketpair()]}
+ours, theirs = ends[sys.argv[1]]()
+if sys.argv[1] == "pty":
+    tty.setraw(theirs)
+subprocess.Popen("./count", stdout=theirs)
+os.close(theirs)
+while data := os.read(ours, 3):
+    time.sleep(0.002)
+    os.write(1, data)
+""",
+}
+SLOW = 'while read -r line; do sleep 0.01; echo "$line"; done'
+PASSED_ON = {
+    "tee": "./count | tee log",
+    "a slow loop": f"./count | {SLOW}",
+    "a loop that runs commands on each line": "./count | while read l; do echo $(echo $l | sed s/a/b/); done",
+    "a chain": f"./count 2>&1 | cat | {SLOW} | tee log | grep --line-buffered -v x",
+    "process substitution": f"exec > >({SLOW} | tee log) 2>&1; ./count; true",
+    "a loop that reads a substitution": f"{SLOW} < <(./count)",
+    "a FIFO": f"mkfifo /tmp/f; ({SLOW}) </tmp/f & ./count >/tmp/f",
+    "a FIFO named as an argument": f"mkfifo /tmp/f; cat /tmp/f | {SLOW} & ./count >/tmp/f",
+    "a wrapped filter": f"./count | timeout 600 sh -c '{SLOW}'",
+    "input from a full pipe": f"yes | gzip | zcat | grep y | ./count | {SLOW}",
+    "input from a substitution": "./count < <(yes | sed s/y/n/)",
+    **{f"a vouched {way}": f"TIDEPOOL_UNBUFFERED=1 ./forward {way}" for way in ("pipe", "pty", "socket")},
+}
+KEPT_BACK = {
+    "grep": "./count | grep -v x",
+    "grep that counts": "./count | grep --line-buffered -n .",
+    "gzip": "./count | gzip >log.gz",
+    "sed": "./count | tee log | sed s/a/b/",
+    "awk": "./count | awk '{ print }'",
+    "sort": "./count 2> >(sort >errors)",
+    "cat": "./count | cat -n",
+    "gzip beside": "exec 4> >(gzip >log.gz); ./count",
+    "sed on a FIFO": "mkfifo /tmp/f; sed s/a/b/ /tmp/f & ./count >/tmp/f",
+    "bash that collects": 'lines=$(./count); echo "$lines"',
+    "bash that sums": "./count | { while read n; do sum=$((sum + n)); done; echo $sum; }",
+    **{f"python3 on a {way}": f"./forward {way}" for way in ("pipe", "pty", "socket")},
+}
+
+
+@pytest.fixture
+def bash(start, tmp_path):
+    (work := tmp_path / "inputs").mkdir()
+    for name, text in FILES.items():
+        (work / name).write_text(text)
+        (work / name).chmod(0o755)
+    return lambda script: start(["bash", "-c", script], work=work)
+
+
+def lines(count):
+    return "".join(f"{step}\n" for step in range(1, count + 1))
+
+
+@pytest.mark.parametrize("way", PASSED_ON)
+async def test_a_checkpoint_covers_every_line_before_its_safe_point(bash, way):
+    job = await bash(PASSED_ON[way])
+    for count in (5, 10, 15):
+        await job.reach_safe_point()
+        assert (await job.sandbox.freeze()).stdout == len(lines(count))
+        assert job.stdout == lines(count)
+        if "tee log" in PASSED_ON[way]:
+            assert (job.work / "log").read_text() == lines(count)
+        await job.sandbox.resume()
+
+
+@pytest.mark.parametrize("way", KEPT_BACK)
+async def test_a_safe_point_is_declined_while_a_filter_may_keep_output_back(bash, way):
+    job = await bash(KEPT_BACK[way])
+    for _ in range(2):
+        await job.reach_safe_point()
+        with pytest.raises(Declined, match=f"through {way.split()[0]}, which may keep some back"):
+            await job.sandbox.freeze()
+        await job.sandbox.resume()
+
+
+async def test_a_filter_that_is_stuck_costs_the_job_one_long_wait(bash):
+    job = await bash("./count | sleep 600")
+    for _ in range(5):
+        await job.reach_safe_point()
+        with pytest.raises(Declined, match="through sleep, which is not waiting for more"):
+            await job.sandbox.freeze()
+        await job.sandbox.resume()
+
+
+LATE = {
+    "a slow loop": f"exec > >({SLOW}); seq 40",
+    "a filter that writes only at the end": f"exec > >(sort -n | {SLOW}); seq 40",
+    "a daemon that holds the pipe open": "exec > >(sort -n); sleep 600 & while :; do :; done & seq 40",
+    "a FIFO": "mkfifo /tmp/f; (sort -n /tmp/f >/tmp/sorted; cat /tmp/sorted) & seq 40 >/tmp/f",
+}
+
+
+@pytest.mark.parametrize("code", [0, 85])
+@pytest.mark.parametrize("way", LATE)
+async def test_an_exit_does_not_cut_off_output_that_is_on_its_way(bash, way, code):
+    job = await bash(f"{LATE[way]}; exit {code}")
+    assert await job.sandbox.next_event() == (SafePoint(exited=True) if code else SUCCESS)
+    assert job.stdout == lines(40)
+
+
+async def test_a_compressed_log_is_whole_after_each_exit_85(bash):
+    job = await bash("exec > >(gzip >>log.gz); seq 20000; [ -e again ] && exit; touch again; exit 85")
+    assert await job.finish() == SUCCESS
+    assert gzip.decompress((job.work / "log.gz").read_bytes()).decode() == 2 * lines(20000)
+
+
+async def test_a_job_can_be_killed_while_its_filters_finish(bash):
+    job = await bash("exec > >(touch started; exec sleep 600); echo unread")
+    while not (job.work / "started").exists():
+        await asyncio.sleep(0.01)
+    await job.sandbox.kill()
+    assert (await job.finish()).cause is Cause.LOST
