@@ -4,7 +4,9 @@ A command reports a user's error by raising TidepoolError, which `main` prints a
 """
 
 import atexit
+import errno
 import gc
+import os
 import sys
 from importlib import import_module
 
@@ -80,6 +82,12 @@ class LazyGroup(click.Group):
             lines = (printable(line) for line in error.message.split("\n"))
             click.echo("Error: " + "\n".join(lines), err=True)
             sys.exit(EXIT_OVERLOADED if error.code is Code.OVERLOADED else EXIT_FAILED)
+        except OSError as error:
+            if error.errno not in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG):
+                raise
+            os.dup2(os.open(os.devnull, os.O_WRONLY), 1)  # or the last flush would fail too
+            click.echo(f"Error: Cannot write {error.filename or 'the output'}: {error.strerror}.", err=True)
+            sys.exit(EXIT_FAILED)
 
 
 @click.group(name="tidepool", cls=LazyGroup, context_settings={"help_option_names": ["-h", "--help"]})

@@ -16,6 +16,7 @@ from tidepool.cli.progress import progress_bar
 from tidepool.cli.text import note, print_json
 from tidepool.client import CheckpointView, Client, Code, JobState, JobView, Stream, TidepoolError
 from tidepool.client.progress import Progress
+from tidepool.model.job import FINAL_STATES
 from tidepool.model.routes import OutputPart
 from tidepool.model.spec import Bundle
 from tidepool.model.units import counted
@@ -47,10 +48,8 @@ def logs(job: str, follow: bool, stderr: bool, live: bool) -> None:
         has_any = view.output.head(stream).length and not (follow and live)
         return client.output(view.id, stream, 0) if has_any else None
 
-    for view, begun in ahead(beginning, _jobs_of(client, client.status(job))):
+    for view, begun in ahead(beginning, _jobs_of(client, client.status(job), to_come=follow)):
         if view.id != job:
-            if not (view.epoch or follow):
-                continue
             note(f"==> {view.id} <==")
         if follow and live:
             _follow_live(client, view.id, stream)
@@ -106,7 +105,7 @@ def fetch(job: str, directory: Path, overwrite: bool, checkpoint: bool, partial:
         _fetch_checkpoints(client, whole, directory, overwrite)
         return
     tasks = list(_jobs_of(client, whole))
-    unfinished = sum(not task.is_over for task in tasks)
+    unfinished = sum(count for state, count in (whole.counts or {}).items() if state not in FINAL_STATES)
     with progress_bar("Downloading") as progress:
         if whole.counts is None:
             paths = len(
@@ -193,8 +192,9 @@ def _fetch_each(
     return paths
 
 
-def _jobs_of(client: Client, view: JobView) -> Iterable[JobView]:
-    return [view] if view.counts is None else client.tasks(view.id)
+def _jobs_of(client: Client, view: JobView, *, to_come: bool = False) -> Iterable[JobView]:
+    """Those that have started, and with `to_come` those that still may."""
+    return [view] if view.counts is None else client.tasks(view.id, started=view.is_over or not to_come)
 
 
 def _trouble(view: JobView) -> str:

@@ -98,7 +98,7 @@ def _show_listing(
 ) -> None:
     page = min(limit + 1, MAX_PAGE) if limit else MAX_PAGE
     found = client.tasks(array, state=state, page=page) if array else client.jobs(state=state, page=page)
-    views = list(islice(found, limit))
+    views = list(islice(found, limit and min(limit, sys.maxsize)))
     if as_json:
         _show(views, watch)
     else:

@@ -4,7 +4,7 @@ import os
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
-from typing import Self
+from typing import Self, TypeVar
 
 from msgspec import structs
 
@@ -31,6 +31,7 @@ from tidepool.model.routes import (
     Route,
     StatusQuery,
     TailQuery,
+    TasksQuery,
 )
 from tidepool.model.spec import VM, Bundle, JobSpec
 from tidepool.model.views import (
@@ -46,6 +47,8 @@ from tidepool.model.views import (
 )
 
 POLL_SECONDS = 2.0  # short, because a paused broker looks just like one with no news
+
+Listing = TypeVar("Listing", bound=JobsQuery)
 
 
 class Client:
@@ -159,10 +162,10 @@ class Client:
         return self._pages(routes.JOBS, "", JobsQuery(state, limit=page))
 
     def tasks(
-        self, array: JobId, *, state: JobState | None = None, page: int = MAX_PAGE
+        self, array: JobId, *, state: JobState | None = None, page: int = MAX_PAGE, started: bool = False
     ) -> Iterator[JobView]:
-        """An array's jobs, in order."""
-        return self._pages(routes.TASKS, array, JobsQuery(state, limit=page))
+        """An array's jobs, in order. With `started`, only those that have had an instance."""
+        return self._pages(routes.TASKS, array, TasksQuery(state, limit=page, started=started or None))
 
     def watch(self, job: JobId, *, timeout: float | None = None) -> Iterator[JobView]:
         """The status now, at each change of state and every few seconds, until the job is over.
@@ -354,7 +357,7 @@ class Client:
     def me(self) -> UserView:
         return self._call(routes.ME, Nothing())
 
-    def _pages(self, route: Route[JobsQuery, JobPage], subject: str, query: JobsQuery) -> Iterator[JobView]:
+    def _pages(self, route: Route[Listing, JobPage], subject: str, query: Listing) -> Iterator[JobView]:
         while True:
             page = self._call(route, query, subject)
             yield from page.jobs

@@ -1,7 +1,6 @@
 """A fleet file: the campuses, their labs and the links between them."""
 
 import re
-import zoneinfo
 from pathlib import Path
 from typing import Annotated
 
@@ -12,6 +11,7 @@ from tidepool.config.reader import BadValue, Place, read_toml
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.flavours import Vms
 from tidepool.model.fleet import CampusPlan, LabPlan
+from tidepool.model.limits import checked_timezone
 
 _CAMPUS = CampusPlan("")
 _LAB = LabPlan("")
@@ -23,15 +23,6 @@ def _time_of_day(text: str) -> int:
         raise TidepoolError(Code.INVALID, f'{text[:40]!r} is not a 24-hour time such as "18:00".')
     hours, minutes, seconds = (int(part or 0) for part in match.groups())
     return hours * 3600 + minutes * 60 + seconds
-
-
-def _timezone(text: str) -> str:
-    try:
-        return text if text == "UTC" else zoneinfo.ZoneInfo(text).key
-    except (zoneinfo.ZoneInfoNotFoundError, ValueError, OSError):
-        raise TidepoolError(
-            Code.INVALID, f'{text[:60]!r} is not a time zone known here. Write one such as "Europe/London".'
-        ) from None
 
 
 class LabEntry(Struct, frozen=True):
@@ -54,7 +45,7 @@ class CampusEntry(Struct, frozen=True):
     uplink: Rate = _CAMPUS.uplink
     host_link: Rate = _CAMPUS.host_link
     share: Annotated[float, Meta(gt=0, le=1)] = _CAMPUS.share
-    timezone: Annotated[str, parsed_by(_timezone)] = _CAMPUS.timezone
+    timezone: Annotated[str, parsed_by(checked_timezone)] = _CAMPUS.timezone
     labs: tuple[LabEntry, ...] = field(default=(), name="lab")
 
     @property

@@ -17,6 +17,9 @@ from tidepool.model.errors import Code, TidepoolError
 
 MAX_FILE_BYTES = 1 << 20
 _LONGEST_VALUE_LINES = 200  # bounds the search for a line; beyond it the number is approximate
+# The parser's time and memory grow with the square of a dotted key's length.
+_KEY_PART = r"""[ \t]*+(?:[\w-]++|"(?:[^"\\\n]|\\.)*+"|'[^'\n]*+')[ \t]*+"""
+_DEEP_KEY = re.compile(rf"(?:^|[{{,\[])(?:{_KEY_PART}\.){{64}}", re.MULTILINE)
 
 T = TypeVar("T")
 Place: TypeAlias = tuple[str | int, ...]  # the keys and indexes that lead to a value
@@ -57,6 +60,11 @@ def read_toml(path: Path, kind: type[T]) -> T:
 
 def parse_toml(text: str, kind: type[T], source: str) -> T:
     """`source` is what messages call the text."""
+    if deep := _DEEP_KEY.search(text):
+        line = text.count("\n", 0, deep.end()) + 1
+        raise TidepoolError(
+            Code.INVALID, f"{source}, line {line}: a key has too many dots. Is it the right file?"
+        )
     try:
         table = tomllib.loads(text)
     except (ValueError, RecursionError) as error:

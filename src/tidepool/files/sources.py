@@ -6,6 +6,7 @@ job will find the same thing through it. Otherwise what it leads to takes its pl
 
 import os
 import stat
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
@@ -16,6 +17,8 @@ from tidepool.files.links import Links, Way, is_link
 from tidepool.files.tree import Found, reading, too_large
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job_paths import SCRATCH, SOFTWARE
+
+MAX_NESTED_COPIES = 500  # links within links can double the files at each step
 
 
 def gather(
@@ -40,6 +43,7 @@ def _replace_outward_links(cursor: Cursor, chosen: dict[bytes, Found]) -> None:
     # Each with where the links lie that led to it, to notice a loop.
     waiting: list[tuple[bytes, tuple[Path, ...]]] = [(path, ()) for path in chosen if is_link(chosen[path])]
     replaced: set[bytes] = set()
+    copies: Counter[Path] = Counter()
     for path, trail in waiting:
         link = chosen[path].place.root / os.fsdecode(chosen[path].place.path)
         way = links.way_from(path)
@@ -55,6 +59,9 @@ def _replace_outward_links(cursor: Cursor, chosen: dict[bytes, Found]) -> None:
         target = link.resolve()
         if any(passed.is_relative_to(target) for passed in (*trail, link)):
             raise _bad_link(link, "a folder that holds it. Remove the link, or name the files one by one.")
+        copies[target] += len(trail) > 1
+        if copies[target] > MAX_NESTED_COPIES:
+            raise too_large(f"links within links lead to {str(target)!r} over {MAX_NESTED_COPIES:,} times")
         for folder in target.parents:
             if not link.is_relative_to(folder):
                 _require_shared(link, folder, folder.stat())

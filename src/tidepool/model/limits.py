@@ -102,6 +102,17 @@ def check_name(what: str, name: str) -> None:
         )
 
 
+def checked_timezone(name: str) -> str:
+    import zoneinfo
+
+    try:
+        return name if name == "UTC" else zoneinfo.ZoneInfo(name).key
+    except (zoneinfo.ZoneInfoNotFoundError, ValueError, OSError):
+        raise _invalid(
+            f'{name[:60]!r} is not a time zone known here. Write one such as "Europe/London".'
+        ) from None
+
+
 def check_range(what: str, value: float, lowest: float, highest: float) -> None:
     if not lowest <= value <= highest:
         raise _invalid(f"{what} must be from {lowest:,} to {highest:,}, not {value:,}.")

@@ -68,6 +68,10 @@ class JobsQuery(Request, frozen=True):
     limit: Limit = 100
 
 
+class TasksQuery(JobsQuery, frozen=True):
+    started: bool | None = None  # if true, only those that have had an instance
+
+
 class ExportRequest(Request, frozen=True):
     """With `to_resume`, only for those of an array's jobs that a rerun would resume."""
 
@@ -186,7 +190,7 @@ SUBMIT_BATCH = Route("POST", "/v1/batches", BatchRequest, BatchAnswer, "Submit s
 JOBS = Route("GET", "/v1/jobs", JobsQuery, JobPage, "List your jobs and arrays, newest first")
 STATUS = Route("GET", _JOB, StatusQuery, JobView, "Show a job, or sum up an array")
 SPEC = Route("GET", f"{_JOB}/spec", Nothing, JobSpec, "Show what was submitted")
-TASKS = Route("GET", f"{_JOB}/tasks", JobsQuery, JobPage, "List an array's jobs")
+TASKS = Route("GET", f"{_JOB}/tasks", TasksQuery, JobPage, "List an array's jobs")
 HISTORY = Route("GET", f"{_JOB}/history", Nothing, History, "List a job's instances")
 HISTORIES = Route("GET", f"{_JOB}/histories", JobsQuery, HistoryPage, "List an array's jobs' instances")
 OUTPUT = Route("GET", f"{_JOB}/output", OutputQuery, OutputPart, "Read committed output")

@@ -9,12 +9,14 @@ from tidepool.broker.vault.service import Vault
 from tidepool.model import routes
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JobId, UserName
+from tidepool.model.limits import checked_timezone
 from tidepool.model.problem import Problem
 from tidepool.model.routes import (
     A,
     BatchAnswer,
     BatchRequest,
     DefaultImage,
+    FleetRequest,
     ImageRequest,
     LiveTail,
     Members,
@@ -117,6 +119,12 @@ def _act(route: Route[Q, Nothing], act: Callable[[BrokerCore, Q], object]) -> No
     _step(route, step)
 
 
+def _apply_fleet(core: BrokerCore, request: FleetRequest) -> None:
+    for campus in request.campuses:
+        checked_timezone(campus.timezone)  # which reads a file, and so is not the core's to do
+    core.members.apply_plans(request.campuses)
+
+
 def _members(core: BrokerCore, _user: UserName, _subject: str, _request: Nothing) -> Members:
     return Members(tuple(member for role in Role for member in core.members.of_role(role)))
 
@@ -144,7 +152,9 @@ _step(
 )
 _step(
     routes.TASKS,
-    lambda core, user, job, q: core.reports.tasks(user, job, state=q.state, after=q.after, limit=q.limit),
+    lambda core, user, job, q: core.reports.tasks(
+        user, job, state=q.state, after=q.after, limit=q.limit, started=bool(q.started)
+    ),
 )
 _step(
     routes.HOSTS,
@@ -169,4 +179,4 @@ _step(routes.MEMBERS, _members)
 _step(routes.REVOKE_MEMBER, lambda core, _, name, __: core.members.revoke(name))
 _act(routes.ADD_JOIN_TOKEN, lambda core, request: core.members.add_join_token(request.grant, request.secret))
 _act(routes.REVOKE_JOIN_TOKEN, lambda core, request: core.members.revoke_join_token(request.secret))
-_act(routes.APPLY_FLEET, lambda core, request: core.members.apply_plans(request.campuses))
+_act(routes.APPLY_FLEET, _apply_fleet)

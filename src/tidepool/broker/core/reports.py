@@ -120,9 +120,10 @@ class Reports:
         state: JobState | None = None,
         after: JobId | None = None,
         limit: int = 100,
+        started: bool = False,
     ) -> JobPage:
         """An array's jobs in order, or just the job if it is not an array."""
-        return JobPage(*self._page_of_tasks(user, array, state, after, limit, self._viewer().job))
+        return JobPage(*self._page_of_tasks(user, array, state, after, limit, self._viewer().job, started))
 
     def recorded_tasks(self, user: UserName, array: JobId) -> Iterator[JobRecord]:
         """Without the rest, which may be millions and have never started."""
@@ -138,7 +139,7 @@ class Reports:
             instances = self._histories.shown(record)
             return History(record.id, family.submission.at, instances) if instances else None
 
-        return HistoryPage(*self._page_of_tasks(user, array, state, after, limit, history))
+        return HistoryPage(*self._page_of_tasks(user, array, state, after, limit, history, started=True))
 
     def _page_of_tasks(
         self,
@@ -148,17 +149,20 @@ class Reports:
         after: JobId | None,
         limit: int,
         show: Callable[[Family, JobRecord], T | None],
+        started: bool,
     ) -> tuple[tuple[T, ...], JobId | None]:
         _check_page(after, limit)
         family, only = self._jobs.owned(user, array)
         tasks = [task_of(only.id)] if only else family.tasks
+        if started and not only and family.rest_count > len(family.records):
+            tasks = sorted(family.records)
         start = 0 if after is None else bisect.bisect_right(tasks, task_of(after))
 
         def view(position: int) -> T | None:
             if state and family.state_of(tasks[position]) is not state:
                 return None
             record = self._jobs.record(family, tasks[position])
-            return show(family, record) if record else None
+            return show(family, record) if record and (record.epoch or not started) else None
 
         if state and state not in family.counts:
             return (), None
