@@ -28,6 +28,7 @@ from tidepool.model.spec import Origin
 from tidepool.site.controller import CLONE
 
 SHUNNED_SECONDS = 70.0
+BROKEN_LAB_HOSTS = 3  # after so many, the rest of a lab may be set aside too
 UNREAD_SECONDS = 60.0  # rule 4, for copies as small as these
 _decode_record = msgspec.msgpack.Decoder(JobRecord | None).decode
 
@@ -88,6 +89,9 @@ class Oracle:
         told = [item.record for items in parcels for item in items if isinstance(item, JobNews)]
         kept = {key[5:]: value for key, value in batch.writes.items() if key.startswith("kept/")}
         for job, value in kept.items():
+            is_stopped = job in self.records and self.records[job].state in FINAL_STATES
+            is_early = value is None and is_stopped and job not in self.being_removed  # no run lasts a week
+            self._require(not is_early, "rule 11", f"the last checkpoint of {job} was let go before its time")
             self._in_vault[job] = msgspec.msgpack.decode(value, type=Kept).origin if value else None
         for key, value in batch.writes.items():
             if (
@@ -116,9 +120,10 @@ class Oracle:
             require(len(twins) > 1, "blame", f"{receiver} was told that it is a clone")
         for line in item.hosts if isinstance(item, Directory) else ():
             if line.state is HostState.BENCHED:
-                twins = [each for each in machines.values() if each.desktop.name == line.name]
-                was_broken = any(each.has_been_broken for each in twins)
-                self._require(was_broken, "blame", f"{line.name}: {line.reason}")
+                broken = {each.desktop for each in machines.values() if each.has_been_broken}
+                in_its_lab = {each.name for each in broken if each.lab == line.lab}
+                is_fair = line.name in in_its_lab or len(in_its_lab) >= BROKEN_LAB_HOSTS
+                self._require(is_fair, "blame", f"{line.name}: {line.reason}")
 
     def shown(self, record: JobRecord) -> None:
         known = self.records.get(record.id)

@@ -17,6 +17,7 @@ PROMISES: dict[str, list[Check]] = {
         resume.jobs_see_the_checkpoint_that_was_shown,
         resume.jobs_get_the_right_answer,
         resume.a_signalled_job_is_restored,
+        resume.a_cancelled_job_keeps_its_latest_save,
     ],
     "P3 Output": [
         output.output_is_one_unbroken_chain,

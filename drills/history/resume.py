@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from drills.history.evidence import Evidence, heads_of
-from drills.history.testimony import Signalled
+from drills.history.testimony import Resumed, Signalled
 from drills.record import Answer
 
 
@@ -64,3 +64,13 @@ def a_signalled_job_is_restored(run: Evidence) -> Iterator[str]:
         printed = each.stdout.strip()
         if not (each.state == "succeeded" and printed.isdigit() and int(printed) != each.epoch):
             yield f"after {each.what} in epoch {each.epoch}, job {each.job} {each.state} with {each.stdout!r}"
+
+
+def a_cancelled_job_keeps_its_latest_save(run: Evidence) -> Iterator[str]:
+    for each in run.every(Resumed):
+        if each.problem:
+            yield f"job {each.job} could not be resumed: {each.problem}"
+        elif each.fetched != each.committed:
+            yield f"the checkpoint that job {each.job} gave is not the one that its output was committed with"
+        elif each.kept != each.committed + each.printed:
+            yield f"the job that resumed job {each.job} did not go on from its last checkpoint"

@@ -149,6 +149,17 @@ class Signalled(Entry, frozen=True):
     stdout: str  # a whole run prints its epoch, and nothing else
 
 
+class Resumed(Entry, frozen=True):
+    """A job that keeps each line that it prints was cancelled, and a new one resumed from its checkpoint."""
+
+    job: str
+    committed: bytes  # its stdout
+    fetched: bytes  # the lines in its checkpoint
+    printed: bytes  # by the new job
+    kept: bytes  # the lines that the new job had at its end
+    problem: str
+
+
 class Hold(Entry, frozen=True):
     """Written just before the release."""
 
@@ -165,7 +176,7 @@ class Decay(Entry, frozen=True):
 
 
 _OfVaults: TypeAlias = Shelved | ReadBack | Stock | Rot | Story
-_OfErrands: TypeAlias = Drain | Backup | Certificates | Signalled | Hold | Decay | Charged
+_OfErrands: TypeAlias = Drain | Backup | Certificates | Signalled | Hold | Decay | Charged | Resumed
 Testimony: TypeAlias = (
     Attempt | Cancelled | Refusal | Listing | Survey | Status | Output | Fault | _OfErrands | _OfVaults
 )

@@ -133,6 +133,13 @@ def copies_go_with_their_runner(patch):
     hosts_act(patch, act)
 
 
+def copies_go_when_their_job_is_cancelled(patch):
+    outlived = JobRecord.has_outlived
+    patch(
+        JobRecord, "has_outlived", lambda record, each: record.state in FINAL_STATES or outlived(record, each)
+    )
+
+
 def a_trial_takes_itself_for_the_runner(patch):
     def act(event, handle, now):
         if not (isinstance(event, News) and event.record and (trial := event.record.trial)):

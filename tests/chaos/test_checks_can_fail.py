@@ -88,6 +88,13 @@ def a_job_is_killed_and_its_next_host_reclaimed():
     pool.finish(job)
 
 
+def a_job_is_cancelled():
+    pool = Pool()
+    job = pool.saved_job()
+    pool.call(lambda core: core.control.cancel("ada", job))
+    pool.until_clean(120)
+
+
 def a_runner_and_its_holders_are_away():
     pool = Pool()
     job = pool.saved_job()
@@ -150,6 +157,7 @@ CAUGHT = {
     mutants.output_past_safe_point: (a_stale_runner_wakes_and_then_every_copy_rots, "rule 2"),
     mutants.shared_blocks_are_never_read_again: (holders_rot_and_later_the_runner_dies, "rule 4"),
     mutants.copies_go_with_their_runner: (a_runner_with_much_unsaved_work_is_paused, "rule 5"),
+    mutants.copies_go_when_their_job_is_cancelled: (a_job_is_cancelled, "rule 5"),
     mutants.a_trial_takes_itself_for_the_runner: (a_runner_with_much_unsaved_work_is_paused, "rule 6"),
     mutants.a_killed_command_is_started_again: (a_job_is_killed_and_its_next_host_reclaimed, "rule 7"),
     mutants.copies_out_of_reach_are_given_up: (a_runner_and_its_holders_are_away, "rule 8"),

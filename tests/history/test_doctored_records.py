@@ -22,6 +22,7 @@ from drills.history.testimony import (
     Listing,
     ReadBack,
     Refusal,
+    Resumed,
     Rot,
     Shelved,
     Signalled,
@@ -360,6 +361,10 @@ FORGERIES = {
         {"signal": Signalled("7", 1, "SIGTERM", *end, at=9)}
         for end in [("succeeded", "1\n"), ("succeeded", ""), ("failed", "2\n")]
     ],
+    resume.a_cancelled_job_keeps_its_latest_save: [
+        {"resumed": Resumed("7", b"ab", *rest, at=9)}
+        for rest in [(b"a", b"c", b"abc", ""), (b"ab", b"c", b"ac", ""), (b"ab", b"c", b"abc", "8 failed")]
+    ],
     output.output_is_one_unbroken_chain: [
         {"stdout": b"".join(LINES[:2] + LINES[1:])},
         {"stdout": b"".join(LINES[:1] + LINES[2:])},
@@ -515,6 +520,7 @@ INNOCENT = {
     "a node that stops on damaged settings": {"flip": fault(8, Action.FLIP_BITS, "b2")}
     | {"crash": Crash("b2", 1, at=9)},
     "a slow look that began before the next save": {"survey": Survey(3, "b1", "1", [copy(1)], at=5.7)},
+    "a cancelled job that is resumed": {"resumed": Resumed("7", b"ab", b"ab", b"c", b"abc", "", at=9)},
     "a machine with a broker and a controller": ONE_MACHINE,
     "a runner that was given up while it was paused": runner_had(Action.PAUSE, at=15, lasts=5.5),
     "damage of less than a minute ago": ROTTEN_FOR_A_MINUTE | decayed("b1", at=-58),

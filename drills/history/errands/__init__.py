@@ -9,6 +9,7 @@ from drills.history.errands.deposing import cut_off_leaders
 from drills.history.errands.holding import hold_jobs
 from drills.history.errands.hosts import age_certificates, drain_labs, limit_hosts
 from drills.history.errands.keeping import keep_files
+from drills.history.errands.resuming import resume_jobs
 from drills.history.errands.scene import Scene
 from drills.history.errands.signals import signal_jobs
 from drills.history.errands.vaults import read_back, rot_shelves, take_stock
@@ -24,6 +25,7 @@ ERRANDS: dict[str, list[Callable[[Scene], Coroutine[Any, Any, None]]]] = {
     "promises-wipes": [take_stock, read_back, keep_files],
     "promises-rot": [take_stock, read_back, keep_files, rot_shelves],
     "promises-holds": [hold_jobs],
+    "promises-resume": [resume_jobs],
     "promises-decay": [decay_copies],
     "promises-stale": [decay_every_holder],
     "promises-flips": [take_stock, read_back],
