@@ -4,6 +4,7 @@ import asyncio
 import shutil
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -110,6 +111,15 @@ async def test_a_killers_second_victim_is_the_job_and_not_the_owners_work(start)
     await job.reach_safe_point()
     first, second = (int(Path(f"/proc/{pid}/oom_score_adj").read_text()) for pid in pids(job))
     assert first == 1000 > second > 900
+
+
+async def test_nothing_is_believed_of_a_job_after_a_suspend(start, monkeypatch):
+    job = await start(python("offer()"))
+    await job.reach_safe_point()
+    now = time.clock_gettime
+    monkeypatch.setattr(time, "clock_gettime", lambda clock: now(clock) + 2 * (clock == time.CLOCK_BOOTTIME))
+    assert await job.sandbox.freeze() is None
+    assert await job.finish() == Outcome(Cause.LOST, detail="the host was suspended")
 
 
 CHILD = "child = subprocess.Popen(['sleep', '99'], start_new_session=True)\n"

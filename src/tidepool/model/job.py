@@ -102,6 +102,7 @@ class Outcome(Struct, frozen=True):
     cause: Cause
     exit_code: int | None = None
     detail: str = ""
+    signal_after: float = 0.0  # for the job's record, if its checkpoint signal cut it short
 
     @property
     def is_success(self) -> bool:
@@ -184,6 +185,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     reason_code: str = ""  # see reasons.py
     lost_at: float | None = None  # when `runner` was last heard, if it is lost. Wall clock, for people only.
     export: WantedExport | None = None  # the one field that can change once the job is over, and only to go
+    signal_after: float = 0.0  # seconds after each start of its command, before it gets its checkpoint signal
 
     @property
     def is_settled(self) -> bool:

@@ -213,6 +213,7 @@ class Changes:
         again = transitions.closed(
             record, transitions.waiting_state(record), reason, end.ran_seconds, code=outcome.cause
         )
+        again = replace(again, signal_after=max(record.signal_after, outcome.signal_after))
         if verdict is Verdict.RETRY:
             return replace(again, failures=record.failures + 1, faults=())
         return replace(again, faults=(*record.faults, host)) if verdict is Verdict.BLAME_HOST else again

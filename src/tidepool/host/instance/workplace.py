@@ -60,4 +60,5 @@ class Workplace:
             stdout=self.spool.path(Stream.STDOUT),
             stderr=self.spool.path(Stream.STDERR),
             software=self.software,
+            signal_after=record.signal_after,
         )

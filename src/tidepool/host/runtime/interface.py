@@ -48,6 +48,7 @@ class Launch:
     control_files: dict[str, bytes] = field(default_factory=dict)  # for a runtime that builds on another
     devices: tuple[Path, ...] = ()  # likewise
     disk_used: Gauge = field(default_factory=Gauge)  # as last measured against its limit
+    signal_after: float = 0.0  # as in the job's record
 
 
 @dataclass(frozen=True)

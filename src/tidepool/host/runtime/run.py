@@ -90,7 +90,8 @@ class Run:
 
     def main(self) -> int | None:
         """The command's own process, which process 1 lists before the orphans that it adopts."""
-        return next(iter(process_tree.children(init)), None) if (init := self.init) else None
+        init = None if self.is_lingering else self.init
+        return next(iter(process_tree.children(init)), None) if init else None
 
     def set_session_nice(self, nice: int) -> bool:
         """Some kernels share the CPU between sessions first. False if this one says to try again later."""

@@ -4,7 +4,7 @@ import asyncio
 from contextlib import suppress
 
 from tidepool.checkpoint.tree import remove_tree
-from tidepool.host.runtime import bubblewrap, cgroups, usage
+from tidepool.host.runtime import bubblewrap, cgroups
 from tidepool.host.runtime.channels import Channels
 from tidepool.host.runtime.freezer import Freezer
 from tidepool.host.runtime.interface import Launch, OutputPositions, SafePoint
@@ -83,8 +83,7 @@ class ProcessSandbox:
                 positions = await asyncio.to_thread(channels.drain)
                 if await asyncio.to_thread(freezer.is_still):
                     break
-        self._end(usage.check_host_disk(self._launch.directory))  # or we might save a failed write
-        self._end(self._limits.check_kills() if self._limits else None)  # or what a victim left half done
+        self._end(self._limits.check_host() if self._limits else None)  # or we might save half-done work
         return positions if self._init() == init and not run.is_lingering else None
 
     async def stayed_frozen(self) -> bool:
@@ -240,7 +239,13 @@ class ProcessSandbox:
             freezer = Freezer(init)
             try:
                 is_frozen = not self._safe_point and await asyncio.to_thread(freezer.freeze)
-                if is_frozen and self._due and gate.offers.is_quiet() and signaller.is_awaited(main):
+                if (
+                    is_frozen
+                    and self._due
+                    and gate.offers.is_quiet()
+                    and signaller.is_awaited(main)
+                    and run.main() == main
+                ):
                     signaller.send(main)
                     self._signalled = True
             finally:

@@ -27,7 +27,6 @@ class Signaller:
         self._number = signal.Signals[name]
         self._asks_to_stop = self._number in _ASKING_TO_STOP
         self._has_offered = False
-        self._signal_after = 0.0
         # Whether the job has shown that it outlives the signal. One that has been saved before has offered.
         self._goes_on = not self._asks_to_stop and launch.checkpoint > 0
         self.began()
@@ -45,7 +44,7 @@ class Signaller:
 
     def is_awaited(self, main: int) -> bool:
         """Whether the process has a handler, or means to ask for the signal. It would otherwise die of it."""
-        if time.monotonic() - self._began_at < self._signal_after:
+        if time.monotonic() - self._began_at < self._launch.signal_after:
             return False
         threads = [status for status in process_tree.thread_statuses(main) if status["State"][0] != "Z"]
         if not threads or process_tree.has_signal(threads[0]["SigCgt"], self._number):
@@ -78,12 +77,12 @@ class Signaller:
             if outcome.exit_code == 0 and self._asks_to_stop and not self._has_offered and self._has_saved():
                 return RESTART
         ran = self._sent_at - (self._began_at if self._is_answered() else self._offered_at)
-        wait = PATIENCE_FACTOR * max(ran, self._signal_after, 0.25)
+        wait = PATIENCE_FACTOR * max(ran, self._launch.signal_after, 0.25)
         detail = (
             f"it ended with code {outcome.exit_code} after its checkpoint_signal, {self._number.name}, which "
             f"will now wait for {wait:.0f} s after each start. Have it save, then offer or exit with 85."
         )
-        return Outcome(Cause.LOST, detail=detail)
+        return Outcome(Cause.LOST, detail=detail, signal_after=wait)
 
     def _is_answered(self) -> bool:
         return self._sent_at is not None and self._offered_at > self._sent_at

@@ -5,13 +5,16 @@ import time
 from tidepool.host.runtime import host_memory, usage
 from tidepool.host.runtime.cgroups import JobCgroup
 from tidepool.host.runtime.interface import Launch
-from tidepool.model.job import Outcome
+from tidepool.model.job import Cause, Outcome
 
 SHORTEST_GAP_SECONDS, LONGEST_GAP_SECONDS = 0.25, 5.0
 GAP_OF_AGE = 1 / 8  # a job that is far too large mostly shows it as it starts
 DISK_CHECK_SHARE = 0.0003  # of a core, which spaces out the walks of a large directory
 YOUNG_DISK_CHECK_SHARE = 0.02
 MAX_DISK_CHECK_GAP_SECONDS = 60.0
+LEAST_SLEEP_SECONDS = 0.1
+# The kernel freezes every thread for it, which cuts blocked writes short.
+SUSPENDED = Outcome(Cause.LOST, detail="the host was suspended")
 
 
 class Watch:
@@ -21,6 +24,7 @@ class Watch:
         self.gap = SHORTEST_GAP_SECONDS  # until the next `check`
         self._bwrap, self._launch, self._cgroup = bwrap, launch, cgroup
         self._began = time.monotonic()
+        self._slept = time.clock_gettime(time.CLOCK_BOOTTIME) - self._began
         self._next_disk_check = 0.0
         self._kernel_kills = host_memory.kernel_kills()
         self._killer = host_memory.find_killer()
@@ -29,16 +33,18 @@ class Watch:
         """The job's own limits come first, as passing them may be what exhausted the host."""
         self.gap = min(max(self._age() * GAP_OF_AGE, SHORTEST_GAP_SECONDS), LONGEST_GAP_SECONDS)
         verdict = usage.check_memory(pids, self._launch.limits.memory) or self._check_disk(pids)
-        verdict = verdict or usage.check_host_disk(self._launch.directory)
         if self._killer and pids and not verdict:
             self.gap = min(self.gap, self._killer.seconds_away())
             verdict = None if self.gap else host_memory.OUT_OF_MEMORY
-        return verdict or self.check_kills()
+        return verdict or self.check_host()
 
-    def check_kills(self) -> Outcome | None:
-        """The kernel does not tell an ordinary user whom it killed, so any kill near the job counts."""
+    def check_host(self) -> Outcome | None:
+        """Whether the host has done something to the job that process 1 cannot witness."""
+        if time.clock_gettime(time.CLOCK_BOOTTIME) - time.monotonic() > self._slept + LEAST_SLEEP_SECONDS:
+            return SUSPENDED
         if self._cgroup:
             return self._cgroup.check()
+        # The kernel does not tell an ordinary user whom it killed, so any kill near the job counts.
         return host_memory.OUT_OF_MEMORY if host_memory.kernel_kills() > self._kernel_kills else None
 
     def _age(self) -> float:
