@@ -38,6 +38,9 @@ JOBS = {
     "forgets a sum": (counting("s=$((s+n))", end="echo $s > sum"), 1, "These results differ: 'sum'."),
     "repeats itself": (counting("echo $n", start="n=0"), 1, "resumes wrongly"),
     "cannot restart": (counting("echo $n", start=f"mkdir out || exit 3; {LOAD}"), 1, "fails after a restore"),
+    "a filter that buffers": (f"({counting('echo $n')}) | sed s/a/b/", 1, "sed, which may keep some back"),
+    "a log that it appends to": (f"({counting('echo $n')}) | tee -a log", 0, "resumes properly"),
+    "a lock": (counting("echo $n", start=f"mkdir run.lock || exit 3; {LOAD}"), 1, "brings back 'run.lock'"),
     "no safe point": ("echo done", 1, "offered no safe point before it ended"),
     "fails anyway": ("echo oops >&2; exit 2", 1, "left alone: it exits with code 2.\n  oops"),
     "random": (counting("cat /proc/sys/kernel/random/uuid"), 4, "not deterministic"),
@@ -67,3 +70,18 @@ def test_a_long_job_is_checked_as_far_as_it_gets_with_its_software(check, tmp_pa
         "results and later output were not checked",
     ):
         assert words in said
+
+
+LONG = counting("echo $n; sleep 0.02", until=10**9)
+SLIPS = {
+    "tee": (f"({LONG}) | tee log", "it begins 'log' again"),
+    "a redirection": (f"({LONG}) >out.txt", "it begins 'out.txt' again"),
+    "a pid file": (f"[ -e run.pid ] && exit; echo $$ >run.pid; ({LONG}) >>out", "brings back 'run.pid'"),
+}
+
+
+@pytest.mark.parametrize("slip", SLIPS)
+def test_a_wrappers_slip_is_found_though_the_job_is_too_long_to_have_results(check, slip):
+    script, words = SLIPS[slip]
+    exit_code, said = check(script, "--within=6s")
+    assert (exit_code, words in said) == (1, True), said

@@ -19,6 +19,7 @@ from tidepool.host.runtime.interface import Launch, OutputPositions, SafePoint, 
 from tidepool.host.runtime.process import ProcessRuntime
 from tidepool.host.runtime.safe_points import Declined
 from tidepool.host.tasks import in_thread
+from tidepool.local.check import logs
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.spec import JobSpec
 
@@ -38,12 +39,13 @@ class Saved(NamedTuple):
     positions: OutputPositions
     pause_seconds: float
     offers: int  # of safe points, up to this one
+    heads: logs.Heads
 
 
 class Restored(NamedTuple):
     saved: Saved
     seconds: float
-    has_state: bool  # whether the job had made or changed any file
+    state: tuple[bytes, ...]  # the files that the job had made or changed
 
 
 @dataclass
@@ -53,11 +55,13 @@ class Run:
     folder: Path
     outcome: Outcome | None = None  # None if it was still running when its time was up
     seconds: float = 0.0  # of its last instance
+    all_seconds: float = 0.0
     offers: int = 0  # of safe points, without those of work that was lost
     saves: list[Saved] = field(default_factory=list)
     restores: list[Restored] = field(default_factory=list)
     results: dict[bytes, object] = field(default_factory=dict)  # by path, what a file holds
     missing: tuple[str, ...] = ()
+    begun_again: tuple[bytes, ...] = ()  # files that lost what was added to them before a restore
     declined: str = ""  # why its latest safe point was, if it was
 
     @property
@@ -101,6 +105,9 @@ class Runner:
             await in_thread(self._restore, store)
         async with self._instance() as sandbox:
             await self._let_run(sandbox, min(time.monotonic() + longest, deadline))
+        if len(run.saves) == 3:
+            heads = (run.saves[1].heads, run.saves[2].heads, await in_thread(logs.heads_in, self._directory))
+            run.begun_again = logs.begun_again(*heads)
         return await self._finish()
 
     async def _lay_inputs(self) -> None:
@@ -132,6 +139,7 @@ class Runner:
             yield sandbox
         finally:
             run.seconds = time.monotonic() - began
+            run.all_seconds += run.seconds
             await sandbox.kill()
 
     async def _reaches_safe_point(self, sandbox: Sandbox, deadline: float) -> bool:
@@ -163,11 +171,12 @@ class Runner:
             if positions:
                 with closing(await in_thread(store.begin_capture, JOB, self._directory, base)) as capture:
                     if await sandbox.stayed_frozen():
+                        pause, epoch = time.monotonic() - paused_at, len(self._run.restores) + 1
+                        heads = await in_thread(logs.heads_in, self._directory)
                         sandbox.set_due(False)
                         await sandbox.resume()
-                        pause, epoch = time.monotonic() - paused_at, len(self._run.restores) + 1
                         sealed = await in_thread(store.seal, capture, epoch, len(saves) + 1)
-                        return saves.append(Saved(sealed, positions, pause, self._run.offers))
+                        return saves.append(Saved(sealed, positions, pause, self._run.offers, heads))
             await sandbox.resume()
         return sandbox.set_due(False)
 
@@ -182,7 +191,8 @@ class Runner:
         store.materialise(JOB, saved.sealed.checkpoint, self._directory)
         seconds = time.monotonic() - began
         changed = pack_results(self._directory, (), self._given).packed
-        run.restores.append(Restored(saved, seconds, bool(read_index(changed.bundle, changed.blob))))
+        state = tuple(entry.path for entry in read_index(changed.bundle, changed.blob))
+        run.restores.append(Restored(saved, seconds, state))
 
     async def _finish(self) -> Run:
         run = self._run

@@ -3,7 +3,7 @@
 import shutil
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 from tidepool.checkpoint.store import CopyStore
@@ -76,16 +76,26 @@ async def _try(subject: Subject, folder: Path, seconds: float, say: Say) -> Verd
     finally:
         await in_thread(store.drop_job, JOB)
     _report(resumed, say)
+    again = Runner(subject, folder / "again")
+    found = await _judge(
+        subject, plain, resumed, lambda: again.undisturbed(max(deadline - time.monotonic(), kept_back)), say
+    )
+    return verdict.with_causes(found, resumed, subject.spec.results)
+
+
+async def _judge(
+    subject: Subject, plain: Run, resumed: Run, repeat: Callable[[], Awaitable[Run]], say: Say
+) -> Verdict:
     if failure := verdict.failure_of(resumed, "after a restore" if resumed.restores else "when it is saved"):
         return failure
     if not resumed.saves:
         return verdict.no_safe_point(resumed)
+    if failure := verdict.ended_early(plain, resumed):
+        return failure
 
     found, declared = await in_thread(compare, plain, resumed), bool(subject.spec.results)
     if found.stdout.parting or verdict.differing(found, declared):
-        again = await Runner(subject, folder / "again").undisturbed(
-            max(deadline - time.monotonic(), kept_back)
-        )
+        again = await repeat()
         say("Plain run", _describe(again))
         return verdict.failure_of(again, "at times when it is left alone") or verdict.judge_difference(
             found, await in_thread(compare, plain, again), declared

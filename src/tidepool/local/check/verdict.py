@@ -1,8 +1,11 @@
 """What the runs of a job show, in words for its author."""
 
 import os
+import re
 from collections.abc import Sequence
 from enum import Enum, auto
+from fnmatch import fnmatchcase
+from pathlib import PurePath
 from typing import NamedTuple
 
 from tidepool.files.bundle import shown
@@ -16,6 +19,7 @@ STDERR_TAIL_BYTES = 600
 TIMED_SECONDS = 5.0  # the times of a shorter job say little
 QUICKER = 0.7  # a run from halfway takes at most this share of a whole one
 NAMED_RESULTS = 5
+_LOCK = re.compile(rb"(^|[/._-])(lock|lck|pid)(file|dir)?$", re.IGNORECASE)
 
 
 class Answer(Enum):
@@ -59,6 +63,42 @@ def no_safe_point(run: Run) -> Verdict:
             "Until it offers one, a lost host makes it start again from its inputs.",
             advice if run.outcome else f"{advice} If its first comes later, give a longer --within.",
         ],
+    )
+
+
+def ended_early(plain: Run, resumed: Run) -> Verdict | None:
+    """As a script does that finds its own lock, and takes it that another copy is at work."""
+    if plain.outcome or not resumed.outcome or resumed.all_seconds > plain.seconds / 2:
+        return None
+    times = (
+        f"{format_duration(resumed.all_seconds)} in all, but ran for over {format_duration(plain.seconds)}"
+    )
+    return Verdict(
+        Answer.BROKEN, [f"The job resumes wrongly: it ended after {times} when it was left alone."]
+    )
+
+
+def with_causes(verdict: Verdict, resumed: Run, results: Sequence[str]) -> Verdict:
+    """Adds what the resumed run shows of the slips that are usual in wrappers."""
+    answer, lines = verdict.answer, list(verdict.lines)
+    if logs := resumed.begun_again:
+        if answer is not Answer.BROKEN and _are_among(logs, results):
+            answer, lines = Answer.BROKEN, ["The job resumes wrongly."]
+        lines.append(
+            f"After a restore it begins {_named(logs)} again, and loses the rest. Append: `>>`, `tee -a`."
+        )
+    locks = {path for each in resumed.restores for path in each.state if _LOCK.search(path)}
+    if answer is Answer.BROKEN and locks:
+        lines.append(f"A restore brings back {_named(sorted(locks))}. Keep lock and pid files in /tmp.")
+    if resumed.declined and resumed.saves:
+        lines.append(f"Its later safe points were declined. {resumed.declined}")
+    return Verdict(answer, lines)
+
+
+def _are_among(paths: Sequence[bytes], results: Sequence[str]) -> bool:
+    names = [each for path in map(os.fsdecode, paths) for each in (PurePath(path), *PurePath(path).parents)]
+    return not results or any(
+        fnmatchcase(str(name), str(PurePath(each))) for name in names for each in results
     )
 
 
@@ -129,7 +169,7 @@ def _doubt(plain: Run, resumed: Run, found: Comparison) -> str:
         )
     if any(size and (found.both_ended or size < found.stdout.size) for size in printed):
         return ""  # starting over would have repeated its output
-    if not last.has_state:
+    if not last.state:
         return "It had written no file by its last checkpoint, so it can only have started over."
     if not found.both_ended:
         return "It printed too little to show that it did not start over. Give a longer --within."

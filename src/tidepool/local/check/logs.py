@@ -1,0 +1,42 @@
+"""Finds the files that a job only adds to, and begins again after a restore, as `>` and `tee` do.
+
+A check of a long job cannot compare its results, so it would not notice otherwise.
+"""
+
+import os
+import stat
+from contextlib import suppress
+from itertools import islice
+from pathlib import Path
+
+from tidepool.host.runtime.folders import walk
+
+HEAD_BYTES = 1 << 14
+MAX_FILES = 2000
+
+Heads = dict[bytes, tuple[bytes, int]]  # by path: how a file begins, and its size
+
+
+def heads_in(directory: Path) -> Heads:
+    """The job must be still."""
+    heads = {}
+    for path, status in islice(walk(directory), MAX_FILES):
+        with suppress(OSError):
+            if stat.S_ISREG(status.st_mode):
+                with open(path, "rb") as file:
+                    heads[os.fsencode(os.path.relpath(path, directory))] = (
+                        file.read(HEAD_BYTES),
+                        status.st_size,
+                    )
+    return heads
+
+
+def begun_again(earlier: Heads, saved: Heads, restored: Heads) -> tuple[bytes, ...]:
+    """The first two are of one instance, and the last is of the next, perhaps cut off mid-write."""
+    return tuple(
+        path
+        for path, (head, size) in earlier.items()
+        if b"\n" in head and b"\0" not in head and path in saved and path in restored
+        if saved[path][1] > size and saved[path][0].startswith(head)
+        if not (restored[path][0].startswith(head) or head.startswith(restored[path][0]))
+    )
