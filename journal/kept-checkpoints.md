@@ -21,6 +21,9 @@ the job's one instance on that host, which a running job cannot spare and an end
 epoch. Any host that the controller names writes its copy out, verifying it, and uploads it. The order is a lease,
 repeated every 3 s, so no message needs to arrive and no cancellation is needed.
 
+The week was first a time on the leader's wall clock. Within 60 seeds the fault simulation made that clock jump, and the
+only copies were deleted. It is now counted in whole hours that some leader has served, so an outage does not use it up either.
+
 Cancelling 4,000 jobs must not fill the quota and so hold the owner's other jobs. An export that nobody waits for
 therefore leaves a quarter of the quota, and ranks behind saves. If it does not fit, the holders go on keeping it.
 

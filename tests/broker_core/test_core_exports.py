@@ -4,13 +4,14 @@ import pytest
 from msgspec.structs import replace
 
 from tests.broker_core.harness import OFFER, Pool, refused
-from tidepool.broker.core.exports import DAY_SECONDS, WEEK_SECONDS
 from tidepool.model import site_messages as site
 from tidepool.model.errors import Code
 from tidepool.model.job import Cause, JobState, Outcome
 from tidepool.model.spec import FEATURES, Bundle, JobSpec, Origin
 from tidepool.model.views import ReleaseRequest, RerunRequest, SubmitRequest, UserRequest
 
+DAY_SECONDS = 86_400
+WEEK_SECONDS = 7 * DAY_SECONDS
 FILES = Bundle("c" * 64, 1000)
 RESUME = RerunRequest(resume=True)
 
@@ -57,10 +58,12 @@ def test_holders_keep_a_failed_jobs_checkpoint_until_the_vault_has_it_for_a_week
     refused(Code.FORBIDDEN, pool.core.storage.for_export, "north-b1", job)
     refused(Code.NOT_FOUND, pool.core.exports.files, "bob", job, FILES.digest)
     pool.restart()
+    pool.core.set_time(pool.now, 100 * WEEK_SECONDS)  # a wrong wall clock
+    pool.core.tick()
     pool.wait(WEEK_SECONDS - 1)
     assert may_delete(pool, job) and view(pool, job).files == FILES
     assert pool.core.storage.used("ada") == used + FILES.size
-    pool.wait(2)
+    pool.wait(3601)
     assert "no longer kept" in refused(Code.CONFLICT, pool.core.admission.rerun, "ada", job, RESUME)
     assert pool.core.storage.used("ada") == used
 
@@ -71,7 +74,7 @@ def test_the_campus_hears_when_a_checkpoint_that_was_never_exported_may_go(pool,
     pool.core.control.cancel("ada", job)
     if how == "removed":
         pool.core.control.remove("ada", job)
-    pool.wait(WEEK_SECONDS + 1 if how == "lapsed" else 0)
+    pool.wait(WEEK_SECONDS + 3600 if how == "lapsed" else 0)
     assert pool.take_mail(site.JobNews)[-1][1].record.is_settled
     assert not [key for key in pool.ledger if key.startswith("kept/")]
 

@@ -18,7 +18,7 @@ def chaos(*arguments, hash_seed="0"):
     )
 
 
-@pytest.mark.parametrize("seed", [*range(20), 22434, 940726, 961189, 980524])
+@pytest.mark.parametrize("seed", [*range(20), 22434, 710058, 940726, 961189, 980524])
 def test_no_promise_is_broken_and_the_pool_comes_to_rest(seed):
     result = run_seed(seed)
     assert not result.promise, f"{result.how}\nRead it with `python -m drills.chaos --seeds {seed} --trace`."

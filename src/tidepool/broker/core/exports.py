@@ -22,8 +22,11 @@ from tidepool.model.site_messages import Exported
 from tidepool.model.spec import Bundle, Origin
 from tidepool.model.views import Affected, CheckpointPage, CheckpointView
 
-WEEK_SECONDS = 7 * 86_400.0  # from a job's failure or cancellation
-DAY_SECONDS = 86_400.0  # for the export of a job that is not over
+# Time is counted in the whole hours that leaders have served, or a wrong wall clock would delete (rule 11).
+HOUR_COUNTER = "hour"
+HOUR_SECONDS = 3600.0
+WEEK_HOURS = 7 * 24  # from a job's failure or cancellation
+DAY_HOURS = 24  # for the export of a job that is not over
 EXPIRIES_PER_TICK = 1_000
 _STOPPED = (JobState.FAILED, JobState.CANCELLED)
 
@@ -36,12 +39,17 @@ class Exports:
         self._jobs = jobs
         self._storage = storage
         self._clock = clock
+        self._hour_began = clock.now
         self._kept = dict(snapshot.rows(Table.KEPT, Kept))
         self._deadlines = sorted((kept.until, job) for job, kept in self._kept.items())
         for kept in self._kept.values():
             if kept.origin:
                 storage.refer(kept.user, kept.origin.bundle)
         jobs.before_end = self._before_end
+
+    @property
+    def _hour(self) -> int:
+        return self._outbox.last_issued(HOUR_COUNTER)
 
     def ask(self, user: UserName, job: JobId, *, to_resume: bool = False) -> Affected:
         """Has the saved checkpoints brought to the vault, ahead of those that nobody waits for."""
@@ -54,7 +62,7 @@ class Exports:
             is_over, wanted = record.state in FINAL_STATES, record.export
             self._outbox.boundary()
             if not (wanted or is_over) and self._exported(record, exactly=True):
-                self._store(record.id, replace(self._kept[record.id], until=self._clock.wall + DAY_SECONDS))
+                self._store(record.id, replace(self._kept[record.id], until=self._hour + DAY_HOURS))
             elif wanted or not is_over:
                 count += 1
                 asked = WantedExport(checkpoint.number, wanted.asked + 1 if wanted else 1)
@@ -116,7 +124,7 @@ class Exports:
         if origin is None and not exported.for_good:
             return replace(record, version=record.version + 1, export=replace(wanted, trouble=trouble))
         known = self._kept.get(record.id)
-        until = known.until if known and is_over else self._clock.wall + DAY_SECONDS
+        until = known.until if known and is_over else self._hour + DAY_HOURS
         self._outbox.boundary()
         self._store(record.id, Kept(record.user, until, origin, trouble))
         return replace(record, version=record.version + 1, export=None)
@@ -130,8 +138,12 @@ class Exports:
             self._outbox.cut()  # the record that the campus is shown is in the ledger, if only for a moment
 
     def expire(self) -> None:
+        while self._clock.now >= self._hour_began + HOUR_SECONDS:
+            self._hour_began += HOUR_SECONDS
+            if self._kept:
+                self._outbox.issue(HOUR_COUNTER)
         for _ in range(EXPIRIES_PER_TICK):
-            if not self._deadlines or self._deadlines[0][0] > self._clock.wall:
+            if not self._deadlines or self._deadlines[0][0] >= self._hour:
                 return
             until, job = heapq.heappop(self._deadlines)
             if job in self._kept and self._kept[job].until == until:
@@ -145,7 +157,7 @@ class Exports:
                 self._store(record.id, None)
             return replace(record, export=None) if record.export else record
         origin = self._exported(record, exactly=True)
-        self._store(record.id, Kept(record.user, self._clock.wall + WEEK_SECONDS, origin))
+        self._store(record.id, Kept(record.user, self._hour + WEEK_HOURS, origin))
         asked = record.export.asked if record.export else 0
         return replace(record, export=None if origin else WantedExport(checkpoint.number, asked))
 
@@ -171,7 +183,8 @@ class Exports:
         # A running job may save faster than a checkpoint can be exported.
         origin = self._exported(record, exactly=is_over or record.state is JobState.HELD)
         if origin and kept:
-            return CheckpointView(job, origin.number, origin.bundle, kept_until=kept.until)
+            until = self._clock.wall + (kept.until - self._hour) * HOUR_SECONDS
+            return CheckpointView(job, origin.number, origin.bundle, kept_until=until)
         lapsed = f"The checkpoint of {job} is no longer kept." if is_over else ""
         reason = (kept and kept.trouble) or lapsed
         return CheckpointView(job, checkpoint.number, reason=reason, can_ask=not reason)
