@@ -21,6 +21,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [check](check.md) | Whether a job resumes, before it is submitted |
 | Host | [host-agent](host-agent.md), [sandbox](sandbox.md), [outside-signals](outside-signals.md), [virtual-machines](virtual-machines.md) | Running a job |
 | | [owners](owners.md) | Lending only while idle, and owners' limits |
+| | [host-disk](host-disk.md), [staying-awake](staying-awake.md) | Disks that are full, XFS and btrfs; desktops that suspend |
 | | [damage-on-hosts](damage-on-hosts.md) | Checking whatever a host reads back from its own disk |
 | | [save-roofline](save-roofline.md) | The least that a save can cost |
 | | [delta-format](delta-format.md), [copy-store](copy-store.md), [pause](pause.md) | Capturing, sending and keeping a checkpoint |

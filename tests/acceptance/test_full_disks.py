@@ -3,13 +3,14 @@
 import os
 import subprocess
 import time
+from contextlib import suppress
 
 import pytest
 
 MIB = 1 << 20
 SMALL, ROOMY = "lab1-host1", "lab2-host1"
 LABS = ['labels = ["runner", "small"]\nslots = 2', 'labels = ["runner"]', "", ""]
-COUNT = "head -c 60000000 /dev/zero >{0}/big; wc -c <{0}/big; rm {0}/big"
+COUNT = "echo $(head -c 60000000 /dev/zero >{0}/big 2>/dev/null; wc -c <{0}/big; rm {0}/big)"
 WAIT = "touch /tmp/waiting; until [ -e /tmp/go ] || [ $TIDEPOOL_EPOCH -gt 1 ]; do sleep 0.01; done; "
 
 
@@ -63,8 +64,21 @@ def test_a_job_that_may_have_met_a_full_disk_runs_again_elsewhere(small_disk, fo
     world, disk = small_disk("size=400m")
     job, go = waiting_job(world, disk, COUNT.format(folder))
     leave_free(disk, 40 * MIB)
-    if go.parent.exists():
+    with suppress(FileNotFoundError):
         go.touch()
+    assert output_elsewhere(world, job) == "60000000\n"
+
+
+def test_a_disk_that_the_owner_fills_for_a_moment_is_noticed(small_disk):
+    world, disk = small_disk("size=400m")
+    job, go = waiting_job(
+        world, disk, f"n=$({COUNT.format('.')}); rm /tmp/go; sleep 1; echo $n", "--disk", "100MB"
+    )
+    leave_free(disk, 0)
+    with suppress(FileNotFoundError):
+        go.touch()
+    world.until(lambda: not go.exists())
+    (disk / "owners").unlink()
     assert output_elsewhere(world, job) == "60000000\n"
 
 
@@ -72,7 +86,7 @@ def test_a_refused_fallocate_leaves_no_trace_and_still_does_not_count(small_disk
     world, disk = small_disk("size=400m")
     job, go = waiting_job(world, disk, "fallocate -l 150MiB big; wc -c <big", "--disk", "200MB")
     leave_free(disk, 100 * MIB)
-    if go.parent.exists():
+    with suppress(FileNotFoundError):
         go.touch()
     assert output_elsewhere(world, job) == f"{150 * MIB}\n"
 

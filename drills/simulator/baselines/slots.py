@@ -129,7 +129,9 @@ class Slots:
             self._sizes(due, self._changed(due, self.captured[due], work)).max(axis=1),
         )
         before = sizes.cumsum() - sizes
-        admitted: Indices = due[before - before[wires.searchsorted(wires)] < room[wires]]
+        first_on_wire = wires.searchsorted(wires)
+        fits = before - before[first_on_wire] < room[wires]
+        admitted: Indices = due[fits]
         return admitted
 
     def _changed(self, slots: Indices, base: Floats, work: Floats) -> Floats:
@@ -139,7 +141,8 @@ class Slots:
     def _sizes(self, slots: Indices, changed: Floats) -> Floats:
         state = self._state[slots]
         size = save_size(self._plan, self._memory[slots], state, changed)
-        return np.where(self.held[slots] == NO_COPY, state[:, None], size[:, None]) * self._keeps[slots]
+        sizes: Floats = np.where(self.held[slots] == NO_COPY, state[:, None], size[:, None])
+        return sizes * self._keeps[slots]
 
     def _interval(self, slots: Indices) -> Floats:
         return self._intervals.seconds[self._kind[slots], self._prices[self._tightest[slots]]]

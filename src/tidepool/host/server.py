@@ -44,7 +44,8 @@ from tidepool.node.renewal import NodeTls
 log = logging.getLogger(__name__)
 
 PROBE_AGAIN_SECONDS = 30.0
-MEASURE_DISK_SECONDS = 1.0
+MEASURE_DISK_SECONDS = 5.0
+MEASURE_SHORT_DISK_SECONDS = 1.0
 THREADS = 64  # made only when needed; so many that a paused job does not queue behind transfers
 
 
@@ -74,7 +75,7 @@ async def run(folder: Folder) -> None:
     async with http, to_vault, asyncio.TaskGroup() as group:
         agent = Agent(core, store, runtime, memory, work, folder.brokers, http, to_vault, group, damage.found)
         agent.spawn(damage.keep_telling(agent.tell))
-        agent.spawn(_keep_measuring(agent, disk))
+        agent.spawn(_keep_measuring(agent, disk, offer.total.disk))
         agent.tell(events.Probed(problem))
         agent.tell(events.Written(meter.last_day))
         agent.spawn(meter.keep_counting(agent.tell))
@@ -111,12 +112,14 @@ async def _serve(folder: Folder, tls: NodeTls, agent: Agent, meter: WriteMeter, 
                 await agent.stop()
 
 
-async def _keep_measuring(agent: Agent, disk: HostDisk) -> None:
+async def _keep_measuring(agent: Agent, disk: HostDisk, lent: int) -> None:
     """A job that is placed on old news is caught by the disk's own guard."""
     while True:
+        usable = 0
         with suppress(OSError):
-            agent.tell(events.DiskMeasured(*disk.usable(agent.shelf.store.used())))
-        await asyncio.sleep(MEASURE_DISK_SECONDS)
+            usable, overcommitted = disk.usable(agent.shelf.store.used())
+            agent.tell(events.DiskMeasured(usable, overcommitted))
+        await asyncio.sleep(MEASURE_DISK_SECONDS if usable >= lent else MEASURE_SHORT_DISK_SECONDS)
 
 
 async def _keep_probing(agent: Agent, runtime: Runtime, work: Path, problem: str) -> None:

@@ -71,9 +71,9 @@ def differences(
     same = np.zeros(len(rows), bool)
     for part in spans(len(rows)):
         found = find(old_positions, positions[part])
-        same[part][found >= 0] = (
-            new.names[rows[part][found >= 0]] == old.names[found[found >= 0] + former.rows.start]
-        )
+        is_kept = found >= 0
+        new_rows, old_rows = rows[part][is_kept], found[is_kept] + former.rows.start
+        same[part][is_kept] = new.names[new_rows] == old.names[old_rows]
     if file.size != former.size:
         same &= positions != former.size // BLOCK  # its hash also covers what lay past the old end
     emptied = (find(positions, old_positions) < 0) & (old_positions < -(-file.size // BLOCK))

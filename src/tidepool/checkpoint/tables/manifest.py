@@ -100,7 +100,9 @@ class Manifest:
             found, wanted = rows[span], names[span]
             found[:] = find(keys, _name_keys(wanted), order)
             near = np.flatnonzero(found >= 0)
-            found[near[self.names[found[near]] != wanted[near]]] = -1
+            guessed = found[near]  # a step at a time: nested indexes take mypy minutes
+            differs = self.names[guessed] != wanted[near]
+            found[near[differs]] = -1
         return rows
 
     def check(self, rows: Array, pages: Array) -> None:

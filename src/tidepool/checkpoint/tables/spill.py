@@ -25,6 +25,7 @@ from weakref import WeakSet, finalize
 
 from msgspec import msgpack
 
+from tidepool.checkpoint.file_systems import copies_on_write
 from tidepool.checkpoint.tables.arrays import Array, np
 
 log = logging.getLogger(__name__)
@@ -49,6 +50,7 @@ class _Area:
 
     def __init__(self) -> None:
         self.directory: Path | None = None
+        self.may_map = True  # not where a full disk could kill us at any write, however it was allocated
         self.shed_at = self._trimmed_at = 0.0
         self._lock = threading.RLock()  # a collection may end a table at any moment
         self._descriptors: set[int] = set()
@@ -122,7 +124,7 @@ class Watch:
 
 
 def use_directory(directory: Path) -> None:
-    _area.directory = directory
+    _area.directory, _area.may_map = directory, not copies_on_write(directory)
 
 
 def shed_now_and_then() -> None:
@@ -142,7 +144,7 @@ def spans(length: int, step: int | None = None) -> Iterator[slice]:
 def zeros(shape: int | tuple[int, ...], dtype: object) -> Array:
     kind = np.dtype(dtype)  # type: ignore[call-overload]
     size = kind.itemsize * (shape if isinstance(shape, int) else prod(shape))
-    if size >= LARGE_BYTES:
+    if size >= LARGE_BYTES and _area.may_map:
         try:
             return np.frombuffer(_area.map(size), kind).reshape(shape)
         except OSError:

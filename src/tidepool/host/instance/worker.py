@@ -22,6 +22,7 @@ from tidepool.model.job import Cause, Checkpoint, Outcome
 log = logging.getLogger(__name__)
 
 _HOST_IS_FULL = (errno.ENOSPC, errno.EDQUOT, errno.ENOMEM)
+_TOO_LONG = "a name or a link's target is too long for this host's file system (XFS takes 1,023 bytes)"
 FREQUENT_SECONDS = 5.0  # with safe points closer than this, letting one pass costs little
 PILE_SHARE_OF_DISK = 8  # output that takes an eighth of the job's disk brings a save forward
 MAX_PILE_BYTES = 2**30
@@ -80,7 +81,10 @@ class Worker:
         try:
             await work()
         except (TidepoolError, OSError) as error:
-            self._stop(Outcome(cause_of(error, self._prepared), detail=str(error)))
+            if isinstance(error, OSError) and error.errno == errno.ENAMETOOLONG and not self._prepared:
+                self._stop(Outcome(Cause.NO_ROOM, detail=_TOO_LONG))
+            else:
+                self._stop(Outcome(cause_of(error, self._prepared), detail=str(error)))
 
     def _stop(self, outcome: Outcome) -> None:
         log.info(

@@ -13,6 +13,7 @@ import os
 import threading
 import time
 from contextlib import suppress
+from math import inf
 from pathlib import Path
 from typing import NamedTuple
 
@@ -25,9 +26,10 @@ from tidepool.model.units import format_size
 # With less than this free, the disk may have been full between two samples. Twice as much is never offered.
 RESERVE_BYTES = 64 << 20
 RESERVE_INODES = 4096
-FASTEST_FILL_BYTES_A_SECOND = 100 * GIB  # by fallocate; writes are far slower
-SAMPLE_SECONDS = (0.002, 0.05)  # least and most
-WATCH_SECONDS = 0.25
+FASTEST_FILL_BYTES_A_SECOND = 100 * GIB  # ten times any disk's writes; `fallocate` can be faster yet
+FASTEST_INODES_A_SECOND = 2_000_000
+SAMPLE_SECONDS = (0.002, 2.0)  # least and most
+RECHECK_SECONDS = 0.25  # after a false alarm
 OVERCOMMIT_PAUSE_SECONDS = 10.0  # after a loss, doubled for each further one
 MOST_OVERCOMMIT_HEADROOM = GIB
 DEFAULT_DISK = Resources().disk
@@ -87,9 +89,10 @@ class HostDisk:
     def check(self, guarded: "GuardedSandbox") -> Outcome | None:
         """It blocks. The job's own limit comes first, as passing it may be what filled the disk."""
         launch, free = guarded.launch, self._sample().free
-        if not guarded.saw_full_disk and free >= self._headroom(launch, launch.disk_used.bytes):
+        if not self._is_in_doubt(guarded, free):
             return None
         used = max(usage.disk_used(launch), launch.disk_used.bytes)  # which has deleted files too
+        launch.disk_used.bytes = used
         if used > launch.limits.disk + launch.spec.extra_disk:
             return usage.over_disk_limit(used, launch.limits.disk)
         free = max(free, self._sample().free)  # the job may have freed some before it was measured
@@ -103,6 +106,10 @@ class HostDisk:
             self._overcommit_at = now + self._overcommit_pause
             self._overcommit_pause *= 2
         return Outcome(Cause.LOST, detail=detail)
+
+    def _is_in_doubt(self, guarded: "GuardedSandbox", free: int) -> bool:
+        launch = guarded.launch
+        return guarded.saw_full_disk or free < self._headroom(launch, launch.disk_used.bytes)
 
     def _is_overcommitted(self, launch: Launch) -> bool:
         return self._overcommitted_slots > 0 and launch.limits.disk == DEFAULT_DISK
@@ -124,7 +131,12 @@ class HostDisk:
         while not stop.wait(gap):
             gap = most
             with suppress(OSError):  # which `check` meets too, and reports
-                gap = min(max(self._sample().beyond(1) / FASTEST_FILL_BYTES_A_SECOND, least), most)
+                space = self._sample()
+                inodes = inf if space.inodes is None else space.inodes / FASTEST_INODES_A_SECOND
+                gap = min(max(min(space.beyond(1) / FASTEST_FILL_BYTES_A_SECOND, inodes), least), most)
+                for each in self._guarded:
+                    if self._is_in_doubt(each, space.free):
+                        each.alert()
 
 
 class GuardedSandbox:
@@ -137,7 +149,13 @@ class GuardedSandbox:
         self._sandbox = sandbox
         self._verdict: Outcome | None = None
         self._killing: asyncio.Task[None] | None = None
+        self._alerted = asyncio.Event()
         self._watching = asyncio.create_task(self._watch())
+
+    def alert(self) -> None:
+        """From any thread."""
+        if not self._alerted.is_set():
+            self._watching.get_loop().call_soon_threadsafe(self._alerted.set)
 
     async def next_event(self) -> SafePoint | Outcome:
         event = await self._sandbox.next_event()
@@ -187,5 +205,7 @@ class GuardedSandbox:
 
     async def _watch(self) -> None:
         while not self._killing:
-            await asyncio.sleep(WATCH_SECONDS)
             await self._check()
+            await asyncio.sleep(RECHECK_SECONDS)
+            await self._alerted.wait()
+            self._alerted.clear()

@@ -1,0 +1,38 @@
+"""Where file systems differ in ways that matter."""
+
+import ctypes
+import fcntl
+import os
+import struct
+from pathlib import Path
+
+_XFS = 0x58465342
+_BTRFS, _ZFS, _BCACHEFS = 0x9123683E, 0x2FC12FC1, 0xCA451A4E
+_FS_IOC_FIEMAP = 0xC020660B
+_REQUEST, _EXTENT = struct.Struct("QQIII4x"), struct.Struct("QQQ32x")
+_MOST_EXTENTS = 64
+_libc = ctypes.CDLL(None)
+
+
+def copies_on_write(path: Path) -> bool:
+    """Then even a write to an allocated block needs free space."""
+    return _kind_of(path) in (_BTRFS, _ZFS, _BCACHEFS)
+
+
+def preallocates(path: Path) -> bool:
+    """Then a file that grows is given blocks past its end, unasked, which count as its own."""
+    return _kind_of(path) == _XFS
+
+
+def bytes_past_end(descriptor: int) -> int:
+    end = os.fstat(descriptor).st_size
+    buffer = bytearray(_REQUEST.pack(end, 2**63, 0, 0, _MOST_EXTENTS) + bytes(_MOST_EXTENTS * _EXTENT.size))
+    fcntl.ioctl(descriptor, _FS_IOC_FIEMAP, buffer)
+    extents = _EXTENT.iter_unpack(buffer[_REQUEST.size :])
+    return sum(max(start + length - max(start, end), 0) for start, _, length in extents)
+
+
+def _kind_of(path: Path) -> int:
+    answer = (ctypes.c_uint32 * 64)()  # a `struct statfs`, which begins with it
+    _libc.statfs(os.fsencode(path), answer)
+    return int(answer[0])

@@ -1,0 +1,76 @@
+"""Jobs and agents on XFS and btrfs."""
+
+import shutil
+import subprocess
+import sys
+
+import pytest
+
+from tidepool.host.runtime import usage
+from tidepool.host.runtime.interface import Launch
+from tidepool.model.job import Cause
+from tidepool.model.spec import JobSpec
+
+MIB = 1 << 20
+REWRITE_A_TABLE_ON_A_FULL_DISK = """
+import os, sys
+from pathlib import Path
+from tidepool.checkpoint.tables import spill
+
+spill.use_directory(disk := Path(sys.argv[1]))
+table = spill.zeros(8 << 20, "u1")
+table[:] = 1
+for _ in range(3):
+    os.system(f"sync -f {disk}; cat /dev/zero >>{disk}/filler")
+table[:] = 2
+"""
+
+
+@pytest.fixture
+def make_disk(tmp_path, mount):
+    def make(kind, folder, size):
+        if not shutil.which(f"mkfs.{kind}"):
+            pytest.skip(f"needs mkfs.{kind}")
+        with (image := tmp_path / "image").open("wb") as file:
+            file.truncate(size)
+        subprocess.run([f"mkfs.{kind}", "-q", image], check=True)
+        mount(folder, "-o", "loop", image)
+        image.unlink()
+        return folder
+
+    return make
+
+
+@pytest.mark.parametrize("hole", [0, 1 << 30])
+def test_blocks_that_xfs_adds_unasked_do_not_count(make_disk, tmp_path, hole):
+    disk, spec = make_disk("xfs", tmp_path / "xfs", 4 << 30), JobSpec(("true",), disk=50 * MIB)
+    launch = Launch("j1", 0, 1, 0, spec, spec.needs, disk, *(tmp_path / name for name in "abc"))
+    with (disk / "log").open("wb", buffering=0) as log:
+        log.seek(hole)
+        for _ in range(35):
+            log.write(bytes(MIB))
+        assert (disk / "log").stat().st_blocks * 512 > spec.disk
+        assert usage.check_disk("bwrap", launch, []) is None
+        subprocess.run(["fallocate", "--keep-size", "-o", str(hole), "-l", "300M", disk / "log"], check=True)
+        assert usage.check_disk("bwrap", launch, []).cause is Cause.DISK_LIMIT
+
+
+def test_a_full_btrfs_does_not_kill_the_agent_at_a_write_to_a_table(make_disk, tmp_path):
+    disk = make_disk("btrfs", tmp_path / "btrfs", 128 * MIB)
+    assert subprocess.run([sys.executable, "-c", REWRITE_A_TABLE_ON_A_FULL_DISK, disk]).returncode == 0
+
+
+def test_a_link_that_xfs_cannot_hold_sends_the_job_elsewhere_and_is_nobodys_fault(up, make_disk, tmp_path):
+    world = up(labs=["slots = 2", ""])
+    world.local("kill", *world.hosts)
+    make_disk("xfs", world.node("lab1-host1") / "data", 1 << 30)
+    world.local("start", "lab1-host1")
+    (tmp_path / "inputs").mkdir()
+    (tmp_path / "inputs/link").symlink_to("x/" * 1000)
+    job = world.submit("-i", tmp_path / "inputs", "--", "sh", "-c", "readlink -n inputs/link | wc -c")
+    world.until(lambda: "too long for this host's file system" in world.log("lab1-host1"))
+    world.run("wait", world.submit("--", "true"))
+    assert world.host("lab1-host1").state == "ready"
+    world.local("start", "lab2-host1")
+    world.run("wait", job)
+    assert world.run("logs", job).stdout == "2000\n"
