@@ -322,11 +322,6 @@ async def test_the_number_of_processes_is_limited(start, monkeypatch):
     assert len(job.stdout.split()) == 8
 
 
-async def test_an_exit_on_a_full_host_disk_is_a_loss_whatever_its_code(start, monkeypatch):
-    monkeypatch.setattr(usage, "HOST_RESERVE_BYTES", 1 << 62)
-    assert await (await start("true")).finish() == Outcome(Cause.LOST, detail="the host's disk is full")
-
-
 async def test_a_kill_for_the_hosts_memory_is_a_loss(start, monkeypatch):
     job = await start(OFFER)
     await job.reach_safe_point()

@@ -1,0 +1,180 @@
+"""What happens inside the emulated desktop, as root. It changes the whole system, so it runs only there."""
+
+import json
+import re
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+PASSED = "The scene passed."
+HOME = "/var/lib/tidepool"
+HOST = f"{HOME}/host"
+IDLE_SECONDS = 60  # in place of GNOME's 15 minutes
+SUSPENDED = Path("/run/suspended")
+# No emulated processor has all of an EPYC.
+STAND_IN_CPU = "Nehalem,+xsave,+avx,+avx2"
+CHAIN = """
+import hashlib, time
+state = bytearray(8 << 20)
+for step in range(STEPS):
+    digest = hashlib.sha256(state[:4096] + state[(step - 1) * 4096 :][:4096]).digest()
+    state[:32] = state[step * 4096 : step * 4096 + 32] = digest
+    print(step, digest.hex(), flush=True)
+    time.sleep(PAUSE)
+"""
+_began = time.monotonic()
+
+
+def say(text: str) -> None:
+    print(f"{time.monotonic() - _began:5.0f} s  {text}")
+
+
+def sh(command: str, check: bool = True) -> str:
+    done = subprocess.run(command, shell=True, capture_output=True, text=True, check=False)
+    assert not (check and done.returncode), f"{command}\n{done.stdout}{done.stderr}"
+    return done.stdout.strip()
+
+
+def until(condition: Callable[[], object], seconds: float = 600) -> float:
+    began = time.monotonic()
+    while not condition():
+        assert time.monotonic() < began + seconds, sh(
+            "journalctl -n 60; tail /srv/pool/nodes/*/node.log", False
+        )
+        time.sleep(2)
+    return time.monotonic() - began
+
+
+def write(path: str, text: str) -> None:
+    Path(path).parent.mkdir(parents=True, exist_ok=True)
+    Path(path).write_text(text)
+
+
+def deploy() -> str:
+    """By the commands of docs/deploy.md. Returns the administrator's command."""
+    admin = f"TIDEPOOL_CONFIG={HOME}/broker/admin.toml tidepool"
+    sh(f"tidepool init {HOME}/broker --listen 127.0.0.1:7700 --campus north --name broker --service")
+    until(lambda: sh(f"{admin} pool", check=False))
+    site, host = (sh(f"{admin} token {role} --campus north") for role in ("site", "host --lab one"))
+    sh(f"tidepool site join {HOME}/site {site} --listen 127.0.0.1:7710 --name site --service")
+    sh(f"tidepool host join {HOST} {host} --name desk --always --service")
+    until(lambda: "ready" in sh(f"{admin} hosts"))
+    return admin
+
+
+def doctor(subject: str) -> str:
+    report = sh(f"runuser -u tidepool -- tidepool doctor {HOST}", check=False)
+    return "".join(re.findall(rf"^\w+ +{subject} .*(?:\n .*)*", report, re.MULTILINE))
+
+
+def restart_host() -> None:
+    served = "journalctl -u tidepool-host | grep -c 'Served by'"
+    before = int(sh(served))
+    sh("systemctl restart tidepool-host")
+    until(lambda: int(sh(served)) > before)
+
+
+def sleep() -> None:
+    """GNOME's login screen suspends the machine, unless the host has a job."""
+    write(
+        "/etc/systemd/system/systemd-suspend.service.d/note.conf",
+        f"[Service]\nExecStart=\nExecStart=touch {SUSPENDED}\n",
+    )
+    write(
+        "/etc/gdm3/greeter.dconf-defaults",
+        f"[org/gnome/settings-daemon/plugins/power]\nsleep-inactive-ac-timeout={IDLE_SECONDS}\n",
+    )
+    admin = deploy()
+
+    def is_locked() -> bool:
+        return "Tidepool" in sh("systemd-inhibit --list")
+
+    def fall_idle() -> None:
+        sh("systemctl restart gdm")
+        SUSPENDED.unlink(missing_ok=True)
+
+    fall_idle()
+    seconds = until(SUSPENDED.exists)
+    say(f"With no job, GNOME suspended it {seconds:.0f} s after its start.")
+    sh(f"{admin} submit -- sleep 10000")
+    until(is_locked)
+    say(sh("systemd-inhibit --list | grep Tidepool"))
+    fall_idle()
+    time.sleep(2 * seconds)
+    assert not SUSPENDED.exists()
+    say(f"With a job, it was still awake after {2 * seconds:.0f} s.")
+    say(
+        sh(
+            "journalctl --no-pager -t gsd-power -t systemd-logind | grep -i 'suspend\\|inhibit' | tail -n 4",
+            False,
+        )
+    )
+
+    sh(f"tidepool host reclaim {HOST}")
+    say(f"Reclaimed: the lock had gone within {until(lambda: not is_locked(), 20):.1f} s.")
+    sh(f"tidepool host lend {HOST}; mv /etc/polkit-1/rules.d/50-tidepool.rules /root")
+    restart_host()
+    until(lambda: "WRONG" in doctor("Sleep"))
+    say(f"Without the polkit rule:\n{doctor('Sleep')}")
+    sh("mv /root/50-tidepool.rules /etc/polkit-1/rules.d/")
+    until(is_locked)
+    sh("trap '' TERM; systemctl poweroff --check-inhibitors=yes")
+    say("With the rule back it holds the lock again, and a shutdown that heeds locks was accepted.")
+
+
+def kvm() -> None:
+    """The service's user gets KVM after a trial, and a job's guest under it survives the loss of its host."""
+    sh("modprobe kvm_amd")
+    admin = deploy()
+    say(f"With the real CPU model:\n{doctor('KVM')}")
+    assert "/kvm/" not in sh(f"{admin} hosts --json") and "trial guest" in doctor("KVM")
+    sh(f'sed -i \'s/"EPYC"/"{STAND_IN_CPU}"/\' /opt/src/tidepool/host/runtime/vm/qemu.py')
+    restart_host()
+    say(sh("journalctl -u tidepool-host -o cat | grep KVM | tail -n 1"))
+    until(lambda: '"kvm"' in sh(f"{admin} hosts --json"), 60)
+    sh("gpasswd -d tidepool kvm")
+    restart_host()
+    say(f"Out of the group kvm:\n{doctor('KVM')}")
+    assert "group kvm" in doctor("KVM")
+    sh("systemctl stop tidepool-host tidepool-site tidepool-broker")
+
+    labs = "".join(f'[[campus.lab]]\nname = "lab{n}"\nhosts = 1\nvms = "kvm"\n' for n in range(1, 5))
+    write("/srv/fleet.toml", f'[[campus]]\nname = "north"\n{labs}')
+    write("/srv/chain.py", CHAIN.replace("STEPS", "300").replace("PAUSE", "0.5"))
+    sh("tidepool local up /srv/pool --fleet /srv/fleet.toml")
+    user = "cd /srv; TIDEPOOL_CONFIG=/srv/pool/client.toml tidepool"
+    flags = "--runtime vm --image /opt/image --memory 384MB --disk 1GB --checkpoint-every 20s -i chain.py"
+    job = sh(f"{user} submit {flags} -- python3 chain.py")
+
+    def field(name: str) -> str:
+        return str(json.loads(sh(f"{user} status {job} --json"))[name])
+
+    for _ in range(2):
+        before = int(field("output_bytes"))
+        until(lambda before=before: int(field("output_bytes")) > before, 1200)  # type: ignore[misc]
+        assert "-accel kvm" in sh("cat /proc/[0-9]*/cmdline | tr '\\0' ' '", check=False)
+        epoch, host = field("epoch"), field("host")
+        sh(f"tidepool local kill /srv/pool {host}")
+        until(lambda epoch=epoch: field("epoch") != epoch)  # type: ignore[misc]
+        say(f"Killed {host} after checkpoint {field('saved_checkpoint')}. Restored on {field('host')}.")
+        sh(f"tidepool local start /srv/pool {host}")
+    sh(f"{user} wait {job} --timeout 20m")
+    say(sh(f"{user} history {job}"))
+    assert sh(f"{user} logs {job}") == sh("sed 's/sleep(.*)/time()/' /srv/chain.py | python3")
+    say("Its 300 lines are those of an undisturbed run.")
+
+
+SCENES = {"sleep": sleep, "kvm": kvm}
+
+if __name__ == "__main__":
+    options = dict(word.partition("=")[::2] for word in Path("/proc/cmdline").read_text().split())
+    scene = SCENES[options["scene"]]
+    sh("/opt/venv/bin/python -m compileall -q -j4 /opt/src")
+    say(
+        sh("uname -r; systemctl --version | head -n 1; qemu-system-x86_64 --version | head -n 1").replace(
+            "\n", "; "
+        )
+    )
+    scene()
+    print(PASSED)
