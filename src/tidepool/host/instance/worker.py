@@ -15,6 +15,7 @@ from tidepool.host.instance.ending import upload_end
 from tidepool.host.instance.saving import Save, is_worth_passing, restore
 from tidepool.host.instance.workplace import Workplace
 from tidepool.host.runtime.interface import Sandbox
+from tidepool.host.runtime.safe_points import Declined
 from tidepool.host.tasks import in_thread, uninterrupted
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job import Cause, Checkpoint, Outcome
@@ -142,7 +143,11 @@ class Worker:
     async def _upload_output(self, order: effects.UploadOutput) -> None:
         assert self._sandbox is not None
         async with self.place.spool.turn:
-            if not self._killed and (positions := await self._sandbox.freeze()):
+            try:
+                positions = None if self._killed else await self._sandbox.freeze()
+            except Declined as refusal:
+                positions = refusal.output
+            if positions:
                 await self.place.spool.upload(order.epoch, positions, order.committed)
         self._may_go_on.set()
 

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from tidepool.host.runtime.interface import Launch
+from tidepool.host.runtime.interface import Launch, OutputPositions
 from tidepool.host.runtime.safe_points import Declined
 from tidepool.host.runtime.safe_points.offers import Offers
 from tidepool.host.runtime.safe_points.settling import Settling
@@ -23,14 +23,14 @@ class Gate:
         self.offers = Offers(launch.scratch / "control", pids, on_offer, on_error)
         self.job_ends = [self.offers.job_end]
 
-    def settle(self, drain: Callable[[], object]) -> None:
+    def settle(self, drain: Callable[[], OutputPositions | None]) -> None:
         """At a safe point, returns once the job may be frozen, or has ended. Raises `Declined`."""
         try:
             reason = self._settling.settle(self._pids, self.offers.waiting, self.offers.history, drain)
         except OSError as error:
             reason = f"The host cannot tell whether it has output in transit: {error}."
         if reason:
-            raise Declined(reason)
+            raise Declined(reason, drain())
 
     def answer(self) -> None:
         self.offers.answer()
