@@ -30,9 +30,8 @@ def epochs_take_turns(run: Evidence) -> Iterator[str]:
 
 def an_epoch_has_one_runner(run: Evidence) -> Iterator[str]:
     for job, statuses in run.statuses.items():
-        runners = {
-            (each.view["epoch"], each.view["host"]) for each in statuses if each.view["state"] == "running"
-        }
+        views = (each.view for each in statuses if each.view["state"] == "running")
+        runners = {(view["epoch"], view["host"]) for view in views if view["host"]}  # a lost one is not named
         runners |= {(each["epoch"], each["host"]) for each in run.instances.get(job, ())}
         for epoch, same in grouped(sorted(runners), lambda runner: str(runner[0])).items():
             if len(same) > 1:
