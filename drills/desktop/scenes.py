@@ -170,6 +170,7 @@ SCENES = {"sleep": sleep, "kvm": kvm}
 if __name__ == "__main__":
     options = dict(word.partition("=")[::2] for word in Path("/proc/cmdline").read_text().split())
     scene = SCENES[options["scene"]]
+    write("/opt/src/tidepool_cloud-0.dist-info/METADATA", "Name: tidepool-cloud\nVersion: 0\n")
     sh("/opt/venv/bin/python -m compileall -q -j4 /opt/src")
     say(
         sh("uname -r; systemctl --version | head -n 1; qemu-system-x86_64 --version | head -n 1").replace(

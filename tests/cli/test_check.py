@@ -85,3 +85,19 @@ def test_a_wrappers_slip_is_found_though_the_job_is_too_long_to_have_results(che
     script, words = SLIPS[slip]
     exit_code, said = check(script, "--within=6s")
     assert (exit_code, words in said) == (1, True), said
+
+
+def test_a_full_disk_here_is_not_blamed_on_the_job(tmp_path, tidepool, mount):
+    small = mount(tmp_path / "small", "-t", "tmpfs", "-o", "size=40m", "small")
+    (tmp_path / "job.toml").write_text('command = ["fallocate", "-l", "60M", "big"]')
+    done = tidepool("check", tmp_path / "job.toml", check=False, env=os.environ | {"TMPDIR": str(small)})
+    assert (done.returncode, "disk was full" in done.stdout) == (4, True), done.stdout
+
+
+@pytest.mark.skipif("TIDEPOOL_TEST_IMAGE" not in os.environ, reason="TIDEPOOL_TEST_IMAGE names no image")
+def test_a_vm_resumes_without_safe_points(check):
+    script = "for i in $(seq 60); do t=$((t+i)); echo $t; sleep 0.3; done; echo $t > total"
+    code, said = check(
+        script, more=f'runtime = "vm"\nmemory = "256MB"\nimage = "{os.environ["TIDEPOOL_TEST_IMAGE"]}"'
+    )
+    assert (code, "60 lines of stdout and 1 result match" in said) == (0, True), said

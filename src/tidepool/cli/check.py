@@ -19,7 +19,8 @@ SHORTEST_SECONDS = 1.0
 @click.argument("file", metavar="JOB.toml", type=click.Path(path_type=Path))
 @click.option("--within", type=DURATION, default="10m", help="Time for all the runs.  [default: 10m]")
 @click.option("--task", type=click.IntRange(min=0), default=0, metavar="N", help="Of an array.  [default: 0]")
-def check(file: Path, within: float, task: int) -> None:
+@click.option("--kvm", is_flag=True, help="Run a VM under KVM, and not emulated.")
+def check(file: Path, within: float, task: int, kvm: bool) -> None:
     """Try on this machine whether a job resumes properly. It needs no pool.
 
     Exits 0 if it does, 1 if it does not, and 4 if that cannot be told.
@@ -38,6 +39,6 @@ def check(file: Path, within: float, task: int) -> None:
         note(f"Warning: {slip}")
     note(f"Checking it for at most {format_duration(within)}.")
     signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))  # which cleans up
-    verdict = uvloop.run(trial.check(job, task, within, lambda *row: click.echo(fields([row]))))
+    verdict = uvloop.run(trial.check(job, task, within, lambda *row: click.echo(fields([row])), kvm))
     click.echo("\n".join(["", *map(printable, verdict.lines)]))
     sys.exit({Answer.RESUMES: 0, Answer.BROKEN: 1, Answer.UNKNOWN: EXIT_UNKNOWN}[verdict.answer])

@@ -54,9 +54,13 @@ class Space(NamedTuple):
 
 
 class HostDisk:
-    """`overcommitted_slots` are offered at the default size even if that is not free, as in a local pool."""
+    """`overcommitted_slots` are offered at the default size even if that is not free, as in a local pool.
 
-    def __init__(self, folder: Path, overcommitted_slots: int = 0) -> None:
+    Without `promises` no job's `disk` need be free, and only a full disk is noticed.
+    """
+
+    def __init__(self, folder: Path, overcommitted_slots: int = 0, promises: bool = True) -> None:
+        self._promises = promises
         self._folder = folder
         self._overcommitted_slots = overcommitted_slots
         self._overcommit_at = 0.0
@@ -116,7 +120,7 @@ class HostDisk:
 
     def _headroom(self, launch: Launch, used: int) -> int:
         """An overcommitted job needs as much again as it has, so the one that grows is the one to leave."""
-        rest = launch.limits.disk - used
+        rest = launch.limits.disk - used if self._promises else 0
         return min(rest, used, MOST_OVERCOMMIT_HEADROOM) if self._is_overcommitted(launch) else rest
 
     def _sample(self) -> Space:

@@ -15,8 +15,8 @@ from tidepool.files.bundle import Entry, Kind, read_index
 from tidepool.files.pack import Packed
 from tidepool.files.results import pack_results
 from tidepool.files.unpack import unpack
-from tidepool.host.runtime.interface import Launch, OutputPositions, SafePoint, Sandbox
-from tidepool.host.runtime.process import ProcessRuntime
+from tidepool.host.runtime.host_disk import HostDisk
+from tidepool.host.runtime.interface import Launch, OutputPositions, Runtime, SafePoint, Sandbox
 from tidepool.host.runtime.safe_points import Declined
 from tidepool.host.tasks import in_thread
 from tidepool.local.check import logs
@@ -32,6 +32,7 @@ class Subject(NamedTuple):
     task: int
     inputs: Packed
     software: Path | None
+    runtime: Runtime
 
 
 class Saved(NamedTuple):
@@ -112,13 +113,16 @@ class Runner:
 
     async def _lay_inputs(self) -> None:
         inputs = self._subject.inputs
-        self._given = await in_thread(unpack, inputs.bundle, inputs.blob, self._directory)
 
-    @asynccontextmanager
-    async def _instance(self) -> AsyncIterator[Sandbox]:
-        run, subject, began = self._run, self._subject, time.monotonic()
-        run.outcome = None
-        launch = Launch(
+        async def unpack_into(folder: Path) -> None:
+            self._given = await in_thread(unpack, inputs.bundle, inputs.blob, folder)
+
+        self._directory.mkdir(parents=True)
+        await self._subject.runtime.lay_inputs(self._subject.spec, self._directory, unpack_into)
+
+    def _launch(self) -> Launch:
+        run, subject = self._run, self._subject
+        return Launch(
             job=JOB,
             task=subject.task,
             epoch=len(run.restores) + 1,
@@ -131,9 +135,17 @@ class Runner:
             stderr=run.stderr,
             software=subject.software,
         )
+
+    @asynccontextmanager
+    async def _instance(self) -> AsyncIterator[Sandbox]:
+        run, began = self._run, time.monotonic()
+        run.outcome = None
         for output in (run.stdout, run.stderr):
             output.touch()
-        sandbox = await ProcessRuntime().start(launch)
+        launch = self._launch()
+        sandbox = HostDisk(run.folder, promises=False).guard(
+            await self._subject.runtime.start(launch), launch
+        )
         try:
             sandbox.set_wanted(True)  # so that every offer is counted
             yield sandbox
@@ -198,8 +210,9 @@ class Runner:
         run = self._run
         if run.outcome == SUCCESS:
             patterns = self._subject.spec.results
-            packed, run.missing = await in_thread(pack_results, self._directory, patterns, self._given)
-            run.results = _contents(read_index(packed.bundle, packed.blob))
+            async with self._subject.runtime.job_files(self._launch()) as files:
+                packed, run.missing = await in_thread(pack_results, files, patterns, self._given)
+                run.results = _contents(read_index(packed.bundle, packed.blob))
         await in_thread(remove_tree, self._directory)
         return run
 

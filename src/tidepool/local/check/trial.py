@@ -6,6 +6,8 @@ import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from tidepool.checkpoint.store import CopyStore
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.client.inputs import input_sources
@@ -15,6 +17,7 @@ from tidepool.files.pack import pack_inputs
 from tidepool.files.unpack import unpack
 from tidepool.host.runtime.bubblewrap import give_to_jobs
 from tidepool.host.runtime.process import ProcessRuntime
+from tidepool.host.runtime.vm.runtime import VmRuntime
 from tidepool.host.tasks import in_thread
 from tidepool.local.check import verdict
 from tidepool.local.check.comparison import compare
@@ -28,13 +31,15 @@ from tidepool.node.folder import writing_in
 Say = Callable[[str, str], None]  # a label, and what has just been measured
 
 
-async def check(job: JobFile, task: int, seconds: float, say: Say) -> Verdict:
+async def check(job: JobFile, task: int, seconds: float, say: Say, kvm: bool = False) -> Verdict:
     """Runs the job for at most about `seconds` in all, in a temporary folder that it removes."""
     with writing_in(Path(tempfile.gettempdir())):
         folder = Path(tempfile.mkdtemp(prefix="tidepool-check-"))
         try:
             subject = await in_thread(_prepare, job, task, folder)
-            await ProcessRuntime().probe(folder)
+            await subject.runtime.probe(folder)
+            if subject.spec.runtime == VM:
+                subject = await _in_a_vm(subject, folder, kvm, say)
             return await _try(subject, folder, seconds, say)
         finally:
             await in_thread(remove_tree, folder)
@@ -42,10 +47,9 @@ async def check(job: JobFile, task: int, seconds: float, say: Say) -> Verdict:
 
 def _prepare(job: JobFile, task: int, folder: Path) -> Subject:
     spec, software = job.spec(), job.software_folder()
-    if spec.runtime == VM:
-        raise TidepoolError(
-            Code.INVALID, "A VM is saved whole and needs no safe points, so `check` takes none."
-        )
+    if spec.runtime == VM and software is None:
+        advice = "Make one with `tidepool image build DIR`, and name it in `image`."
+        raise TidepoolError(Code.INVALID, f"`check` uses no pool, so a VM needs its own image. {advice}")
     if task >= (spec.array or 1):
         raise TidepoolError(Code.INVALID, f"The job has no task {task}. Its last is {(spec.array or 1) - 1}.")
     if software is not None:
@@ -55,8 +59,25 @@ def _prepare(job: JobFile, task: int, folder: Path) -> Subject:
             unpack(packed.bundle, packed.blob, folder / "software")
         give_to_jobs(folder / "software")
     return Subject(
-        spec, task, pack_inputs(input_sources(job.inputs)), folder / "software" if software else None
+        spec,
+        task,
+        pack_inputs(input_sources(job.inputs)),
+        folder / "software" if software else None,
+        ProcessRuntime(),
     )
+
+
+async def _in_a_vm(subject: Subject, folder: Path, kvm: bool, say: Say) -> Subject:
+    runtime = VmRuntime(kvm)
+    flavours = await runtime.flavours(folder)
+    if not flavours:
+        raise TidepoolError(
+            Code.UNFIT_MACHINE, "A VM needs QEMU 7.2 or newer: sudo apt install qemu-system-x86"
+        )
+    if runtime.kvm_problem:
+        raise TidepoolError(Code.UNFIT_MACHINE, f"Cannot use KVM: {runtime.kvm_problem}.")
+    say("Machine", f"{flavours[0]}" if kvm else f"{flavours[0]}, emulated: --kvm is several times quicker")
+    return subject._replace(spec=replace(subject.spec, flavour=flavours[0]), runtime=runtime)
 
 
 async def _try(subject: Subject, folder: Path, seconds: float, say: Say) -> Verdict:
@@ -72,7 +93,8 @@ async def _try(subject: Subject, folder: Path, seconds: float, say: Say) -> Verd
     store = await in_thread(CopyStore, folder / "copies", shutil.disk_usage(folder).free)
     try:
         runner = Runner(subject, folder / "resumed")
-        resumed = await runner.disturbed(store, plain.seconds / 4, longest, deadline - kept_back)
+        gap = plain.seconds * (0.4 if subject.spec.runtime == VM else 0.25)  # a guest first has to boot
+        resumed = await runner.disturbed(store, gap, longest, deadline - kept_back)
     finally:
         await in_thread(store.drop_job, JOB)
     _report(resumed, say)
