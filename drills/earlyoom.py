@@ -64,6 +64,7 @@ async def trial(earlyoom: str, script: str, flags: tuple[str, ...], is_known: bo
     ending = asyncio.create_task(sandbox.next_event())
     while not (work / "up").exists() and not ending.done():
         await asyncio.sleep(0.05)
+    await asyncio.sleep(1)  # until the agent has looked for it
     killer = killer or subprocess.Popen(command, stderr=subprocess.DEVNULL)
     try:
         while not (await asyncio.wait([ending], timeout=0.01))[0]:

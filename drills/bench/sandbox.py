@@ -1,4 +1,4 @@
-"""What the sandbox costs a job: its start, its process 1, and each thing for which the tracer stops it.
+"""What the sandbox costs a job: its start, its process 1, a freeze, and then whole programs against outside.
 
 python -m drills.bench.sandbox
 """
@@ -12,6 +12,7 @@ from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from pathlib import Path
 
+from drills.bench import slowdown
 from tidepool import process_tree
 from tidepool.host.runtime.interface import Launch, Sandbox
 from tidepool.host.runtime.process import ProcessRuntime
@@ -19,18 +20,7 @@ from tidepool.model.ids import JobId
 from tidepool.model.spec import JobSpec
 
 STARTS, FREEZES, IDLE_SECONDS = 30, 30, 10
-OPENING = "import os, signal, threading, time\n"
-OPERATIONS = {  # and how many of each to time
-    "system call": ("os.getppid()", 300_000),
-    "signal": ("os.kill(os.getpid(), signal.SIGUSR1)", 5000),
-    "thread": ("t = threading.Thread(); t.start(); t.join()", 2000),
-    "program started": ("os.waitpid(os.posix_spawn('/bin/true', ['true'], {}), 0)", 1000),
-    "poll for a signal": ("signal.sigtimedwait({15}, 0)", 5000),
-}
-TIMED = """signal.signal(signal.SIGUSR1, lambda *_: None)
-began = time.perf_counter()
-for _ in range({count}): {operation}
-print((time.perf_counter() - began) / {count})"""
+OPENING = "import os, threading, time\n"
 OFFERING = """for _ in range({threads} - 1): threading.Thread(target=threading.Event().wait).start()
 while True: os.write(7, b'x'); os.read(7, 1); time.sleep(0.01)"""
 
@@ -75,14 +65,6 @@ async def weigh_init() -> None:
         print(f"process 1: {before * 1e3:.0f} ms of CPU, then {share:.3%} of a core; {memory} of its own")
 
 
-async def time_operations() -> None:
-    for name, (operation, count) in OPERATIONS.items():
-        source = OPENING + TIMED.format(operation=operation, count=count)
-        async with running("python3", "-c", source) as (sandbox, stdout):
-            await sandbox.next_event()
-            print(f"{name}: {float(stdout.read_text()) * 1e6:.2f} µs")
-
-
 async def time_freezes(threads: int) -> None:
     walls = []
     async with running("python3", "-c", OPENING + OFFERING.format(threads=threads)) as (sandbox, _):
@@ -99,9 +81,9 @@ async def time_freezes(threads: int) -> None:
 async def main() -> None:
     await time_starts()
     await weigh_init()
-    await time_operations()
     for threads in (1, 64):
         await time_freezes(threads)
+    await slowdown.compare(slowdown.PAIRS)
 
 
 if __name__ == "__main__":

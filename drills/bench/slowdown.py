@@ -18,7 +18,7 @@ from tidepool.model.ids import JobId
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.spec import JobSpec
 
-CORES = 2
+CORES, PAIRS = 2, 15
 # Its goroutines outnumber the cores and it makes garbage, so Go's runtime preempts them with signals.
 IN_GO = """package main
 import ("fmt"; "sync")
@@ -99,7 +99,7 @@ async def compare(pairs: int) -> None:
 
 
 @click.command(help=__doc__)
-@click.option("--pairs", type=click.IntRange(2), default=15, show_default=True)
+@click.option("--pairs", type=click.IntRange(2), default=PAIRS, show_default=True)
 def main(pairs: int) -> None:
     asyncio.run(compare(pairs))
 

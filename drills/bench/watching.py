@@ -17,7 +17,7 @@ from tidepool.local.plan import new_plan
 from tidepool.model.spec import JobSpec
 
 COUNTS = (0, 1, 20)
-SETTLING_SECONDS = 45  # a young job is looked at more often
+SETTLING_SECONDS = 90  # a young job is looked at more often
 
 
 def cpu_seconds(pid: int) -> float:

@@ -6,7 +6,10 @@ import pytest
 
 from tidepool.host.runtime import host_memory
 from tidepool.host.runtime.host_memory import OUT_OF_MEMORY, Killer
+from tidepool.host.runtime.interface import Launch
+from tidepool.host.runtime.watch import Watch
 from tidepool.model.job import Cause, Outcome
+from tidepool.model.spec import JobSpec
 
 GIB = 1 << 20  # in KiB
 
@@ -63,3 +66,17 @@ async def test_a_killer_is_found_by_its_name_unless_it_is_a_job(start, set_free,
     with subprocess.Popen(["sh", "-c", script, "-m", "30"], stdin=-1, stdout=-1) as mock:
         mock.stdout.readline()
         assert host_memory.find_killer() == Killer(30, 10)
+
+
+def test_an_old_job_is_looked_at_seldom_but_before_it_could_fill_the_host(set_free, tmp_path, monkeypatch):
+    monkeypatch.setattr(host_memory, "find_killer", lambda: None)
+    spec = JobSpec(("true",))
+    launch = Launch("j", 0, 1, 0, spec, spec.needs, *(tmp_path / name for name in "wsoe"))
+    gaps = []
+    for age, free in [(0, 90), (999, 90), (999, 20)]:
+        set_free(free, 100)
+        watch = Watch("bwrap", launch, None)
+        watch._began -= age
+        assert watch.check([1 << 22]) is None
+        gaps.append(watch.gap)
+    assert gaps == [0.25, 4.5, 1.0]

@@ -27,7 +27,7 @@ _TOO_LONG = "a name or a link's target is too long for this host's file system (
 FREQUENT_SECONDS = 5.0  # with safe points closer than this, letting one pass costs little
 PILE_SHARE_OF_DISK = 8  # output that takes an eighth of the job's disk brings a save forward
 MAX_PILE_BYTES = 2**30
-PILE_LOOK_SECONDS = 1.0
+PILE_LOOK_SECONDS = (1.0, 5.0)  # least, and most for a job that has long printed little
 
 
 class Worker:
@@ -135,9 +135,14 @@ class Worker:
 
     async def _watch_output(self) -> None:
         """For a job that offers a safe point only when it is asked."""
+        (least, most), waiting = PILE_LOOK_SECONDS, 0
+        gap = least
         while not self._killing:
-            await asyncio.sleep(PILE_LOOK_SECONDS)
-            if not self.place.spool.turn.locked() and self.place.spool.waiting_bytes() >= self._pile_bytes:
+            await asyncio.sleep(gap)
+            before, waiting = waiting, self.place.spool.waiting_bytes()
+            is_quiet = abs(waiting - before) < self._pile_bytes / 100 and waiting < self._pile_bytes
+            gap = min(gap * 1.2, most) if is_quiet else least
+            if not self.place.spool.turn.locked() and waiting >= self._pile_bytes:
                 self._services.tell(events.OutputPiledUp(self.place.job, self.place.ticket))
 
     async def _upload_output(self, order: effects.UploadOutput) -> None:

@@ -7,6 +7,7 @@ that may not: the kernel's, within a cgroup around the agent, and one that was t
 import os
 import re
 from contextlib import suppress
+from functools import cache
 from pathlib import Path
 from typing import NamedTuple
 
@@ -17,17 +18,26 @@ from tidepool.model.job import Cause, Outcome
 OUT_OF_MEMORY = Outcome(Cause.LOST, detail="the host ran out of memory")
 KILLERS = (b"earlyoom\n", b"nohang\n")  # systemd-oomd kills whole cgroups, and so process 1
 MARGIN_PERCENT = 2.0
-FASTEST_KILOBYTES_A_SECOND = 6 << 20
+CORE_KILOBYTES_A_SECOND, FASTEST_KILOBYTES_A_SECOND = 2 << 20, 6 << 20  # of fresh pages
 SHORTEST_GAP_SECONDS = 0.05
 MEMINFO = "/proc/meminfo"
+_SIZES = re.compile(rb"(MemTotal|MemAvailable|SwapTotal|SwapFree): +(\d+)")
 
 
 def kernel_kills() -> int:
     """How many processes the kernel has killed for memory: in the agent's cgroup, or else anywhere."""
-    for path in (*cgroups.own_memory_events(), Path("/proc/vmstat")):
-        with suppress(OSError, KeyError):
-            return int(dict(line.split() for line in path.read_text().splitlines())["oom_kill"])
-    return 0
+    with open(_kills_file(), "rb", buffering=0) as file:
+        return int(file.readall().partition(b"oom_kill ")[2].split(maxsplit=1)[0])
+
+
+@cache
+def _kills_file() -> Path:
+    return next((path for path in cgroups.own_memory_events() if path.exists()), Path("/proc/vmstat"))
+
+
+def seconds_to_fill(cores: int) -> float:
+    """The least in which a job could take all the memory that is free."""
+    return _kilobytes()["MemAvailable"] / min(cores * CORE_KILOBYTES_A_SECOND, FASTEST_KILOBYTES_A_SECOND)
 
 
 class Killer(NamedTuple):
@@ -73,4 +83,5 @@ def _is_outside_sandboxes(pid: str) -> bool:
 
 
 def _kilobytes() -> dict[str, int]:
-    return {name: int(value.split()[0]) for name, value in process_tree.read_fields(MEMINFO).items()}
+    with open(MEMINFO, "rb", buffering=0) as file:
+        return {name.decode(): int(size) for name, size in _SIZES.findall(file.readall())}

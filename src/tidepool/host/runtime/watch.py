@@ -1,25 +1,25 @@
 """Holds a running job to its limits, and looks no more often than it must. All of it blocks."""
 
 import time
+from math import inf
 
 from tidepool.host.runtime import host_memory, usage
 from tidepool.host.runtime.cgroups import JobCgroup
 from tidepool.host.runtime.interface import Launch
 from tidepool.model.job import Cause, Outcome
 
-SHORTEST_GAP_SECONDS, LONGEST_GAP_SECONDS = 0.25, 5.0
+SHORTEST_GAP_SECONDS, LONGEST_GAP_SECONDS = 0.25, 10.0
 GAP_OF_AGE = 1 / 8  # a job that is far too large mostly shows it as it starts
 DISK_CHECK_SHARE = 0.0003  # of a core, which spaces out the walks of a large directory
 YOUNG_DISK_CHECK_SHARE = 0.02
 MAX_DISK_CHECK_GAP_SECONDS = 60.0
+SEARCH_SECONDS = 300.0  # for a killer, among all the host's processes
 LEAST_SLEEP_SECONDS = 0.1
 # The kernel freezes every thread for it, which cuts blocked writes short.
 SUSPENDED = Outcome(Cause.LOST, detail="the host was suspended")
 
 
 class Watch:
-    """Sampling need not save the host: a cgroup or an out-of-memory killer ends a job that outruns this."""
-
     def __init__(self, bwrap: str, launch: Launch, cgroup: JobCgroup | None) -> None:
         self.gap = SHORTEST_GAP_SECONDS  # until the next `check`
         self._bwrap, self._launch, self._cgroup = bwrap, launch, cgroup
@@ -27,16 +27,13 @@ class Watch:
         self._slept = time.clock_gettime(time.CLOCK_BOOTTIME) - self._began
         self._next_disk_check = 0.0
         self._kernel_kills = host_memory.kernel_kills()
-        self._killer = host_memory.find_killer()
+        self._killer: host_memory.Killer | None = None
+        self._next_search = 0.0
 
     def check(self, pids: list[int]) -> Outcome | None:
         """The job's own limits come first, as passing them may be what exhausted the host."""
-        self.gap = min(max(self._age() * GAP_OF_AGE, SHORTEST_GAP_SECONDS), LONGEST_GAP_SECONDS)
         verdict = usage.check_memory(pids, self._launch.limits.memory) or self._check_disk(pids)
-        if self._killer and pids and not verdict:
-            self.gap = min(self.gap, self._killer.seconds_away())
-            verdict = None if self.gap else host_memory.OUT_OF_MEMORY
-        return verdict or self.check_host()
+        return verdict or self.check_host() or (self._set_gap() if pids else None)
 
     def check_host(self) -> Outcome | None:
         """Whether the host has done something to the job that process 1 cannot witness."""
@@ -46,6 +43,16 @@ class Watch:
             return self._cgroup.check()
         # The kernel does not tell an ordinary user whom it killed, so any kill near the job counts.
         return host_memory.OUT_OF_MEMORY if host_memory.kernel_kills() > self._kernel_kills else None
+
+    def _set_gap(self) -> Outcome | None:
+        """Short enough that the job is found over its limit before the host runs out, or a killer acts."""
+        gap = min(self._age() * GAP_OF_AGE, LONGEST_GAP_SECONDS)
+        if not self._cgroup:
+            gap = min(gap, host_memory.seconds_to_fill(self._launch.limits.cores))
+        if self._age() >= self._next_search:
+            self._killer, self._next_search = host_memory.find_killer(), self._age() + SEARCH_SECONDS
+        self.gap = min(max(gap, SHORTEST_GAP_SECONDS), self._killer.seconds_away() if self._killer else inf)
+        return None if self.gap else host_memory.OUT_OF_MEMORY
 
     def _age(self) -> float:
         return time.monotonic() - self._began
