@@ -6,6 +6,7 @@ from collections.abc import Iterable, Mapping
 from typing import TypeVar
 
 from tidepool.cli.text import fields, table
+from tidepool.model.costs import describe_cost, seconds_by_cause
 from tidepool.model.units import format_duration, format_size
 from tidepool.model.views import History, HolderView, InstanceView, JobView
 
@@ -63,12 +64,30 @@ def _progress(view: JobView) -> list[tuple[str, object]]:
         ),
         ("Out of reach", _holders(each for each in holders if not each.in_touch)),
         ("At risk", f"{at_risk} of work" if at_risk else None),
+        ("Draft", _draft(view)),
+        ("A save costs", describe_cost(view.save_cost) if view.save_cost else None),
+        ("Lost so far", _losses(view)),
         ("Warning", None if view.warning == view.reason else view.warning),
         ("Output", f"{format_size(view.output_bytes)} committed"),
         ("Results", format_size(view.results.size) if view.results else None),
         ("Partial", f"{format_size(view.partial.size)} of files that may be torn" if view.partial else None),
         ("Retries", f"{view.retries_used} used" if view.retries_used else None),
     ]
+
+
+def _draft(view: JobView) -> str | None:
+    if view.draft_age_seconds is None:
+        return None
+    return f"on one peer, {format_duration(math.ceil(view.draft_age_seconds))} old. A restore saves it first."
+
+
+def _losses(view: JobView) -> str | None:
+    if not (view.losses and view.started_at):
+        return None
+    losses, elapsed = view.losses, (view.ended_at or time.time()) - view.started_at
+    parts = {"saving": losses.saving, "doing work again": losses.redone, "waiting to resume": losses.waiting}
+    total = sum(parts.values())
+    return f"{total / max(elapsed, total):.2%}: {seconds_by_cause(parts)}" if total else None
 
 
 def _holders(holders: Iterable[HolderView]) -> str:

@@ -109,6 +109,23 @@ class Outcome(Struct, frozen=True):
         return self.cause is Cause.EXITED and self.exit_code == 0
 
 
+class SaveCost(Struct, frozen=True):
+    """The seconds that one checkpoint took from its job."""
+
+    pause: float = 0.0  # it stood still at its safe point
+    own: float = 0.0  # it wrote its state, because it was asked to
+    restart: float = 0.0  # it started again after exit 85
+    earlier: float = 0.0  # all three, for the checkpoints that this one descends from
+
+    @property
+    def seconds(self) -> float:
+        return self.pause + self.own + self.restart
+
+    @property
+    def so_far(self) -> float:
+        return self.earlier + self.seconds
+
+
 class Proposal(Struct, frozen=True):
     """A captured checkpoint whose output is in the vault. It is repeated unchanged until it is decided."""
 
@@ -120,6 +137,7 @@ class Proposal(Struct, frozen=True):
     pause_seconds: float
     ran_seconds: float  # of this instance, at the safe point
     end: Outcome | None = None  # set if the job has ended and only its results remain to be uploaded
+    cost: SaveCost | None = None  # None from a host of 0.3.0, which measures only the pause
 
 
 class Ending(Struct, frozen=True):
@@ -136,6 +154,7 @@ class Saved(Struct, frozen=True):
     end: Outcome | None = None
     ran_seconds: float = 0.0  # of the instance that saved it, at the safe point
     age: float = 0.0  # seconds from the safe point to `at`
+    cost: SaveCost | None = None
 
     @property
     def captured_at(self) -> float:
@@ -182,6 +201,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     former_holders: tuple[HostName, ...] = ()  # replaced holders and runners that may still have `saved`
     # The runner's latest checkpoint that went only to its own lab. It is not saved, but still can be.
     draft: Checkpoint | None = None
+    drafted_at: float | None = None  # the draft's safe point, if a peer has it. Wall clock, for people only.
     reason_code: str = ""  # see reasons.py
     lost_at: float | None = None  # when `runner` was last heard, if it is lost. Wall clock, for people only.
     export: WantedExport | None = None  # the one field that can change once the job is over, and only to go

@@ -6,7 +6,7 @@ from msgspec import Struct
 
 from tidepool.model.fleet import CampusPlan, HostInfo
 from tidepool.model.ids import Address, CampusName, HostName, JobId, LabName, UserName
-from tidepool.model.job import FINAL_STATES, Cause, JobState, Output
+from tidepool.model.job import FINAL_STATES, Cause, JobState, Output, SaveCost
 from tidepool.model.spec import Bundle, JobSpec, Resources
 
 
@@ -58,6 +58,14 @@ class HolderView(Struct, frozen=True):
     in_touch: bool = True  # if not, a restore cannot use its copy until it returns
 
 
+class Losses(Struct, frozen=True):
+    """The seconds that a job has lost since it first started."""
+
+    saving: float  # to its checkpoints, up to the saved one
+    redone: float  # work that was not saved when an instance ended
+    waiting: float  # between instances
+
+
 class JobView(Struct, frozen=True):
     """One job, or the summary of an array. Only an array has `counts`."""
 
@@ -88,6 +96,9 @@ class JobView(Struct, frozen=True):
     ended_at: float | None = None
     reason_code: str = ""  # for programs; see reasons.py. An array has that of its queued jobs.
     partial: Bundle | None = None  # in place of results, if it was cut short: any of these files may be torn
+    save_cost: SaveCost | None = None  # of the saved checkpoint
+    losses: Losses | None = None
+    draft_age_seconds: float | None = None  # of newer work on one peer, which a restore would save first
 
     @property
     def is_over(self) -> bool:
@@ -128,6 +139,8 @@ class InstanceView(Struct, frozen=True):
     exit_code: int | None = None
     saved_checkpoint: int = 0  # the job's latest when this instance ended
     lost_at: float | None = None  # its host has gone, but keeps the job if it returns before a takeover
+    stopped_at: float | None = None  # when its host was last heard, if that was before it was ended
+    unsaved_seconds: float = 0.0  # the work that it had not saved when it stopped
 
 
 class History(Struct, frozen=True):

@@ -156,6 +156,7 @@ class Changes:
                 proposal.end,
                 proposal.ran_seconds,
                 save.age + on_the_way,
+                proposal.cost,
             ),
             holders=save.holders,
             former_holders=(),

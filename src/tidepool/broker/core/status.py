@@ -8,6 +8,7 @@ from tidepool.broker.core.directory import Demand, Directory
 from tidepool.broker.core.dispatch import Dispatcher
 from tidepool.broker.core.family import Family
 from tidepool.broker.core.history import Histories
+from tidepool.broker.core.losses import losses_of
 from tidepool.broker.core.settings import Clock
 from tidepool.broker.core.transitions import CANCELLED_BY_OWNER, HELD_BY_OWNER
 from tidepool.broker.core.waits import Waits
@@ -102,7 +103,12 @@ class Viewer:
         if not instances:
             return view
         latest = instances[-1]
-        view = replace(view, started_at=instances[0].started_at)
+        view = replace(
+            view,
+            started_at=instances[0].started_at,
+            save_cost=saved.cost if saved else None,
+            losses=losses_of(record, instances, self._clock.wall),
+        )
         if record.state is JobState.FAILED and latest.cause in CUT_SHORT:
             view = replace(view, results=None, partial=record.results)
         if record.state in FINAL_STATES:
@@ -118,6 +124,8 @@ class Viewer:
             return view
         safe_at = max(runner.started_at, record.saved.captured_at if record.saved else 0.0)
         at_risk = max(0.0, (record.lost_at or self._clock.wall) - safe_at)
+        if record.draft and record.drafted_at:
+            view = replace(view, draft_age_seconds=max(0.0, self._clock.wall - record.drafted_at))
         if record.saved:
             return replace(view, at_risk_seconds=at_risk)
         warning = f"nothing is saved, so {format_duration(ceil(at_risk))} of work is at risk"

@@ -30,6 +30,24 @@ const quoted = (word) => (/^[\w./=:,+@%-]+$/.test(word) ? word : `'${word.replac
 
 const holderName = ({ host, lab, in_touch: inTouch }) => `${host} (${lab}${inTouch ? "" : ", out of reach"})`;
 
+const seconds = (count) => (count < 60 ? `${Number(count.toFixed(count < 1 ? 3 : 1))} s` : duration(count));
+
+const causes = (parts) =>
+  Object.entries(parts)
+    .filter(([, count]) => count >= 0.001)
+    .map(([cause, count]) => `${seconds(count)} ${cause}`)
+    .join(", ");
+
+function saveCost({ pause, own, restart }) {
+  const parts = { "writing its own state": own, paused: pause, "starting again": restart };
+  return figure("A save costs", seconds(pause + own + restart), causes(parts));
+}
+
+function lost({ losses: { saving, redone, waiting } }) {
+  const parts = { saving, "doing work again": redone, "waiting to resume": waiting };
+  return figure("Lost so far", seconds(saving + redone + waiting), causes(parts));
+}
+
 function facts(job) {
   const { needs, saved_checkpoint: saved, exit_code: code } = job;
   const holders = ["succeeded", "failed", "cancelled"].includes(job.state) ? [] : job.holders; // who then drop their copies
@@ -44,6 +62,8 @@ function facts(job) {
       figure("Checkpoint", saved || "none", saved > 0 && moment(job.saved_at)),
       figure("Copies", holders.filter((each) => each.in_touch).length, holders.map(holderName).join(", ")),
       code === null ? figure("Unsaved work", duration(job.at_risk_seconds)) : figure("Exit code", code),
+      job.save_cost && saveCost(job.save_cost),
+      job.losses && lost(job),
       figure("Needs", counted(needs.cores, "core"), `${size(needs.memory)} memory, ${size(needs.disk)} disk`),
     ),
     remark && html("p", "footnote", usersText(remark)),

@@ -1,0 +1,78 @@
+"""Measures what each checkpoint takes from a job: its own saving, the pause, and its start after exit 85.
+
+The work that a job goes on doing between a checkpoint's falling due and its noticing is not a cost.
+"""
+
+import asyncio
+import time
+from math import inf
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from tidepool.host.runtime.looks import Looks
+from tidepool.model.job import SaveCost
+from tidepool.model.spec import JobSpec
+
+LONGEST_START_SECONDS = 600.0
+SHORTEST_POLL_SECONDS = 0.05
+POLL_SHARE = 0.05  # of the time since the start, which bounds the error
+
+
+class CostMeter:
+    def __init__(self, scratch: Path, spec: JobSpec, origin: SaveCost | None = None) -> None:
+        self._looks = Looks(scratch)
+        self._is_signalled = spec.checkpoint_signal is not None
+        self._due_at: float | None = None
+        self._shows_looks = True
+        self._quickest_answer = inf
+        self._offers_unasked = False
+        self._start = origin.restart if origin else 0.0
+        self._so_far = origin.so_far if origin else 0.0
+        self._cost = SaveCost()
+
+    def falls_due(self) -> None:
+        """Call just before the job is told."""
+        self._shows_looks = self._looks.are_stamped()
+        self._due_at = time.monotonic()
+
+    def safe_point(self, exited: bool) -> None:
+        """A job that saves unasked would do so whether or not the pool took the checkpoint."""
+        self._cost, now = SaveCost(), time.monotonic()
+        if self._due_at is None:
+            self._offers_unasked = True
+            return
+        self._quickest_answer = min(self._quickest_answer, now - self._due_at)
+        restart = self._start if exited else 0.0
+        if (looked_at := self._looks.first()) is not None:
+            self._cost = SaveCost(own=now - looked_at, restart=restart)
+        elif (self._is_signalled or not self._shows_looks) and not self._offers_unasked:
+            self._cost = SaveCost(own=self._quickest_answer, restart=restart)  # it had the least work in it
+        self._looks.forget()
+
+    def taken(self, pause: float) -> SaveCost:
+        self._due_at, self._offers_unasked = None, False
+        cost = replace(self._cost, pause=pause, earlier=self._so_far)
+        self._so_far = cost.so_far
+        return cost
+
+    def at_end(self) -> SaveCost:
+        return SaveCost(earlier=self._so_far)
+
+    async def time_start(self) -> None:
+        """Call as the command starts. Its first look comes after its start-up, and one step of its work."""
+        began = time.monotonic()
+        self._looks.forget()
+        if (first := await self._next_look(began)) is None:
+            return
+        self._looks.forget()
+        stepping_since = time.monotonic()
+        if (second := await self._next_look(began)) is not None:
+            self._start = max(0.0, first - began - (second - stepping_since))
+
+    async def _next_look(self, began: float) -> float | None:
+        while self._due_at is None and (age := time.monotonic() - began) < LONGEST_START_SECONDS:
+            if (looked_at := self._looks.first()) is not None:
+                return looked_at
+            await asyncio.sleep(max(SHORTEST_POLL_SECONDS, POLL_SHARE * age))
+        return None
