@@ -11,7 +11,7 @@ from types import SimpleNamespace
 import aiohttp
 import pytest
 
-from tidepool.broker.ledger import etcd
+from tidepool.broker.ledger import etcd, spare
 from tidepool.broker.ledger.etcd import EtcdLedger
 from tidepool.broker.ledger.gateway import Gateway, open_gateway, put
 from tidepool.broker.ledger.hedge import Unanswered
@@ -174,8 +174,7 @@ async def test_a_damaged_file_is_named_with_the_remedy(tmp_path, sound_bytes):
         path = tmp_path / "ledger.sqlite"
     path.write_bytes(path.read_bytes()[:sound_bytes].ljust(path.stat().st_size, b"?"))
     with pytest.raises(TidepoolError, match="backup restore"):
-        async with open_sqlite(tmp_path) as ledger:
-            await ledger.take()
+        spare.mend(path)
 
 
 class LosesFirstAnswers:

@@ -45,6 +45,7 @@ def restore(pool, backup, path):
 
     pool.ledger = asyncio.run(restored())
     pool.restart()
+    pool.core.doubts.accept()
 
 
 def test_restores_that_know_nothing_of_each_other_share_no_id_and_no_era(broker, tmp_path):

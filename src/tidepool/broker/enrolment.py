@@ -10,6 +10,7 @@ import msgspec
 from aiohttp import web
 
 from tidepool.broker.core import BrokerCore
+from tidepool.broker.core.accounts import ADMIN
 from tidepool.broker.leadership import Leadership
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import HostInfo
@@ -34,7 +35,6 @@ from tidepool.node.folder import Folder, PoolKeys
 
 T = TypeVar("T")
 
-ADMIN = "admin"
 _MAX_REQUEST_BYTES = 4096
 
 

@@ -10,6 +10,8 @@ from contextlib import suppress
 from typing import NoReturn, TypeVar
 
 from tidepool.broker.core import BrokerCore, recover
+from tidepool.broker.core.doubts import review_of
+from tidepool.broker.ledger.checksum import CheckedTerm, last_term_was_checked
 from tidepool.broker.ledger.interface import Ledger, Record, Term, TermLost, read_all
 from tidepool.broker.recovery import Notes
 from tidepool.broker.reign import Reign
@@ -17,7 +19,7 @@ from tidepool.broker.tasks import first_of, until
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.host_messages import Tail
 from tidepool.model.ids import JobId, UserName
-from tidepool.model.job import Stream
+from tidepool.model.job import Stamp, Stream
 
 T = TypeVar("T")
 
@@ -45,6 +47,10 @@ class Leadership:
     @property
     def halted(self) -> str | None:
         return self._reign.halted if self._reign else None
+
+    @property
+    def doubt(self) -> str:
+        return self._reign.doubt if self._reign else ""
 
     def reign(self) -> Reign:
         if self._reign is None:
@@ -97,23 +103,35 @@ class Leadership:
         finally:
             del reign.tails[question]
 
-    async def run(self, ledger: Ledger) -> NoReturn:
+    async def run(
+        self,
+        ledger: Ledger,
+        prepare: Callable[[BrokerCore], None] = lambda core: None,
+        on_durable: Callable[[Stamp], None] = lambda stamp: None,
+    ) -> NoReturn:
+        """Raises `LedgerDamaged`. `prepare` is given each new core before any request is."""
         while True:
             try:
                 await first_of(ledger.vacancy(), until(self._notes.wants_recovery))
-                term = await ledger.take()
-                await first_of(term.hold(), self._lead(term))
+                term = CheckedTerm(await ledger.take())
+                await first_of(term.hold(), self._lead(term, prepare, on_durable))
             except TermLost as why:
                 log.warning("Not leading: %s", why)
             await asyncio.sleep(RETAKE_SECONDS)
 
-    async def _lead(self, term: Term) -> None:
-        if self._notes.wants_recovery():
-            await _recover(term)
-            self._notes.clear_recovery()
+    async def _lead(
+        self, term: Term, prepare: Callable[[BrokerCore], None], on_durable: Callable[[Stamp], None]
+    ) -> None:
+        was_asked = self._notes.wants_recovery()
+        is_accepted = was_asked and not await _recover(term)
         log.info("Reading the ledger for term %s", term.id)
         records = await read_all(term)
-        reign = Reign(await asyncio.to_thread(self._build_core, records, term.id), term)
+        reign = Reign(await asyncio.to_thread(self._build_core, records, term.id), term, on_durable)
+        reign.apply(prepare)
+        if is_accepted:
+            reign.apply(lambda core: core.doubts.accept())
+        if was_asked:
+            self._notes.clear_recovery()
         log.info("Leading in term %s, with %d records", term.id, len(records))
         del records
         self._reign = reign
@@ -131,15 +149,19 @@ class Leadership:
             self._began.clear()
 
 
-async def _recover(term: Term) -> None:
+async def _recover(term: Term) -> bool:
+    """False if it has not halted."""
+    records = await read_all(term)
     try:
-        batches = await asyncio.to_thread(recover, await read_all(term))
-    except TidepoolError as refusal:
-        log.warning("%s", refusal)
-        return
+        batches = await asyncio.to_thread(recover, records)
+    except TidepoolError:
+        log.warning("The broker has not halted. The ledger is accepted as it stands.")
+        return False
+    batches[-1].update(review_of(records, is_logged=last_term_was_checked(records)))
     for writes in batches:
         await term.write(writes)
     log.warning("Recovered: the ledger is accepted as it stands")
+    return True
 
 
 async def _trim_heap() -> NoReturn:
@@ -150,7 +172,11 @@ async def _trim_heap() -> NoReturn:
 
 
 async def _report_halt(reign: Reign) -> NoReturn:
+    told = ""
     while True:
+        await asyncio.sleep(CHECK_SECONDS)
+        if reign.doubt != told and (told := reign.doubt):
+            log.warning("%s", told)
         if reign.halted:
             log.critical("%s", reign.halted)
-        await asyncio.sleep(60 if reign.halted else CHECK_SECONDS)
+            await asyncio.sleep(60)

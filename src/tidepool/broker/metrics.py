@@ -5,7 +5,7 @@ set by the fleet's layout, and any user may read them.
 """
 
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, CollectorRegistry, ProcessCollector, generate_latest
@@ -37,6 +37,7 @@ class Brokers:
     leader: str
     in_touch: Mapping[str, bool]
     lagging_vaults: Sequence[str]
+    damage: Mapping[str, int] = field(default_factory=dict)
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -114,6 +115,10 @@ def _of_brokers(brokers: Brokers) -> Iterator[Metric]:
     yield each("broker_leading", "1 for the leader", lambda broker: broker == brokers.leader)
     yield each("broker_in_touch", "1 if the leader hears from it", lambda broker: brokers.in_touch[broker])
     yield each("vault_lagging", "1 if it may lack files", lambda broker: broker in brokers.lagging_vaults)
+    damage = (([broker], brokers.damage.get(broker, 0)) for broker in brokers.in_touch)
+    yield _gauges(
+        "ledger_damage", "Times that it found its ledger damaged, since it started", ["broker"], damage
+    )
 
 
 def _gauge(name: str, meaning: str, value: float) -> Metric:

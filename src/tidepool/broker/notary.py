@@ -8,6 +8,7 @@ from blake3 import blake3
 from tidepool.model.ids import JobId
 from tidepool.model.job import Head, ResultsReceipt, SegmentReceipt, Stamp, Stream
 from tidepool.model.spec import Bundle
+from tidepool.model.withdrawals import Withdrawal, Withdrawn
 
 SECRET_BYTES = 32
 
@@ -24,6 +25,12 @@ class Notary:
 
     def stamp(self, sequence: int, term: str) -> Stamp:
         return Stamp(sequence, term, self._seal("stamp", sequence, term))
+
+    def withdrawal(self, number: int, kind: Withdrawn, name: str) -> Withdrawal:
+        return Withdrawal(number, kind, name, self._seal("withdrawal", number, kind, name))
+
+    def made_withdrawal(self, shown: Withdrawal) -> bool:
+        return _same(shown.seal, self.withdrawal(shown.number, shown.kind, shown.name).seal)
 
     def made_segment(self, job: JobId, receipt: SegmentReceipt) -> bool:
         return _same(receipt.seal, self.segment(job, receipt.stream, receipt.before, receipt.after).seal)

@@ -2,6 +2,8 @@
 
 import asyncio
 import logging
+import secrets
+import time
 from collections import Counter
 from typing import NoReturn
 
@@ -11,13 +13,14 @@ from aiohttp import web
 from msgspec import Struct
 
 from tidepool.broker.replication.cold_start import Rest
-from tidepool.durable import write_file
+from tidepool.broker.room import lack_of_room
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
 from tidepool.model.ids import Address
 from tidepool.net.addresses import checked_address
 from tidepool.net.http import json_response, require_member
 from tidepool.net.identity import Role, tls_name
+from tidepool.node.checked_file import read_checked, write_checked
 from tidepool.node.folder import Folder
 
 PATH = "/peers"
@@ -28,6 +31,8 @@ ANSWER_SECONDS = 1.0
 # Counted in surveys, not seconds, so that a broker that was itself paused condemns nobody.
 DEAD_AFTER_REFUSALS = 12
 DEAD_AFTER_MISSES = 120
+COPY_SEEN_SECONDS = 5.0
+DAMAGE_SHOWN_SECONDS = 24 * 3600.0
 
 log = logging.getLogger(__name__)
 
@@ -57,14 +62,20 @@ class Report(Struct, frozen=True):
     roster: Roster
     leading: bool
     standing: Standing
+    run: str = ""  # new with each start of its process
+    is_copy: bool = False  # it has found another process at its own address
+    damage: int = 0  # times that it has found its ledger's files damaged, since it started
 
 
 def read_roster(folder: Folder) -> Roster:
     """It is kept outside `data`, so that a wiped broker does not take itself for a new pool."""
     try:
-        return msgspec.json.decode((folder.path / "brokers.json").read_bytes(), type=Roster)
+        return read_checked(folder.path / "brokers.json", Roster)
     except FileNotFoundError:
         return Roster()
+    except ValueError:
+        log.error("brokers.json is damaged, and will be learnt again from the ledger or the other brokers.")
+        return Roster(replicated=(folder.data / "ledger" / "keys").exists())  # those are etcd's
 
 
 class BrokerPeers:
@@ -80,6 +91,10 @@ class BrokerPeers:
         self._refusals: Counter[Address] = Counter()
         self._misses: Counter[Address] = Counter()
         self._objections: dict[Address, str] = {}  # their own reasons for giving no report
+        self._run = secrets.token_hex(8)
+        self._has_rival: bool | None = None  # until it has looked
+        self._copies: dict[tuple[str, str], float] = {}  # by name and place, when each last called
+        self.damage: list[tuple[float, str]] = []  # when, and what became of it
 
     def brokers(self) -> dict[str, Address]:
         """Every current broker. Until it has heard a roster, a broker that joined knows only addresses."""
@@ -101,8 +116,46 @@ class BrokerPeers:
             return ""
         return (
             f"The pool knows {self._folder.name} at {known}, but its node.toml says {self._folder.address}. "
-            "Put `listen` and `advertise` back, or replace this broker."
+            "Put `listen` and `advertise` back, or replace this broker. If this folder is a copy, delete it."
         )
+
+    @property
+    def is_at_its_address(self) -> bool:
+        return not self.wrong_address and self._has_rival is False
+
+    @property
+    def full_disk(self) -> str:
+        return lack_of_room(self._folder.name, self._folder.data)
+
+    async def rival(self) -> str:
+        """Says so if another process answers at this broker's address, as the original of a copy does."""
+        report = await self._ask(self._folder.address)
+        self._has_rival = report is not None and report.run != self._run
+        if not self._has_rival:
+            return ""
+        return (
+            f"Another {self._folder.name} answers at {self._folder.address}, so this folder is a copy. Stop "
+            "this broker and delete it. A new broker joins under a name of its own."
+        )
+
+    def note_damage(self, what: str) -> None:
+        self.damage.append((time.time(), what))
+        log.error("%s", self.warnings()[-1])
+
+    def warnings(self) -> tuple[str, ...]:
+        """For the administrator. None of these keeps the pool from working."""
+        copies = [
+            f"A copy of {name}'s folder is running at {place}. It has no vote. Stop it and delete it."
+            for (name, place), seen in sorted(self._copies.items())
+            if time.monotonic() < seen + COPY_SEEN_SECONDS
+        ]
+        damage = [
+            f"{self._folder.name} at {time.strftime('%Y-%m-%d %H:%M UTC', time.gmtime(at))}: {what}. "
+            "Check its disk."
+            for at, what in self.damage[-1:]
+            if time.time() < at + DAMAGE_SHOWN_SECONDS
+        ]
+        return (*copies, *damage)
 
     def refuses_connections(self, address: Address) -> bool:
         return self._refusals[address] > 0
@@ -148,11 +201,22 @@ class BrokerPeers:
         return self.reports
 
     async def answer(self, request: web.Request) -> web.Response:
-        require_member(request, Role.BROKER)
+        name = require_member(request, Role.BROKER).name
         caller = _decode(await request.read())
-        self._callers.add(checked_address(caller.address))
+        address = checked_address(caller.address)
         self._adopt(caller.roster)
+        if caller.is_copy or self.roster.brokers.get(name, address) != address:
+            if caller.run != self._run:
+                self._note_copy(name, str(request.remote) if caller.is_copy else address)
+        else:
+            self._callers.add(address)
         return json_response(self._report())
+
+    def _note_copy(self, name: str, place: str) -> None:
+        if (name, place) not in self._copies:
+            log.error("A copy of %s's folder is running at %s. It has no vote.", name, place)
+        self._copies[name, place] = time.monotonic()
+        self._callers.discard(place)
 
     async def _ask(self, address: Address) -> Report | None:
         try:
@@ -165,6 +229,7 @@ class BrokerPeers:
                 if not response.ok:
                     raise TidepoolError(Code.UNAVAILABLE, (await response.text())[:300])
                 report = _decode(await response.read())
+            self._adopt(report.roster)
         except (OSError, aiohttp.ClientError, TidepoolError) as error:
             self._callers.discard(address)
             self._misses[address] += 1
@@ -180,17 +245,21 @@ class BrokerPeers:
             return None
         del self._misses[address], self._refusals[address]
         self._objections.pop(address, None)
-        self._adopt(report.roster)
         return report
 
     def _report(self) -> Report:
-        return Report(Format.WIRE.version, self._folder.address, self.roster, self.leading, self.standing)
+        place = Format.WIRE.version, self._folder.address, self.roster
+        return Report(*place, self.leading, self.standing, self._run, bool(self._has_rival), len(self.damage))
 
     def _adopt(self, heard: Roster) -> None:
         newest = max(self.roster, heard, key=lambda roster: (roster.version, sorted(roster.brokers)))
         roster = msgspec.structs.replace(newest, replicated=self.roster.replicated or heard.replicated)
         if roster != self.roster:
-            write_file(self._folder.path / "brokers.json", msgspec.json.encode(roster), 0o644)
+            try:
+                write_checked(self._folder.path / "brokers.json", roster, 0o644)
+            except OSError as error:
+                why = self.full_disk or f"{self._folder.name} cannot write brokers.json: {error.strerror}."
+                raise TidepoolError(Code.UNAVAILABLE, why) from None
             self.roster = roster
 
 

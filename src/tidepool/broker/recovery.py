@@ -49,8 +49,8 @@ def recover(folder: Folder) -> str:
         )
     Notes(folder).ask_for_recovery()
     return (
-        f"If the pool has halted, {folder.name} will accept the ledger as it stands: at once if it is "
-        "running, and otherwise when it starts. The writes that the ledger lacks stay lost."
+        f"If the pool has halted or doubts its ledger, {folder.name} will accept it as it stands: at once "
+        "if it is running, and otherwise when it starts. Writes that the ledger lacks stay lost."
     )
 
 

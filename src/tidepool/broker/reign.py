@@ -33,7 +33,8 @@ class _Step(NamedTuple):
 
 
 class Reign:
-    def __init__(self, core: BrokerCore, term: Term) -> None:
+    def __init__(self, core: BrokerCore, term: Term, on_durable: Callable[[Stamp], None]) -> None:
+        self._on_durable = on_durable
         self.links: dict[LinkId, Channel[Any, ToSite]] = {}
         self.tails: dict[str, asyncio.Future[Tail]] = {}  # by the id of the question
         self.stamp: Stamp | None = None  # of the latest durable write
@@ -51,6 +52,14 @@ class Reign:
     @property
     def halted(self) -> str | None:
         return self._core.halted
+
+    @property
+    def is_trusted(self) -> bool:
+        return not (self._core.halted or self._core.doubts.is_grave)
+
+    @property
+    def doubt(self) -> str:
+        return self._core.doubts.explain()
 
     async def run(self) -> NoReturn:
         """Commits until the term is lost."""
@@ -94,9 +103,9 @@ class Reign:
         try:
             result = self.apply(use)
         except TidepoolError:
-            await self._committed()  # a refusal is also a fact about the ledger
+            await self.committed()  # a refusal is also a fact about the ledger
             raise
-        await self._committed()
+        await self.committed()
         return result
 
     @contextmanager
@@ -114,8 +123,10 @@ class Reign:
                 if not self._watchers[name]:
                     del self._watchers[name]
 
-    async def _committed(self) -> None:
+    async def committed(self) -> None:
+        """Returns once all that has been decided so far is durable."""
         if not self.over:
+            self._work.set()
             self._uncommitted.append(asyncio.get_running_loop().create_future())
             self._gathering.note_arrival(len(self._uncommitted))
             return await self._uncommitted[-1]
@@ -151,6 +162,8 @@ class Reign:
             self._staged = None
 
     def _release(self, step: _Step) -> None:
+        if step.stamp and step.stamp != self.stamp:
+            self._on_durable(step.stamp)
         for batch in step.batches:
             self._speak(batch)
         self.stamp = step.stamp or self.stamp

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import time
-from contextlib import closing, suppress
+from contextlib import suppress
 from functools import partial
 from typing import NoReturn
 
@@ -18,11 +18,12 @@ from tidepool.broker.core import BrokerCore, Settings
 from tidepool.broker.enrolment import enrolment_routes, renew_own, seed_new_pool
 from tidepool.broker.forwarding import Forwarder
 from tidepool.broker.leadership import Leadership
-from tidepool.broker.ledger.etcd import EtcdLedger
+from tidepool.broker.ledger.etcd import SILENCE_SECONDS, EtcdLedger
 from tidepool.broker.ledger.gateway import Gateway, open_gateway
-from tidepool.broker.ledger.interface import Record
-from tidepool.broker.ledger.sqlite import SqliteLedger
+from tidepool.broker.ledger.interface import LedgerDamaged, Record
+from tidepool.broker.lone import LoneLeader
 from tidepool.broker.notary import Notary
+from tidepool.broker.origin import Origin
 from tidepool.broker.recovery import Notes
 from tidepool.broker.replication.keeper import Keeper
 from tidepool.broker.replication.process import NEEDS_ETCD, client_endpoint, has_etcd, make_credentials
@@ -38,13 +39,13 @@ from tidepool.model.upkeep import HEALTH_PATH, BrokerHealth
 from tidepool.net.addresses import split_address
 from tidepool.net.http import client_session, json_response, require_member, serve
 from tidepool.net.identity import Role
-from tidepool.net.tls import client_context
+from tidepool.net.tls import Credentials, client_context
 from tidepool.node.folder import Folder
 from tidepool.node.renewal import NodeTls
 from tidepool.node.running import Work
 
 ANNOUNCE_SECONDS = 0.1
-LISTEN_FIRST_SECONDS = 0.5
+RETRY_SECONDS = 0.5
 
 log = logging.getLogger(__name__)
 
@@ -70,10 +71,12 @@ class Broker:
         self._peers = peers.BrokerPeers(folder, session)
         if (folder.brokers or self._peers.roster.replicated) and not has_etcd():
             raise TidepoolError(Code.UNFIT_MACHINE, NEEDS_ETCD)
-        self._storage = Storage(folder.data)
+        self._storage = Storage(folder.data, folder.name)
+        self._storage.on_damage = self._peers.note_damage
         self._leadership = Leadership(self._build_core, Notes(folder))
-        self._forwarder = Forwarder(folder.address, session, lambda: self._peers.standing.waiting)
+        self._forwarder = Forwarder(folder.address, session, self._excuse)
         self._vault = vault
+        self._is_lone = True  # it leads from SQLite, if at all
         self._oracle = Oracle(self._leadership.call_when_leading, self._voters)
 
     async def run(self, tls: NodeTls) -> None:
@@ -113,15 +116,23 @@ class Broker:
         leading, standing = self._leadership.leading, self._peers.standing
         led = leading or any(report.leading for report in self._peers.reports.values())
         in_place = standing.voting if self._peers.roster.replicated else bool(self._peers.roster.brokers)
-        problem = self._leadership.halted or self._peers.wrong_address or standing.waiting
+        problem = self._leadership.halted or self._peers.wrong_address or self._excuse()
+        doubt, is_trusted = self._leadership.doubt, not leading or self._leadership.reign().is_trusted
         role = "leading" if leading else "following" if led else "looking for a leader"
-        ready, lagging = led and in_place and not problem, self._lagging()
-        return json_response(BrokerHealth(self._folder.name, leading, ready, problem or role, lagging))
+        ready, lagging = led and in_place and is_trusted and not problem, self._lagging()
+        state, warnings = problem or doubt or role, self._peers.warnings()
+        return json_response(BrokerHealth(self._folder.name, leading, ready, state, lagging, warnings))
+
+    def _excuse(self) -> str:
+        return self._peers.full_disk or self._peers.standing.waiting
 
     def _broker_health(self) -> metrics.Brokers:
         heard = {self._folder.address, *self._peers.reports}
         in_touch = {name: address in heard for name, address in self._peers.brokers().items()}
-        return metrics.Brokers(self._folder.name, in_touch, self._lagging())
+        found = {address: report.damage for address, report in self._peers.reports.items()}
+        found[self._folder.address] = len(self._peers.damage)
+        damage = {name: found.get(address, 0) for name, address in self._peers.brokers().items()}
+        return metrics.Brokers(self._folder.name, in_touch, self._lagging(), damage)
 
     def _lagging(self) -> tuple[str, ...]:
         """The brokers whose vaults are not known to have all that this one's has."""
@@ -144,22 +155,30 @@ class Broker:
             if self._leadership.leading:
                 self._forwarder.follow(self._folder.address)
                 with suppress(TidepoolError):
-                    if self._leadership.reign().apply(_brokers_in) != self._peers.roster.brokers:
-                        self._peers.announce(await self._leadership.call(_brokers_in))
+                    await self._announce()
             elif not self._peers.standing.generation:  # etcd, once it runs, says so sooner
                 for address, report in self._peers.reports.items():
                     if report.leading:
                         self._forwarder.follow(address)
             await asyncio.sleep(ANNOUNCE_SECONDS)
 
+    async def _announce(self) -> None:
+        """A ledger that may be old announces nothing, or its list of brokers would pass for the latest."""
+        reign, roster = self._leadership.reign(), self._peers.roster
+        if roster.replicated and self._is_lone:
+            reign.apply(lambda core: core.doubts.witness_brokers(roster.brokers))
+        if reign.is_trusted and reign.apply(_brokers_in) != roster.brokers:
+            brokers = await self._leadership.call(_brokers_in)
+            if self._peers.roster == roster:
+                self._peers.announce(brokers)
+
     async def _keep_ledger(self) -> None:
         if not self._folder.brokers and not self._peers.roster.replicated:
-            await first_of(self._lead_alone(), self._time_to_replicate())
+            lone = LoneLeader(self._storage, Origin(self._folder.data), self._peers, self._leadership)
+            await first_of(lone.run(), self._time_to_replicate())
+        self._is_lone = False
         await until(lambda: self._peers.roster.replicated)
-        host, _ = split_address(self._folder.address)
-        credentials = make_credentials(
-            self._storage.directory / "keys", self._folder.pool_keys().secret, host
-        )
+        credentials = await self._make_credentials()
         tls, source_ip = client_context(credentials), self._folder.source_ip
         async with client_session(tls, source_ip) as session:
             keeper = Keeper(self._folder, self._storage, self._peers, credentials, session)
@@ -170,14 +189,16 @@ class Broker:
                 self._forwarder.follow,
                 self._peers.refuses_connections,
             )
-            await first_of(keeper.run(), self._lead_while_enrolled(ledger))
+            await first_of(keeper.run(), self._lead_while_enrolled(ledger, keeper))
 
-    async def _lead_alone(self) -> None:
-        if self._storage.sqlite.exists():
-            # If this is an old copy of the folder and the pool has grown since, the others will say so.
-            await asyncio.sleep(LISTEN_FIRST_SECONDS)
-        with closing(SqliteLedger(self._storage.sqlite)) as ledger:
-            await self._leadership.run(ledger)
+    async def _make_credentials(self) -> Credentials:
+        (host, _), secret = split_address(self._folder.address), self._folder.pool_keys().secret
+        while True:
+            try:
+                return make_credentials(self._storage.directory / "keys", secret, host)
+            except OSError as error:
+                self._peers.say(self._peers.full_disk or f"The ledger's disk has failed: {error}.")
+                await asyncio.sleep(RETRY_SECONDS)
 
     async def _time_to_replicate(self) -> None:
         await until(lambda: self._peers.roster.replicated)
@@ -192,13 +213,18 @@ class Broker:
         absent = set(self._peers.brokers().values()) - {self._folder.address, *reports}
         return not absent or any(report.standing.generation for report in reports.values())
 
-    async def _lead_while_enrolled(self, ledger: EtcdLedger) -> NoReturn:
+    async def _lead_while_enrolled(self, ledger: EtcdLedger, keeper: Keeper) -> NoReturn:
         def may_lead() -> bool:
-            return self._peers.enrolled and not self._peers.wrong_address  # or no controller would find it
+            return self._peers.enrolled and self._peers.is_at_its_address  # or no controller would find it
 
         while True:
             await until(may_lead)
-            await first_of(self._leadership.run(ledger), until(lambda: not may_lead()))
+            try:
+                await first_of(self._leadership.run(ledger), until(lambda: not may_lead()))
+            except LedgerDamaged as damage:
+                log.error("Not leading, since a member of the ledger may be damaged: %s", damage)
+                keeper.alarm.set()
+                await asyncio.sleep(SILENCE_SECONDS + RETRY_SECONDS)  # so that another broker tries next
 
     def _endpoints(self) -> list[Address]:
         return [client_endpoint(broker) for broker in (self._folder.address, *self._peers.others())]

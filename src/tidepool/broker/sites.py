@@ -27,6 +27,7 @@ from tidepool.net.http import require_member
 from tidepool.net.identity import Identity, Role
 
 PATH = "/site"
+DOUBTFUL_SECONDS = 1.0
 
 log = logging.getLogger(__name__)
 
@@ -35,9 +36,12 @@ async def serve_site(leadership: Leadership, request: web.Request) -> web.Stream
     peer = require_member(request, Role.SITE)
     reign = await leadership.coming_reign()
     await reign.call(partial(_admit, peer))
+    if not reign.is_trusted:  # it will be heard and sent away, and would be back at once
+        await asyncio.sleep(DOUBTFUL_SECONDS)
     async with accept(request, FromSite, LARGE_FRAME_BYTES) as channel:
         await _Link(reign, channel).run()
-    log.info("Controller %s is gone: %s", peer.name, channel.reason)
+    if reign.is_trusted:
+        log.info("Controller %s is gone: %s", peer.name, channel.reason)
     return channel.response
 
 
@@ -70,7 +74,8 @@ class _Link:
                 self._id = core.sites.connect(self._channel.peer.name, message)
                 self._reign.links[self._id] = self._channel
                 self._show_stamp()
-                log.info("Controller %s has connected", self._channel.peer.name)
+                if self._reign.is_trusted:
+                    log.info("Controller %s has connected", self._channel.peer.name)
             case FromCampus() if self._id is not None:
                 core.sites.receive(self._id, message)
             case Beat() if self._id is not None:
@@ -89,7 +94,7 @@ class _Link:
     def _show_stamp(self) -> None:
         """Many writes, such as a queued job's, lead to no order that could carry their stamp (rule 15)."""
         stamp = self._reign.stamp
-        if stamp and stamp != self._shown and self._id is not None and not self._reign.halted:
+        if stamp and stamp != self._shown and self._id is not None and self._reign.is_trusted:
             self._shown = stamp
             self._channel.send(Witness(stamp))
 

@@ -71,7 +71,9 @@ def restore(place: Path, directory: Path, service: bool) -> None:
         broker = Folder.load(directory)
         write_admin_file(broker)
         click.echo(f"The pool's nodes and users will look for it at {broker.address}.")
-    click.echo("Erase the other brokers' folders, and repeat any `revoke` that came after the backup.")
+    click.echo(
+        "Erase the other brokers' folders. `tidepool brokers` says what the pool waits for, if anything."
+    )
 
 
 def _run(work: Coroutine[Any, Any, "Summary"]) -> str:

@@ -131,6 +131,8 @@ def brokers(wait: bool, timeout: float | None, as_json: bool) -> None:
         for address, each in found.items()
     )
     click.echo(table(("BROKER", "ADDRESS", "VAULT", "STATE"), rows))
+    for warning in dict.fromkeys(warning for each in found.values() if each for warning in each.warnings):
+        click.echo(f"Warning: {warning}")
     troubles = _unsettled(found)
     click.echo(
         f"Stop no broker yet: {'; '.join(troubles)}." if troubles else "All are ready, and no vault lags."

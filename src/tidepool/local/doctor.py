@@ -9,6 +9,8 @@ from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import NamedTuple
 
+import aiohttp
+import msgspec
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 
@@ -23,6 +25,7 @@ from tidepool.model.fleet import HostInfo
 from tidepool.model.ids import Address
 from tidepool.model.spec import GIB
 from tidepool.model.units import format_size
+from tidepool.model.upkeep import HEALTH_PATH, BrokerHealth
 from tidepool.net.addresses import split_address
 from tidepool.net.http import client_session
 from tidepool.net.identity import Role, tls_name
@@ -68,6 +71,7 @@ async def examine_node(folder: Folder) -> AsyncIterator[Finding]:
     async with client_session(client_context(folder.credentials), folder.source_ip) as http:
         told = await ask_for_servers(http, list(dict.fromkeys(brokers)))
         neighbours = await ask_for_neighbours(http, told.brokers) if told and role is Role.HOST else []
+        ledger = await _ledger(http, folder.address) if role is Role.BROKER else []
     servers = told or Servers(tuple(brokers), known.controllers)
     if role is Role.BROKER:
         yield _etcd(needed=len(set(servers.brokers)) > 1)
@@ -80,8 +84,22 @@ async def examine_node(folder: Folder) -> AsyncIterator[Finding]:
         if told and not told.controllers:
             reached.append(Finding("Controller", False, NO_CONTROLLER))
         reached += await _reach_hosts(folder, neighbours)
-    for finding in reached:
+    for finding in (*reached, *ledger):
         yield finding
+
+
+async def _ledger(http: aiohttp.ClientSession, broker: Address) -> list[Finding]:
+    """In the running broker's own words. That it does not answer is another finding."""
+    try:
+        async with asyncio.timeout(ANSWER_SECONDS):
+            async with http.get(
+                f"https://{broker}{HEALTH_PATH}", server_hostname=tls_name(Role.BROKER)
+            ) as answer:
+                health = msgspec.json.decode(await answer.read(), type=BrokerHealth)
+    except (OSError, aiohttp.ClientError, msgspec.DecodeError):
+        return []
+    troubles = (*(() if health.ready else (health.state,)), *health.warnings)
+    return [Finding("Ledger", False, trouble) for trouble in troubles]
 
 
 async def _sandbox(folder: Path) -> Finding:

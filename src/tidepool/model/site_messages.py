@@ -9,6 +9,7 @@ from tidepool.model.host_messages import Beat, JobOrder, JobReport, Message
 from tidepool.model.ids import Address, CampusName, HostName, JobId, LabName, Ticket
 from tidepool.model.job import Checkpoint, Ending, JobRecord, JobState, Proposal, Stamp
 from tidepool.model.spec import JobSpec, Origin, Resources
+from tidepool.model.withdrawals import Withdrawal
 
 SITE_BEAT_SECONDS = 0.5
 SITE_SILENCE_SECONDS = 2.0  # after this, either end gives the connection up
@@ -138,6 +139,7 @@ class Witness(Message, frozen=True):
     """Going up, the stamp that a host has shown, ahead of all else that it said. Going down, the latest."""
 
     stamp: Stamp
+    withdrawals: tuple[Withdrawal, ...] = ()  # going down, for the controller to keep
 
 
 class Stranger(Message, frozen=True):
@@ -190,6 +192,7 @@ class SiteHello(Message, frozen=True):
     address: Address  # where hosts reach this controller
     stamp: Stamp | None  # the highest that it has seen
     can_deputise: bool = field(default=False, name="can_stand_by")
+    withdrawals: tuple[Withdrawal, ...] | None = None  # all that it has kept; None if it keeps none
 
 
 class FromCampus(Message, frozen=True):

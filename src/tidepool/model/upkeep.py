@@ -75,3 +75,4 @@ class BrokerHealth(Struct, frozen=True):
     ready: bool  # the pool has a leader, and this broker counts towards its quorum
     state: str
     lagging_vaults: tuple[str, ...]  # the brokers not yet known to have all of this one's files
+    warnings: tuple[str, ...] = ()  # damage that it has mended, and copies of folders that are running

@@ -15,6 +15,7 @@ from tidepool.model.limits import check_name
 from tidepool.net.addresses import is_wildcard, split_address
 from tidepool.net.identity import Identity, Role
 from tidepool.node.authority import Authority, new_authority, new_key, public_key_of
+from tidepool.node.checked_file import write_checked
 from tidepool.node.enrolment import EXPIRY_LABEL, LIFETIME, Enrolled
 from tidepool.node.folder import Folder, Layout, PoolKeys
 
@@ -92,7 +93,7 @@ def complete(path: Path, settings: NodeFile, authority: str, enrolled: Enrolled)
     write_file(layout.credentials.authority, authority.encode(), 0o644)
     write_file(layout.credentials.certificate, enrolled.certificate.encode(), 0o644)
     if enrolled.pool_keys:
-        write_file(layout.pool_keys, msgspec.json.encode(enrolled.pool_keys))
+        write_checked(layout.pool_keys, enrolled.pool_keys)
     others = tuple(broker for broker in enrolled.brokers if broker != (settings.advertise or settings.listen))
     write_settings(path, msgspec.structs.replace(settings, brokers=others))
     write_file(layout.identity, msgspec.json.encode(enrolled.identity), 0o644)

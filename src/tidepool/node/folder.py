@@ -21,6 +21,7 @@ from tidepool.model.ids import Address
 from tidepool.net.addresses import source_ip
 from tidepool.net.identity import Identity, Role
 from tidepool.net.tls import Credentials
+from tidepool.node.checked_file import read_checked
 
 
 class Layout:
@@ -125,7 +126,14 @@ class Folder:
         return self.settings.broker or BrokerSettings()
 
     def pool_keys(self) -> PoolKeys:
-        return msgspec.json.decode(Layout(self.path).pool_keys.read_bytes(), type=PoolKeys)
+        path = Layout(self.path).pool_keys
+        try:
+            return read_checked(path, PoolKeys)
+        except ValueError:
+            raise TidepoolError(
+                Code.UNFIT_MACHINE,
+                f"{path} is damaged. Copy that file from another broker, or run `tidepool backup restore`.",
+            ) from None
 
 
 @contextmanager

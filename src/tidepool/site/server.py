@@ -12,6 +12,7 @@ from typing import Any, assert_never
 
 import aiohttp
 from aiohttp import web
+from msgspec.structs import replace
 
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.host_messages import Beat, FromHost, Hello, ToHost, TurnAway
@@ -24,6 +25,7 @@ from tidepool.model.site_messages import (
     FromSite,
     Roster,
     ToSite,
+    Witness,
 )
 from tidepool.net.addresses import checked_address, join_address
 from tidepool.net.channel import SMALL_FRAME_BYTES, Channel, accept, connect
@@ -243,7 +245,7 @@ class Controller:
     async def _follow(self, channel: Channel[ToSite, Any]) -> None:
         self._leader, self._beats_unheard = channel, 0
         self._leaderless.clear()
-        channel.send(self._core.greet_broker())
+        channel.send(replace(self._core.greet_broker(), withdrawals=self._stamp_file.withdrawals))
         log.info("Connected to broker %s", channel.peer.name)
         try:
             while batch := await channel.receive_batch():
@@ -251,6 +253,8 @@ class Controller:
                 for message in batch:
                     if not isinstance(message, Beat):
                         self._core.from_broker(message, time.monotonic())
+                    if isinstance(message, Witness):
+                        self._stamp_file.keep(message.withdrawals)
                     if isinstance(message, Roster):
                         self.known.learn(message.brokers)
                         self._dial_new_brokers()

@@ -1,38 +1,70 @@
-"""The latest stamp, kept on disk so that a restart does not hide a ledger's lost writes (rule 15)."""
+"""What a controller has witnessed, kept so that a restart does not hide a ledger's lost writes (rule 15)."""
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from contextlib import suppress
 from pathlib import Path
 from typing import NoReturn
 
 import msgspec
+from msgspec import Struct
 
 from tidepool.durable import write_file
 from tidepool.model.job import Stamp
+from tidepool.model.withdrawals import KEPT_WITHDRAWALS, Withdrawal
+from tidepool.node.checked_file import read_checked, write_checked
 
 WRITE_EVERY_SECONDS = 1.0
 
 log = logging.getLogger(__name__)
 
 
+class _Withdrawals(Struct, frozen=True):
+    latest: tuple[Withdrawal, ...]
+
+
 class StampFile:
+    """The withdrawals change seldom, so they have a file of their own."""
+
     def __init__(self, data: Path) -> None:
         self._path = data / "stamp.json"
+        self._withdrawals_path = data / "withdrawals.json"
         self.stored: Stamp | None = None
+        self.withdrawals: tuple[Withdrawal, ...] = ()
+        self._stored_withdrawals: tuple[Withdrawal, ...] | None = None
+        self._grown = asyncio.Event()
         try:
-            self.stored = msgspec.json.decode(self._path.read_bytes(), type=Stamp)
+            if self._withdrawals_path.exists():
+                self.withdrawals = read_checked(self._withdrawals_path, _Withdrawals).latest
+            self.stored = msgspec.json.decode(self._path.read_bytes(), type=Stamp)  # it has a seal
         except FileNotFoundError:
             pass
-        except msgspec.DecodeError:
-            log.warning("%s is damaged, and will be written afresh.", self._path)
+        except ValueError:
+            log.warning(
+                "%s or %s is damaged, and will be written afresh.", self._path, self._withdrawals_path
+            )
+
+    def keep(self, withdrawals: Iterable[Withdrawal]) -> None:
+        if news := list(withdrawals):
+            by_number = {each.number: each for each in (*self.withdrawals, *news)}
+            self.withdrawals = tuple(by_number[number] for number in sorted(by_number)[-KEPT_WITHDRAWALS:])
+            self._grown.set()
 
     async def keep_written(self, latest: Callable[[], Stamp | None]) -> NoReturn:
         while True:
-            await asyncio.sleep(WRITE_EVERY_SECONDS)
-            if (stamp := latest()) and stamp != self.stored:
-                self.stored = stamp
-                try:
-                    await asyncio.to_thread(write_file, self._path, msgspec.json.encode(stamp))
-                except OSError as error:
-                    log.warning("Cannot write %s: %s", self._path, error)
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._grown.wait(), WRITE_EVERY_SECONDS)
+            self._grown.clear()
+            try:
+                await asyncio.to_thread(self._write, latest(), self.withdrawals)
+            except OSError as error:
+                log.warning("Cannot write %s: %s", self._path, error)
+
+    def _write(self, stamp: Stamp | None, withdrawals: tuple[Withdrawal, ...]) -> None:
+        if withdrawals != self._stored_withdrawals:  # first, since the stamp vouches for them
+            write_checked(self._withdrawals_path, _Withdrawals(withdrawals))
+            self._stored_withdrawals = withdrawals
+        if stamp and stamp != self.stored:
+            write_file(self._path, msgspec.json.encode(stamp))
+            self.stored = stamp

@@ -13,6 +13,7 @@ import msgspec
 import zstandard
 from blake3 import blake3
 
+from tidepool.broker.core.recovery import SEQUENCES_PER_ERA
 from tidepool.broker.ledger.interface import Record
 from tidepool.durable import make_directory, open_versioned_directory, write_file
 from tidepool.model.errors import Code, TidepoolError
@@ -72,7 +73,11 @@ class BackupFolder:
         write_file(self._pool, blake3(packed).digest() + packed)
 
     def restored_sequence(self) -> int:
-        return int(self._restored.read_text()) if self._restored.exists() else 0
+        """If it is damaged, a node's stamp halts the restored pool, as after a read-only backup."""
+        with suppress(FileNotFoundError, ValueError):
+            sequence = int(self._restored.read_text())
+            return 0 if sequence % SEQUENCES_PER_ERA else sequence
+        return 0
 
     def note_restored(self, sequence: int) -> None:
         with suppress(OSError):  # a backup may well be read-only

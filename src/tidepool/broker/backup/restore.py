@@ -6,7 +6,7 @@ brokers are retired, because a cold start would prefer their disks to it. The po
 
 import asyncio
 import secrets
-from contextlib import aclosing, closing
+from contextlib import aclosing
 from pathlib import Path
 
 import aiohttp
@@ -17,11 +17,13 @@ from tidepool.broker.backup.files import Inventory, Reader
 from tidepool.broker.backup.folder import Backup, BackupFolder
 from tidepool.broker.backup.summary import Summary, summarise
 from tidepool.broker.core import recover
+from tidepool.broker.core.doubts import review_of
 from tidepool.broker.core.jobs import SUBMISSION_COUNTER
 from tidepool.broker.core.recovery import NUMBERS_PER_ERA
 from tidepool.broker.core.schema import ONLY, Halt, Snapshot, Table
-from tidepool.broker.ledger.interface import Record, split_writes
-from tidepool.broker.ledger.sqlite import SqliteLedger
+from tidepool.broker.ledger.checksum import last_term_was_checked, with_checksum
+from tidepool.broker.ledger.interface import Record
+from tidepool.broker.ledger.sqlite import create
 from tidepool.broker.replication.storage import Storage
 from tidepool.broker.vault.disk import Disk
 from tidepool.config.node_file import NodeFile
@@ -59,10 +61,7 @@ async def restore_backup(source: BackupFolder, path: Path) -> Summary:
     layout = Layout(path)
     write_key(path, backup.key)
     summary = await _read_whole(source, backup, inventory, copy_to=Disk(layout.data / "vault"))
-    with closing(SqliteLedger(Storage(layout.data).sqlite)) as ledger:
-        term = await ledger.take()
-        for writes in split_writes(records):
-            await term.write(writes)
+    create(Storage(layout.data).sqlite, with_checksum(records))
     write_file(layout.settings, backup.settings.encode(), 0o644)
     keys = replace(backup.pool_keys, retired=tuple(broker.name for broker in others))
     enrolled = Enrolled(backup.broker, backup.certificate, (), keys)
@@ -104,6 +103,7 @@ def _recovered(records: list[Record], retired: list[Member], used_sequence: int)
     halt = (Table.HALT.key(ONLY), msgspec.msgpack.encode(Halt(used_sequence, "It was restored.")))
     for writes in recover([*records, halt]):
         ledger.update(writes)
+    ledger.update(review_of(records, is_logged=last_term_was_checked(records)))
     return [(key, value) for key, value in ledger.items() if value is not None]
 
 

@@ -7,17 +7,19 @@ unless a user removes it meanwhile. Then the ledger is read again, and only what
 import sqlite3
 import tempfile
 import time
-from contextlib import aclosing, closing
+from contextlib import aclosing
 from pathlib import Path
 
 from tidepool.broker.backup.files import Inventory, Reader
 from tidepool.broker.backup.folder import Backup, BackupFolder
 from tidepool.broker.backup.summary import Summary, summarise
 from tidepool.broker.core.schema import ONLY, Halt, Snapshot, Table
-from tidepool.broker.ledger.etcd import OPEN, RECORDS
+from tidepool.broker.ledger.checksum import verify
+from tidepool.broker.ledger.etcd import OPEN, record_pages
 from tidepool.broker.ledger.gateway import Gateway, get
 from tidepool.broker.ledger.hedge import Unanswered
-from tidepool.broker.ledger.interface import Record
+from tidepool.broker.ledger.interface import LedgerDamaged, Record
+from tidepool.broker.ledger.spare import sound_records
 from tidepool.broker.peers import read_roster
 from tidepool.broker.replication.process import client_endpoint, make_credentials
 from tidepool.broker.replication.storage import Storage
@@ -88,17 +90,11 @@ async def _read_ledger(broker: Folder) -> list[Record]:
             Code.INVALID, f"{broker.name} does not keep the ledger. Run this on the pool's first broker."
         )
     try:
-        return await _read_etcd(broker) if roster.replicated else _read_sqlite(Storage(broker.data).sqlite)
-    except (OSError, sqlite3.Error, Unanswered) as error:
+        return await _read_etcd(broker) if roster.replicated else sound_records(Storage(broker.data).sqlite)
+    except (OSError, sqlite3.Error, Unanswered, LedgerDamaged) as error:
         raise TidepoolError(
             Code.UNAVAILABLE, f"Cannot read the ledger ({error}). See that `tidepool brokers` finds it ready."
         ) from None
-
-
-def _read_sqlite(path: Path) -> list[Record]:
-    """One statement sees one moment, and holds up no writer."""
-    with closing(sqlite3.connect(f"{path.as_uri()}?mode=ro", uri=True)) as database:
-        return database.execute("SELECT key, value FROM records ORDER BY key").fetchall()
 
 
 async def _read_etcd(broker: Folder) -> list[Record]:
@@ -109,7 +105,8 @@ async def _read_etcd(broker: Folder) -> list[Record]:
         start = await gateway.transact([], [get(OPEN)])
         if not start.pairs:
             raise Unanswered("it is not open yet")
-        pairs = [pair async for page in gateway.pages(RECORDS, start.header.revision) for pair in page]
+        records = [record async for page in record_pages(gateway, start.header.revision) for record in page]
         if (await gateway.transact([], [get(OPEN)])).header.member_id != start.header.member_id:
             raise Unanswered("the broker started again meanwhile")  # and may have renumbered the revisions
-    return [(pair.key.removeprefix(RECORDS).decode(), pair.value) for pair in pairs]
+    verify(records)
+    return records

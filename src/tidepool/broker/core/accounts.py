@@ -10,7 +10,9 @@ from tidepool.model import limits
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import UserName
 from tidepool.model.views import UserRequest
+from tidepool.model.withdrawals import Withdrawn
 
+ADMIN = "admin"  # whose token every broker can derive
 MAX_TOKENS_PER_USER = 64  # so that revoking them all is one write
 
 
@@ -39,6 +41,8 @@ class Accounts:
 
     def authenticate(self, token: str) -> Account:
         user = self._bearers.get(hash_token(token))
+        doubt = self._outbox.doubt
+        self._outbox.refuse_if(doubt.copied or (doubt.review and user != ADMIN))
         if user is None:
             raise TidepoolError(
                 Code.UNAUTHENTICATED,
@@ -79,6 +83,8 @@ class Accounts:
         if not account.admin:
             self._require_another_admin(old)
         self._outbox.boundary()
+        if old.admin and not account.admin:
+            self._outbox.withdraw(Withdrawn.ADMIN_ROLE, account.name)
         self._accounts[account.name] = account
         self._tokens.setdefault(account.name, [])
         self._set_shares(account.name, account.shares)
@@ -106,6 +112,7 @@ class Accounts:
         """Revokes all of the user's tokens. Their jobs carry on."""
         self._require_another_admin(self.get(user))
         self._outbox.boundary()
+        self._outbox.withdraw(Withdrawn.USER_TOKENS, user)
         for digest in self._tokens[user]:
             del self._bearers[digest]
             self._outbox.delete(Table.TOKEN.key(digest))

@@ -175,6 +175,7 @@ class Admission:
         return Submitted(str(family.number), len(family.tasks), repeated=True)
 
     def _admit(self, submission: Submission, count: int) -> Submitted:
+        self._outbox.refuse_if(self._outbox.doubt.explain())
         submission = self._bound(submission)
         user, spec = submission.user, submission.spec
         demand = Demand.of(submission, spec.needs)

@@ -22,8 +22,10 @@ from tidepool.model.ids import JobId, UserName
 from tidepool.model.job import FINAL_STATES, JobRecord, JobState
 from tidepool.model.reasons import Reason
 from tidepool.model.views import Affected, ReleaseRequest
+from tidepool.model.withdrawals import Withdrawn
 
 _NO_LARGER = ReleaseRequest()
+_HOLD = Sweep(JobState.HELD)
 
 
 class Control:
@@ -47,7 +49,22 @@ class Control:
         return self._apply(*self._jobs.owned(user, job), Sweep(JobState.HELD))
 
     def cancel(self, user: UserName, job: JobId) -> Affected:
-        return self._apply(*self._jobs.owned(user, job), Sweep(JobState.CANCELLED))
+        affected = self._apply(*self._jobs.owned(user, job), Sweep(JobState.CANCELLED))
+        if affected.jobs:
+            self._outbox.withdraw(Withdrawn.JOB, f"{user}/{job}")
+        return affected
+
+    def hold_all(self, reason: str) -> None:
+        """Every job that is not over. The tasks of an array that never had a turn keep the usual reason."""
+        for portfolio in list(self._jobs.portfolios.values()):
+            for number in list(portfolio.numbers):
+                if any(self._jobs.has_any(number, state) for state in JobState if _applies(_HOLD, state)):
+                    family = self._jobs.numbered(number)
+                    self._apply(
+                        family,
+                        None if family.is_array else self._jobs.record(family, 0),
+                        Sweep(JobState.HELD, reason=reason),
+                    )
 
     def release(self, user: UserName, job: JobId, request: ReleaseRequest = _NO_LARGER) -> Affected:
         family, record = self._jobs.owned(user, job)
@@ -124,7 +141,8 @@ class Control:
         if not _applies(sweep, old.state):
             return 0
         if sweep.state is JobState.HELD:
-            new = transitions.held(old, transitions.HELD_BY_OWNER, code=Reason.HELD_BY_OWNER)
+            code = Reason.LEDGER_RECOVERED if sweep.reason else Reason.HELD_BY_OWNER
+            new = transitions.held(old, sweep.reason or transitions.HELD_BY_OWNER, code=code)
         elif sweep.state is JobState.CANCELLED:
             new = transitions.cancelled(old)
         else:

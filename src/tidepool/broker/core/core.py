@@ -8,6 +8,7 @@ from tidepool.broker.core.changes import Changes
 from tidepool.broker.core.control import Control
 from tidepool.broker.core.directory import Demand, Directory
 from tidepool.broker.core.dispatch import Dispatcher
+from tidepool.broker.core.doubts import Doubts
 from tidepool.broker.core.drains import Drainer
 from tidepool.broker.core.exports import Exports
 from tidepool.broker.core.history import Histories
@@ -64,11 +65,14 @@ class BrokerCore:
         changes = Changes(outbox, jobs, histories, directory, storage, exports, dispatcher, notary, clock)
         self._postings = postings
         self.storage = storage
-        self.sites = Sites(outbox, members, directory, jobs, storage, dispatcher, postings, changes, clock)
         self.admission = Admission(
             outbox, jobs, queue, accounts, directory, storage, exports, clock, settings
         )
         self.control = Control(outbox, jobs, histories, directory, storage, exports)
+        doubts = self.doubts = Doubts(outbox, accounts, members, self.control, notary, clock)
+        self.sites = Sites(
+            outbox, members, directory, jobs, storage, dispatcher, postings, changes, doubts, clock
+        )
         self.reports = Reports(
             jobs,
             histories,
@@ -116,6 +120,7 @@ class BrokerCore:
 
     def tick(self) -> None:
         if not self.halted:
+            self.doubts.tick()
             self._postings.review()
             self._dispatcher.tick()
             self.storage.expire_pins()

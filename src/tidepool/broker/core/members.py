@@ -12,6 +12,7 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import CampusPlan
 from tidepool.model.ids import Address, CampusName, LabName
 from tidepool.model.views import JoinGrant, Member, Role
+from tidepool.model.withdrawals import Withdrawn
 
 MAX_LABS_PER_CAMPUS = 2_000
 _A_CAMPUS = "a campus"
@@ -92,9 +93,12 @@ class Members:
         return grant
 
     def revoke_join_token(self, token: str) -> None:
-        digest = hash_token(token)
+        self.revoke_join_digest(hash_token(token))
+
+    def revoke_join_digest(self, digest: str) -> None:
         if self._grants.pop(digest, None):
             self._outbox.boundary()
+            self._outbox.withdraw(Withdrawn.JOIN_TOKEN, digest)
             self._outbox.delete(Table.JOIN.key(digest))
             self._use_up(digest)
 
@@ -102,6 +106,7 @@ class Members:
         self, token: str, name: str, key: str, address: Address | None = None, *, owns_key: bool = False
     ) -> Member:
         """A server's used token only repeats a join, for one who has proved that the key is theirs."""
+        self._outbox.refuse_if(self._outbox.doubt.copied or self._outbox.doubt.review)
         grant, digest = self.grant_of(token), hash_token(token)
         is_repeat = owns_key and name in self._members  # `add` refuses any other key
         if not (grant.role is Role.HOST or is_repeat or self._is_unused(digest, grant)):
@@ -139,6 +144,7 @@ class Members:
             if member.role is Role.BROKER and self.brokers() == (member.address,):
                 raise TidepoolError(Code.CONFLICT, f"{name} is the only broker. Add another one first.")
             self._store(replace(member, revoked=True))
+            self._outbox.withdraw(Withdrawn.MEMBER, name)
         return self._members[name]
 
     def apply_plans(self, plans: Iterable[CampusPlan]) -> None:
@@ -182,6 +188,7 @@ class Members:
         limits.check_name("name", name)
         self._outbox.boundary()
         self._barred.add(name)
+        self._outbox.withdraw(Withdrawn.MEMBER, name)
         self._outbox.put(Table.BARRED.key(name), True)
         return Member(name, Role.HOST, "", revoked=True)
 

@@ -3,12 +3,14 @@
 It also keeps the ledger's sequence, and so can tell whether a stamp is one that the ledger lacks (rule 15).
 """
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from typing import TypeAlias
 
 import msgspec
 
-from tidepool.broker.core.schema import FORMAT_KEY, ONLY, Halt, Snapshot, Table
+from tidepool.broker.core.schema import FORMAT_KEY, ONLY, Doubt, Halt, Snapshot, Table
 from tidepool.broker.core.settings import Clock
 from tidepool.broker.notary import Notary
 from tidepool.model.errors import Code, TidepoolError
@@ -16,7 +18,8 @@ from tidepool.model.formats import Format
 from tidepool.model.host_messages import Tail
 from tidepool.model.ids import CampusName, JobId, submission_of
 from tidepool.model.job import Stamp
-from tidepool.model.site_messages import CampusOrder, Roster, ToCampus, ToSite
+from tidepool.model.site_messages import CampusOrder, Roster, ToCampus, ToSite, Witness
+from tidepool.model.withdrawals import KEPT_WITHDRAWALS, Withdrawal, Withdrawn
 
 LinkId: TypeAlias = int  # one connection of one controller
 
@@ -24,6 +27,7 @@ LinkId: TypeAlias = int  # one connection of one controller
 # 100 keys or 512 KiB, so a batch stays within what etcd takes in one transaction.
 CUT_AT_WRITES = 400
 CUT_AT_BYTES = 500 << 10
+WITHDRAWAL_COUNTER = "withdrawal"
 
 _encode = msgspec.msgpack.Encoder().encode
 
@@ -46,6 +50,9 @@ class _Parcel:
     items: list[CampusOrder]
 
 
+_Post: TypeAlias = Roster | _Parcel | tuple[Withdrawal, ...]
+
+
 class Outbox:
     def __init__(self, snapshot: Snapshot, term: str, notary: Notary, clock: Clock) -> None:
         self._clock = clock
@@ -55,6 +62,10 @@ class Outbox:
         self._counters = dict(snapshot.rows(Table.COUNTER, int))
         self.floors = snapshot.floors()
         self.halt = snapshot.row(Table.HALT, ONLY, Halt)
+        self.doubt = snapshot.row(Table.DOUBT, ONLY, Doubt) or Doubt()
+        self.withdrawals = {each.number: each for _, each in snapshot.rows(Table.WITHDRAWAL, Withdrawal)}
+        self.witnesses: set[LinkId] = set()  # the controllers that keep them
+        self._is_repeating = False
         self.routes: dict[CampusName, tuple[LinkId, int]] = {}  # to each served campus, with its generation
         self._sequence = max(self.floors.sequence, *self._terms.values(), 0)
         self._sealed: list[Batch] = []
@@ -82,6 +93,41 @@ class Outbox:
         number = self._counters[counter] = self.last_issued(counter) + 1
         self.put(Table.COUNTER.key(counter), number)
         return number
+
+    def skip(self, counter: str, count: int) -> None:
+        self._counters[counter] = self.last_issued(counter) + count
+        self.put(Table.COUNTER.key(counter), self._counters[counter])
+
+    def withdraw(self, kind: Withdrawn, name: str) -> None:
+        """Logs a cancellation or a revocation, which controllers are sent as soon as it is durable."""
+        if not self._is_repeating:
+            self._log(self._notary.withdrawal(self.issue(WITHDRAWAL_COUNTER), kind, name))
+
+    @contextmanager
+    def repeating(self, withdrawal: Withdrawal) -> Iterator[None]:
+        """For carrying out one that the ledger has lost. It keeps its number, and is logged once done."""
+        self._is_repeating = True
+        try:
+            yield
+        finally:
+            self._is_repeating = False
+        self.boundary()
+        self.skip(WITHDRAWAL_COUNTER, max(0, withdrawal.number - self.last_issued(WITHDRAWAL_COUNTER)))
+        self._log(withdrawal)
+
+    def add_witness(self, link: LinkId, has: tuple[Withdrawal, ...]) -> None:
+        self.witnesses.add(link)
+        known = set(has)
+        if lacking := tuple(each for each in self.withdrawals.values() if each not in known):
+            self._post.append((link, lacking))
+
+    def _log(self, withdrawal: Withdrawal) -> None:
+        self.withdrawals[withdrawal.number] = withdrawal
+        self.put(Table.WITHDRAWAL.key(str(withdrawal.number)), withdrawal)
+        self._post += [(link, (withdrawal,)) for link in sorted(self.witnesses)]
+        if len(self.withdrawals) > KEPT_WITHDRAWALS:
+            oldest = self.withdrawals.pop(next(iter(self.withdrawals)))
+            self.delete(Table.WITHDRAWAL.key(str(oldest.number)))
 
     def note_change(self, job: JobId) -> None:
         self._batch.changed.add(job)
@@ -157,6 +203,10 @@ class Outbox:
         if self.halt:
             raise TidepoolError(Code.UNAVAILABLE, self.halt.message)
 
+    def refuse_if(self, is_doubtful: object) -> None:
+        if is_doubtful:
+            raise TidepoolError(Code.UNAVAILABLE, self.doubt.explain())
+
     def _seal(self) -> None:
         batch = self._batch
         if self._post:
@@ -171,11 +221,13 @@ class Outbox:
     def _begin_batch(self) -> None:
         self._batch = Batch()
         self._bytes = 0
-        self._post: list[tuple[LinkId, Roster | _Parcel]] = []
+        self._post: list[tuple[LinkId, _Post]] = []
         self._parcels: dict[CampusName, _Parcel] = {}
 
 
-def _stamped(item: Roster | _Parcel, stamp: Stamp, wall: float) -> ToSite:
+def _stamped(item: _Post, stamp: Stamp, wall: float) -> ToSite:
     if isinstance(item, Roster):
         return item
+    if isinstance(item, tuple):
+        return Witness(stamp, item)
     return ToCampus(item.campus, item.generation, stamp, tuple(item.items), wall)

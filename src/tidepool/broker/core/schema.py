@@ -27,6 +27,9 @@ class Table(StrEnum):
     TERM = "term"  # a leader's term: its last sequence
     FLOORS = "floors"  # Floors
     HALT = "halt"  # Halt
+    DOUBT = "doubt"  # Doubt
+    WITHDRAWAL = "withdrawal"  # its number: Withdrawal, of the latest few thousand
+    TAB = "tab"  # the usage that is not yet in its own table
     COUNTER = "counter"  # what is counted: the last number issued
     USER = "user"  # user: Account
     TOKEN = "token"  # a token's hash: its user
@@ -63,6 +66,46 @@ class Floors(Struct, frozen=True):
 class Halt(Struct, frozen=True):
     shown_sequence: int
     message: str
+
+
+class Review(Struct, frozen=True):
+    """The search for the cancellations and revocations that a recovered ledger has lost."""
+
+    last_withdrawal: int  # that the ledger had
+    sequence: int | None  # likewise; a controller with no stamp as late as this may have missed some
+    heard: tuple[str, ...] = ()  # controllers
+    awaited: tuple[str, ...] = ()
+    is_covered: bool = False  # one of them had every later withdrawal
+
+
+class Doubt(Struct, frozen=True):
+    """Why the ledger may not be the latest."""
+
+    unwitnessed: bool = False
+    copied: bool = False
+    review: Review | None = None
+
+    def explain(self) -> str:
+        accept = "run `tidepool broker recover DIR` on a broker"
+        if self.copied:
+            return (
+                "The ledger was read from a copy of a broker's folder, which may be old. Start any other "
+                f"brokers, or put the original back. If the copy is the newest that there is, {accept}."
+            )
+        if self.review:
+            wanted = " and ".join(self.review.awaited)
+            why = f"It waits for {wanted} to say which" if wanted else "No controller knows of them all"
+            held = "" if self.review.is_covered else " Unfinished jobs are then held for their owners."
+            return (
+                f"The ledger has gone back in time, and may lack cancellations and revocations. {why}. "
+                f"To go on without that, repeat any lost `revoke` as the user admin, then {accept}.{held}"
+            )
+        if self.unwitnessed:
+            return (
+                "The ledger has just been read from disk, and takes no job until a controller has confirmed "
+                f"that it is the latest. Start one, or {accept}."
+            )
+        return ""
 
 
 class Account(Struct, frozen=True):
@@ -107,6 +150,7 @@ class Sweep(Struct, frozen=True):
 
     state: JobState  # held, cancelled or queued
     limits: ReleaseRequest = ReleaseRequest()
+    reason: str = ""  # for a hold that is not the owner's
 
 
 class Submission(Struct, frozen=True, omit_defaults=True, gc=False):

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from tidepool.broker.core.changes import Changes
 from tidepool.broker.core.directory import Directory
 from tidepool.broker.core.dispatch import Dispatcher
+from tidepool.broker.core.doubts import Doubts
 from tidepool.broker.core.jobs import Jobs, looked_after_by
 from tidepool.broker.core.members import Members
 from tidepool.broker.core.outbox import LinkId, Outbox
@@ -47,6 +48,7 @@ class Sites:
         dispatcher: Dispatcher,
         postings: Postings,
         changes: Changes,
+        doubts: Doubts,
         clock: Clock,
     ) -> None:
         self._outbox = outbox
@@ -57,6 +59,7 @@ class Sites:
         self._dispatcher = dispatcher
         self._postings = postings
         self._changes = changes
+        self._doubts = doubts
         self._clock = clock
         self._names: dict[LinkId, str] = {}
         self._last_link = 0
@@ -73,7 +76,7 @@ class Sites:
                 self._witness(None)
 
     def connect(self, name: str, hello: SiteHello) -> LinkId:
-        """A link that is refused for a halt, or replaced by this one, is listed in `Batch.closes`."""
+        """A link that is refused for a halt or a doubt, or replaced by this one, is in `Batch.closes`."""
         member = self._members.require(name, Role.SITE)
         if replaced := self._postings.connected.get(name):
             self._close(replaced.link)
@@ -81,6 +84,12 @@ class Sites:
         self._names[link] = name
         self._witness(hello.stamp)
         if not self._outbox.halt:
+            self._doubts.hear(name, hello)
+            if self._doubts.is_grave or (self._members.get(name) or member).revoked:
+                self._close(link)
+                return link
+            if hello.withdrawals is not None:
+                self._outbox.add_witness(link, hello.withdrawals)
             if member.address != hello.address:
                 self._members.add(replace(member, address=hello.address))
             now = self._clock.now
@@ -90,6 +99,7 @@ class Sites:
         return link
 
     def disconnect(self, link: LinkId) -> None:
+        self._outbox.witnesses.discard(link)
         if name := self._names.pop(link, None):
             self._postings.leave(name)
 

@@ -1,7 +1,8 @@
 """Adds up, by month, the time that users' jobs ran and the time that labs lent.
 
 It keeps count of what runs and what is lent, and once a second charges those counts. So its cost follows the
-number of labs and users, not of hosts or jobs. A leader that dies loses the minute that it had not stored.
+number of labs and users, not of hosts or jobs. The totals are stored once a minute. In between, one
+record says what has been added and at what rates, whenever those change, so that a new leader can carry on.
 """
 
 from collections import Counter
@@ -14,7 +15,7 @@ from tidepool.broker.core.directory import Directory, tally
 from tidepool.broker.core.jobs import Jobs
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.placed import placed_jobs
-from tidepool.broker.core.schema import Account, Snapshot, Table
+from tidepool.broker.core.schema import ONLY, Account, Snapshot, Table
 from tidepool.broker.core.settings import Clock
 from tidepool.model.ids import CampusName, JobId, LabName, UserName, task_of
 from tidepool.model.job import JobRecord, JobState
@@ -23,6 +24,7 @@ from tidepool.model.upkeep import CampusUsage, LabUsage, Usage, UserUsage
 CHARGE_SECONDS = 1.0
 LONGEST_CHARGE_SECONDS = 5.0  # a leader that was paused does not know what ran meanwhile
 STORE_SECONDS = 60.0
+LONGEST_GAP_SECONDS = STORE_SECONDS + 30  # that a new leader charges at the last one's rates
 FRESH_SECONDS = 2.0  # of a report, so that watchers cannot cause more writes than this allows
 
 USER, LAB = "user", "lab"
@@ -36,6 +38,12 @@ class _Load(NamedTuple):
     cores: int
 
 
+class _Tab(NamedTuple):
+    wall: float
+    unstored: list[tuple[tuple[str, ...], list[float]]]
+    rates: list[tuple[tuple[str, ...], list[float]]]  # for each second from then on
+
+
 class Meter:
     def __init__(
         self, snapshot: Snapshot, outbox: Outbox, jobs: Jobs, directory: Directory, clock: Clock
@@ -47,7 +55,15 @@ class Meter:
         rows = snapshot.rows(Table.USAGE, list[float])
         self._stored: Totals = {tuple(name.split("/")): seconds for name, seconds in rows}
         self._unstored: Totals = {}
+        self._rates: Totals = {}
         self._charged_at = self._stored_at = clock.now
+        self._charged_wall = clock.wall
+        if (tab := snapshot.row(Table.TAB, ONLY, _Tab)) and not outbox.halt:
+            self._unstored = dict(tab.unstored)
+            gap = min(max(0.0, clock.wall - tab.wall), LONGEST_GAP_SECONDS)
+            for key, rates in tab.rates:
+                _add(self._unstored, key, [rate * gap for rate in rates])
+            self._write_tab()
         self._running: dict[JobId, _Load] = {}
         self._user_jobs: Counter[tuple[UserName, CampusName]] = Counter()
         self._user_cores: Counter[tuple[UserName, CampusName]] = Counter()
@@ -99,25 +115,38 @@ class Meter:
     def _charge(self) -> None:
         """Nothing is known of a campus that no controller serves, so nothing is charged for it."""
         seconds = min(self._clock.now - self._charged_at, LONGEST_CHARGE_SECONDS)
-        self._charged_at = self._clock.now
+        self._charged_at, self._charged_wall, rates = self._clock.now, self._clock.wall, Totals()
         month = f"{datetime.fromtimestamp(self._clock.wall, UTC):%Y-%m}"
         for (user, campus), jobs in self._user_jobs.items():
             if campus in self._outbox.routes:
                 cores = self._user_cores[user, campus]
-                _add(self._unstored, (month, USER, user, campus), [jobs * seconds, cores * seconds])
+                rates[month, USER, user, campus] = [jobs, cores]
         for campus in self._outbox.routes:
             hosts = self._directory.campuses[campus]
             for lab in sorted(hosts.labs):
                 counts = hosts.lent_hosts[lab], hosts.lent_slots[lab], self._lab_jobs[lab]
                 if any(counts):
-                    _add(self._unstored, (month, LAB, lab, campus), [count * seconds for count in counts])
+                    rates[month, LAB, lab, campus] = list(counts)
+        for key, each in rates.items():
+            _add(self._unstored, key, [rate * seconds for rate in each])
+        if rates != self._rates:
+            self._rates = rates
+            self._outbox.boundary()
+            self._write_tab()
+
+    def _write_tab(self) -> None:
+        tab = _Tab(self._charged_wall, list(self._unstored.items()), list(self._rates.items()))
+        self._outbox.put(Table.TAB.key(ONLY), tab)
 
     def _store(self) -> None:
-        for key, seconds in self._unstored.items():
-            self._outbox.boundary()
+        """In one batch with the tab, or a new leader would count something twice."""
+        unstored, self._unstored, self._stored_at = self._unstored, {}, self._clock.now
+        if unstored:
+            self._outbox.cut()
+            self._write_tab()
+        for key, seconds in unstored.items():
             _add(self._stored, key, seconds)
             self._outbox.put(Table.USAGE.key("/".join(key)), self._stored[key])
-        self._unstored, self._stored_at = {}, self._clock.now
 
 
 def _add(totals: Totals, key: tuple[str, ...], seconds: list[float]) -> None:

@@ -13,10 +13,11 @@ import asyncio
 import secrets
 import time
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from math import inf
-from typing import NoReturn
+from typing import Any, NoReturn
 
+from tidepool.broker.ledger import checksum
 from tidepool.broker.ledger.aside import OpenGateway, aside
 from tidepool.broker.ledger.gateway import (
     Body,
@@ -30,14 +31,15 @@ from tidepool.broker.ledger.gateway import (
 )
 from tidepool.broker.ledger.heartbeat import keep_beating
 from tidepool.broker.ledger.hedge import Unanswered
-from tidepool.broker.ledger.interface import Record, TermLost, Writes
-from tidepool.model.formats import Format
+from tidepool.broker.ledger.interface import LedgerDamaged, Record, TermLost, Writes, decode_key
+from tidepool.broker.tasks import cancel_all
 from tidepool.model.ids import Address
 
 RECORDS = b"record/"
 OPEN = b"cluster/open"  # holds the format's version; absent until the ledger is whole and on two disks
 HOLDER = b"term/holder"  # "TERM ADDRESS"
 WRITTEN = b"term/written"  # "TERM COUNT", which lets a repeated write find that it was applied
+_CHECKSUM = RECORDS + checksum.KEY.encode()
 
 SILENCE_SECONDS = 1.5
 ENDED_SECONDS = 0.5  # of silence, from one whose machine says that its process is not there
@@ -55,9 +57,16 @@ def record_steps(writes: Writes) -> list[Body]:
     ]
 
 
-async def record_pages(gateway: Gateway) -> AsyncIterator[list[Record]]:
-    async for page in gateway.pages(RECORDS):
-        yield [(pair.key.removeprefix(RECORDS).decode(), pair.value) for pair in page]
+async def record_pages(gateway: Gateway, revision: int = 0) -> AsyncIterator[list[Record]]:
+    async for page in gateway.pages(RECORDS, revision):
+        yield [(decode_key(pair.key.removeprefix(RECORDS)), pair.value) for pair in page]
+
+
+def steering_keys(revision: int = 0) -> list[Body]:
+    """Reads the keys that are not records, and the checksum that stands for those."""
+    ranges: list[Body] = [{"key": key} for key in (HOLDER, WRITTEN, _CHECKSUM)]
+    ranges.append({"key": b"cluster/", "range_end": b"cluster0"})
+    return [{"request_range": {**each, "revision": revision}} for each in ranges]
 
 
 async def seal(gateway: Gateway, raft_term: int = 0) -> int:
@@ -126,10 +135,9 @@ class EtcdLedger:
         found = {pair.key: pair for pair in outcome.pairs}
         if OPEN not in found:
             raise TermLost("the ledger is not open yet")
-        Format.LEDGER.require(found[OPEN].value.decode())
         if HOLDER not in found:
             return 0, None
-        return found[HOLDER].mod_revision, found[HOLDER].value.decode().partition(" ")[2]
+        return found[HOLDER].mod_revision, found[HOLDER].value.decode(errors="replace").partition(" ")[2]
 
 
 class EtcdTerm:
@@ -189,7 +197,37 @@ class EtcdTerm:
         with _lost_if_unanswered():
             pages = [page async for page in record_pages(gateway)]
         await self._confirm_through(gateway)
+        read = next((value for page in pages for key, value in page if key == checksum.KEY), None)
+        await self._require_a_second_opinion(gateway, [self._mark(), *filter(None, [read])])
         return pages
+
+    async def _require_a_second_opinion(self, gateway: Gateway, expected: list[bytes]) -> None:
+        """Each member judges a guard by its own disk, so a damaged one may be alone in granting a term."""
+        dissenters: list[Address] = []
+
+        async def agrees(endpoint: Address) -> bool:
+            with suppress(Unanswered):
+                request = {"success": [get(WRITTEN), get(_CHECKSUM)]}
+                outcome = await gateway.only(endpoint).ask_once("kv/txn", request, Outcome)
+                if [pair.value for pair in outcome.pairs] == expected:
+                    return True
+                dissenters.append(endpoint)
+            return False
+
+        with _lost_if_unanswered():
+            listed = await gateway.ask("cluster/member/list", {}, dict[str, Any])
+        wanted = min(2, sum(not member.get("isLearner") for member in listed["members"]))
+        opinions = [asyncio.create_task(agrees(endpoint)) for endpoint in gateway.endpoints()]
+        try:
+            for opinion in asyncio.as_completed(opinions):
+                if (wanted := wanted - await opinion) <= 0:
+                    return
+        finally:
+            await cancel_all(opinions)
+        await self._confirm_through(gateway)
+        if dissenters:
+            raise LedgerDamaged(f"the member at {dissenters[0]} has something else")
+        raise TermLost("no second member confirmed what was read")
 
     async def hold(self) -> NoReturn:
         await keep_beating(self._open_another, self._confirm_through)

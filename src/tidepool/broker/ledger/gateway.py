@@ -80,7 +80,7 @@ def unchanged_since(key: bytes, revision: int) -> Body:
 class Gateway:
     def __init__(self, session: aiohttp.ClientSession, endpoints: Callable[[], Sequence[Address]]) -> None:
         self._session = session
-        self._endpoints = endpoints
+        self.endpoints = endpoints
         self._turn = 0  # stays with the endpoint that answered last
 
     def only(self, endpoint: Address) -> "Gateway":
@@ -93,7 +93,7 @@ class Gateway:
         return await self.ask("kv/txn", {"compare": guards, "success": then, "failure": otherwise}, Outcome)
 
     async def pages(self, prefix: bytes, revision: int = 0) -> AsyncIterator[list[Pair]]:
-        """Without a revision, each page is a linearizable read of its own.
+        """Without a revision, each page is a linearizable read of its own. With one, it needs no quorum.
 
         etcd limits only a page's count, so that is adjusted.
         """
@@ -101,6 +101,7 @@ class Gateway:
         limit = FEWEST_PAIRS
         while True:
             body = {"key": start, "range_end": end, "limit": limit, "revision": revision}
+            body["serializable"] = bool(revision)
             try:
                 page = await self.ask("kv/range", body, Range, extra_seconds=1.0)
             except Unanswered:
@@ -133,7 +134,7 @@ class Gateway:
         return msgspec.json.decode(reply, type=answer, strict=False)
 
     async def _post(self, turn: int, path: str, content: bytes, deadline: aiohttp.ClientTimeout) -> bytes:
-        endpoints = self._endpoints()
+        endpoints = self.endpoints()
         if not endpoints:
             raise Unanswered("no member of the ledger is known")
         endpoint = endpoints[turn % len(endpoints)]

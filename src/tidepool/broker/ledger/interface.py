@@ -15,6 +15,10 @@ class TermLost(Exception):
     """The term is over, or may be. A write that raised this was applied whole or not at all."""
 
 
+class LedgerDamaged(Exception):
+    """What was read is not what was written."""
+
+
 class Term(Protocol):
     """The sole right to write. Every method raises `TermLost` once another term has begun."""
 
@@ -46,6 +50,13 @@ class Ledger(Protocol):
 
     async def take(self) -> Term:
         """Begin a new term, and so end the last one. Raises `TermLost` if a rival was quicker."""
+
+
+def decode_key(key: bytes) -> str:
+    try:
+        return key.decode()
+    except UnicodeDecodeError:
+        raise LedgerDamaged("a key is not text") from None
 
 
 async def read_all(term: Term) -> list[Record]:

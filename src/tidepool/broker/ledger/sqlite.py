@@ -7,10 +7,11 @@ import threading
 import time
 from collections.abc import AsyncIterator, Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from pathlib import Path
 from typing import NoReturn, TypeVar
 
-from tidepool.broker.ledger.interface import Record, TermLost, Writes
+from tidepool.broker.ledger.interface import LedgerDamaged, Record, TermLost, Writes, decode_key
 from tidepool.durable import make_directory
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
@@ -21,9 +22,10 @@ PAGE_RECORDS = 2_000
 QUICK_SECONDS = 0.001
 RUN_SECONDS = 0.005  # between the commits of a run
 SMALL_RECORDS = 16
+TABLES = ("records", "spare")  # each has every record
 _SUPERSEDED = "another term has begun"
 
-_SCHEMA = f"""
+SCHEMA = f"""
 BEGIN IMMEDIATE;
 CREATE TABLE records (key TEXT PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID;
 CREATE TABLE term (id TEXT NOT NULL);
@@ -31,17 +33,24 @@ INSERT INTO term VALUES ('');
 PRAGMA user_version = {Format.LEDGER.version};
 COMMIT;
 """
+ADD_SPARE = """
+BEGIN IMMEDIATE;
+CREATE TABLE spare (key TEXT PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID;
+INSERT INTO spare SELECT * FROM records;
+COMMIT;
+"""
 
 
 class SqliteLedger:
     def __init__(self, path: Path) -> None:
         make_directory(path.parent)
-        self._path = path
         self.latest_term = ""
         try:
             self._database = _open(path)
+        except sqlite3.OperationalError:
+            raise  # its disk is full or failing, which may pass
         except sqlite3.DatabaseError as error:
-            raise _unusable(path, error) from error
+            raise unusable(path, error) from error
         self._thread = ThreadPoolExecutor(1, thread_name_prefix="ledger")
         self._in_use = threading.Lock()
         self._run_ends_at = 0.0
@@ -69,7 +78,7 @@ class SqliteLedger:
         except sqlite3.OperationalError as error:
             raise TermLost(f"the ledger's disk failed: {error}") from error
         except sqlite3.DatabaseError as error:
-            raise _unusable(self._path, error) from error
+            raise LedgerDamaged(str(error)) from error
 
     def _commit(self, work: Callable[[sqlite3.Connection], T], is_small: bool) -> T:
         with self._in_use:
@@ -97,9 +106,10 @@ class SqliteTerm:
         def apply(database: sqlite3.Connection) -> None:
             puts = [(key, value) for key, value in writes.items() if value is not None]
             deletes = [(key,) for key, value in writes.items() if value is None]
-            database.executemany("INSERT OR REPLACE INTO records VALUES (?, ?)", puts)
-            if deletes:
-                database.executemany("DELETE FROM records WHERE key = ?", deletes)
+            for table in TABLES:
+                database.executemany(f"INSERT OR REPLACE INTO {table} VALUES (?, ?)", puts)
+                if deletes:
+                    database.executemany(f"DELETE FROM {table} WHERE key = ?", deletes)
 
         await self._guarded(apply, is_small=len(writes) <= SMALL_RECORDS)
 
@@ -127,8 +137,8 @@ class SqliteTerm:
             await self._guarded(lambda _: None)
 
     async def _page(self, after: str) -> list[Record]:
-        query = "SELECT key, value FROM records WHERE key > ? ORDER BY key LIMIT ?"
-        return await self._guarded(lambda database: database.execute(query, (after, PAGE_RECORDS)).fetchall())
+        source = "records WHERE key > ? ORDER BY records.key LIMIT ?"
+        return await self._guarded(lambda database: select_records(database, source, after, PAGE_RECORDS))
 
     async def _guarded(self, work: Callable[[sqlite3.Connection], T], *, is_small: bool = False) -> T:
         def check_then_work(database: sqlite3.Connection) -> T:
@@ -139,7 +149,24 @@ class SqliteTerm:
         return await self._ledger.transact(check_then_work, is_small=is_small)
 
 
-def _unusable(path: Path, error: sqlite3.DatabaseError) -> TidepoolError:
+def select_records(database: sqlite3.Connection, source: str, *parameters: object) -> list[Record]:
+    """As bytes, whatever type damage has given them."""
+    rows = database.execute(f"SELECT CAST(key AS BLOB), CAST(value AS BLOB) FROM {source}", parameters)
+    return [(decode_key(key or b""), value or b"") for key, value in rows]
+
+
+def create(path: Path, records: list[Record]) -> None:
+    for ending in ("", "-wal", "-shm"):
+        path.with_name(path.name + ending).unlink(missing_ok=True)
+    with closing(_open(path)) as database:
+        with database:
+            database.execute("BEGIN IMMEDIATE")
+            for table in TABLES:
+                database.executemany(f"INSERT INTO {table} VALUES (?, ?)", records)
+        database.execute("PRAGMA wal_checkpoint(TRUNCATE)")  # closing would hide a failure of this
+
+
+def unusable(path: Path, error: object) -> TidepoolError:
     return TidepoolError(
         Code.UNFIT_MACHINE,
         f"Cannot use the ledger in {path}: {error}. See that its disk is sound and has room. If the file is "
@@ -156,7 +183,9 @@ def _open(path: Path) -> sqlite3.Connection:
         database.execute("PRAGMA journal_mode = WAL")
         database.execute("PRAGMA synchronous = FULL")
         if not version:
-            database.executescript(_SCHEMA)
+            database.executescript(SCHEMA)
+        if not database.execute("SELECT 1 FROM sqlite_master WHERE name = 'spare'").fetchone():
+            database.executescript(ADD_SPARE)
     except BaseException:
         database.close()
         raise

@@ -8,11 +8,17 @@ from tidepool.broker.ledger.hedge import Unanswered
 from tidepool.broker.ledger.interface import Record, split_writes
 from tidepool.broker.replication.cold_start import Disk, Found
 from tidepool.broker.replication.process import broker_at, peer_url
+from tidepool.model.errors import TidepoolError
 from tidepool.model.formats import Format
 from tidepool.model.ids import Address
+from tidepool.net.addresses import checked_address
 
 GENERATION = b"cluster/generation"  # absent until the founder has copied every record in
 SEATS = b"cluster/seat/"
+
+
+class Garbled(Unanswered):
+    """The answer was nonsense, so the member that gave it is damaged."""
 
 
 class Member(Struct, frozen=True):
@@ -42,6 +48,7 @@ class View(Struct, frozen=True):
     disk: Disk
     seat_revisions: dict[Address, int]
     members: list[Member]  # at least as new as `disk`
+    format: str | None = None  # once it is open
 
     @property
     def voters(self) -> list[Address]:
@@ -60,17 +67,18 @@ class Cluster:
     async def view(self) -> View | None:
         """Needs a quorum. None while the founder is still copying."""
         page = await self.gateway.ask("kv/range", {"key": b"cluster/", "range_end": b"cluster0"}, Range)
-        values = {pair.key: pair.value.decode() for pair in page.kvs}
-        if GENERATION not in values:
-            return None
-        if OPEN in values:
-            Format.LEDGER.require(values[OPEN])
-        seats = {
-            pair.key.removeprefix(SEATS).decode(): pair for pair in page.kvs if pair.key.startswith(SEATS)
-        }
-        names = {seat: pair.value.decode() for seat, pair in seats.items()}
-        disk = Disk(int(values[GENERATION]), page.header.revision, names, OPEN in values)
-        return View(disk, {seat: pair.mod_revision for seat, pair in seats.items()}, await self.members())
+        seated = [pair for pair in page.kvs if pair.key.startswith(SEATS)]
+        try:
+            values = {pair.key: pair.value.decode() for pair in page.kvs}
+            if GENERATION not in values:
+                return None
+            seats = {checked_address(pair.key.removeprefix(SEATS).decode()): pair for pair in seated}
+            names = {seat: values[pair.key] for seat, pair in seats.items()}
+            disk = Disk(int(values[GENERATION]), page.header.revision, names, OPEN in values)
+        except (ValueError, TidepoolError):
+            raise Garbled("a member's account of the cluster is damaged") from None
+        revisions = {seat: pair.mod_revision for seat, pair in seats.items()}
+        return View(disk, revisions, await self.members(), values.get(OPEN))
 
     async def members(self) -> list[Member]:
         """As one member sees them. Needs no quorum."""

@@ -18,17 +18,20 @@ class Disk(Struct, frozen=True):
     revision: int
     seats: dict[Address, str]  # with the brokers' names
     opened: bool  # whether this generation ever took writes
+    sequence: int | None = None  # of its last write. Unlike `revision`, the ledger's checksum covers it.
 
 
 class Rest(Struct, frozen=True):
     id: str  # new each time that the member stops, so that two equal surveys show that nothing moved between
     disk: Disk | None  # None if it is empty or unreadable
+    is_copy: bool = False  # its folder was copied, so it may well be old
 
 
 class Found(Struct, frozen=True):
     founder: Address
     generation: int
     seats: dict[Address, str]
+    rests_on_copies: bool = False  # too few of the disks are originals to be sure of the latest writes
 
 
 class Wait(Struct, frozen=True):
@@ -45,9 +48,12 @@ def decide(
     if not disks:
         return Wait("No broker that answers has the ledger on its disk. Start the other brokers.")
 
-    def progress(address: Address) -> tuple[int, int, bool, Address]:
+    all_have_sequences = all(disk.sequence is not None for disk in disks.values())
+
+    def progress(address: Address) -> tuple[int, int, int, bool, Address]:
         disk = disks[address]
-        return disk.generation, disk.revision, address in disk.seats, address
+        sequence = (disk.sequence or 0) if all_have_sequences else 0
+        return disk.generation, sequence, disk.revision, address in disk.seats, address
 
     founder = max(disks, key=progress)
     best = disks[founder]
@@ -59,10 +65,12 @@ def decide(
     empty = sorted(name for seat, name in seats.items() if seat not in disks)
     if best.opened and len(empty) > 1:
         return Wait(
-            f"The disks of {' and '.join(empty)} are empty, so the latest writes may be lost. Put one "
-            f"back, or to go on from what is left run {_override(empty)}."
+            f"The disks of {' and '.join(empty)} are empty or damaged, so the latest writes may be lost. "
+            f"Put one back, or to go on from what is left run {_override(empty)}."
         )
-    return Found(founder, best.generation + 1, seats)
+    unsure = sum(seat not in disks or rests[seat].is_copy for seat in seats)
+    rests_on_copies = unsure >= min(2, len(seats) or 1) if best.opened else rests[founder].is_copy
+    return Found(founder, best.generation + 1, seats, rests_on_copies)
 
 
 def waiting_for(absent: list[str]) -> str:

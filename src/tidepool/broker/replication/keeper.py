@@ -3,18 +3,25 @@
 import asyncio
 import logging
 import secrets
+import sqlite3
 from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager, suppress
+from functools import partial
 from typing import NoReturn
 
 import aiohttp
 from msgspec.structs import replace
 
+from tidepool.broker.core.doubts import after_cold_start
+from tidepool.broker.ledger.checksum import with_checksum
 from tidepool.broker.ledger.etcd import seal
-from tidepool.broker.ledger.gateway import Gateway
+from tidepool.broker.ledger.gateway import Gateway, open_gateway
 from tidepool.broker.ledger.hedge import Unanswered
+from tidepool.broker.ledger.interface import LedgerDamaged
+from tidepool.broker.origin import Origin
 from tidepool.broker.peers import BrokerPeers, Report, Standing
 from tidepool.broker.recovery import Notes
+from tidepool.broker.replication.audit import Audit
 from tidepool.broker.replication.cluster import Cluster, Member, View
 from tidepool.broker.replication.cold_start import Found, Rest, Wait, decide
 from tidepool.broker.replication.process import (
@@ -27,11 +34,15 @@ from tidepool.broker.replication.process import (
 from tidepool.broker.replication.storage import Salvage, Storage
 from tidepool.broker.replication.upkeep import Upkeep
 from tidepool.broker.replication.watch import Watch
+from tidepool.broker.room import NoRoom
+from tidepool.broker.tasks import first_of
+from tidepool.model.formats import Format
 from tidepool.model.ids import Address
-from tidepool.net.tls import Credentials
+from tidepool.net.tls import Credentials, client_context
 from tidepool.node.folder import Folder
 
 STEP_SECONDS = 0.1
+WAIT_SECONDS = 0.5
 CATCH_UP_SECONDS = 900.0
 
 log = logging.getLogger(__name__)
@@ -55,19 +66,38 @@ class Keeper:
         self._notes = Notes(folder)
         self._own = self._cluster([self._me])
         self._salvage: Salvage | None = None
+        self._origin = Origin(folder.data)
+        self.alarm = asyncio.Event()  # set it when damage has been read from any member
+        tls, endpoints = client_context(credentials), self._own.gateway.endpoints
+        open_own = partial(open_gateway, tls, folder.source_ip, endpoints)
+        self._audit = Audit(self._own.gateway, open_own, self._other_voters, self.alarm)
 
     async def run(self) -> NoReturn:
         while True:
             try:
                 await self._step()
-            except* (MemberStopped, Unanswered, TimeoutError) as errors:
+            except* LedgerDamaged as errors:
+                self._storage.condemn_member()
+                self._peers.note_damage(
+                    f"its member of the ledger was damaged ({errors.exceptions[0]}), and was given up for a "
+                    "fresh copy of the others'"
+                )
+            except* NoRoom as errors:
+                self._peers.say(str(errors.exceptions[0]))
+                await asyncio.sleep(WAIT_SECONDS)
+            except* (MemberStopped, Unanswered, OSError, sqlite3.OperationalError) as errors:
                 reason = str(errors.exceptions[0]) or "it was slow"
-                self._peers.say(f"This broker's member of the ledger will start again: {reason}")
+                again = f"This broker's member of the ledger will start again: {reason}"
+                self._peers.say(self._peers.full_disk or again)
             await asyncio.sleep(STEP_SECONDS)
 
     async def _step(self) -> None:
         self._peers.amend(without=self._notes.without())
         reports = await self._peers.survey()
+        if impostor := self._peers.wrong_address or await self._peers.rival():
+            self._stand(Standing())
+            self._peers.say(impostor)
+            return await asyncio.sleep(WAIT_SECONDS)
         if voters := [address for address, report in reports.items() if report.standing.voting]:
             cluster = self._cluster(voters)
             try:
@@ -89,6 +119,8 @@ class Keeper:
             await self._join(cluster, view)
 
     async def _join(self, cluster: Cluster, view: View) -> NoReturn:
+        Format.LEDGER.require(view.format or Format.LEDGER.version)
+        self._storage.require_room_for_a_member((await cluster.status()).db_size)
         if former := view.member_at(self._me):
             await cluster.remove(former)
         await seal(cluster.gateway)  # from here on, the others' disks can do without the former member's
@@ -113,6 +145,7 @@ class Keeper:
                 if (await self._own.status()).raft_applied_index >= goal:
                     break
             await asyncio.sleep(STEP_SECONDS)
+        await self._audit.scrub()  # etcd sent it a copy of its leader's file, with any damage in that
         self._storage.may_vote()
         await cluster.take_seat(self._me, self._folder.name)
         while me in await cluster.members_or([me]):  # it is listed as a learner
@@ -127,7 +160,7 @@ class Keeper:
             names = {address: name for name, address in self._peers.brokers().items()}
             self._salvage = await self._storage.salvage(names | {self._me: self._folder.name})
             disk = self._salvage.disk if self._salvage else None
-            self._stand(Standing(rest=Rest(secrets.token_hex(8), disk)))
+            self._stand(Standing(rest=Rest(secrets.token_hex(8), disk, self._origin.is_copy())))
         reports = await self._peers.survey()
         rests = self._rests(reports)
         self._peers.seats = tuple(seat for rest in rests.values() if rest.disk for seat in rest.disk.seats)
@@ -142,6 +175,8 @@ class Keeper:
 
     async def _found(self, plan: Found) -> NoReturn:
         assert self._salvage is not None
+        records = with_checksum(after_cold_start(self._salvage.records, copied=plan.rests_on_copies))
+        self._storage.require_room_for_a_member(sum(len(value) for _, value in records))
         log.info("Founding generation %d of the ledger from this broker's disk", plan.generation)
         self._stand(Standing(running=True, generation=plan.generation))
         settings = {
@@ -152,7 +187,7 @@ class Keeper:
         async with self._member(settings, []):
             while not await self._own.members_or([]):
                 await asyncio.sleep(STEP_SECONDS)
-            await self._own.found(plan, self._salvage.records)
+            await self._own.found(plan, records)
             self._storage.may_vote()
             await self._vote()
 
@@ -168,14 +203,17 @@ class Keeper:
                 await Upkeep(self._own, self._peers).tend_members()
             await asyncio.sleep(STEP_SECONDS)
         self._storage.discard_salvage()
-        await Upkeep(self._own, self._peers).run()
+        await asyncio.to_thread(self._origin.adopt)
+        upkeep = Upkeep(self._own, self._peers)
+        await first_of(upkeep.run(), self._audit.keep_scrubbing(), self._audit.keep_comparing())
+        raise AssertionError("none returns")
 
     @asynccontextmanager
     async def _member(self, settings: Mapping[str, str], members: list[Member]) -> AsyncIterator[None]:
         """Runs a new member on an empty directory, for as long as that is any use."""
         place = {"NAME": _member_name(self._me), **listening(self._folder.listen, self._me)}
         try:
-            await self._storage.new_member()
+            await self._storage.new_member(self._peers.standing.generation)
             async with (
                 running_etcd(self._storage.etcd, self._credentials, {**place, **settings}),
                 asyncio.TaskGroup() as tasks,
@@ -184,6 +222,10 @@ class Keeper:
                 yield
         finally:
             self._stand(Standing())
+
+    def _other_voters(self) -> list[Address]:
+        generation, reports = self._peers.standing.generation, self._peers.reports
+        return [a for a, r in reports.items() if r.standing.voting and r.standing.generation == generation]
 
     def _rests(self, reports: Mapping[Address, Report]) -> dict[Address, Rest]:
         standings = {address: each.standing for address, each in reports.items()}

@@ -2,7 +2,8 @@
 
 format          the version of all this
 ledger.sqlite   a lone broker's ledger
-etcd/           the member's data; with a file `learner` in it until the member may vote
+etcd/           the member's data; with a file `learner` in it until the member may vote, or once it is
+                found damaged, and a file `generation`
 salvaged        the furthest ledger read from either, kept until a new generation has it on two disks
 """
 
@@ -11,19 +12,24 @@ import logging
 import secrets
 import shutil
 import socket
-from contextlib import closing, suppress
+from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
+from blake3 import blake3
+from msgspec.structs import replace
 
+from tidepool.broker.ledger import spare
+from tidepool.broker.ledger.checksum import position, verify
 from tidepool.broker.ledger.etcd import record_pages
 from tidepool.broker.ledger.gateway import Gateway
 from tidepool.broker.ledger.hedge import Unanswered
-from tidepool.broker.ledger.interface import Record, read_all
-from tidepool.broker.ledger.sqlite import SqliteLedger
-from tidepool.broker.replication.cluster import Cluster
+from tidepool.broker.ledger.interface import LedgerDamaged, Record
+from tidepool.broker.replication.cluster import Cluster, Garbled
 from tidepool.broker.replication.cold_start import Disk
 from tidepool.broker.replication.process import MemberStopped, make_credentials, running_etcd
+from tidepool.broker.room import FULL_BELOW_BYTES, NoRoom, lack_of_room
 from tidepool.durable import make_directory, open_versioned_directory, sync_directory, write_file
 from tidepool.model.formats import Format
 from tidepool.model.ids import Address
@@ -32,6 +38,7 @@ from tidepool.net.tls import client_context
 
 READ_ATTEMPTS = 3
 READ_SECONDS = 300.0
+MEMBER_BYTES = 136 << 20  # etcd sets aside two logs of 64 MB
 _LOOPBACK = "127.0.0.1"
 
 log = logging.getLogger(__name__)
@@ -40,14 +47,18 @@ log = logging.getLogger(__name__)
 class Salvage(msgspec.Struct, frozen=True):
     disk: Disk
     records: list[Record]
+    checksum: bytes | None = None  # of `disk`, since the records have their own
 
 
 class Storage:
-    def __init__(self, data: Path) -> None:
+    def __init__(self, data: Path, name: str = "this broker") -> None:
+        self.on_damage: Callable[[str], None] = log.error
+        self._name = name
         self.directory = data / "ledger"
         self.sqlite = self.directory / "ledger.sqlite"
         self.etcd = self.directory / "etcd"
         self._learner = self.etcd / "learner"
+        self._generation = self.etcd / "generation"
         self._salvaged = self.directory / "salvaged"
         open_versioned_directory(self.directory, Format.LEDGER)
         data.chmod(0o700)  # SQLite makes its files readable by all, and they hold every job's variables
@@ -55,9 +66,9 @@ class Storage:
     async def salvage(self, brokers: dict[Address, str]) -> Salvage | None:
         """The furthest ledger on this disk. `brokers` are the seats of one that was in SQLite."""
         if self.sqlite.exists():
-            with closing(SqliteLedger(self.sqlite)) as ledger:
-                records = await read_all(await ledger.take())
-            await asyncio.to_thread(self._keep, Salvage(Disk(0, 0, brokers, opened=False), records))
+            records = await asyncio.to_thread(spare.sound_records, self.sqlite)
+            disk = Disk(0, 0, brokers, opened=False, sequence=position(records))
+            await asyncio.to_thread(self._keep, Salvage(disk, records))
             self.sqlite.unlink()
         if self.etcd.exists() and not self._learner.exists() and (found := await self._read_member()):
             await asyncio.to_thread(self._keep, found)
@@ -73,11 +84,22 @@ class Storage:
             sync_directory(self.directory)
             await asyncio.to_thread(shutil.rmtree, discarded)
 
-    async def new_member(self) -> None:
+    def require_room_for_a_member(self, ledger_bytes: int) -> None:
+        """Call it before giving up the old member, whose space counts."""
+        held = sum(path.stat().st_blocks * 512 for path in self.etcd.rglob("*"))
+        self._require_room(max(FULL_BELOW_BYTES, MEMBER_BYTES + 2 * ledger_bytes - held))
+
+    def condemn_member(self) -> None:
+        """So that it is never read again, even if the damage is where a lone reader would not see it."""
+        with suppress(OSError):
+            write_file(self._learner, b"")
+
+    async def new_member(self, generation: int) -> None:
         await self.discard_member()
         make_directory(self.etcd)
         self.etcd.chmod(0o700)
         write_file(self._learner, b"")
+        write_file(self._generation, b"%d" % generation)
 
     def may_vote(self) -> None:
         self._learner.unlink()
@@ -88,11 +110,22 @@ class Storage:
         for path in self.directory.glob(f"{self.sqlite.name}*"):
             path.unlink()
 
+    def _require_room(self, needed: int) -> None:
+        if lack := lack_of_room(self._name, self.directory, needed):
+            raise NoRoom(lack)
+
     def _kept(self) -> Salvage | None:
         try:
-            return msgspec.msgpack.decode(self._salvaged.read_bytes(), type=Salvage)
+            kept = msgspec.msgpack.decode(self._salvaged.read_bytes(), type=Salvage)
+            verify(kept.records)
+            if kept.checksum in (None, _checksum_of(kept.disk)):
+                return kept
         except FileNotFoundError:
             return None
+        except (ValueError, LedgerDamaged):
+            pass
+        self.on_damage(f"{self._salvaged} was damaged, and counts as an empty disk")
+        return None
 
     def _keep(self, found: Salvage) -> None:
         kept = self._kept()
@@ -100,16 +133,23 @@ class Storage:
             kept.disk.generation,
             kept.disk.revision,
         ):
-            write_file(self._salvaged, msgspec.msgpack.encode(found))
+            write_file(
+                self._salvaged, msgspec.msgpack.encode(replace(found, checksum=_checksum_of(found.disk)))
+            )
 
     async def _read_member(self) -> Salvage | None:
         for _ in range(READ_ATTEMPTS):
+            self._require_room(FULL_BELOW_BYTES)
             try:
                 async with asyncio.timeout(READ_SECONDS):
                     return await self._read_member_alone()
+            except LedgerDamaged as damage:
+                log.warning("The ledger in %s is damaged: %s", self.etcd, damage)
+                break
             except (MemberStopped, Unanswered, TimeoutError) as error:
                 log.warning("Could not read the ledger in %s: %s", self.etcd, str(error) or "too slow")
-        log.error("The ledger in %s is unreadable, and counts as an empty disk.", self.etcd)
+                self._require_room(MEMBER_BYTES)  # a full disk must never pass for an empty one
+        self.on_damage("its member of the ledger was damaged, and counted as an empty disk")
         return None
 
     async def _read_member_alone(self) -> Salvage | None:
@@ -130,11 +170,24 @@ class Storage:
         ):
             gateway = Gateway(session, lambda: [clients])
             while True:
-                with suppress(Unanswered):
+                try:
                     view = await Cluster(gateway).view()
                     break
+                except Garbled as error:
+                    raise LedgerDamaged(str(error)) from None
+                except Unanswered:
+                    continue
             records = [record async for page in record_pages(gateway) for record in page]
-        return Salvage(view.disk, records) if view else None
+        if view is None:
+            return None
+        await asyncio.to_thread(verify, records)
+        if self._generation.exists() and self._generation.read_bytes() != b"%d" % view.disk.generation:
+            raise LedgerDamaged("it is of another generation than it was made for")
+        return Salvage(replace(view.disk, sequence=position(records)), records)
+
+
+def _checksum_of(disk: Disk) -> bytes:
+    return blake3(msgspec.msgpack.encode(disk)).digest(16)
 
 
 def _free_addresses() -> tuple[Address, Address]:

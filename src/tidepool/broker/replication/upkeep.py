@@ -14,6 +14,7 @@ from tidepool.broker.ledger.hedge import Unanswered
 from tidepool.broker.peers import BrokerPeers
 from tidepool.broker.replication.cluster import Cluster, Member, Status, View
 from tidepool.broker.replication.process import client_endpoint
+from tidepool.model.ids import Address
 
 MEMBERS_SECONDS = 0.5
 SPACE_SECONDS = 30.0
@@ -56,7 +57,8 @@ class Upkeep:
             await self._own.remove(member)
         elif view.disk.opened:
             for seat, name in view.disk.seats.items():
-                if not view.member_at(seat) and (self._peers.is_dead(seat) or self._is_revoked(name)):
+                is_out = self._peers.is_dead(seat) or self._is_revoked(name) or self._is_copy(name, seat)
+                if is_out and not view.member_at(seat):
                     await self._own.clear_seat(seat, view)
                     log.info("%s gave up its seat, so a cold start will not wait for it", name)
         elif len(view.voters) >= min(2, len(set(view.disk.seats.values()) - self._peers.given_up())):
@@ -109,7 +111,7 @@ class Upkeep:
                 return member
             elif view.disk.opened and len(view.voters) > 1:
                 name = view.disk.seats.get(member.broker)
-                if name and self._is_revoked(name):
+                if name and (self._is_revoked(name) or self._is_copy(name, member.broker)):
                     return member
         return None
 
@@ -119,6 +121,9 @@ class Upkeep:
         if not (report and report.standing.running):
             self._idle_rounds[learner.id] += 1
         return self._idle_rounds[learner.id] > IDLE_LEARNER_ROUNDS
+
+    def _is_copy(self, name: str, address: Address) -> bool:
+        return self._peers.brokers().get(name, address) != address
 
     def _is_revoked(self, name: str) -> bool:
         return name not in self._peers.brokers()

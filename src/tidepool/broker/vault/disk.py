@@ -11,16 +11,19 @@ from pathlib import Path
 
 from tidepool import durable
 from tidepool.broker.vault import pack
+from tidepool.broker.vault.rechecks import Rechecks
 from tidepool.broker.vault.shelf import Section, VaultShelf
+from tidepool.broker.vault.space import Space, disk_is_full
 from tidepool.files import blobs, segments
 from tidepool.files.blobs import DAMAGED_SUFFIX, BlobFolder, is_digest
-from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.errors import TidepoolError
 from tidepool.model.formats import Format
 from tidepool.model.ids import Digest
 from tidepool.model.job import Head
 
 RESERVE_BYTES = 4 << 30  # left free for the ledger
 RESERVE_SHARE = 0.05  # or this much of a small disk
+LEAST_RESERVE_BYTES = 256 << 20  # what a member of etcd needs to start again
 UPLOADS_TO_BORROW_FROM = 8
 BORROWING_SECONDS = 5.0  # each part is read first, and the broker that asked waits only so long
 SETTLED_SHELVES = 32_768
@@ -32,12 +35,17 @@ class Disk:
         self._users = directory / "users"
         durable.make_directory(self._users)
         if reserve is None:
-            reserve = min(RESERVE_BYTES, int(shutil.disk_usage(directory).total * RESERVE_SHARE))
+            total = shutil.disk_usage(directory).total
+            reserve = min(
+                RESERVE_BYTES, max(int(total * RESERVE_SHARE), min(LEAST_RESERVE_BYTES, total // 4))
+            )
         self.reserve = reserve
         self._settle = functools.lru_cache(SETTLED_SHELVES)(self._sync_parents)
         # Not at once, so that merely reading an older vault, such as a backup's, leaves it as it is.
         self._mark_version = functools.cache(functools.partial(durable.mark_version, directory, Format.VAULT))
         self._packs = pack.Packs(self._users)
+        self._space = Space(self._users)
+        self._rechecks = Rechecks()
 
     def get(self, shelf: VaultShelf, digest: Digest) -> bytes:
         """The verified blob. A damaged one is not found, and counts as lacking from then on."""
@@ -58,9 +66,7 @@ class Disk:
     def put(self, shelf: VaultShelf, digest: Digest, blob: bytes) -> None:
         """Verifies the blob, and returns once it would survive a power cut."""
         if shutil.disk_usage(self._users).free - len(blob) < self.reserve:
-            raise TidepoolError(
-                Code.UNAVAILABLE, "A broker's disk is full. Remove finished jobs, or give it more space."
-            )
+            raise disk_is_full()
         folder = self._folder(shelf)
         if shelf.section is Section.JOBS and len(blob) <= pack.LARGEST_BLOB_BYTES:
             blobs.decode(digest, blob)
@@ -69,14 +75,20 @@ class Disk:
             self._packs.of(shelf).append(blob)
         else:
             folder.put(digest, blob)
+            self._rechecks.note_sound(folder, digest)
         self._settle(shelf)
+
+    def require_room(self, shelf: VaultShelf, size: int) -> None:
+        """For new data. Repairs and catching up add nothing to what a user keeps, and do not ask."""
+        self._space.require(shelf.user, size, self.reserve)
 
     def lacking(self, shelf: VaultShelf, digests: Iterable[Digest]) -> list[Digest]:
         present = set(self.digests(shelf))
         return [digest for digest in digests if digest not in present]
 
     def vouch(self, shelf: VaultShelf, digests: Collection[Digest]) -> list[Digest]:
-        """As `lacking`, but the others would survive a power cut, even if a write of them is under way."""
+        """As `lacking`, but the others are sound and synced, even if a write of them is under way."""
+        self._rechecks.set_damage_aside(self._folder(shelf), set(self.unpacked(shelf)).intersection(digests))
         lacking = self.lacking(shelf, digests)
         if lacking and shelf.section is Section.INPUTS:
             self._borrow(shelf, set(lacking))
@@ -185,6 +197,7 @@ class Disk:
                 with suppress(OSError):  # then the part is sent, as it is if this copy has rotted
                     if not (path / digest).exists() and self._folder(other).holds_intact(digest):
                         os.link(self._folder(other).path / digest, path / digest)
+                        self._rechecks.note_sound(self._folder(shelf), digest)
 
     def _sync_parents(self, shelf: VaultShelf) -> None:
         """Another thread, or a run that crashed, may have made these or the pack, and not synced them."""

@@ -9,6 +9,7 @@ from tidepool.broker.vault.bodies import body_of, send_blob
 from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.peers import CHAIN_HINTS, Listing
 from tidepool.broker.vault.questions import Question
+from tidepool.broker.vault.replicas import refusal_of_room
 from tidepool.broker.vault.service import Vault
 from tidepool.broker.vault.shelf import Section, VaultShelf
 from tidepool.files import wire
@@ -32,6 +33,7 @@ def peer_routes(
         web.put(blob, peer.put),
         web.post("/vault/peer/ask", peer.ask),
         web.post("/vault/peer/vouch", peer.vouch),
+        web.post("/vault/peer/room", peer.room),
         web.post("/vault/peer/compare", peer.compare),
         web.post("/vault/peer/list", peer.list_shelf),
         web.post("/vault/peer/chain", peer.chain),
@@ -69,6 +71,11 @@ class _Peer:
     async def vouch(self, request: web.Request) -> web.Response:
         listing = await self._listing(request)
         return json_response(await self._vault(Vault.on_disk, _for_each_line, Disk.vouch, listing))
+
+    async def room(self, request: web.Request) -> web.Response:
+        self._admit(request)
+        shelf, size = wire.parse(await body_of(request), tuple[VaultShelf, int])
+        return json_response(await self._vault(Vault.on_disk, refusal_of_room, shelf, size))
 
     async def compare(self, request: web.Request) -> web.Response:
         listing = await self._listing(request)

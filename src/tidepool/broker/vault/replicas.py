@@ -17,6 +17,7 @@ from typing import Any, ParamSpec, TypeVar
 
 from tidepool.broker.tasks import cancel_all, first_success
 from tidepool.broker.vault.disk import Disk
+from tidepool.broker.vault.pack import LARGEST_BLOB_BYTES
 from tidepool.broker.vault.peers import BLOB_SECONDS, Peer, VaultPeers
 from tidepool.broker.vault.questions import Brokers
 from tidepool.broker.vault.shelf import VaultShelf
@@ -25,6 +26,7 @@ from tidepool.files.wire import LARGE_BLOB_BYTES
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Digest
 from tidepool.model.job import Head
+from tidepool.model.problem import Problem
 
 DISK_THREADS = 16
 CHAIN_THREADS = 2  # more, each opening file after file, would keep the interpreter's lock from the loop
@@ -45,6 +47,14 @@ T = TypeVar("T")
 
 def majority(brokers: Collection[str]) -> int:
     return len(brokers) // 2 + 1
+
+
+def refusal_of_room(disk: Disk, shelf: VaultShelf, size: int) -> Problem | None:
+    try:
+        disk.require_room(shelf, size)
+    except TidepoolError as error:
+        return Problem(error.code, error.message)
+    return None
 
 
 class Replicas:
@@ -92,6 +102,11 @@ class Replicas:
 
     async def write(self, shelf: VaultShelf, digest: Digest, blob: bytes, brokers: Brokers) -> None:
         """Returns once a majority of `brokers` has synced the blob. The other writes go on meanwhile."""
+        if len(blob) > LARGEST_BLOB_BYTES:  # a line of output goes in for as long as there is any room
+            try:
+                await self.off_loop(self.disk.require_room, shelf, len(blob))
+            except TidepoolError:
+                await self.require_room(shelf, len(blob), brokers)
         everyone = self.peers.among({**self.peers.brokers(), **brokers})
         sends = {peer.name: self._send(peer, shelf, digest, blob) for peer in everyone}
         sends[self.peers.me] = self.off_loop(self.disk.put, shelf, digest, blob)
@@ -110,6 +125,24 @@ class Replicas:
             if len(brokers) - len(troubles) < majority(brokers):
                 break
         raise _no_majority(troubles)
+
+    async def require_room(self, shelf: VaultShelf, size: int, brokers: Brokers) -> None:
+        """Refuses if so many brokers do that no majority is left. Silence is no refusal."""
+
+        async def refusal_of(peer: Peer) -> Problem | None:
+            with suppress(TidepoolError, TimeoutError):
+                async with asyncio.timeout(LAST_VOTE_SECONDS):
+                    return await peer.post("room", (shelf, size), Problem | None)  # type: ignore[arg-type]
+            return None
+
+        answers = [self.off_loop(refusal_of_room, self.disk, shelf, size)] if self.peers.me in brokers else []
+        refusals = [
+            each
+            for each in await asyncio.gather(*answers, *map(refusal_of, self.peers.among(brokers)))
+            if each
+        ]
+        if len(brokers) - len(refusals) < majority(brokers):
+            raise TidepoolError(refusals[0].code, refusals[0].message)
 
     def overdue(self) -> set[str]:
         """The brokers with a write that has neither arrived nor failed, as when one is paused."""

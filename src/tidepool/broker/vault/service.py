@@ -210,6 +210,8 @@ class Vault:
         self, shelf: VaultShelf, brokers: Brokers, digest: Digest, blob: bytes, manifest: Manifest
     ) -> tuple[Digest, ...]:
         lacking = await self.replicas.not_on_majority(shelf, [digest, *manifest.parts], brokers)
+        if (size := sum(manifest.parts.get(part, 0) for part in lacking)) > LARGE_BLOB_BYTES:
+            await self.replicas.require_room(shelf, size, brokers)  # before any of it is sent
         if digest in lacking:
             await self.replicas.write(shelf, digest, blob, brokers)
         return tuple(part for part in lacking if part != digest)

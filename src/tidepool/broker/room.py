@@ -1,0 +1,23 @@
+"""Whether the ledger's disk has room, and what to say if not."""
+
+import shutil
+from pathlib import Path
+
+from tidepool.model.units import format_size
+
+FULL_BELOW_BYTES = 4 << 20
+
+
+class NoRoom(Exception):
+    """Nothing is wrong with the ledger, and the same step will work once there is space."""
+
+
+def lack_of_room(name: str, directory: Path, needed: int = FULL_BELOW_BYTES) -> str:
+    """Empty if that much is free."""
+    free = shutil.disk_usage(directory).free
+    if free >= needed:
+        return ""
+    return (
+        f"The disk of {name} is full: its ledger needs {format_size(needed)} free in {directory}. "
+        "Nothing is lost. Free some space, and it carries on by itself."
+    )

@@ -1,0 +1,24 @@
+"""Cancellations and revocations. Controllers keep the latest, so that an older ledger cannot undo them."""
+
+from enum import StrEnum
+
+from msgspec import Struct
+
+KEPT_WITHDRAWALS = 4_000
+
+
+class Withdrawn(StrEnum):
+    JOB = "job"  # named USER/ID
+    MEMBER = "member"
+    JOIN_TOKEN = "join"  # by its hash
+    USER_TOKENS = "tokens"
+    ADMIN_ROLE = "admin"
+
+
+class Withdrawal(Struct, frozen=True, array_like=True):
+    """Sealed by a broker. They are numbered in order, so a gap shows."""
+
+    number: int
+    kind: Withdrawn
+    name: str
+    seal: str

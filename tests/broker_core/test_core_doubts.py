@@ -1,0 +1,98 @@
+"""A ledger that went back in time undoes no cancellation or revocation, and a failover drops no usage."""
+
+import pytest
+
+from tests.broker_core.harness import Pool, commit, refused
+from tidepool.broker.backup.restore import _recovered
+from tidepool.model import site_messages as site
+from tidepool.model.errors import Code
+from tidepool.model.job import JobState
+from tidepool.model.views import JoinGrant, Role, UserRequest
+
+
+class Witnessed(Pool):
+    """Its controllers keep what they are sent."""
+
+    def __init__(self):
+        self.kept = {"north": [], "south": []}
+        super().__init__()
+        for user in ("admin", "ada", "bob"):
+            self.core.accounts.set_user(UserRequest(user, admin=user != "ada"))
+            self.core.accounts.add_token(user, f"{user}-token")
+        self.core.members.add_join_token(JoinGrant(Role.HOST, "north", "north-a"), "join")
+        self.wanted, self.unwanted, self.array = self.submit(), self.submit(), self.submit(array=3)
+
+    def connect(self, *campuses, stamp=None):
+        for campus in campuses:
+            hello = site.SiteHello(f"{campus}:1", stamp, withdrawals=tuple(self.kept[campus]))
+            self.links[campus] = self.core.sites.connect(f"{campus}-site", hello)
+        self.flush()
+
+    def _deliver(self, link, message):
+        if not isinstance(message, site.Witness):
+            super()._deliver(link, message)
+            return
+        (campus,) = (campus for campus, each in self.links.items() if each == link)
+        self.kept[campus] += message.withdrawals
+
+    def withdraw_and_restore(self):
+        backup = list(self.ledger.items())
+        self.core.control.cancel("ada", self.unwanted)
+        self.core.control.cancel("ada", f"{self.array}.1")
+        self.core.accounts.revoke("ada")
+        self.core.accounts.set_user(UserRequest("bob", admin=False))
+        self.core.members.revoke("north-a1")
+        self.core.members.revoke_join_token("join")
+        self.flush()
+        stamp, self.ledger = self.core.stamp(), {}
+        commit(self.ledger, dict(_recovered(backup, [], 0)))
+        self.restart()
+        return stamp
+
+
+def test_controllers_give_back_what_was_withdrawn_after_a_backup():
+    pool = Witnessed()
+    stamp = pool.withdraw_and_restore()
+    pool.connect("north", stamp=stamp)
+    assert "waits for south-site" in refused(Code.UNAVAILABLE, pool.core.accounts.authenticate, "bob-token")
+    assert not pool.routes
+    pool.connect("south", "north", stamp=stamp)
+    pool.wait(5)
+    pool.report("north", "north-b1", "north-b2", "north-c1", "north-c2")
+    assert pool.open("north", 9) == [pool.wanted, f"{pool.array}.0", f"{pool.array}.2"]
+    refused(Code.UNAUTHENTICATED, pool.core.accounts.authenticate, "ada-token")
+    refused(Code.UNAUTHENTICATED, pool.core.members.grant_of, "join")
+    refused(Code.FORBIDDEN, pool.core.members.require, "north-a1")
+    assert not pool.core.accounts.authenticate("bob-token").admin
+
+
+@pytest.mark.parametrize("memory", ["wiped", "with a gap"])
+def test_with_no_witness_nothing_runs_and_nobody_is_let_in_without_the_administrator(memory):
+    pool = Witnessed()
+    stamp = pool.withdraw_and_restore()
+    for kept in pool.kept.values():
+        del kept[: 1 if memory == "with a gap" else None]
+    pool.connect("north", "south", stamp=stamp if memory == "with a gap" else None)
+    pool.wait(60)
+    assert "broker recover" in refused(Code.UNAVAILABLE, pool.core.accounts.authenticate, "bob-token")
+    refused(Code.UNAVAILABLE, pool.core.members.enrol, "join", "stranger", "key")
+    assert pool.core.accounts.authenticate("admin-token").admin
+    pool.core.doubts.accept()
+    pool.connect("north", "south")
+    assert pool.open("north", 9) == []
+    assert pool.record(pool.unwanted).state is JobState.HELD
+    assert "may have been cancelled" in pool.record(pool.unwanted).reason
+
+
+def test_failovers_drop_no_usage_and_count_none_twice():
+    pool = Pool()
+    pool.running()
+    for seconds in (30, 70, 5):
+        for _ in range(seconds):
+            pool.wait(1)
+        pool.now += 2  # with no leader
+        pool.restart()
+        pool.connect("north", "south")
+    pool.wait(2)
+    (ada,) = pool.core.meter.report(pool.core.accounts.get("ada"), None, None).users
+    assert ada.slot_seconds == pytest.approx(pool.now)

@@ -1,0 +1,196 @@
+"""Real brokers meet flipped bits, old copies, clones and full disks. No answer may change."""
+
+import os
+import shutil
+import sqlite3
+import subprocess
+import sys
+from contextlib import closing, contextmanager, suppress
+
+import pytest
+
+from tests.server.test_broker_faults import assert_refuses
+from tidepool.broker.recovery import recover
+from tidepool.local.plan import new_plan, regular_fleet
+from tidepool.model.spec import JobSpec
+from tidepool.model.views import Role
+
+
+def flip(path, text, at, copies=None):
+    """Flips one bit in each place that has the text, in place, as a disk would. Returns how many."""
+    content, places = path.read_bytes(), []
+    while (place := content.find(text, places[-1] + 1 if places else 0)) >= 0:
+        places.append(place)
+    with path.open("r+b") as file:
+        for place in places[:copies]:
+            os.pwrite(file.fileno(), bytes([content[place + at] ^ 8]), place + at)
+    return len(places)
+
+
+def database_of(pool, name):
+    return pool.folder(name).data / "ledger/etcd/member/snap/db"
+
+
+def warnings_of(pool, name):
+    return " ".join(pool.status(name).get("warnings", ()))
+
+
+def controllers(pool):
+    return [node.name for node in pool.pool.with_role(Role.SITE)]
+
+
+@pytest.mark.parametrize(("text", "at"), [(b"job-1", 4), (b"submission/2", 11)], ids=["value", "key"])
+def test_a_lone_broker_mends_a_flipped_bit(brokers, text, at):
+    pool = brokers(1)
+    pool.submit(3)
+    pool.pool.kill("broker1")
+    with closing(sqlite3.connect(path := pool.folder("broker1").data / "ledger/ledger.sqlite")) as database:
+        database.execute("VACUUM")  # leaves no log, and no dead copy of the record
+    assert flip(path, text, at, copies=1)
+    pool.pool.start("broker1")
+    pool.check_nothing_is_lost()
+    assert "mended" in warnings_of(pool, "broker1")
+
+
+def test_a_lone_broker_halts_if_a_flipped_bit_cuts_its_log_short(brokers):
+    pool = brokers(1)
+    pool.pool.kill(*controllers(pool))  # so that nobody else knows
+    pool.submit(3)
+    pool.pool.kill("broker1")
+    assert flip(pool.folder("broker1").data / "ledger/ledger.sqlite-wal", b"job-1", 4, copies=1)
+    pool.pool.start("broker1")
+    pool.eventually(lambda: pool.status("broker1")["leader"])
+    assert_refuses(pool, "broker1", "lost writes")
+
+
+def test_a_damaged_follower_is_named_and_rebuilt_and_a_damaged_disk_founds_nothing(brokers, tidepool):
+    pool = brokers(3)
+    pool.submit(3)
+    follower = min(set(pool.names) - {pool.leader()})
+    pool.eventually(lambda: flip(database_of(pool, follower), b"job-1", 4))
+    pool.eventually(lambda: "damaged" in warnings_of(pool, follower))
+    pool.wait_until_ready()
+    assert b"job-9" not in database_of(pool, follower).read_bytes()
+    assert f"Warning: {follower}" in tidepool("brokers", config=pool.pool.client_file).stdout
+    assert "was damaged" in tidepool("doctor", pool.folder(follower).path, check=False).stdout
+
+    pool.eventually(lambda: b"job-2" in database_of(pool, "broker3").read_bytes())
+    pool.pool.kill(*pool.names)
+    assert flip(database_of(pool, "broker3"), b"job-2", 4)  # of equal disks, the last would be chosen
+    pool.pool.start(*pool.names)
+    pool.wait_until_ready()
+    pool.check_nothing_is_lost()
+
+
+def test_a_member_whose_guard_is_damaged_is_rebuilt(brokers):
+    """It refuses every later write, and so is left with an old ledger that matches its checksum."""
+    pool = brokers(3)
+    leader = pool.leader()
+    follower = min(set(pool.names) - {leader})
+    term = pool.log(leader).rpartition("Leading in term ")[2][:16].encode()
+    pool.eventually(lambda: flip(database_of(pool, follower), term + b" ", 3))
+    pool.submit(5)
+    pool.eventually(lambda: "damaged" in warnings_of(pool, follower))
+    pool.wait_until_ready()
+    pool.pool.kill(leader)
+    pool.check_nothing_is_lost(follower)
+
+
+def test_a_folder_from_before_the_pool_grew_takes_no_job_even_if_it_starts_first(brokers):
+    pool = brokers(1)
+    pool.submit(2)
+    (site,) = controllers(pool)
+    old = {name: pool.photograph(name) for name in ("broker1", site)}
+    pool.grow(3)
+    pool.submit(2)
+    pool.pool.kill(*pool.names, site)
+    for name, copy in old.items():
+        pool.restore(name, copy)
+    pool.pool.start("broker1", site)
+    pool.eventually(lambda: pool.status("broker1")["leader"])
+    assert_refuses(pool, "broker1", "copy of a broker's folder")
+    pool.pool.start("broker2", "broker3")
+    pool.wait_until_ready()
+    pool.submit(2)
+    pool.check_nothing_is_lost()
+
+
+def test_three_old_disks_give_out_no_used_id(brokers):
+    pool = brokers(3)
+    pool.submit(2)
+    old = {name: pool.photograph(name) for name in pool.names}
+    pool.wait_until_ready()
+    with pool.client() as client:
+        lost = client.submit(JobSpec(("true",)))
+    pool.pool.kill(*pool.names, *controllers(pool))
+    for name, copy in old.items():
+        pool.restore(name, copy)
+    pool.pool.start(*pool.names)
+    assert_refuses(pool, pool.leader(), "copy of a broker's folder")
+    recover(pool.folder(pool.leader()))
+    pool.submit(2)
+    assert lost not in pool.acknowledged.values()
+
+
+def test_a_lone_broker_takes_jobs_again_once_a_controller_has_vouched_for_its_disk(brokers):
+    pool = brokers(1)
+    pool.submit(1)
+    pool.pool.kill("broker1", *controllers(pool))
+    pool.pool.start("broker1")
+    pool.check_nothing_is_lost()
+    assert_refuses(pool, "broker1", "until a controller has confirmed")
+    pool.pool.start(*controllers(pool))
+    pool.submit(1)
+
+
+def test_a_clone_is_named_and_has_no_vote(brokers):
+    pool = brokers(3)
+    clone, place = pool.photograph("broker2"), new_plan(regular_fleet(1, 0)).nodes()[0].settings.listen
+    settings = clone / "node.toml"
+    settings.write_text(settings.read_text().replace(pool.folder("broker2").listen, place))
+    with subprocess.Popen([sys.executable, "-m", "tidepool", "broker", "run", clone]) as process:
+        try:
+            pool.eventually(lambda: place in warnings_of(pool, "broker1"))
+            pool.submit(5)
+            pool.pool.kill(*pool.names)
+        finally:
+            process.kill()
+    pool.pool.start(*pool.names)
+    pool.wait_until_ready()
+    pool.check_nothing_is_lost()
+
+
+@pytest.fixture
+def small_disk(tmp_path, mount):
+    mount(tmp_path, "-t", "tmpfs", "-o", "size=700m", "none")
+    return tmp_path
+
+
+@contextmanager
+def filled(disk):
+    """Returns a call that also takes whatever has been freed since."""
+    with (disk / "filler").open("wb", buffering=0) as file:
+
+        def fill():
+            with suppress(OSError):
+                while True:
+                    file.write(bytes(1 << 20))
+            return shutil.disk_usage(disk).free == 0
+
+        fill()
+        yield fill
+    (disk / "filler").unlink()
+
+
+@pytest.mark.parametrize("count", [1, 3])
+def test_brokers_on_a_full_disk_say_so_and_carry_on(small_disk, brokers, count):
+    pool = brokers(count)
+    pool.submit(5)
+    with filled(small_disk) as fill:
+        pool.pool.kill(*pool.names)  # whose logs, set aside in advance, would otherwise last a while
+        pool.pool.launch(pool.pool.with_role(Role.BROKER))
+        for name in pool.names:
+            pool.eventually(lambda name=name: fill() and "is full" in pool.status(name)["state"])
+    pool.wait_until_ready()
+    pool.submit(5)
+    pool.check_nothing_is_lost()
