@@ -25,6 +25,13 @@ class NoCopy(TidepoolError):
         super().__init__(Code.NOT_FOUND, message)
 
 
+class NoBase(TidepoolError):
+    """The sender holds only a delta, and the receiver lacks what that builds on."""
+
+    def __init__(self) -> None:
+        super().__init__(Code.NOT_FOUND, "The receiver lacks the checkpoint that this one builds on.")
+
+
 class BadCopy(TidepoolError):
     """Bytes from the disk or from a peer are malformed, or are not what their hash says."""
 

@@ -60,6 +60,8 @@ class Holding(Message, frozen=True):
     # What its standby is up to date with. A start from that needs no reading, and from a later one only the
     # difference. It is a hint for choosing a host, and vouches for nothing.
     ready: Checkpoint | None = None
+    # A runner's own captures, and drafts. They can be sent on, but count as no copy and start no job.
+    in_memory: tuple[Checkpoint, ...] = ()
 
 
 class Vitals(Message, frozen=True):
@@ -88,6 +90,7 @@ class Hello(Message, frozen=True):
     can_stock: bool = False  # it understands `Prepare.stock_seconds`
     transfers: tuple[tuple[JobId, str], ...] = ()  # under way, by job and id
     advertise: Address | None = None  # where peers reach it instead
+    streams: bool = False  # it understands `Persist` and `Transfer.in_memory`, and relays while it receives
 
 
 class Beat(Message, frozen=True):
@@ -101,6 +104,7 @@ class TransferFault(StrEnum):
     FULL = "full"  # the target has no room
     UNREACHABLE = "unreachable"  # the dialled end did not answer
     BAD_SOURCE = "bad_source"  # the source lacks the checkpoint, or what it sent did not verify
+    NO_BASE = "no_base"  # the source holds only a delta, and the target lacks what that builds on
     BROKEN = "broken"
     BUSY = "busy"  # said for the host by its controller, whose links have no room for it
 
@@ -216,6 +220,7 @@ class Due(Message, frozen=True):
     number: int  # of the wanted checkpoint; ignored once that has been captured
     after: float
     interval: float  # the job's current interval, which tells whether an early safe point is worth taking
+    whole: bool = False  # the capture is to hold everything, since no holder in reach has a base for it
 
 
 class Transfer(Message, frozen=True):
@@ -234,6 +239,14 @@ class Transfer(Message, frozen=True):
     # The most that the job's directory may hold. The target refuses a larger checkpoint, and breaks off a
     # push that outgrows `size`. A controller that would not order the rest leaves it 0, and neither is done.
     limit: int = 0
+    in_memory: bool = False  # the target keeps it as a draft, and writes nothing
+
+
+class Persist(Message, frozen=True):
+    """Write that draft to the disk. The holding then lists it as a copy, or else no longer at all."""
+
+    job: JobId
+    checkpoint: Checkpoint
 
 
 class Abort(Message, frozen=True):
@@ -268,7 +281,7 @@ class Tail(Message, frozen=True):
 
 JobReport: TypeAlias = Holding | TransferFailed | Tail | ExportEnded
 JobOrder: TypeAlias = (
-    News | Prepare | ShareInputs | Drain | Discard | Due | Transfer | Abort | Ask | AskTail | Export
+    News | Prepare | ShareInputs | Drain | Discard | Due | Transfer | Persist | Abort | Ask | AskTail | Export
 )
 FromHost: TypeAlias = Hello | Beat | Vitals | Stocked | JobReport
 ToHost: TypeAlias = Welcome | Summons | TurnAway | Beat | JobOrder

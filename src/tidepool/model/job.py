@@ -138,6 +138,10 @@ class Proposal(Struct, frozen=True):
     ran_seconds: float  # of this instance, at the safe point
     end: Outcome | None = None  # set if the job has ended and only its results remain to be uploaded
     cost: SaveCost | None = None  # None from a host of 0.3.0, which measures only the pause
+    # The runner holds only what has changed since this checkpoint, so it can serve only a host that has it,
+    # or a later draft. None if it holds everything.
+    base: Checkpoint | None = None
+    changed: int = 0  # bytes of pages since the saved checkpoint, not compressed; what a holder writes
 
 
 class Ending(Struct, frozen=True):

@@ -34,6 +34,12 @@ class Copies:
         self._job = job
         self._effects = effects
 
+    def listed(self, *, in_memory: bool) -> tuple[Checkpoint, ...]:
+        return tuple(checkpoint for checkpoint, copy in self.kept.items() if copy.in_memory == in_memory)
+
+    def is_on_disk(self, checkpoint: Checkpoint) -> bool:
+        return checkpoint in self.kept and not self.kept[checkpoint].in_memory
+
     def add(self, copy: Copy, now: float) -> None:
         self.kept[copy.checkpoint] = copy
         self.verified_at, self.added_at = min(self.verified_at, now), now
@@ -68,7 +74,7 @@ class Copies:
         outlived = [checkpoint for checkpoint in self.kept if record.has_outlived(checkpoint)]
         is_current = record.checkpoint in self.kept or record.draft in self.kept
         wants_base = record.state not in FINAL_STATES and not is_current
-        self.base = max(outlived, key=_age, default=None) if wants_base else None
+        self.base = max(filter(self.is_on_disk, outlived), key=_age, default=None) if wants_base else None
         for checkpoint in outlived:
             if checkpoint != self.base:
                 self.drop(checkpoint)

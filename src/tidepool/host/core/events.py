@@ -4,17 +4,28 @@ from typing import TypeAlias
 
 from msgspec import Struct
 
-from tidepool.model.host_messages import Abort, Ask, Discard, Due, News, Prepare, Transfer, TransferFault
+from tidepool.model.host_messages import (
+    Abort,
+    Ask,
+    Discard,
+    Due,
+    News,
+    Persist,
+    Prepare,
+    Transfer,
+    TransferFault,
+)
 from tidepool.model.ids import JobId, Ticket
 from tidepool.model.job import Checkpoint, Ending, Outcome, Proposal
 
 
 class Copy(Struct, frozen=True):
-    """A checkpoint that is whole, verified and synced in this host's store."""
+    """A checkpoint that is whole, verified and synced in this host's store, or else only `in_memory`."""
 
     checkpoint: Checkpoint
     size: int  # on disk, if it were the job's only copy
     added: int  # on disk, beside the copy before it
+    in_memory: bool = False
 
 
 class InstanceEvent(Struct, frozen=True):
@@ -122,7 +133,7 @@ class Wake(Struct, frozen=True):
     """The time that `HostCore.next_wake` named has come."""
 
 
-Order: TypeAlias = News | Prepare | Discard | Due | Transfer | Abort | Ask
+Order: TypeAlias = News | Prepare | Discard | Due | Transfer | Persist | Abort | Ask
 Progress: TypeAlias = (
     Prepared | SafePoint | OutputPiledUp | Captured | CaptureFailed | Stopped | EndUploaded | ResultsRefused
 )

@@ -25,6 +25,7 @@ from tidepool.model.host_messages import (
     Hello,
     Holding,
     News,
+    Persist,
     Phase,
     Prepare,
     Transfer,
@@ -185,7 +186,7 @@ class HostCore:
                 share.must_report = True
             case Abort():
                 share.copies.cancel(event.id)
-            case Ask():
+            case Ask() | Persist():
                 share.must_report = True
             case events.StandbyKept():
                 self._standbys.kept(share, event)
@@ -248,7 +249,7 @@ class HostCore:
             return Outcome(Cause.NO_ROOM, detail="the host's lent disk is full")
         if candidate.has_slot and not self._capacity.room().fits(candidate.needs):
             return Outcome(Cause.NO_ROOM, detail="the host has no free slot of that size")
-        if candidate.origin and candidate.origin not in share.copies.kept:
+        if candidate.origin and not share.copies.is_on_disk(candidate.origin):
             return Outcome(Cause.BAD_COPY, detail="the host has no copy of the saved checkpoint")
         return None
 
@@ -259,7 +260,7 @@ class HostCore:
             if running.rate != order.rate:
                 copies.transfers[order.id] = order
                 self._effects.append(SetRate(order.job, order.id, order.rate))
-        elif not sending and order.checkpoint in copies.kept:
+        elif not sending and copies.is_on_disk(order.checkpoint):
             share.must_report = True
         elif fault := self._transfer_fault(share, order, sending):
             self._effects.append(TransferFailed(order.job, order.id, fault))
@@ -375,9 +376,8 @@ class HostCore:
     def _holding(self, share: Share, now: float) -> Holding:
         self._sequence += 1
         report = share.instance.report(now) if share.instance else None
-        return Holding(
-            share.job, self.run, self._sequence, report, tuple(share.copies.kept), share.copies.ready
-        )
+        on_disk, in_memory = (share.copies.listed(in_memory=each) for each in (False, True))
+        return Holding(share.job, self.run, self._sequence, report, on_disk, share.copies.ready, in_memory)
 
     def _share(self, job: JobId) -> Share:
         if job not in self._shares:
