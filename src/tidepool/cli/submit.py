@@ -75,6 +75,7 @@ def _variable(text: str) -> tuple[str, str]:
 @click.option("--checkpoint-signal", type=signal_name, metavar="SIGNAL", help="Sent when one is due.")
 @click.option("--runtime", metavar="NAME", help="process, the default, or vm.")
 @click.option("--software", type=click.Path(), metavar="DIR", help="A folder to see read-only at /software.")
+@click.option("--data", multiple=True, type=click.Path(), help="A file or folder to see read-only in /data.")
 @click.option("--image", type=click.Path(), metavar="DIR", help="For a VM. Default: the pool's.")
 @click.option("--key", help="The same key gives the same job, however often it is submitted.")
 @json_option
@@ -95,8 +96,10 @@ def submit(
         from tidepool.cli.image import provide_default_image
 
         provide_default_image(client)
-    with progress_bar("Uploading", shown=bool(job.inputs or software)) as progress:
-        job_id = client.submit(spec, inputs=job.inputs, software=software, key=key, progress=progress)
+    with progress_bar("Uploading", shown=bool(job.inputs or software or job.data)) as progress:
+        job_id = client.submit(
+            spec, inputs=job.inputs, software=software, data=job.data, key=key, progress=progress
+        )
     if as_json:
         print_json({"id": job_id, "jobs": spec.array or 1})
     else:
@@ -118,6 +121,8 @@ def _job_file(files: tuple[Path, ...]) -> JobFile:
 def _given(flags: dict[str, Any], command: tuple[str, ...]) -> JobFile:
     if command and flags["command"] is not None:
         raise click.UsageError("Give the command once: with --command, or after --.")
+    if "" in flags["data"]:
+        raise click.UsageError("--data is empty. Name a file or a folder.")
     labels = tuple(label.strip() for listed in flags["labels"] for label in listed.split(","))
     gathered: dict[str, Any] = {
         "command": command or flags["command"],

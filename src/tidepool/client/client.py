@@ -12,7 +12,7 @@ from tidepool.client.admin import Admin
 from tidepool.client.calls import Caller, batches
 from tidepool.client.checkpoints import exported
 from tidepool.client.config import ClientConfig
-from tidepool.client.inputs import input_sources
+from tidepool.client.inputs import data_sources, input_sources
 from tidepool.client.progress import Progress, ignore
 from tidepool.client.transport import FOREVER, PATIENCE_SECONDS, Transport
 from tidepool.model import routes
@@ -20,7 +20,7 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import HostInfo
 from tidepool.model.ids import CampusName, JobId, UserName
 from tidepool.model.job import JobState, Stream
-from tidepool.model.limits import MAX_PAGE, check_spec
+from tidepool.model.limits import MAX_PAGE, check_data_names, check_spec
 from tidepool.model.routes import (
     HostsQuery,
     JobsQuery,
@@ -33,7 +33,7 @@ from tidepool.model.routes import (
     TailQuery,
     TasksQuery,
 )
-from tidepool.model.spec import VM, Bundle, JobSpec
+from tidepool.model.spec import DATA_ENTRY, VM, Bundle, JobSpec
 from tidepool.model.views import (
     CheckpointView,
     History,
@@ -86,16 +86,22 @@ class Client:
         *,
         inputs: Sequence[Path | str] = (),
         software: Path | str | None = None,
+        data: Sequence[Path | str] = (),
         key: str | None = None,
         progress: Progress = ignore,
     ) -> JobId:
-        """Upload the inputs and the folder of software (for a VM, its image), and submit.
+        """Upload the inputs, the data and the folder of software (for a VM, its image), and submit.
 
         The same key from the same user gives the same job.
         """
+        sources = data_sources(data)
+        check_data_names(spec.data | sources, spec.runtime)
         if software is not None:
             check_spec(spec)
             spec = structs.replace(spec, software=self.upload_folder(software, progress=progress))
+        for name, path in sources.items():
+            check_spec(spec)
+            spec = structs.replace(spec, data=spec.data | {name: self.upload_data(path, progress=progress)})
         if inputs:
             check_spec(spec)
             spec = structs.replace(spec, inputs=self.upload(inputs, progress=progress))
@@ -134,6 +140,13 @@ class Client:
         if not os.path.isdir(folder):
             raise TidepoolError(Code.INVALID, f"Software comes as a folder, and {folder} is not one.")
         return upload_software(self._transport, Path(folder), progress)
+
+    def upload_data(self, path: Path | str, *, progress: Progress = ignore) -> Bundle:
+        """One file or folder, for `JobSpec.data`."""
+        from tidepool.client.vault import upload_inputs
+
+        [source] = data_sources([path]).values()
+        return upload_inputs(self._transport, [(DATA_ENTRY, source)], progress)
 
     def default_image(self) -> Bundle | None:
         return self._call(routes.DEFAULT_IMAGE, Nothing()).image

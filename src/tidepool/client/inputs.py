@@ -31,6 +31,22 @@ def input_sources(paths: Iterable[Path | str]) -> list[tuple[str, Path]]:
     return sources
 
 
+def data_name(path: Path | str) -> str:
+    """Its base name, as the job sees it in /data."""
+    return os.fsencode(os.path.basename(os.path.abspath(path))).decode(errors="surrogateescape")
+
+
+def data_sources(paths: Iterable[Path | str]) -> dict[str, Path]:
+    sources: dict[str, Path] = {}
+    for path in paths:
+        if not os.path.exists(path):
+            text = os.fspath(path)
+            raise TidepoolError(Code.INVALID, f"The data {text!r} does not exist. {_advice_on(text)}")
+        if not os.path.samefile(path, sources.setdefault(name := data_name(path), Path(path).absolute())):
+            raise TidepoolError(Code.INVALID, f"Two different paths would both be /data/{name}. Rename one.")
+    return sources
+
+
 def _advice_on(missing: str) -> str:
     if "\\" in missing:
         return "Separate folders with /."

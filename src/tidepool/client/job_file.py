@@ -6,12 +6,12 @@ from typing import Annotated, Any
 
 from msgspec import Struct, structs
 
-from tidepool.client.inputs import CONTENTS, as_file_name, lands_as
+from tidepool.client.inputs import CONTENTS, as_file_name, data_name, lands_as
 from tidepool.config.fields import Duration, Size, parsed_by
 from tidepool.config.reader import BadValue, read_toml
 from tidepool.image.layout import require_image
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.limits import check_spec
+from tidepool.model.limits import check_data_names, check_spec
 from tidepool.model.spec import VM, JobSpec, architecture_name
 
 _FOLDERS = ("software", "image")
@@ -43,13 +43,16 @@ class JobFile(Struct, frozen=True):
     runtime: str | None = None
     software: str | None = None
     image: str | None = None
+    data: tuple[str, ...] = ()
 
     def overridden_by(self, flags: "JobFile") -> "JobFile":
-        """Flags win. Their variables and inputs join the file's, and replace those of the same name."""
+        """Flags win. Their variables, inputs and data join the file's, and replace those of the same name."""
         replaced = {lands_as(path) for path in flags.inputs} - {CONTENTS}
         inputs = (*(path for path in self.inputs if lands_as(path) not in replaced), *flags.inputs)
+        renamed = set(map(data_name, flags.data))
+        data = (*(path for path in self.data if data_name(path) not in renamed), *flags.data)
         given = {key: value for key, value in structs.asdict(flags).items() if value is not None}
-        return structs.replace(self, **{**given, "inputs": inputs, "env": self.env | flags.env})
+        return structs.replace(self, **{**given, "inputs": inputs, "data": data, "env": self.env | flags.env})
 
     def spec(self) -> JobSpec:
         """Without its inputs, which have yet to be uploaded."""
@@ -60,6 +63,7 @@ class JobFile(Struct, frozen=True):
             )
         spec = JobSpec(**self._settings())
         check_spec(spec)
+        check_data_names(set(map(data_name, self.data)), spec.runtime)
         return spec
 
     def software_folder(self) -> str | None:
@@ -76,7 +80,7 @@ class JobFile(Struct, frozen=True):
 
     def _settings(self) -> dict[str, Any]:
         settings = {key: value for key, value in structs.asdict(self).items() if value is not None}
-        for uploaded in ("inputs", *_FOLDERS):
+        for uploaded in ("inputs", "data", *_FOLDERS):
             settings.pop(uploaded, None)
         settings["env"] = {variable: str(value) for variable, value in self.env.items()}
         if self.command is not None:
@@ -99,6 +103,8 @@ class _CheckedJobFile(JobFile, frozen=True):
         for key in _FOLDERS:
             if getattr(self, key) == "":
                 raise BadValue((key,), f"`{key}` is empty. Name a folder, or leave the line out.")
+        if "" in self.data:
+            raise BadValue(("data",), "a path in `data` is empty. Name a file or a folder.")
         if "" in self.inputs:
             raise BadValue(("inputs",), 'an input is empty. Write "." for all of the job file\'s folder.')
 
@@ -113,5 +119,6 @@ def read_job_file(path: Path) -> JobFile:
 
     settings = structs.asdict(job)
     settings["inputs"] = tuple(map(found, job.inputs))
+    settings["data"] = tuple(map(found, job.data))
     settings |= {key: found(settings[key]) for key in _FOLDERS if settings[key] is not None}
     return JobFile(**settings)

@@ -197,7 +197,7 @@ class Agent:
     def _divide_disk(self) -> None:
         lent, store = self._core.offer.total.disk, self.shelf.store
         store.set_limit(max(self._core.store_bytes - self._exports.disk_bytes, 0))
-        self._inputs.trim(min(lent // INPUTS_SHARE_OF_DISK, store.room() // 2))
+        self._inputs.trim(lent // INPUTS_SHARE_OF_DISK, store.room() // 2, self._core.has_any_of)
 
     def _set_alarm(self) -> None:
         moment = self._core.next_wake
@@ -215,10 +215,10 @@ class Agent:
         arrived = False
         try:
             if self._core.would_write(order.spec.extra_disk):
-                async with asyncio.timeout(order.stock_seconds), self._inputs.software(order):
+                async with asyncio.timeout(order.stock_seconds), self._inputs.mounts(order):
                     arrived = True
         except (TidepoolError, OSError) as error:
-            log.info("Job %s: its software was not fetched ahead: %r", order.job, error)
+            log.info("Job %s: its software and data were not fetched ahead: %r", order.job, error)
         self.link.send(Stocked(order.job, arrived))
 
     async def _send_tail(self, question: AskTail) -> None:

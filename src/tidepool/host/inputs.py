@@ -1,13 +1,14 @@
-"""A cache of jobs' inputs and software, filled from nearby hosts where possible, or else from the vault."""
+"""A cache of jobs' inputs, software and data, filled from nearby hosts or else from the vault."""
 
 import asyncio
 import time
 from collections import OrderedDict
 from collections.abc import AsyncIterator, Callable
-from contextlib import asynccontextmanager, suppress
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from dataclasses import dataclass, field
 from itertools import count
 from pathlib import Path
+from typing import NamedTuple
 
 import aiohttp
 from aiohttp import web
@@ -26,8 +27,8 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import Peer
 from tidepool.model.formats import Format
 from tidepool.model.host_messages import UNGRANTED_RATE, Prepare, ShareInputs
-from tidepool.model.ids import Digest, HostName
-from tidepool.model.spec import Bundle
+from tidepool.model.ids import Digest, HostName, JobId
+from tidepool.model.spec import DATA_ENTRY, Bundle
 from tidepool.net.http import require_member
 from tidepool.net.identity import Role, tls_name
 
@@ -44,13 +45,19 @@ TRUST_LARGE_SOFTWARE_SECONDS = 60.0
 _PEER_DEADLINE = aiohttp.ClientTimeout(connect=2.0, sock_read=5.0, total=120.0)
 
 
+class Mounts(NamedTuple):
+    software: Path | None
+    data: dict[str, Path]
+
+
 @dataclass
 class _Cached:
     size: int
     blobs: BlobFolder
     users: int = 0
     kept_until: float = 0.0
-    files: Path | None = None  # software, once it has been unpacked whole
+    files: Path | None = None  # software or data, once it has been unpacked whole
+    mounted_by: set[JobId] = field(default_factory=set)
     trusted_until: float = 0.0
     unpacked: int = 0  # how often; a damaged folder stays, for the jobs that are using it
     unpacking: asyncio.Lock = field(default_factory=asyncio.Lock)
@@ -88,12 +95,18 @@ class Inputs:
                 await in_thread(unpack, bundle, cached.blobs.get, directory)
 
     @asynccontextmanager
-    async def software(self, order: Prepare) -> AsyncIterator[Path | None]:
-        """Lends the job's software as a folder, which is unpacked once for all the jobs that name it."""
-        bundle = order.spec.software
-        if bundle is None:
-            yield None
-            return
+    async def mounts(self, order: Prepare) -> AsyncIterator[Mounts]:
+        """Lends the job's software and data, each unpacked once for all the jobs that name it."""
+        spec = order.spec
+        async with AsyncExitStack() as lent:
+            folders = {
+                each: await lent.enter_async_context(self._unpacked(order, each)) for each in spec.mounted
+            }
+            data = {name: data_in(folders[bundle]) for name, bundle in spec.data.items()}
+            yield Mounts(folders[spec.software] if spec.software else None, data)
+
+    @asynccontextmanager
+    async def _unpacked(self, order: Prepare, bundle: Bundle) -> AsyncIterator[Path]:
         asked_at = time.monotonic()
         async with self._using(bundle) as cached:
             async with cached.unpacking:
@@ -103,7 +116,7 @@ class Inputs:
                     if await in_thread(_is_intact, bundle, cached.blobs, cached.files):
                         cached.trust(bundle, began)
                     else:
-                        self._on_damage(f"the unpacked software of job {order.job}")
+                        self._on_damage(f"the unpacked software or data of job {order.job}")
                         cached.files = None
                 if cached.files is None:
                     await self._download(order, bundle, cached)
@@ -112,6 +125,7 @@ class Inputs:
                     cached.unpacked += 1
                     cached.files, cached.size = files, (1 + cached.unpacked) * bundle.size
                     cached.trust(bundle, began)
+            cached.mounted_by.add(order.job)
             yield cached.files
 
     async def index(self, order: Prepare) -> list[Entry]:
@@ -128,12 +142,18 @@ class Inputs:
             await self._download(order, bundle, cached, only_index=True)
             return await in_thread(read_index, bundle, cached.blobs.get)
 
-    def trim(self, budget_bytes: int) -> None:
-        excess = sum(cached.size for cached in self._cached.values()) - budget_bytes
-        for digest, cached in list(self._cached.items()):
-            is_stale = time.monotonic() > cached.kept_until
-            if (excess > 0 or is_stale or len(self._cached) > MAX_BUNDLES) and not cached.users:
-                excess -= cached.size
+    def trim(self, budget_bytes: int, standby_bytes: int, is_held: Callable[[JobId], bool]) -> None:
+        """What a restore from one of this host's copies would need stays, within `standby_bytes`."""
+        for rank, (digest, cached) in enumerate(reversed(list(self._cached.items()))):
+            if cached.users:
+                continue
+            cached.mounted_by = set(filter(is_held, cached.mounted_by))
+            is_fresh = time.monotonic() <= cached.kept_until and rank < MAX_BUNDLES
+            if cached.mounted_by and cached.size <= standby_bytes:
+                standby_bytes -= cached.size
+            elif is_fresh and cached.size <= min(budget_bytes, standby_bytes):
+                budget_bytes, standby_bytes = budget_bytes - cached.size, standby_bytes - cached.size
+            else:
                 del self._cached[digest]
                 self._spawn(_remove(cached.blobs.path))
 
@@ -214,6 +234,14 @@ class Inputs:
                 if response.status == 200 and 0 < (response.content_length or 0) <= MAX_BLOB_BYTES:
                     return await response.read()
         return None
+
+
+def data_in(folder: Path) -> Path:
+    """The sandbox would follow a link here, out to the host's own files."""
+    path = folder / DATA_ENTRY
+    if path.is_symlink() or not (path.is_file() or path.is_dir()):
+        raise TidepoolError(Code.INVALID, "A bundle in `data` is not one that `upload_data` made.")
+    return path
 
 
 def _unpack_software(bundle: Bundle, blobs: BlobFolder, files: Path) -> None:

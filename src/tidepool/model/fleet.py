@@ -51,13 +51,14 @@ class Offer(Struct, frozen=True):
         return all(feature in self.features for feature in features)
 
     def suits(self, spec: JobSpec) -> bool:
-        """Whether the job could run here, sizes aside."""
+        """Whether the job could run here, the sizes that it asks for aside."""
         return (
             spec.architecture == self.architecture
             and spec.runtime in self.runtimes
             and (spec.flavour is None or spec.flavour in self.flavours)
             and all(label in self.labels for label in spec.labels)
             and self.has(spec.features)
+            and (not spec.data or spec.disk + spec.data_disk <= self.total.disk)
         )
 
 

@@ -2,6 +2,7 @@
 
 WORK = "/work"
 OWN_SOFTWARE = "/software"
+DATA = "/data"
 TMP, SHARED_MEMORY = SCRATCH = "/tmp", "/dev/shm"
 SOFTWARE = ("/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/etc/alternatives", "/etc/ld.so.cache")
 OFFER_PATH, OFFER_SOCKET = "safe-point", "offers"  # in the control folder, where `tidepool.guest` looks too

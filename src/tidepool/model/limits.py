@@ -2,6 +2,7 @@
 
 import re
 import signal
+from collections.abc import Collection
 from pathlib import PurePosixPath
 
 import msgspec
@@ -17,6 +18,7 @@ MAX_KEY_CHARACTERS = 200
 MAX_FILES = 250_000  # in a job's inputs, its directory, a checkpoint and its results alike
 MAX_RESULT_PATTERNS = 1_000
 MAX_LABELS = 64
+MAX_DATA = 64
 MAX_RETRIES = 1_000
 MIN_SIZE_BYTES = 1 << 20  # of memory or disk
 MAX_SIZE_BYTES = 1 << 60
@@ -45,6 +47,7 @@ def check_spec(spec: JobSpec) -> None:
     _check_command(spec)
     _check_results(spec.results)
     _check_checkpoints(spec)
+    check_data_names(spec.data, spec.runtime)
     check_needs(spec.needs, spec.time_limit)
     check_range("retries", spec.retries, 0, MAX_RETRIES)
     check_range("the number of labels", len(spec.labels), 0, MAX_LABELS)
@@ -75,6 +78,15 @@ def check_bundle(bundle: Bundle) -> None:
     if not re.match(DIGEST_PATTERN, bundle.digest):
         raise _invalid("inputs must name an uploaded bundle by its digest of 64 hex digits.")
     check_range("the size of the inputs", bundle.size, 0, MAX_SIZE_BYTES)
+
+
+def check_data_names(names: Collection[str], runtime: str) -> None:
+    check_range("the number of files and folders in data", len(names), 0, MAX_DATA)
+    if names and runtime == VM:
+        raise _invalid("A VM takes no `data`. Build it into the image, or send it as inputs.")
+    for name in names:
+        if name in ("", ".", "..") or "/" in name or not name.isprintable() or len(name.encode()) > 255:
+            raise _invalid(f"{name[:80]!r} cannot be a name in /data. Use a file name in printable UTF-8.")
 
 
 def check_needs(needs: Resources, time_limit: float | None) -> None:

@@ -8,10 +8,14 @@ from tidepool.model.ids import Digest
 GIB = 1 << 30
 CHECKPOINT_EXIT_CODE = 85
 VM = "vm"
+DATA_ENTRY = "data"  # whatever a job calls it, so that the same files have the same hash
 HOST_ARCHITECTURE = "x86_64"  # the only one that the sandbox runs on
 # The fields of a spec that 0.3.0 cannot read. A host offers them by name, and gets only jobs that it knows.
 RESUME = "resume"
-FEATURES = (RESUME,)
+FEATURES = (
+    RESUME,
+    "data",
+)
 _LINUX_NAMES = {"amd64": "x86_64", "x86-64": "x86_64", "arm64": "aarch64"}
 
 
@@ -65,6 +69,7 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     software: Bundle | None = None  # read-only, and never part of a checkpoint; for a VM, its image
     flavour: Flavour | None = None  # of a VM; the broker chooses it at admission
     resume: Origin | None = None  # what it starts from in place of its inputs; the broker sets it
+    data: dict[str, Bundle] = {}  # like software, but each at /data/NAME. A bundle has one entry, DATA_ENTRY.
 
     @property
     def features(self) -> tuple[str, ...]:
@@ -79,11 +84,20 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     def needs(self) -> Resources:
         return Resources(self.memory, self.disk, self.cores)
 
+    @property
+    def mounted(self) -> list[Bundle]:
+        """What it sees read-only. A host unpacks each once, for all the jobs that name it."""
+        return list(dict.fromkeys(filter(None, (self.software, *self.data.values()))))
+
     def bundles(self, resuming: bool = False) -> list[Bundle]:
         """What a host must fetch to start the job."""
-        return [bundle for bundle in (None if resuming else self.first_files, self.software) if bundle]
+        return list(dict.fromkeys(filter(None, (None if resuming else self.first_files, *self.mounted))))
+
+    @property
+    def data_disk(self) -> int:
+        return 2 * sum(bundle.size for bundle in self.data.values())
 
     @property
     def extra_disk(self) -> int:
-        """What a host keeps besides `disk`: the software, packed and unpacked, and a VM's memory."""
-        return (2 * self.software.size if self.software else 0) + (self.memory if self.runtime == VM else 0)
+        """What a host keeps besides `disk`: what is mounted, packed and unpacked, and a VM's memory."""
+        return 2 * sum(bundle.size for bundle in self.mounted) + (self.memory if self.runtime == VM else 0)

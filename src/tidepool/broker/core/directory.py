@@ -22,6 +22,7 @@ from tidepool.model.views import Member
 Counted = TypeVar("Counted")
 
 MAX_REMEMBERED_MISFITS = 10_000
+DATA_STEP_BYTES = 64 << 20
 
 
 class Demand(Struct, frozen=True, cache_hash=True):
@@ -33,11 +34,15 @@ class Demand(Struct, frozen=True, cache_hash=True):
     labels: tuple[str, ...]
     flavour: Flavour | None = None
     features: tuple[str, ...] = ()
+    data_disk: int = 0  # rounded up, since a user's queue has room for only so many different demands
 
     @classmethod
     def of(cls, submission: Submission, needs: Resources) -> "Demand":
         spec = submission.spec
-        return cls(needs, spec.architecture, spec.runtime, spec.labels, spec.flavour, submission.features)
+        data_disk = spec.data_disk + -spec.data_disk % DATA_STEP_BYTES
+        return cls(
+            needs, spec.architecture, spec.runtime, spec.labels, spec.flavour, submission.features, data_disk
+        )
 
     def suited_by(self, offer: Offer) -> bool:
         return offer.has(self.features) and offer.suits(
@@ -51,12 +56,16 @@ class Demand(Struct, frozen=True, cache_hash=True):
         )
 
     def met_by(self, offer: Offer) -> bool:
-        return self.needs.within(offer.total) and self.suited_by(offer)
+        has_disk = self.needs.disk + self.data_disk <= offer.total.disk
+        return has_disk and self.needs.within(offer.total) and self.suited_by(offer)
 
     def times_in(self, room: Room) -> int:
         needs, free = self.needs, room.free
         return min(
-            room.slots, free.memory // needs.memory, free.disk // needs.disk, free.cores // needs.cores
+            room.slots,
+            free.memory // needs.memory,
+            free.disk // (needs.disk + self.data_disk),
+            free.cores // needs.cores,
         )
 
 

@@ -97,7 +97,7 @@ class Worker:
         place, services = self.place, self._services
         await services.shelf.open_for(place.job)
         await in_thread(place.directory.mkdir, parents=True)
-        place.software = await place.borrowed.enter_async_context(services.inputs.software(place.order))
+        place.mounts = await place.borrowed.enter_async_context(services.inputs.mounts(place.order))
         if origin := place.order.record.checkpoint:
             await restore(place, origin)
         elif place.order.spec.resume:  # already a state, whatever the runtime

@@ -6,7 +6,7 @@ from contextlib import AsyncExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
-from tidepool.host.inputs import Inputs
+from tidepool.host.inputs import Inputs, Mounts
 from tidepool.host.instance.output import Spool
 from tidepool.host.runtime.interface import Launch, Runtime
 from tidepool.host.shelf import HostShelf
@@ -42,7 +42,7 @@ class Workplace:
         # Whoever reads the directory may briefly change its modes, which another reader must not see.
         self.reading = asyncio.Lock()
         self.results_pacer = Pacer(UNGRANTED_RATE)
-        self.software: Path | None = None
+        self.mounts = Mounts(None, {})
         self.borrowed = AsyncExitStack()  # given back when the instance is removed
 
     def launch(self, epoch: int) -> Launch:
@@ -59,6 +59,7 @@ class Workplace:
             scratch=self.folder / "scratch",
             stdout=self.spool.path(Stream.STDOUT),
             stderr=self.spool.path(Stream.STDERR),
-            software=self.software,
+            software=self.mounts.software,
+            data=self.mounts.data,
             signal_after=record.signal_after,
         )

@@ -9,7 +9,16 @@ from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.runtime import machine
 from tidepool.host.runtime.folders import hand_over
 from tidepool.host.runtime.interface import Launch
-from tidepool.model.job_paths import OFFER_DESCRIPTOR, OFFER_PATH, SHARED_MEMORY, SOFTWARE, TMP, WORK
+from tidepool.model.job_paths import (
+    DATA,
+    OFFER_DESCRIPTOR,
+    OFFER_PATH,
+    OWN_SOFTWARE,
+    SHARED_MEMORY,
+    SOFTWARE,
+    TMP,
+    WORK,
+)
 
 PYTHON = "/usr/bin/python3"
 SYSTEM_PATH = "/usr/bin:/bin:/usr/local/bin"
@@ -17,7 +26,6 @@ MAX_PROCESSES = 1024  # threads count too
 JOB_USER = 65533  # when the agent is root: Debian leaves it unassigned, while daemons share `nobody`
 
 CONTROL = "/run/tidepool"
-OWN_SOFTWARE = "/software"
 # Debian keeps parts of these programs in /etc, and they fail without them.
 SETTINGS = ("java-*-openjdk", "R", "matplotlibrc", "fonts", "openmpi")
 _ETC = {
@@ -36,8 +44,8 @@ _RUN_INIT = f"import sys; sys.path.append('{CONTROL}/init'); from {_INIT}.main i
 # Once it has dropped root, bubblewrap cannot reach under the agent's 0700 folder.
 _STAGE = Path("/mnt")
 _MOUNT_ON_STAGE = (
-    'mount --bind "$1" "$2/work" && { [ -z "$3" ] || mount --bind "$3" "$2/software"; } && '
-    f'mount --rbind "$2" {_STAGE} && shift 3 && exec "$@"'
+    'stage=$1; shift; while [ "$1" != -- ]; do mount --bind "$1" "$stage/$2" || exit; shift 2; done; '
+    f'mount --rbind "$stage" {_STAGE} && shift && exec "$@"'
 )
 
 
@@ -73,8 +81,11 @@ def environment(launch: Launch) -> dict[str, str]:
 def prepare(launch: Launch) -> None:
     """Fills the scratch folder with all that the sandbox mounts from it."""
     remove_tree(launch.scratch)
-    for name in ("tmp", "shm", "work", "software"):
+    for name in ("tmp", "shm", "work"):
         (launch.scratch / name).mkdir(parents=True)
+    for number, shown in enumerate(_read_only(launch).values()):
+        mount_point = launch.scratch / f"read-only{number}"
+        mount_point.mkdir() if shown.is_dir() else mount_point.touch()
     package = f"{_site_packages()}/tidepool"
     order = (
         list(launch.spec.command),
@@ -112,22 +123,34 @@ def command(bwrap: str, launch: Launch, descriptors: list[int]) -> list[str]:
     (launch.scratch / "control/hosts").write_text(f"127.0.0.1 localhost {name} tidepool\n::1 localhost\n")
     isolated = [bwrap, *_ISOLATION, "--hostname", name]
     directory, scratch = launch.directory.absolute(), launch.scratch.absolute()
-    software = launch.software and launch.software.absolute()
+    read_only = _read_only(launch)
     if os.geteuid() != 0:
-        return [*isolated, *_mounts(directory, scratch, software, launch.devices), *init]
+        return [*isolated, *_mounts(directory, scratch, read_only, launch.devices), *init]
     groups = ",".join(str(group) for device in launch.devices if (group := device.stat().st_gid))
-    mounts = _mounts(_STAGE / "work", _STAGE, software and _STAGE / "software", launch.devices)
+    staged = {at: f"read-only{number}" for number, at in enumerate(read_only)}
+    mounts = _mounts(
+        _STAGE / "work", _STAGE, {at: _STAGE / name for at, name in staged.items()}, launch.devices
+    )
     return [
-        *("unshare", "--mount", "sh", "-c", _MOUNT_ON_STAGE, "sh", str(directory), str(scratch)),
-        str(software or ""),
+        *("unshare", "--mount", "sh", "-c", _MOUNT_ON_STAGE, "sh", str(scratch), str(directory), "work"),
+        *(word for at, name in staged.items() for word in (str(read_only[at]), name)),
+        "--",
         *("setpriv", f"--reuid={JOB_USER}", f"--regid={JOB_USER}"),
         f"--groups={groups}" if groups else "--clear-groups",
         *(*isolated, *mounts, *init),
     ]
 
 
-def _mounts(directory: Path, scratch: Path, software: Path | None, devices: tuple[Path, ...]) -> list[str]:
-    arguments = ["--ro-bind", str(software), OWN_SOFTWARE] if software else []
+def _read_only(launch: Launch) -> dict[str, Path]:
+    """The job's software and data, by where it sees them."""
+    sources = {OWN_SOFTWARE: launch.software} | {f"{DATA}/{name}": path for name, path in launch.data.items()}
+    return {at: source.absolute() for at, source in sources.items() if source}
+
+
+def _mounts(
+    directory: Path, scratch: Path, read_only: dict[str, Path], devices: tuple[Path, ...]
+) -> list[str]:
+    arguments = [word for at, source in read_only.items() for word in ("--ro-bind", str(source), at)]
     settings = sorted(str(path) for pattern in SETTINGS for path in Path("/etc").glob(pattern))
     for path in (*SOFTWARE, *settings):
         arguments += ["--ro-bind-try", path, path]

@@ -45,6 +45,7 @@ class Launch:
     stdout: Path  # made if missing, and only ever appended to
     stderr: Path
     software: Path | None = None  # the spec's, unpacked; shared with other jobs, so never written
+    data: dict[str, Path] = field(default_factory=dict)  # likewise, by name
     control_files: dict[str, bytes] = field(default_factory=dict)  # for a runtime that builds on another
     devices: tuple[Path, ...] = ()  # likewise
     disk_used: Gauge = field(default_factory=Gauge)  # as last measured against its limit

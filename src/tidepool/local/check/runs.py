@@ -32,6 +32,7 @@ class Subject(NamedTuple):
     task: int
     inputs: Packed
     software: Path | None
+    data: dict[str, Path]
     runtime: Runtime
 
 
@@ -134,6 +135,7 @@ class Runner:
             stdout=run.stdout,
             stderr=run.stderr,
             software=subject.software,
+            data=subject.data,
         )
 
     @asynccontextmanager

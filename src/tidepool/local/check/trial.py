@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from tidepool.checkpoint.store import CopyStore
 from tidepool.checkpoint.tree import remove_tree
-from tidepool.client.inputs import input_sources
+from tidepool.client.inputs import data_sources, input_sources
 from tidepool.client.job_file import JobFile
 from tidepool.files.environments import packed_software
 from tidepool.files.pack import pack_inputs
@@ -24,7 +24,7 @@ from tidepool.local.check.comparison import compare
 from tidepool.local.check.runs import JOB, Run, Runner, Subject
 from tidepool.local.check.verdict import Answer, Verdict
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.spec import VM
+from tidepool.model.spec import DATA_ENTRY, VM
 from tidepool.model.units import format_duration, format_size
 from tidepool.node.folder import writing_in
 
@@ -58,11 +58,18 @@ def _prepare(job: JobFile, task: int, folder: Path) -> Subject:
         with packed_software(Path(software)) as packed:
             unpack(packed.bundle, packed.blob, folder / "software")
         give_to_jobs(folder / "software")
+    data = {}
+    for number, (name, source) in enumerate(data_sources(job.data).items()):
+        packed, into = pack_inputs([(DATA_ENTRY, source)]), folder / f"data{number}"
+        unpack(packed.bundle, packed.blob, into)
+        give_to_jobs(into)
+        data[name] = into / DATA_ENTRY
     return Subject(
         spec,
         task,
         pack_inputs(input_sources(job.inputs)),
         folder / "software" if software else None,
+        data,
         ProcessRuntime(),
     )
 

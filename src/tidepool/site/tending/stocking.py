@@ -1,4 +1,4 @@
-"""Has a job's holders fetch its software or image from its runner, so that no restore waits for that."""
+"""Has a job's holders fetch its software, image and data from its runner, so that no restore waits."""
 
 from dataclasses import dataclass
 
@@ -19,7 +19,7 @@ REST_SECONDS = 300.0  # after a failure
 class _Delivery:
     runner: Host
     holder: Host
-    software: Bundle
+    bundles: list[Bundle]
     flow: Flow[Cargo]
     give_up_at: float | None = None  # once it has been ordered
 
@@ -37,8 +37,8 @@ class Stocking:
     def tend(self, job: Job, runner: Host | None) -> None:
         delivery = self._deliveries.get(job)
         if delivery is None:
-            if runner and job.spec.software and self._desk.now >= self._rest_until.get(job, self._desk.now):
-                self._begin(job, runner, job.spec.software)
+            if runner and job.spec.mounted and self._desk.now >= self._rest_until.get(job, self._desk.now):
+                self._begin(job, runner)
         elif not (delivery.runner.in_touch and delivery.holder.in_touch):
             self.forget(job)
         elif delivery.give_up_at is None:
@@ -58,29 +58,30 @@ class Stocking:
         if delivery := self._deliveries.pop(job, None):
             self._rationing.close(delivery.flow)
 
-    def _begin(self, job: Job, runner: Host, software: Bundle) -> None:
-        saved = job.record.saved
-        if not (
-            saved and software.size >= LEAST_RATE and runner.local and runner.in_touch and runner.address
-        ):
+    def _begin(self, job: Job, runner: Host) -> None:
+        saved, large = job.record.saved, [each for each in job.spec.mounted if each.size >= LEAST_RATE]
+        if not (saved and large and runner.local and runner.in_touch and runner.address):
             return
         for holder in self._desk.sources(job, saved.checkpoint):
             could_resume = holder is not runner and holder.could_run(job.spec, job.record.needs)
-            if holder.can_stock and could_resume and not self._inputs.has(holder, software.digest):
-                flow = Flow[Cargo](job, path(runner, holder), software.size, Worth.SPARE, self._desk.now)
+            lacking = [each for each in large if not self._inputs.has(holder, each.digest)]
+            if holder.can_stock and could_resume and lacking:
+                size = sum(each.size for each in lacking)
+                flow = Flow[Cargo](job, path(runner, holder), size, Worth.SPARE, self._desk.now)
                 flow.fixed = True
                 self._rationing.request(flow)  # the grant stirs the job
-                self._deliveries[job] = _Delivery(runner, holder, software, flow)
+                self._deliveries[job] = _Delivery(runner, holder, lacking, flow)
                 return
 
     def _order_if_granted(self, job: Job, delivery: _Delivery) -> None:
         desk, runner, rate = self._desk, delivery.runner, delivery.flow.rate
         if rate:
-            seconds = 2 * delivery.software.size / rate + LEASE_SECONDS
+            seconds = 2 * delivery.flow.size / rate + LEASE_SECONDS
             order = Prepare(
                 job.id, job.record, job.spec, (runner.peer,), rate, from_vault=False, stock_seconds=seconds
             )
-            desk.order(runner, ShareInputs(job.id, delivery.software.digest, delivery.holder.name))
+            for bundle in job.spec.mounted:
+                desk.order(runner, ShareInputs(job.id, bundle.digest, delivery.holder.name))
             desk.order(delivery.holder, order)
             delivery.give_up_at = desk.now + seconds
             desk.wake(job, delivery.give_up_at)
@@ -88,7 +89,8 @@ class Stocking:
     def _end(self, job: Job, delivery: _Delivery, arrived: bool) -> None:
         self.forget(job)
         if arrived:
-            self._inputs.remember(delivery.software.digest, delivery.holder)
+            for bundle in delivery.bundles:
+                self._inputs.remember(bundle.digest, delivery.holder)
             self._desk.stirred[job] = None
         else:
             self._rest_until[job] = self._desk.now + REST_SECONDS

@@ -11,6 +11,7 @@ from tidepool.host.runtime import bubblewrap
 from tidepool.host.runtime.vm import trial_guest
 from tidepool.image.layout import INITRD, KERNEL, ROOT
 from tidepool.model.flavours import Flavour
+from tidepool.model.job_paths import OWN_SOFTWARE
 
 PROGRAM = "qemu-system-x86_64"
 OLDEST_VERSION = (7, 2)
@@ -71,7 +72,7 @@ def trial_command(flavour: Flavour, memory_mib: int, kernel: str) -> list[str]:
 
 def command(flavour: Flavour, memory_mib: int, cores: int, salvage: bool) -> list[str]:
     """To be run in the job's directory. The guest finds its drives by their order."""
-    image = bubblewrap.OWN_SOFTWARE
+    image = OWN_SOFTWARE
     arguments = [
         *_machine(flavour, memory_mib, cores),
         *("-kernel", f"{image}/{KERNEL}", "-initrd", f"{image}/{INITRD}"),

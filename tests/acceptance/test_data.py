@@ -1,0 +1,74 @@
+"""Read-only data: in no checkpoint, outside `disk`, and on the holders before a restore needs it."""
+
+import random
+import shutil
+
+import pytest
+
+from tidepool.client import JobSpec, TidepoolError
+from tidepool.client.inputs import data_sources
+from tidepool.client.job_file import JobFile, read_job_file
+from tidepool.host.inputs import data_in
+
+MIB = 1 << 20
+READER = """
+cat /data/table.txt; cksum < '/data/my ref/large'
+! touch '/data/my ref/new' /data/table.txt 2>/dev/null || exit 1
+while [ $TIDEPOOL_CHECKPOINT = 0 ]; do printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD; sleep 0.1; done
+"""
+
+
+@pytest.fixture
+def job_file(tmp_path):
+    (tmp_path / "my ref").mkdir()
+    (tmp_path / "my ref" / "large").write_bytes(random.Random(1).randbytes(24 * MIB))
+    (tmp_path / "table.txt").write_text("table\n")
+    (tmp_path / "read.sh").write_text(READER)
+    (tmp_path / "job.toml").write_text(
+        'command = ["bash", "read.sh"]\ninputs = ["read.sh"]\ndata = ["my ref/", "table.txt"]\ndisk = "4MB"\n'
+    )
+    return tmp_path / "job.toml"
+
+
+def test_data_is_in_no_checkpoint_and_a_restore_needs_neither_runner_nor_vault(up, job_file):
+    world = up(labs=['disk = "200MB"'] * 3)  # of which a cache may otherwise take only a tenth
+    job = world.submit(job_file)
+    view = world.saved(job)
+    copies = world.path.glob("nodes/*/data/copies/**/*")
+    assert sum(path.stat().st_blocks * 512 for path in copies if path.is_file()) < 4 * MIB
+    world.until(lambda: len(list(world.path.glob("nodes/*/data/work/inputs/*/files/data/large"))) == 3)
+    for shelf in world.path.glob("nodes/*/data/vault/users/*/inputs/*"):
+        if sum(path.stat().st_size for path in shelf.rglob("*")) > MIB:
+            shutil.rmtree(shelf)
+    world.local("kill", view.host)
+    world.run("wait", job)
+    lines = world.run("logs", job).stdout.splitlines()
+    assert lines == ["table", lines[1]] * 2 and lines[1].endswith(f" {24 * MIB}")
+    assert world.client.fetch(job, world.folder / "results") == []
+
+
+def test_data_that_no_host_could_take_or_that_leads_out_of_itself_is_refused(up, job_file, tmp_path):
+    world = up(labs=['disk = "40MB"'])
+    assert "This pool cannot run it" in world.run("submit", job_file, check=False).stderr
+    (tmp_path / "bundle").mkdir()
+    (tmp_path / "bundle" / "data").symlink_to("/usr")
+    link = world.client.upload([f"{tmp_path}/bundle/"])
+    with pytest.raises(TidepoolError, match="cannot be a name in /data"):
+        world.client.submit(JobSpec(("true",), data={"../usr": link}))
+    with pytest.raises(TidepoolError, match="not one that"):
+        data_in(tmp_path / "bundle")
+
+
+def test_check_gives_a_job_its_data_and_a_flag_replaces_that_of_the_same_name(tidepool, job_file, tmp_path):
+    (tmp_path / "other").mkdir()
+    (tmp_path / "other" / "table.txt").write_text("other\n")
+    job = read_job_file(job_file).overridden_by(JobFile(data=(f"{tmp_path}/other/table.txt",)))
+    assert data_sources(job.data) == {
+        "my ref": tmp_path / "my ref",
+        "table.txt": tmp_path / "other/table.txt",
+    }
+    (tmp_path / "read.sh").write_text(
+        "[ -e n ] || echo 0 > n; while n=$(cat n); [ $n -lt 9 ]; do cat /data/table.txt || exit\n"
+        "echo $((n + 1)) > n; printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD; done"
+    )
+    assert "Resumes properly" in tidepool("check", job_file).stdout
