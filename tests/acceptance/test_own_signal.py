@@ -28,4 +28,4 @@ def test_a_trainer_takes_every_step_once(up, case):
     job = world.submit(*flags, "--", "python3", "-c", TRAINER, *CASES[case])
     world.run("wait", job)
     assert world.run("logs", job).stdout.split() == [str(step) for step in range(STEPS)]
-    assert world.status(job).saved_checkpoint or case == "saves and dies of it"
+    assert world.status(job).saved_checkpoint or case != "is still loading"

@@ -36,8 +36,6 @@ async def next_step(job):
 @pytest.mark.parametrize(
     ("name", "answer"),
     [
-        ("SIGTERM", "save(); sys.exit(0)"),
-        ("SIGINT", "save(); sys.exit(0)"),
         ("SIGTERM", "save(); sys.exit(85)"),
         ("SIGTERM", "save(); guest.safe_point()"),
         ("SIGUSR1", "save(); guest.safe_point()"),
@@ -60,6 +58,8 @@ async def test_a_trainer_that_saves_when_told_is_checkpointed_and_goes_on_to_its
 @pytest.mark.parametrize(
     ("name", "answer"),
     [
+        ("SIGTERM", "save(); sys.exit(0)"),
+        ("SIGINT", "save(); sys.exit(0)"),
         ("SIGTERM", "save(); die()"),
         ("SIGTERM", "save(); sys.exit(143)"),
         ("SIGTERM", "save(); sys.exit(1)"),
@@ -71,7 +71,7 @@ async def test_a_trainer_that_saves_when_told_is_checkpointed_and_goes_on_to_its
 )
 async def test_any_other_end_in_answer_goes_back_to_the_saved_checkpoint(start, name, answer):
     job = await trainer(start, name, answer)
-    await asyncio.sleep(0.1)  # so that its directory is older than the signal
+    await next_step(job)
     job.sandbox.set_due(True)
     outcome = await job.finish()
     assert outcome.cause is Cause.LOST and "checkpoint_signal" in outcome.detail
@@ -83,7 +83,23 @@ async def test_pythons_own_handler_of_sigint_fails_no_job_that_is_still_loading(
     assert (await job.finish()).cause is Cause.LOST
 
 
+async def test_a_wrapper_that_takes_the_signal_late_is_not_run_again_on_its_finished_work(start):
+    script = "trap 'exit 0' TERM; sh -c 'echo begun; sleep 1; echo once >> result'"
+    job = await start(script, checkpoint_signal="SIGTERM")
+    await next_step(job)
+    job.sandbox.set_due(True)
+    outcome = await job.sandbox.next_event()
+    assert outcome == SUCCESS or (outcome.cause is Cause.LOST and outcome.signal_after >= 4)
+
+
 async def test_a_job_that_has_outlived_the_signal_may_fail_by_itself(start):
     job = await trainer(start, "SIGUSR1", "save(); guest.safe_point(); sys.exit(3)")
     job.sandbox.set_due(True)
     assert await job.finish() == Outcome(Cause.EXITED, 3)
+
+
+async def test_an_error_that_the_signal_brings_after_a_restart_in_place_is_no_failure(start):
+    script = "if [ -e again ]; then code=1; else code=85; fi; touch again; trap 'exit $code' INT"
+    job = await start(f"{script}; while :; do sleep 0.01; done", checkpoint_signal="SIGINT")
+    job.sandbox.set_due(True)
+    assert (await job.finish()).cause is Cause.LOST

@@ -1,11 +1,13 @@
 """The sandbox must not cut short a call that an undisturbed process would have finished."""
 
+import asyncio
 import hashlib
 import shutil
 import subprocess
 
 import pytest
 
+from tidepool.host.runtime.freezer import Freezer
 from tidepool.model.job import Cause, Outcome
 
 DATA = hashlib.shake_128().digest(1_000_000)
@@ -280,6 +282,17 @@ int main(void) {
 """
 
 
+async def keep_freezing(job):
+    while True:
+        await asyncio.sleep(0.003)
+        if (run := job.sandbox._run) and run.init:
+            freezer = Freezer(run.init)
+            try:
+                await asyncio.to_thread(freezer.freeze)
+            finally:
+                freezer.thaw()
+
+
 @pytest.mark.skipif(not shutil.which("gcc"), reason="needs gcc")
 @pytest.mark.parametrize(
     ("source", "bits"),
@@ -291,4 +304,9 @@ async def test_a_program_in_c_has_its_calls_carried_on(start, tmp_path, source, 
     command = ["gcc", f"-m{bits}", "-pthread", "-x", "c", "-", "-o", work / "program"]
     if subprocess.run(command, input=source.encode(), check=False).returncode and bits == 32:
         pytest.skip("needs gcc-multilib")
-    assert await output_of(await start(["./program"], work=work)) == "whole"
+    job = await start(["./program"], work=work)
+    freezing = asyncio.create_task(keep_freezing(job))
+    try:
+        assert await output_of(job) == "whole"
+    finally:
+        freezing.cancel()

@@ -6,7 +6,6 @@ import time
 from contextlib import suppress
 
 from tidepool import process_tree
-from tidepool.host.runtime.folders import walk
 from tidepool.host.runtime.freezer import calls
 from tidepool.host.runtime.interface import Launch
 from tidepool.model.job import Cause, Outcome
@@ -17,7 +16,6 @@ BLOCKED_LOOKS = 8  # in a row: a shell blocks every signal for a moment as it fo
 LEAVING_SECONDS = 60.0  # for which a job that was told to stop may still be on its way out
 PATIENCE_FACTOR = 4
 _ASKING_TO_STOP = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT)
-_FILE_CLOCK_LAG_SECONDS = 0.01
 _libc = ctypes.CDLL(None)
 
 
@@ -26,7 +24,6 @@ class Signaller:
         self._launch = launch
         self._number = signal.Signals[name]
         self._asks_to_stop = self._number in _ASKING_TO_STOP
-        self._has_offered = False
         # Whether the job has shown that it outlives the signal. One that has been saved before has offered.
         self._goes_on = not self._asks_to_stop and launch.checkpoint > 0
         self.began()
@@ -35,11 +32,10 @@ class Signaller:
         """At each start of the command."""
         self._began_at = self._offered_at = time.monotonic()
         self._sent_at: float | None = None
-        self._sent_wall_time = 0.0
         self._blocked_looks = 0
 
     def offered(self) -> None:
-        self._has_offered, self._offered_at = True, time.monotonic()
+        self._offered_at = time.monotonic()
         self._goes_on |= not self._asks_to_stop
 
     def is_awaited(self, main: int) -> bool:
@@ -56,7 +52,7 @@ class Signaller:
     def send(self, main: int) -> None:
         """To a frozen job. The first thread is named if it will do, as the kernel passes over a held one."""
         self._goes_on |= self._is_answered()
-        self._sent_at, self._sent_wall_time = time.monotonic(), time.time()
+        self._sent_at = time.monotonic()
         first = process_tree.read_fields(f"/proc/{main}/status")
         if first and first["State"][0] != "Z" and not self._blocks(main, first):
             _libc.tgkill(main, main, self._number)
@@ -64,7 +60,11 @@ class Signaller:
             process_tree.send_signal(main, self._number)
 
     def judge(self, outcome: Outcome) -> Outcome:
-        """What the command's end means. Where that is in doubt, the job goes back to its saved checkpoint."""
+        """An end that may be an answer to the signal is neither the job's own nor a safe point.
+
+        Nothing tells a job that saved and left from one that did not save, or had just finished. So it goes
+        back to its saved checkpoint, and gets further the next time before it is signalled.
+        """
         if self._sent_at is None or outcome.cause not in (Cause.EXITED, Cause.KILLED):
             return outcome
         if outcome == RESTART:
@@ -72,11 +72,11 @@ class Signaller:
             return outcome
         if outcome.exit_code != 128 + self._number:
             has_stayed = self._is_answered() and time.monotonic() - self._offered_at > LEAVING_SECONDS
-            if self._goes_on or has_stayed or outcome.cause is Cause.KILLED:
+            # A runtime's own handler, as while the job loads, makes an error of the signal.
+            is_its_own = self._goes_on and (self._is_answered() or outcome.exit_code == 0)
+            if is_its_own or has_stayed or outcome.cause is Cause.KILLED:
                 return outcome
-            if outcome.exit_code == 0 and self._asks_to_stop and not self._has_offered and self._has_saved():
-                return RESTART
-        ran = self._sent_at - (self._began_at if self._is_answered() else self._offered_at)
+        ran = time.monotonic() - (self._offered_at if self._goes_on else self._began_at)
         wait = PATIENCE_FACTOR * max(ran, self._launch.signal_after, 0.25)
         detail = (
             f"it ended with code {outcome.exit_code} after its checkpoint_signal, {self._number.name}, which "
@@ -86,12 +86,6 @@ class Signaller:
 
     def _is_answered(self) -> bool:
         return self._sent_at is not None and self._offered_at > self._sent_at
-
-    def _has_saved(self) -> bool:
-        since = self._sent_wall_time - _FILE_CLOCK_LAG_SECONDS
-        with suppress(OSError):
-            return any(status.st_mtime >= since for _, status in walk(self._launch.directory))
-        return False
 
     def _blocks(self, pid: int, thread: dict[str, str]) -> bool:
         """While a thread is in `sigwait`, procfs shows what it waits for as not blocked."""
