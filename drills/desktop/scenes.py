@@ -13,7 +13,7 @@ HOST = f"{HOME}/host"
 IDLE_SECONDS = 60  # in place of GNOME's 15 minutes
 SUSPENDED = Path("/run/suspended")
 # No emulated processor has all of an EPYC.
-STAND_IN_CPU = "Nehalem,+xsave,+avx,+avx2"
+STAND_IN_CPU = "Nehalem,-vme,+xsave,+avx,+avx2"
 CHAIN = """
 import hashlib, time
 state = bytearray(8 << 20)
@@ -60,6 +60,7 @@ def deploy() -> str:
     sh(f"tidepool site join {HOME}/site {site} --listen 127.0.0.1:7710 --name site --service")
     sh(f"tidepool host join {HOST} {host} --name desk --always --service")
     until(lambda: "ready" in sh(f"{admin} hosts"))
+    say("A broker, a controller and a host run as services.")
     return admin
 
 

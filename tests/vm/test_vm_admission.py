@@ -125,7 +125,6 @@ def test_a_vm_is_refused_with_the_reason_if_it_could_not_run():
 def test_a_job_file_cannot_mix_up_images_and_software(tmp_path):
     for job, cause in (
         (JobFile(image=str(tmp_path)), "Only a VM"),
-        (JobFile(runtime="vm", software=str(tmp_path)), "takes no `software`"),
         (JobFile(runtime="vm", image=str(tmp_path)), "is not a guest image"),
     ):
         assert cause in refused(Code.INVALID, job.software_folder)

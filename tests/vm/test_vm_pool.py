@@ -16,11 +16,12 @@ import os, sys, time
 name, total = os.urandom(8).hex(), int(open("start").read())
 print(name, file=sys.stderr, flush=True)
 for step in range(200):
-    total += step
+    total += int(open(f"/data/steps, all/{step}").read())  # most are first read after the restore
     print(name, step, total, flush=True)
     time.sleep(0.1)
 open("total", "w").write(str(total))
-sys.exit(3)
+assert not any(os.access(path, os.W_OK) for path in ("/data/code", "/data", "/software/bin"))
+os.execvp("leave", ["leave"])
 """
 
 
@@ -37,9 +38,17 @@ def test_a_program_with_no_checkpoint_code_outlives_its_host(start_pool, tidepoo
     pool = start_pool(fleet=Fleet((CampusEntry("north", labs=(*labs, LabEntry("bare", vms=Vms.OFF))),)))
     (tmp_path / "count.py").write_text(COUNTER)
     (tmp_path / "start").write_text("1000")
+    (tmp_path / "steps, all").mkdir()
+    for step in range(200):
+        (tmp_path / f"steps, all/{step}").write_text(str(step).ljust(140_000))
+    (tmp_path / "code").write_text("3")
+    (tmp_path / "tools/bin").mkdir(parents=True)
+    (tmp_path / "tools/bin/leave").write_text("#!/bin/sh\nexit $(cat /data/code)\n")
+    (tmp_path / "tools/bin/leave").chmod(0o755)
     (tmp_path / "job.toml").write_text(
         'command = ["python3", "count.py"]\ninputs = ["count.py", "start"]\n'
         'runtime = "vm"\nmemory = "256MB"\ncheckpoint_every = "2s"\n'
+        'software = "tools"\ndata = ["steps, all", "code"]\n'
     )
     submitted = tidepool("submit", tmp_path / "job.toml", config=pool.client_file)
     assert "no default image yet" in submitted.stderr

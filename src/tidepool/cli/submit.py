@@ -96,9 +96,17 @@ def submit(
         from tidepool.cli.image import provide_default_image
 
         provide_default_image(client)
-    with progress_bar("Uploading", shown=bool(job.inputs or software or job.data)) as progress:
+    with progress_bar(
+        "Uploading", shown=bool(job.inputs or software or job.software or job.data)
+    ) as progress:
         job_id = client.submit(
-            spec, inputs=job.inputs, software=software, data=job.data, key=key, progress=progress
+            spec,
+            inputs=job.inputs,
+            software=software,
+            data=job.data,
+            guest_software=job.guest_software(),
+            key=key,
+            progress=progress,
         )
     if as_json:
         print_json({"id": job_id, "jobs": spec.array or 1})

@@ -3,6 +3,7 @@
 import os
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Self, TypeVar
 
@@ -87,21 +88,31 @@ class Client:
         inputs: Sequence[Path | str] = (),
         software: Path | str | None = None,
         data: Sequence[Path | str] = (),
+        guest_software: Path | str | None = None,
         key: str | None = None,
         progress: Progress = ignore,
     ) -> JobId:
         """Upload the inputs, the data and the folder of software (for a VM, its image), and submit.
 
-        The same key from the same user gives the same job.
+        A VM sees `guest_software` at /software. The same key from the same user gives the same job.
         """
+        if guest_software is not None and spec.runtime != VM:
+            raise TidepoolError(Code.INVALID, "Only a VM has `guest_software`. Give it as `software`.")
         sources = data_sources(data)
         check_data_names(spec.data | sources, spec.runtime)
         if software is not None:
             check_spec(spec)
             spec = structs.replace(spec, software=self.upload_folder(software, progress=progress))
-        for name, path in sources.items():
-            check_spec(spec)
-            spec = structs.replace(spec, data=spec.data | {name: self.upload_data(path, progress=progress)})
+        with ExitStack() as temporary:
+            if spec.runtime == VM:
+                from tidepool.client.drives import drives_of
+
+                sources = temporary.enter_context(drives_of(guest_software, sources))
+            for name, path in sources.items():
+                check_spec(spec)
+                spec = structs.replace(
+                    spec, data=spec.data | {name: self.upload_data(path, progress=progress)}
+                )
         if inputs:
             check_spec(spec)
             spec = structs.replace(spec, inputs=self.upload(inputs, progress=progress))

@@ -67,16 +67,15 @@ class JobFile(Struct, frozen=True):
         return spec
 
     def software_folder(self) -> str | None:
-        """The one folder that goes with the job: its software, or for a VM its image."""
+        """What `JobSpec.software` is made from: the job's software, or for a VM its image."""
         if self.runtime != VM and self.image is not None:
             raise TidepoolError(Code.INVALID, 'Only a VM has an image. Add runtime = "vm".')
-        if self.runtime == VM and self.software is not None:
-            raise TidepoolError(
-                Code.INVALID, "A VM takes no `software`. Build it into the image, or send it as inputs."
-            )
         if self.image is not None:
             require_image(Path(self.image))
         return self.image if self.runtime == VM else self.software
+
+    def guest_software(self) -> str | None:
+        return self.software if self.runtime == VM else None
 
     def _settings(self) -> dict[str, Any]:
         settings = {key: value for key, value in structs.asdict(self).items() if value is not None}

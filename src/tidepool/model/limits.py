@@ -19,6 +19,7 @@ MAX_FILES = 250_000  # in a job's inputs, its directory, a checkpoint and its re
 MAX_RESULT_PATTERNS = 1_000
 MAX_LABELS = 64
 MAX_DATA = 64
+MAX_VM_DATA = 16  # each is a drive, and so is its software
 MAX_RETRIES = 1_000
 MIN_SIZE_BYTES = 1 << 20  # of memory or disk
 MAX_SIZE_BYTES = 1 << 60
@@ -81,9 +82,8 @@ def check_bundle(bundle: Bundle) -> None:
 
 
 def check_data_names(names: Collection[str], runtime: str) -> None:
-    check_range("the number of files and folders in data", len(names), 0, MAX_DATA)
-    if names and runtime == VM:
-        raise _invalid("A VM takes no `data`. Build it into the image, or send it as inputs.")
+    most = MAX_VM_DATA if runtime == VM else MAX_DATA
+    check_range("the number of files and folders in data", len(names), 0, most)
     for name in names:
         if name in ("", ".", "..") or "/" in name or not name.isprintable() or len(name.encode()) > 255:
             raise _invalid(f"{name[:80]!r} cannot be a name in /data. Use a file name in printable UTF-8.")

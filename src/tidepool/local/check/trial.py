@@ -4,12 +4,14 @@ import shutil
 import tempfile
 import time
 from collections.abc import Awaitable, Callable
+from contextlib import nullcontext
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from tidepool.checkpoint.store import CopyStore
 from tidepool.checkpoint.tree import remove_tree
+from tidepool.client.drives import drives_of
 from tidepool.client.inputs import data_sources, input_sources
 from tidepool.client.job_file import JobFile
 from tidepool.files.environments import packed_software
@@ -58,12 +60,13 @@ def _prepare(job: JobFile, task: int, folder: Path) -> Subject:
         with packed_software(Path(software)) as packed:
             unpack(packed.bundle, packed.blob, folder / "software")
         give_to_jobs(folder / "software")
-    data = {}
-    for number, (name, source) in enumerate(data_sources(job.data).items()):
-        packed, into = pack_inputs([(DATA_ENTRY, source)]), folder / f"data{number}"
-        unpack(packed.bundle, packed.blob, into)
-        give_to_jobs(into)
-        data[name] = into / DATA_ENTRY
+    data, given = {}, data_sources(job.data)
+    with drives_of(job.guest_software(), given) if spec.runtime == VM else nullcontext(given) as sources:
+        for number, (name, source) in enumerate(sources.items()):
+            packed, into = pack_inputs([(DATA_ENTRY, source)]), folder / f"data{number}"
+            unpack(packed.bundle, packed.blob, into)
+            give_to_jobs(into)
+            data[name] = into / DATA_ENTRY
     return Subject(
         spec,
         task,

@@ -8,6 +8,7 @@ import json
 import os
 import re
 import socket
+import string
 import subprocess
 import threading
 import time
@@ -15,6 +16,7 @@ from pathlib import Path
 from typing import Any
 
 DISK, PARCEL = "/dev/vdb", "/dev/vdd"
+NEW_ROOT = "/run/root"
 JOB_USER = 1000
 OFFERS = 7  # the job's descriptor for safe points
 RESTART_CODE = 85
@@ -45,6 +47,24 @@ def open_port(name: str) -> int:
             if label.read_text().strip() == name:
                 return os.open(f"/dev/{label.parent.name}", os.O_WRONLY)
         time.sleep(0.05)
+
+
+def mount_drives(targets: "list[str]") -> None:
+    """The job's software and data. An image has no place for them, so they get a new root that shows it."""
+    for name in os.listdir("/"):
+        if os.path.islink(f"/{name}"):
+            os.makedirs(NEW_ROOT, exist_ok=True)
+            os.symlink(os.readlink(f"/{name}"), f"{NEW_ROOT}/{name}")
+        elif os.path.isdir(f"/{name}"):
+            mount(f"/{name}", f"{NEW_ROOT}/{name}", "-o", "bind")
+    for letter, target in zip(string.ascii_lowercase[4:], targets):  # noqa: B905
+        mount(f"/dev/vd{letter}", f"/run/vd{letter}", "-t", "squashfs", "-o", "ro")
+        source, place = f"/run/vd{letter}/data", Path(NEW_ROOT + target)
+        place.parent.mkdir(exist_ok=True)
+        place.mkdir() if os.path.isdir(source) else place.touch()
+        run("busybox", "mount", "-o", "bind", source, str(place))
+    os.chroot(NEW_ROOT)
+    os.chdir("/")
 
 
 def mount_disk() -> None:
@@ -147,10 +167,18 @@ def wait_for(job: int, carriers: "set[int]") -> "int | None":
 
 def live(status: int) -> "list[object]":
     order = json.loads(Path("/run/tidepool/order").read_text())
+    try:
+        if order["drives"]:
+            mount_drives(order["drives"])
+        unusable = False
+    except subprocess.CalledProcessError:
+        unusable = True
     run("mke2fs", "-t", "ext4", *FORMAT, DISK)
     mount_disk()
     furnish()
     unpack_inputs()
+    if unusable:
+        return ["cannot_start", "its data is not a drive that `submit` made for a VM"]
     answer_offers()
     ctypes.CDLL(None).mlockall(LOCK_WHAT_IS_TOUCHED)  # so that we can still act when memory runs out
     (stdout, first), (stderr, second) = carry("stdout"), carry("stderr")

@@ -11,7 +11,7 @@ from tidepool.host.runtime import bubblewrap
 from tidepool.host.runtime.vm import trial_guest
 from tidepool.image.layout import INITRD, KERNEL, ROOT
 from tidepool.model.flavours import Flavour
-from tidepool.model.job_paths import OWN_SOFTWARE
+from tidepool.model.job_paths import DATA, OWN_SOFTWARE
 
 PROGRAM = "qemu-system-x86_64"
 OLDEST_VERSION = (7, 2)
@@ -70,7 +70,7 @@ def trial_command(flavour: Flavour, memory_mib: int, kernel: str) -> list[str]:
     return [*_machine(flavour, memory_mib, 1), "-kernel", kernel, *output]
 
 
-def command(flavour: Flavour, memory_mib: int, cores: int, salvage: bool) -> list[str]:
+def command(flavour: Flavour, memory_mib: int, cores: int, salvage: bool, data_drives: int) -> list[str]:
     """To be run in the job's directory. The guest finds its drives by their order."""
     image = OWN_SOFTWARE
     arguments = [
@@ -78,7 +78,8 @@ def command(flavour: Flavour, memory_mib: int, cores: int, salvage: bool) -> lis
         *("-kernel", f"{image}/{KERNEL}", "-initrd", f"{image}/{INITRD}"),
         *("-append", _KERNEL_OPTIONS + (" tidepool.salvage" if salvage else "")),
     ]
-    for drive in (f"{image}/{ROOT},readonly=on", "disk", "orders,readonly=on", "parcel"):
+    data = (f"{DATA}/{number},readonly=on" for number in range(data_drives))
+    for drive in (f"{image}/{ROOT},readonly=on", "disk", "orders,readonly=on", "parcel", *data):
         arguments += ["-drive", f"file={drive},{_DRIVE_OPTIONS}"]
     for port in _PORTS:
         arguments += ["-device", f"virtserialport,chardev={port},name={port}"]

@@ -11,8 +11,10 @@ import msgspec
 from tidepool.host.runtime import bubblewrap
 from tidepool.host.runtime.interface import Launch, OutputPositions, SafePoint, Sandbox
 from tidepool.host.runtime.vm import qemu
+from tidepool.image.layout import SOFTWARE_DRIVE
 from tidepool.model.flavours import Flavour
 from tidepool.model.job import Cause, Outcome
+from tidepool.model.job_paths import DATA, OWN_SOFTWARE
 from tidepool.model.limits import MIN_VM_MEMORY_BYTES
 from tidepool.model.spec import JobSpec, Resources
 
@@ -64,8 +66,10 @@ def monitors_launch(launch: Launch, salvage: bool = False, command: list[str] | 
     assert flavour is not None, "the broker binds every VM job to one"
     # The spec's size and not the limits, which a release may raise: a guest resumes only as it booted.
     memory, cores = (MIN_VM_MEMORY_BYTES, 1) if salvage else (launch.spec.memory, launch.spec.cores)
+    names = sorted(launch.data)
+    targets = [OWN_SOFTWARE if name == SOFTWARE_DRIVE else f"{DATA}/{name}" for name in names]
     order = {
-        "qemu": command or qemu.command(flavour, memory // MIB, cores, salvage),
+        "qemu": command or qemu.command(flavour, memory // MIB, cores, salvage, len(names)),
         "orders": f"{bubblewrap.CONTROL}/orders",
         "drive_bytes": max(limits.disk * DRIVE_TIMES_LIMIT // MIB * MIB, SMALLEST_DRIVE_BYTES),
         "disk_limit": limits.disk * (DRIVE_TIMES_LIMIT if salvage else 1),
@@ -77,7 +81,7 @@ def monitors_launch(launch: Launch, salvage: bool = False, command: list[str] | 
         "monitor.json": msgspec.json.encode(order),
         "orders/tidepool/init.py": (here / "guest_init.py").read_bytes(),
         "orders/tidepool/order": msgspec.json.encode(
-            {"command": launch.spec.command, "environment": _guests_environment(launch)}
+            {"command": launch.spec.command, "environment": _guests_environment(launch), "drives": targets}
         ),
         "orders/tidepool/python/tidepool/__init__.py": b"",
         "orders/tidepool/python/tidepool/guest.py": (files("tidepool") / "guest.py").read_bytes(),
@@ -88,6 +92,7 @@ def monitors_launch(launch: Launch, salvage: bool = False, command: list[str] | 
         spec=JobSpec((bubblewrap.PYTHON, "-S", *monitor), env={"PATH": bubblewrap.SYSTEM_PATH}),
         # The monitor holds the guest to the job's limits. The parcel and the memory come on top of them.
         limits=Resources(memory + QEMU_MEMORY_BYTES, 2 * limits.disk + memory, limits.cores),
+        data={str(number): launch.data[name] for number, name in enumerate(names)},
         control_files=control,
         devices=_devices(flavour),
     )
@@ -95,7 +100,9 @@ def monitors_launch(launch: Launch, salvage: bool = False, command: list[str] | 
 
 def _guests_environment(launch: Launch) -> dict[str, str]:
     """As a process would have it, but the image's Python may be of another version than the host's."""
-    environment = bubblewrap.environment(dataclasses.replace(launch, software=None))
+    environment = bubblewrap.environment(
+        dataclasses.replace(launch, software=launch.data.get(SOFTWARE_DRIVE))
+    )
     python_path = [launch.spec.env.get("PYTHONPATH"), f"{bubblewrap.CONTROL}/python"]
     return environment | {"PYTHONPATH": ":".join(filter(None, python_path))}
 
