@@ -30,6 +30,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | Speed | [lost-time](lost-time.md), [baselines](baselines.md) | The scheduling policies, and their rivals |
 | | [two-levels](two-levels.md), [class-changes](class-changes.md) | Copies within a lab: drafts, and neighbours before a rush |
 | | [control-plane-scale](control-plane-scale.md) | 20,000 hosts and a million jobs |
+| | [health](health.md) | Telling a broken host or lab from a broken job |
 | | [tails](tails.md) | The slowest saves and restores |
 | Evidence | [fault-simulation](fault-simulation.md), [history-checker](history-checker.md) | How the promises are tested, and what that found |
 | | [scenario-runner](scenario-runner.md), [simulator-against-real-runs](simulator-against-real-runs.md) | Real drills, and whether the simulator predicts them |

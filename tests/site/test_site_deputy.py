@@ -4,10 +4,10 @@ from random import Random
 
 from drills.chaos.layout import SLOT, grid
 from drills.chaos.program import Program
-from tidepool.model.fleet import CampusPlan, HostInfo
-from tidepool.model.host_messages import Summons, TurnAway
-from tidepool.model.job import JobRecord, JobState, Placement, Stamp
-from tidepool.model.site_messages import Assign, JobNews, Posting, Roster, ToCampus
+from tidepool.model.fleet import CampusPlan, HostInfo, Peer, Room
+from tidepool.model.host_messages import Abort, Hello, Summons, Transfer, TurnAway, Vitals
+from tidepool.model.job import Checkpoint, JobRecord, JobState, Placement, Stamp
+from tidepool.model.site_messages import Assign, JobNews, Posting, Roster, Tell, ToCampus
 from tidepool.policy.tuning import Tuning
 from tidepool.site.controller import ControllerCore, ToConnection
 from tidepool.site.waiting_room import MOST_UNANSWERED
@@ -62,3 +62,29 @@ def test_a_host_has_one_place():
     core.host_awaits_summons("again", NAMES[0], "north")
     [(connection, message)] = sent(core)
     assert (connection, type(message)) == (NAMES[0], TurnAway)
+
+
+def test_what_another_campus_has_booked_ends_with_its_controller():
+    core = ControllerCore("me", Tuning(), Random(0), 0.0)
+    desktops = (*grid("north", 1, 1), *grid("south", 1, 1), *grid("west", 1, 1))
+    postings = [Posting(each.campus, 1, each.campus, yours=each.campus == "north") for each in desktops]
+    lines = tuple(HostInfo(each.name, each.campus, each.lab) for each in desktops)
+
+    def hear(*items):
+        core.from_broker(ToCampus("north", 1, Stamp(1, "term", ""), items), 0.0)
+        return [type(each.message) for each in sent(core)]
+
+    def copy_from(campus):
+        ends = Peer(f"{campus}-a1", "there"), Peer("north-a1", "here")
+        return Tell("north-a1", Transfer(campus, campus, Checkpoint(1, 1, ""), *ends, 1 << 40, 56_000_000))
+
+    core.from_broker(Roster(tuple(postings), (), ()), 0.0)
+    hear(Assign((), lines, ()))
+    offer = desktops[0].offer
+    hello = Hello("run", 1, offer, Vitals(0, Room(1, offer.total)), (), 0, None)
+    core.host_connected("north-a1", "north-a1", "north", "here", hello, 0.0)
+    assert Transfer in hear(copy_from("south"))
+    assert not hear(copy_from("west"))
+    postings[1] = Posting("south", 2, "west", yours=False)
+    core.from_broker(Roster(tuple(postings), (), ()), 0.0)
+    assert hear(copy_from("west")) == [Abort, Transfer]

@@ -37,6 +37,7 @@ class Reason(StrEnum):
     BEING_RESTORED = "being_restored"
     ON_TRIAL = "on_trial"
     TRIAL_LOST = "trial_lost"
+    FAILED_ON_HOSTS = "failed_on_hosts"
     NO_COPY_IN_REACH = "no_copy_in_reach"
     LEDGER_RECOVERED = "ledger_recovered"
 

@@ -65,6 +65,7 @@ class End(Message, frozen=True):
     ending: Ending
     ran_seconds: float
     last_resort: bool = False  # no other host could try it, so a kill or a failed start is final
+    doubted: bool = False  # the host may be at fault, so the job is tried elsewhere and uses no retry
 
 
 class Hold(Message, frozen=True):
@@ -126,6 +127,7 @@ class Tell(Message, frozen=True):
 
     host: HostName
     order: JobOrder | Book
+    sender: CampusName | None = None  # what it books ends with that campus's controller
 
 
 class Invite(Message, frozen=True):

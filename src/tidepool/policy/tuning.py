@@ -19,6 +19,17 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     longest_trial_seconds: float = 600.0
     move_backlog_seconds: float = 10.0  # no restore joins a longer queue for an uplink
 
+    # Health
+    backoff_seconds: float = 1.0  # a job avoids a host that failed it for this long, doubled each time
+    longest_backoff_seconds: float = 300.0
+    transfer_backoff_seconds: float = 15.0  # after a copy could not be sent to it
+    quarantine_seconds: float = 15.0  # doubled each time
+    longest_quarantine_seconds: float = 3600.0
+    proof_seconds: float = 5.0  # an instance that lasts this long has started well
+    cheap_rerun_seconds: float = 600.0  # a doubtful failure within this long gets a second opinion
+    outlasts_failover_seconds: float = 30.0
+    overnight_seconds: float = 16 * 3600.0
+
     # Doubting oneself
     settle_seconds: float = 6.0  # silence counts for nothing this long after a start, a lag or a late host
     straggler_seconds: float = 45.0  # a host may need this long to find a controller after an outage

@@ -6,7 +6,6 @@ from tidepool.model.fleet import HostInfo, HostState
 from tidepool.model.host_messages import Hello, Holding, Vitals
 from tidepool.model.ids import Address, JobId
 from tidepool.model.job import Cause
-from tidepool.site.bench import Bench
 from tidepool.site.desk import Desk
 from tidepool.site.fleet import NO_ROOM, Host
 
@@ -17,9 +16,8 @@ CUT_OFF_SHARE = 0.1  # of a campus's hosts: with no more than this in touch, the
 
 
 class Attendance:
-    def __init__(self, desk: Desk, bench: Bench) -> None:
+    def __init__(self, desk: Desk) -> None:
         self._desk = desk
-        self._bench = bench
         self._vitals: dict[Host, Vitals] = {}
         self._undialable: set[Host] = set()
 
@@ -53,6 +51,8 @@ class Attendance:
         if host.state is not HostState.READY:
             desk.doubts.host_arrived(desk.now)
         self.forget_holdings(host)
+        if hello.run != host.run:
+            host.rival_copies.clear()
         host.run, host.dead = hello.run, False
         desk.fleet.take_offer(host, hello.offer)
         host.address = None if host in self._undialable else address
@@ -107,7 +107,7 @@ class Attendance:
         instance, before = holding.instance, known.instance if known else None
         fresh_end = instance and instance.ending and not (before and before.ending)
         if fresh_end and instance and instance.ending and instance.ending.outcome.cause is Cause.HOST_FAULT:
-            self._bench.strike(host, instance.ending.outcome.detail, desk.now)
+            desk.health.host_admitted_fault(host, instance.ending.outcome.detail, desk.now)
         return True
 
     def forget_holding(self, host: Host, job: JobId) -> None:
@@ -122,9 +122,8 @@ class Attendance:
             self.forget_holding(host, job)
         self._desk.stir_watchers(host)
 
-    def review_bench(self) -> None:
-        while self._bench.changed:
-            host, _ = self._bench.changed.popitem()
+    def review_quarantines(self) -> None:
+        for host in self._desk.health.take_changed():
             if host.in_touch:
                 self._review(host)
 
@@ -137,7 +136,7 @@ class Attendance:
             self._set_state(host, HostState.BENCHED, vitals.reason)
         elif not vitals.lending:
             self._set_state(host, HostState.RECLAIMED, vitals.reason)
-        elif benched := self._bench.reason(host):
+        elif benched := self._desk.health.quarantine_reason(host):
             self._set_state(host, HostState.BENCHED, benched)
         else:
             self._set_state(host, HostState.READY, "" if host.address else CANNOT_BE_DIALLED)

@@ -42,7 +42,6 @@ from tidepool.model.site_messages import (
 from tidepool.policy import links
 from tidepool.policy.tuning import Tuning
 from tidepool.site.attendance import Attendance
-from tidepool.site.bench import Bench
 from tidepool.site.desk import LEASE_SECONDS, Desk
 from tidepool.site.fleet import Host
 from tidepool.site.guests import Guests
@@ -65,12 +64,11 @@ class Mail(NamedTuple):
 class CampusCore:
     def __init__(self, name: CampusName, tuning: Tuning, random: Random, now: float) -> None:
         self.desk = desk = Desk(name, tuning, random, now)
-        self._bench = Bench()
         self._transfers = Transfers(desk)
         self._guests = Guests(desk, self._transfers)
         self._gauge = UplinkGauge(desk.fleet.uplink, self._transfers)
-        self._attendance = Attendance(desk, self._bench)
-        self._tending = Tending(desk, self._transfers, self._bench)
+        self._attendance = Attendance(desk)
+        self._tending = Tending(desk, self._transfers)
         self._records = Records(desk, self._attendance, self._tending)
         self._guest_bookings: dict[tuple[Host, JobId], float] = {}
         self._jobs_seen = 0
@@ -94,6 +92,11 @@ class CampusCore:
         if is_busy:
             self.desk.doubts.note_busy(now)
         self._attendance.doubt()
+
+    def controller_replaced(self, campus: CampusName, now: float) -> None:
+        """Another campus's controller is gone, and will never give back what it booked here."""
+        self.desk.now = now
+        self._guests.dismiss_all_of(campus)
 
     def witness(self, stamp: Stamp) -> None:
         self.desk.to_broker.append(Witness(stamp))
@@ -158,7 +161,7 @@ class CampusCore:
                         self._report(self.desk.fleet.hosts[item.host], item.report)
                 case Tell():
                     if host := self.host(item.host):
-                        self._pass_on(host, item.order)
+                        self._pass_on(host, item.order, item.sender)
                 case Plans():
                     self._replan(item.plans)
                 case Assign():
@@ -181,7 +184,7 @@ class CampusCore:
     def _settle(self) -> None:
         desk = self.desk
         while True:
-            self._attendance.review_bench()
+            self._attendance.review_quarantines()
             if not (desk.stirred or desk.slot_freed):
                 self._transfers.grant()
                 if not desk.stirred:
@@ -239,7 +242,7 @@ class CampusCore:
         else:
             self.desk.report_abroad(host, holding)
 
-    def _pass_on(self, host: Host, order: JobOrder | Book) -> None:
+    def _pass_on(self, host: Host, order: JobOrder | Book, sender: CampusName | None) -> None:
         """Carry out another campus's order, as far as this campus's slots and links allow."""
         desk = self.desk
         if isinstance(order, Book):
@@ -247,7 +250,7 @@ class CampusCore:
                 self._guest_bookings[host, order.job] = desk.now + LEASE_SECONDS
                 desk.book(host, order.job, order.needs)
             return
-        if isinstance(order, Transfer) and not self._guests.admit(order):
+        if isinstance(order, Transfer) and not self._guests.admit(order, sender):
             desk.report_abroad(host, TransferFailed(order.job, order.id, TransferFault.BUSY))
             return
         if isinstance(order, Prepare) and not self._guests.admit_inputs(order, host):
@@ -287,7 +290,7 @@ class CampusCore:
         self._load_stale = True
         desk.slot_freed = True  # an uplink may have cleared for a waiting restore
         self._measure_links()
-        self._bench.release_rested(desk.now)
+        desk.health.expire(desk.now)
         self._guests.dismiss_lapsed()
         for host, job in [key for key, until in self._guest_bookings.items() if until < desk.now]:
             del self._guest_bookings[host, job]

@@ -3,6 +3,7 @@
 Hand it events, each with the time, and then call `drain` for what to do. Call `drain` at `next_wake` too.
 """
 
+from itertools import product
 from random import Random
 from typing import NamedTuple, TypeAlias
 
@@ -107,7 +108,7 @@ class ControllerCore:
     def from_broker(self, message: Roster | Witness | ToCampus, now: float) -> None:
         self._notice_lag(now)
         if isinstance(message, Roster):
-            self._take_roster(message)
+            self._take_roster(message, now)
             return
         if isinstance(message, Witness):
             self._stamp = _later(self._stamp, message.stamp)
@@ -252,8 +253,12 @@ class ControllerCore:
         for campus in self._campuses.values():
             campus.doubt(now, is_busy=is_busy)
 
-    def _take_roster(self, roster: Roster) -> None:
+    def _take_roster(self, roster: Roster, now: float) -> None:
         moved = _told_to_hosts(roster) != _told_to_hosts(self._roster)
+        replaced = {(p.campus, p.generation) for p in self._roster.postings}
+        replaced -= {(p.campus, p.generation) for p in roster.postings}
+        for (other, _), campus in product(sorted(replaced), self._campuses.values()):
+            campus.controller_replaced(other, now)
         self._roster, self._orphaned_at = roster, None
         ours = {posting.campus for posting in roster.postings if posting.yours}
         for name in [name for name in self._campuses if name not in ours]:
@@ -311,6 +316,7 @@ class ControllerCore:
             return TurnAway(f"A later controller has been given {campus}. {LOST_WRITES}")
         earlier = self._sessions.get(host.name)
         if earlier and earlier.is_open and host.in_touch and host.run != hello.run:
+            host.rival_copies.update((each.job, copy) for each in hello.holdings for copy in each.copies)
             return self._turn_rival_away(earlier, now)
         return None
 

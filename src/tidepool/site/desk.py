@@ -18,6 +18,7 @@ from tidepool.policy.rushes import Rushes
 from tidepool.policy.timetable import Timetable
 from tidepool.policy.tuning import Tuning
 from tidepool.site.fleet import Fleet, Host
+from tidepool.site.health import Health
 from tidepool.site.job import Job
 
 RETRY_SECONDS = 3.0  # whatever crosses the broker to another campus may be lost, and is repeated this often
@@ -32,6 +33,7 @@ class Desk:
         self.wall_offset = 0.0  # the wall clock less `now`
         self.leader_offset: float | None = None  # the same for the leader's, less its last message's delay
         self.fleet = Fleet(campus, Plans(()))
+        self.health = Health(self.fleet, tuning)
         self.reliability = Reliability(now)
         self.timetable = Timetable(self.fleet.plans)
         self.rushes = Rushes()
@@ -61,7 +63,7 @@ class Desk:
         if host.local:
             self.to_hosts.append((host.name, order))
         else:
-            self.to_broker.append(Tell(host.name, order))
+            self.to_broker.append(Tell(host.name, order, self.fleet.campus))
 
     def invite(self, job: Job) -> None:
         """Lets the host that was asked for a candidate read the job's inputs and software."""
@@ -81,7 +83,8 @@ class Desk:
         if job.changing or (record.state, record.reason) == (state, reason):
             return
         lost_seconds = None
-        if record.runner and not (runner := self.fleet.hosts[record.runner.host]).in_touch:
+        runner = self.fleet.hosts[record.runner.host] if record.runner else None
+        if runner and not runner.in_touch and state is not JobState.RUNNING:  # as behind a cut-off
             lost_seconds = self.now - runner.since
         self.change(job, Note(state, reason, code=code, lost_seconds=lost_seconds))
 

@@ -51,6 +51,7 @@ class Host:
         self.room = NO_ROOM  # as it reported it, without the bookings
         self.bookings: dict[JobId, Resources] = {}  # slots promised that its reports do not show yet
         self.holdings: dict[JobId, Holding] = {}
+        self.rival_copies: set[tuple[JobId, Checkpoint]] = set()  # listed by a clone that was turned away
         self.target_of: dict[JobId, LabName | None] = {}  # the jobs that it is to hold, and where each runs
         self.missed_aborts: list[Abort] = []  # while it was out of touch
         self.counted = (0, 0)  # the slots and free slots that its lab's totals include
@@ -58,7 +59,11 @@ class Host:
     @property
     def is_known_gone(self) -> bool:
         """Unlike one that is only silent."""
-        return self.dead or self.state is HostState.REVOKED
+        return self.dead or self.is_revoked
+
+    @property
+    def is_revoked(self) -> bool:
+        return self.state is HostState.REVOKED
 
     @property
     def peer(self) -> Peer:

@@ -1,7 +1,7 @@
 """Finds room on this campus's links for the transfers that other campuses' controllers order."""
 
-from tidepool.model.host_messages import Prepare, Transfer
-from tidepool.model.ids import JobId
+from tidepool.model.host_messages import Abort, Prepare, Transfer
+from tidepool.model.ids import CampusName, JobId
 from tidepool.policy.links import Link, path
 from tidepool.policy.rationing import Flow, Worth
 from tidepool.site.desk import LEASE_SECONDS, Desk
@@ -17,9 +17,10 @@ class Guests:
         self._transfers = transfers
         self._rationing = transfers.rationing
         self._flows: dict[str, tuple[Flow[Cargo], float]] = {}  # and when each lapses
+        self._orders: dict[str, tuple[Transfer, CampusName | None]] = {}  # and whose each is
         self._refused: dict[JobId, tuple[float, float]] = {}  # since when, and when that lapses
 
-    def admit(self, order: Transfer) -> bool:
+    def admit(self, order: Transfer, sender: CampusName | None) -> bool:
         guest = self._flows.get(order.id)
         if guest:
             flow = guest[0]
@@ -29,6 +30,7 @@ class Guests:
             if not self._admit_in_turn(flow, order):
                 return False
         self._flows[order.id] = (flow, self._desk.now + LEASE_SECONDS)
+        self._orders[order.id] = (order, sender)
         return True
 
     def admit_inputs(self, order: Prepare, host: Host) -> bool:
@@ -60,8 +62,18 @@ class Guests:
         return False
 
     def dismiss(self, transfer_id: str) -> None:
+        self._orders.pop(transfer_id, None)
         if guest := self._flows.pop(transfer_id, None):
             self._rationing.close(guest[0])
+
+    def dismiss_all_of(self, campus: CampusName) -> None:
+        """A controller of 0.3.0 does not sign its orders, so those go whenever any controller does."""
+        for key, (order, sender) in list(self._orders.items()):
+            if sender in (campus, None):
+                self.dismiss(key)
+                for end in self._desk.named((order.source.name, order.target.name)):
+                    if end.local:
+                        self._desk.order(end, Abort(order.job, order.id))
 
     def dismiss_lapsed(self) -> None:
         self._refused = {job: times for job, times in self._refused.items() if times[1] >= self._desk.now}

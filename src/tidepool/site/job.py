@@ -5,7 +5,7 @@ from math import inf
 from zlib import crc32
 
 from tidepool.model.host_messages import InstanceReport
-from tidepool.model.ids import HostName, Ticket
+from tidepool.model.ids import Ticket
 from tidepool.model.job import Checkpoint, JobRecord, Placement, Proposal
 from tidepool.model.spec import JobSpec
 from tidepool.policy.links import Link
@@ -35,12 +35,12 @@ class Job:
         self.wake_at = inf
         self.asked_abroad_at = -inf
         self.watched: dict[Host, None] = {}  # hosts whose coming or going matters to it
-        self.shunned: dict[Host, float] = {}  # hosts that failed it, and until when
 
         # The runner
         self.started_at: float | None = None
         self.started_before: float | None = None  # `started_at`, before the latest burst of reports
         self.burst_at = -inf
+        self.proved_epoch = 0  # the latest whose instance has been counted as a success
         self.safe_at = now  # when the work that is not saved began
         self.saved_at = -inf
         self.lost_at: float | None = None  # when it went, if a save of its work is being finished
@@ -75,9 +75,6 @@ class Job:
         self.waiting_since: float | None = None
         self.moving_since: float | None = None
         self.stay_until = 0.0  # after a move that found no better place
-        self.failed_starts: list[Host] = []
-        self.unfit_at: list[float] = []  # when, in a row, a fault of its own let no directory be made
-        self.host_faults: list[HostName] = []
 
     @property
     def is_restore(self) -> bool:
@@ -120,6 +117,3 @@ class Job:
     def instance_of(self, placement: Placement, host: Host) -> InstanceReport | None:
         instance = self.instance_on(host)
         return instance if instance and instance.ticket == placement.ticket else None
-
-    def shuns(self, host: Host, now: float) -> bool:
-        return self.shunned.get(host, -inf) > now

@@ -4,7 +4,7 @@ import logging
 from operator import attrgetter
 
 from tidepool.model.host_messages import Holding, News, Phase
-from tidepool.model.job import FINAL_STATES, JobRecord, Stamp
+from tidepool.model.job import FINAL_STATES, JobRecord, JobState, Stamp
 from tidepool.model.site_messages import JobNews
 from tidepool.site.attendance import Attendance
 from tidepool.site.desk import Desk
@@ -95,6 +95,7 @@ class Records:
             job.safe_at, job.saved_at = job.captured_at if job.proposal else desk.now, desk.now
             job.commit_seconds = job.saved_at - job.safe_at
             job.proposal, job.trial_failed = None, False
+            desk.health.saved(job)
         if record.draft != old.draft:
             is_ours = job.proposal is not None and job.proposal.checkpoint == record.draft
             job.draft, job.drafted_at = job.proposal if is_ours else None, job.captured_at
@@ -124,6 +125,10 @@ class Records:
     def _forget(self, job: Job) -> None:
         desk = self._desk
         self._tending.forget(job)
+        if job.record.runner:
+            desk.health.left_campus(job, desk.now)
+        if job.record.state is not JobState.QUEUED:
+            desk.health.forget(job)
         del desk.jobs[job.id]
         for host in job.watched:
             del desk.watchers[host][job]

@@ -14,13 +14,6 @@ from tidepool.site.desk import RETRY_SECONDS, Desk
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
 
-SHUN_SECONDS = {
-    TransferFault.FULL: 20.0,
-    TransferFault.UNREACHABLE: 20.0,
-    TransferFault.BAD_SOURCE: 10.0,
-    TransferFault.BROKEN: 10.0,
-}
-BREAKS_FORGIVEN = 2  # a broken transfer resumes, so the same pair is worth another try
 OVERDUE_SECONDS = 1.0
 REPEAT_SECONDS = 30.0
 # Orders are dropped while the other campus finds a new leader, or its hosts a new controller.
@@ -51,7 +44,6 @@ class Transfers:
         self._desk = desk
         self.rationing: Rationing[Cargo] = Rationing()
         self._shipments: dict[JobId, dict[Host, Shipment]] = {}
-        self._breaks: dict[JobId, int] = {}
         self._needs: dict[JobId, int] = {}  # the size to order, after a push that outgrew its order
         self._busy: dict[JobId, tuple[int, float]] = {}  # refusals by another campus, and when to ask again
         self._bid_again: set[JobId] = set()
@@ -102,6 +94,7 @@ class Transfers:
             source, target = shipment.source, shipment.target
             if target.has_copy(job.id, shipment.checkpoint):
                 self._forgive(job)
+                self._desk.health.transfer_arrived(job, target)
                 self._close(shipment, tell=not (source.local and target.local))
             elif not (source.in_touch and target.in_touch) or job.record.has_outlived(shipment.checkpoint):
                 self.cancel(shipment)
@@ -140,13 +133,7 @@ class Transfers:
             refusals = self._busy.get(job.id, (0, 0.0))[0] + 1
             self._busy[job.id] = (refusals, now + self._desk.random.uniform(0.1, 0.5) * min(refusals, 10))
             return
-        self._breaks[job.id] = self._breaks.get(job.id, 0) + 1
-        if fault is not TransferFault.BROKEN or self._breaks[job.id] > BREAKS_FORGIVEN:
-            job.shunned[shipment.target] = now + SHUN_SECONDS[fault]
-            if fault is not TransferFault.FULL:  # either end may be to blame, so try others for both
-                job.shunned[shipment.source] = now + SHUN_SECONDS[fault] / 10
-            if fault is TransferFault.BAD_SOURCE:
-                job.shunned[shipment.target], job.shunned[shipment.source] = now + 1, now + 10
+        self._desk.health.transfer_failed(job, shipment.source, shipment.target, fault, now)
 
     def reserve(self, job: Job, links: list[Link], size: int) -> None:
         """Ask for a rate at which the job's host may fetch something itself. The grant stirs the job."""
@@ -177,7 +164,6 @@ class Transfers:
                 self._desk.order(cargo.source, _as_order(cargo))  # the sender alone keeps the pace
 
     def _forgive(self, job: Job) -> None:
-        self._breaks.pop(job.id, None)
         self._needs.pop(job.id, None)
         self._busy.pop(job.id, None)
         self._bid_again.discard(job.id)
@@ -192,7 +178,7 @@ class Transfers:
     def _cost(self, job: Job, source: Host, target: Host) -> tuple[bool, float]:
         seconds = max((link.owed_bytes + job.size) / link.budget for link in path(source, target))
         runs_it = job.record.runner is not None and job.record.runner.host == source.name
-        return job.shuns(source, self._desk.now), seconds * (2 if runs_it else 1)
+        return self._desk.health.avoids(job, source, self._desk.now), seconds * (2 if runs_it else 1)
 
     def _order(self, shipment: Shipment) -> None:
         desk, order = self._desk, _as_order(shipment)

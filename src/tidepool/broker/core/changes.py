@@ -50,6 +50,7 @@ from tidepool.model.spec import JobSpec
 
 MAX_HOLDERS = 64
 MAX_CODE = 64
+MAX_FAULTS_KEPT = 16
 
 
 class RefusedError(Exception):
@@ -217,7 +218,9 @@ class Changes:
         again = replace(again, signal_after=max(record.signal_after, outcome.signal_after))
         if verdict is Verdict.RETRY:
             return replace(again, failures=record.failures + 1, faults=())
-        return replace(again, faults=(*record.faults, host)) if verdict is Verdict.BLAME_HOST else again
+        if verdict is Verdict.BLAME_HOST:
+            return replace(again, faults=(*record.faults, host)[-MAX_FAULTS_KEPT:])
+        return again
 
     def _with_end(self, record: JobRecord, end: End) -> JobRecord:
         ending = end.ending

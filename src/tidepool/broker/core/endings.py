@@ -8,6 +8,7 @@ from tidepool.model.job import Cause, JobRecord, Outcome
 from tidepool.model.site_messages import End
 from tidepool.model.units import format_duration, format_size
 
+OWN_FAILURES = (Cause.EXITED, Cause.MISSING_RESULT, Cause.KILLED, Cause.CANNOT_START)  # or a host's
 MAX_FAULTS = 3  # kills and failed starts with no save between them
 
 
@@ -26,6 +27,13 @@ def judge(
     outcome = end.ending.outcome
     end_is_saved = record.saved is not None and record.saved.end is not None
     failure = Verdict.RETRY if record.failures < retries and not end_is_saved else Verdict.FAIL
+    if (
+        end.doubted
+        and outcome.cause in OWN_FAILURES
+        and not end_is_saved
+        and outcome != Outcome(Cause.EXITED, 0)
+    ):
+        return Verdict.BLAME_HOST
     match outcome.cause:
         case Cause.EXITED:
             return Verdict.SUCCEED if outcome.exit_code == 0 else failure

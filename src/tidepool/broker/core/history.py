@@ -6,6 +6,7 @@ import msgspec
 from msgspec.structs import replace
 
 from tidepool.broker.core.directory import Directory
+from tidepool.broker.core.endings import OWN_FAILURES
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.schema import Snapshot, Table
 from tidepool.broker.core.settings import Clock
@@ -41,10 +42,10 @@ class Histories:
         )
 
     def killed_on(self, record: JobRecord) -> list[HostName]:
-        """Those of the record's faults that were kills, not failed starts."""
+        """Those of the record's faults that were kills."""
         if not record.faults:
             return []
-        faults = [each for each in self.of(record.id) if each.cause in (Cause.KILLED, Cause.CANNOT_START)]
+        faults = [each for each in self.of(record.id) if each.cause in OWN_FAILURES]
         return [each.host for each in faults[-len(record.faults) :] if each.cause is Cause.KILLED]
 
     def follow(self, old: JobRecord, new: JobRecord, why: str, outcome: Outcome | None = None) -> None:

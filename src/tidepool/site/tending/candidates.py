@@ -3,11 +3,11 @@
 from collections.abc import Callable
 
 from tidepool.model.host_messages import Discard, InstanceReport, Phase
-from tidepool.model.job import Cause, Outcome
+from tidepool.model.job import Outcome
 from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import Hold
+from tidepool.model.units import counted
 from tidepool.policy.rationing import Worth
-from tidepool.site.bench import Bench
 from tidepool.site.desk import RETRY_SECONDS, Desk
 from tidepool.site.fleet import Host
 from tidepool.site.job import Attempt, Job
@@ -17,17 +17,13 @@ from tidepool.site.transfers import Transfers
 
 ANSWER_SECONDS = 1.5  # a host that has not begun by then may be silent, and no restore waits on one
 MOST_DOUBLINGS = 3  # of that, when host after host is late: the controller itself may be behind
-SHUN_SECONDS = {Cause.NO_ROOM: 2.0, Cause.BAD_COPY: 1.0, Cause.HOST_FAULT: 60.0}
-FAULTS_THAT_BLAME_THE_JOB = 6
-UNFIT_SECONDS = 30.0  # outlasts a failover
 
 
 class Candidates:
-    def __init__(self, desk: Desk, chooser: Chooser, transfers: Transfers, bench: Bench) -> None:
+    def __init__(self, desk: Desk, chooser: Chooser, transfers: Transfers) -> None:
         self._desk = desk
         self._chooser = chooser
         self._transfers = transfers
-        self._bench = bench
         self.inputs = Inputs(desk, transfers)
 
     def begin(
@@ -37,7 +33,7 @@ class Candidates:
         desk, record = self._desk, job.record
         running = desk.named([record.runner.host]) if record.runner else []
         barred = [host for host in running if job.instance_on(host)]
-        if record.faults and self.has_untried_host(job):
+        if record.faults and desk.health.has_untried_host(job):
             barred += desk.named(record.faults)
         host = self._chooser.runner(
             job, sources, patience, lambda host: host in barred or (no_better is not None and no_better(host))
@@ -61,19 +57,14 @@ class Candidates:
             attempt.ticket, job.unanswered = instance.ticket, 0
             desk.unbook(host, job.id)
             if instance.ending:
-                outcome = instance.ending.outcome
-                if outcome.cause is Cause.CANNOT_START:
-                    self._unfit(job, host, outcome)
-                else:
-                    self.failed(job, host, outcome)
+                self.failed(job, host, instance, instance.ending.outcome)
                 self.abandon(job)
             elif instance.phase is Phase.READY:
-                job.unfit_at.clear()
                 self.inputs.done(job, host)
                 return instance
         elif attempt.ticket or desk.now >= attempt.asked_at + _patience(job):
             job.unanswered += attempt.ticket is None
-            job.shunned[host] = desk.now + RETRY_SECONDS
+            desk.health.back_off(job, host, RETRY_SECONDS, desk.now)
             self.abandon(job)
         else:
             desk.wake(job, attempt.asked_at + _patience(job))
@@ -101,68 +92,31 @@ class Candidates:
             granted = any(p and p.ticket == instance.ticket for p in (record.runner, record.trial))
             if not (wanted or granted):
                 desk.order(host, Discard(job.id, instance.ticket))
-                job.shunned[host] = max(job.shunned.get(host, 0.0), desk.now + 0.2)
+                desk.health.back_off(job, host, 0.2, desk.now)
 
-    def failed(self, job: Job, host: Host, outcome: Outcome) -> None:
-        """Draw the lesson from a candidate or an instance that came to nothing on that host."""
-        desk = self._desk
-        job.shunned[host] = desk.now + SHUN_SECONDS.get(outcome.cause, 1.0)
-        if outcome.cause is Cause.CANNOT_START:
-            job.failed_starts.append(host)
-        if outcome.cause is not Cause.HOST_FAULT or host.name in job.host_faults:
-            return
-        job.host_faults.append(host.name)
-        tried = len(job.host_faults)
-        if tried >= FAULTS_THAT_BLAME_THE_JOB or (tried > 1 and not self.has_untried_host(job)):
-            for blameless in desk.named(job.host_faults):
-                self._bench.pardon(blameless)
-            job.host_faults.clear()
-            job.shunned.clear()
-            desk.change(
-                job,
-                Hold(
-                    f"It could not be set up on any of {tried} hosts: {outcome.detail}", Reason.CANNOT_SET_UP
-                ),
-            )
-
-    def proved_good(self, job: Job, host: Host) -> None:
-        """The job and the host both work, so the hosts on which it would not start are at fault."""
-        self._bench.pardon(host)
-        for culprit in job.failed_starts:
-            if culprit is not host:
-                self._bench.strike(culprit, f"job {job.id} starts elsewhere but not here", self._desk.now)
-        job.failed_starts.clear()
-        job.host_faults.clear()
-
-    def has_untried_host(self, job: Job, besides: str = "") -> bool:
-        tried = {besides, *job.record.faults, *job.host_faults}
-        return any(
-            host.in_touch and host.name not in tried and host.could_run(job.spec, job.record.needs)
-            for host in self._desk.fleet.hosts.values()
-        )
-
-    def _unfit(self, job: Job, host: Host, outcome: Outcome) -> None:
-        """Its inputs are lost, say. That is no fault of the host, and the broker has counted none."""
+    def failed(self, job: Job, host: Host, instance: InstanceReport, outcome: Outcome) -> None:
+        """A candidate or an instance came to nothing on that host. A job that can run nowhere is held."""
         desk, runner = self._desk, job.record.runner
-        job.shunned[host] = desk.now + 1.0
-        if runner and _may_still_run(job, desk.fleet.hosts[runner.host]):
+        desk.health.failed(job, host, instance, outcome, desk.now)
+        if runner and runner.ticket != instance.ticket and _may_still_run(job, desk.fleet.hosts[runner.host]):
             return
-        job.unfit_at.append(desk.now)
-        if len(job.unfit_at) >= FAULTS_THAT_BLAME_THE_JOB and desk.now >= job.unfit_at[0] + UNFIT_SECONDS:
-            job.unfit_at.clear()
+        if desk.health.cannot_be_set_up(job, desk.now):
+            tried = counted(len(desk.health.failed_on(job)), "host")
+            desk.health.blame(job)
+            desk.health.forget(job)
             desk.change(
-                job, Hold(f"It could not be set up on any host: {outcome.detail}", Reason.CANNOT_SET_UP)
+                job, Hold(f"It could not be set up on any of {tried}: {outcome.detail}", Reason.CANNOT_SET_UP)
             )
 
     def _fetch_then_prepare(self, job: Job, attempt: Attempt, sources: list[Host]) -> None:
         desk, host = self._desk, attempt.host
         order = None
-        if job.shuns(host, desk.now):
+        if desk.health.avoids(job, host, desk.now):
             self.abandon(job)
         elif attempt.origin is None or host in sources:
             order = self.inputs.prepare(job, host)
         elif not self._transfers.ship(job, attempt.origin, sources, host, Worth.RESTORE):
-            job.shunned[host] = desk.now + RETRY_SECONDS
+            desk.health.back_off(job, host, RETRY_SECONDS, desk.now)
             self.abandon(job)
         if order:
             attempt.asked_at = desk.now

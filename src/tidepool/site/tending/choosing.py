@@ -37,31 +37,39 @@ class Chooser:
     ) -> Host | None:
         """A host with a slot for the job, as near to a copy as can be."""
         desk, needs = self._desk, job.record.needs
+        failed = desk.health.failed_on(job)
 
         def will_do(host: Host) -> bool:
-            if job.shuns(host, desk.now) or not host.has_slot_for(job.spec, needs) or barred(host):
+            if (
+                not host.has_slot_for(job.spec, needs)
+                or desk.health.avoids(job, host, desk.now)
+                or barred(host)
+            ):
                 return False
             if not sources or host in sources:
                 return True
             in_reach = host.address is not None or any(source.address for source in sources)
             return in_reach and (host.has_base(job.id) or host.unbooked.free.disk >= needs.disk + job.size)
 
-        def cost(host: Host) -> tuple[bool, bool, bool, float]:
+        def cost(host: Host) -> tuple[bool, bool, bool, bool, float]:
             holding = host.holdings.get(job.id)
             is_cold = holding is None or holding.ready is None
             crowding = len(host.target_of) - (job.id in host.target_of)
             crowding += LIMITED_HOST * _would_slow(job, host)
             risk = desk.reliability.riskiness(host.name)
-            return self.closing(host.lab), not host.local, is_cold, crowding + risk
+            return host in failed, self.closing(host.lab), not host.local, is_cold, crowding + risk
 
-        if holders := [host for host in sources if will_do(host)]:
+        if holders := [host for host in sources if will_do(host) and host not in failed]:
             return min(holders, key=cost)
 
         def best_in(lab: Lab) -> Host | None:
             return min(self._draw(list(lab.free), will_do), key=cost, default=None)
 
+        labs = self._labs_to_run(job, sources, patience)
+        if failed:
+            labs.sort(key=lambda lab: _likeness(lab, failed))
         # Not a generator expression: the compiled simulator would run one to its end, and draw in every lab.
-        return _first_not_slow(job, filter(None, map(best_in, self._labs_to_run(job, sources, patience))))
+        return _first_not_slow(job, filter(None, map(best_in, labs)))
 
     def distance(self, lab: Lab, runner: Host | None) -> int:
         """How poor a place for a copy the lab is."""
@@ -172,7 +180,7 @@ class Chooser:
             host.takes_more
             and host.address is not None
             and host is not runner
-            and not job.shuns(host, self._desk.now)
+            and not self._desk.health.avoids(job, host, self._desk.now)
             and (host.has_base(job.id) or min(host.unbooked.free.disk, host.writes_left) >= job.size)
         )
 
@@ -227,6 +235,12 @@ class Chooser:
 
     def _noisy(self, value: float) -> float:
         return value * (1 + NOISE * self._desk.random.random())
+
+
+def _likeness(lab: Lab, failed: list[Host]) -> tuple[int, bool]:
+    """What broke one host may have broken its lab, and what broke two labs their campus."""
+    labs_there = {host.lab for host in failed if host.lab.campus == lab.campus}
+    return sum(host.lab is lab for host in failed), len(labs_there) > 1
 
 
 def _rivals(host: Host, runner: Host | None) -> int:

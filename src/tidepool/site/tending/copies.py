@@ -76,6 +76,8 @@ class Copies:
         """Whether the host is known not to have that copy, as against being out of touch."""
         if host.state is HostState.REVOKED:
             return True
+        if (job.id, checkpoint) in host.rival_copies:
+            return False  # the agent that we hear may be the clone, on an old disk
         return host.has_told_of(job.id) and not host.has_copy(job.id, checkpoint)
 
     def _spread(

@@ -14,9 +14,10 @@ from tidepool.model.host_messages import (
     InstanceReport,
     Phase,
 )
-from tidepool.model.job import Checkpoint, JobState, Placement
+from tidepool.model.job import Cause, Checkpoint, JobState, Placement
 from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import Claim, HandBack, Hold, Note
+from tidepool.model.units import counted
 from tidepool.policy.liveness import CHECK_SECONDS
 from tidepool.site.desk import RETRY_SECONDS, Desk
 from tidepool.site.fleet import Host
@@ -94,7 +95,7 @@ class Restoration:
 
     def _patience(self, job: Job) -> float:
         """How long the last in line would wait for a slot here, and so how long a move elsewhere may take."""
-        if not job.is_restore:
+        if not (job.is_restore or self._desk.health.last_failure(job)):
             return 0.0
         freed, now = self._desk.slots_freed_at, self._desk.now
         between_slots = (now - freed[0]) / len(freed) if freed else inf
@@ -105,19 +106,35 @@ class Restoration:
         desk = self._desk
         if job.waiting_since is None:
             job.waiting_since = desk.now
-            self.waiting[job] = self._candidates.has_untried_host(job)
-        soonest = min((until for until in job.shunned.values() if until > desk.now), default=inf)
-        desk.wake(job, min(soonest, desk.now + RECHECK_SECONDS))
+        last = desk.health.last_failure(job)
+        # One that hosts have no room for must not keep their slots from the jobs behind it.
+        is_refused = last is not None and last.outcome.cause is Cause.NO_ROOM
+        self.waiting[job] = not is_refused and desk.health.has_untried_host(job)
+        hand_back_at = job.waiting_since + (RECHECK_SECONDS if last else HAND_BACK_SECONDS)
+        desk.wake(job, min(desk.health.retry_at(job, desk.now), desk.now + RECHECK_SECONDS))
         if job.is_restore:
             desk.note(job, self._restoring(job), *self._lack(job))
-        elif desk.now >= job.waiting_since + HAND_BACK_SECONDS:
+        elif desk.now >= hand_back_at:
             desk.change(job, HandBack())
         else:
-            desk.wake(job, job.waiting_since + HAND_BACK_SECONDS)
+            desk.wake(job, hand_back_at)
+            if last:
+                desk.note(job, JobState.QUEUED, *self._lack(job))
 
     def _lack(self, job: Job) -> tuple[str, str]:
+        health = self._desk.health
+        last = health.last_failure(job)
+        if last and (job.record.faults or health.retry_at(job, self._desk.now) < inf):
+            tried, why = (
+                counted(len(health.failed_on(job)), "host"),
+                last.outcome.detail[:200] or last.outcome.cause,
+            )
+            return (
+                Reason.FAILED_ON_HOSTS,
+                f"It could not run on {tried} ({last.host.name}: {why}). Waiting to try again.",
+            )
         lack = "a suitable host"
-        for host in self._desk.fleet.hosts.values() if self.waiting[job] else ():
+        for host in self._desk.fleet.hosts.values():
             if host.in_touch and host.could_run(job.spec, job.record.needs):
                 if not host.drained:
                     why = f"Waiting for a free slot. On {self._desk.fleet.campus} it goes before any new job."
@@ -141,12 +158,14 @@ class Restoration:
             [*desk.named(job.record.possible_holders), *remembered, *([lost] if lost else [])]
         )
         awaited = [host for host in possible if not self._copies.is_gone(job, host, checkpoint)]
-        if any(host.in_touch for host in awaited):
+        if any(host.in_touch and not host.has_told_of(job.id) for host in awaited):
             desk.wake(job, desk.now + RETRY_SECONDS)  # on another campus, and it has not answered yet
         elif awaited:
             names = ", ".join(sorted(host.name for host in awaited))
             reason = f"No copy of checkpoint {checkpoint.number} is in reach. Waiting for any of: {names}."
             desk.note(job, JobState.STRANDED, Reason.NO_COPY_IN_REACH, reason)
+        elif desk.now < (at := max((host.since for host in possible), default=-inf) + RECHECK_SECONDS):
+            desk.wake(job, at)  # a host that has just arrived empty may be a clone, with its twin behind it
         else:
             reason = (
                 f"Every copy of checkpoint {checkpoint.number} is gone (corrupt, wiped or revoked), so it "
@@ -164,7 +183,7 @@ class Restoration:
             desk.wake(job, desk.now + RETRY_SECONDS)
         elif not host.in_touch or instance is None or instance.ending:
             if instance and instance.ending:
-                job.shunned[host] = desk.now + RECHECK_SECONDS
+                desk.health.back_off(job, host, RECHECK_SECONDS, desk.now)
                 job.trial_failed = True
             reason = f"Its trial start on {host.name} was lost."
             desk.change(job, Note(JobState.RESTORING, reason, void_trial=True, code=Reason.TRIAL_LOST))

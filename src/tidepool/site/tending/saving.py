@@ -8,7 +8,6 @@ from tidepool.policy.rationing import Worth
 from tidepool.site.desk import RETRY_SECONDS, Desk
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
-from tidepool.site.tending.candidates import Candidates
 from tidepool.site.tending.copies import Copies
 from tidepool.site.tending.drafts import Drafts
 from tidepool.site.tending.neighbours import Neighbours
@@ -21,14 +20,11 @@ NO_SECOND_LAB = (
 
 
 class Saving:
-    def __init__(
-        self, desk: Desk, targets: Targets, copies: Copies, neighbours: Neighbours, candidates: Candidates
-    ) -> None:
+    def __init__(self, desk: Desk, targets: Targets, copies: Copies, neighbours: Neighbours) -> None:
         self._desk = desk
         self._targets = targets
         self._copies = copies
         self._drafts = Drafts(desk, neighbours)
-        self._candidates = candidates
 
     def take(self, job: Job, placement: Placement, runner: Host, instance: InstanceReport) -> None:
         """Settle what `job.proposal` is, from a healthy runner's report."""
@@ -79,7 +75,6 @@ class Saving:
         if record.saved and not job.is_drafting:
             job.delta_size = proposal.delta_size
             self._targets.weigh(job, runner)
-        self._candidates.proved_good(job, runner)
 
 
 def why_unsaved(job: Job, runner: Host, trouble: str, desk: Desk) -> tuple[str, str]:
@@ -87,10 +82,27 @@ def why_unsaved(job: Job, runner: Host, trouble: str, desk: Desk) -> tuple[str, 
     if trouble:
         why = f"Its latest work is at risk, as {runner.name} cannot save it. {trouble[:200]}"
         return Reason.CAPTURE_FAILED, why
+    if unreachable := why_unreachable(job, desk, 2):
+        return unreachable
     asked = job.spec.checkpoint_every
     if job.slowed_by and asked and job.interval > 1.2 * asked:
         return Reason.SAVES_SLOWED, f"Saves are later than asked, because {_limit_of(job.slowed_by, desk)}."
     return Reason.NONE, ""
+
+
+def why_unreachable(job: Job, desk: Desk, at_least: int) -> tuple[str, str] | None:
+    """One host that does not answer may have just gone. Several point to a firewall."""
+    silent = list(desk.health.unreachable(job).items())
+    if len(silent) < at_least:
+        return None
+    tries = "; ".join(
+        f"{peer.name} in {peer.lab.name} cannot connect to {host.name} in {host.lab.name} at {host.address}"
+        for host, peer in silent[:2]
+    )
+    return Reason.PEERS_UNREACHABLE, (
+        f"Its latest work is not saved and is at risk: {tries}. "
+        "If a firewall stands between the labs, open the hosts' TCP ports in it."
+    )
 
 
 def _limit_of(link: Link, desk: Desk) -> str:

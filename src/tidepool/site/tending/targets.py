@@ -127,7 +127,7 @@ class Targets:
         desk = self._desk
         if host.in_touch:
             serving = host.address is not None and (host.state is HostState.READY or host.has_base(job.id))
-            return serving and (not job.shuns(host, desk.now) or self._is_current(job, host))
+            return serving and (not desk.health.avoids(job, host, desk.now) or self._is_current(job, host))
         if host.is_known_gone or job.is_being_rescued:
             return False
         # Waiting for a silent holder is worth about what a first copy to another would cost.

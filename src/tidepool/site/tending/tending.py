@@ -5,7 +5,6 @@ from tidepool.model.host_messages import InstanceReport, Phase
 from tidepool.model.job import FINAL_STATES, Cause, Ending, JobState, Outcome, Placement
 from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import End, Note
-from tidepool.site.bench import Bench
 from tidepool.site.desk import Desk
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
@@ -19,22 +18,22 @@ from tidepool.site.tending.neighbours import Neighbours
 from tidepool.site.tending.pacing import order_next_save
 from tidepool.site.tending.restoration import Restoration
 from tidepool.site.tending.results import Results
-from tidepool.site.tending.saving import NO_SECOND_LAB, Saving, why_unsaved
+from tidepool.site.tending.saving import NO_SECOND_LAB, Saving, why_unreachable, why_unsaved
 from tidepool.site.tending.stocking import Stocking
 from tidepool.site.tending.targets import Targets
 from tidepool.site.transfers import Transfers
 
 
 class Tending:
-    def __init__(self, desk: Desk, transfers: Transfers, bench: Bench) -> None:
+    def __init__(self, desk: Desk, transfers: Transfers) -> None:
         self._desk = desk
         self._transfers = transfers
         chooser = Chooser(desk)
         self._targets = Targets(desk, chooser, transfers)
         self._copies = Copies(desk, self._targets, transfers)
-        self._candidates = Candidates(desk, chooser, transfers, bench)
+        self._candidates = Candidates(desk, chooser, transfers)
         self._neighbours = Neighbours(desk, chooser, transfers)
-        self._saving = Saving(desk, self._targets, self._copies, self._neighbours, self._candidates)
+        self._saving = Saving(desk, self._targets, self._copies, self._neighbours)
         self._results = Results(desk, transfers)
         self.exports = Exports(desk, transfers)
         self.stocking = Stocking(desk, transfers, self._candidates.inputs)
@@ -96,6 +95,8 @@ class Tending:
         desk, saved = self._desk, job.record.saved
         ended = instance.phase is Phase.FINISHING or (saved is not None and saved.end is not None)
         state = JobState.FINISHING if ended else JobState.RUNNING
+        if instance.epoch and not ended:
+            self._prove(job, host, instance.epoch)
         if job.moving_since is None or ended:
             self.restoration.stand_down(job)
         if job.record.trial:
@@ -105,7 +106,9 @@ class Tending:
             self._saving.take(job, placement, host, instance)
         if job.proposal:
             if not self._saving.advance(job, job.proposal, host):
-                desk.note(job, state, Reason.NO_SECOND_LAB, NO_SECOND_LAB)
+                desk.note(
+                    job, state, *(why_unreachable(job, desk, 1) or (Reason.NO_SECOND_LAB, NO_SECOND_LAB))
+                )
                 return
         elif not ended and instance.epoch:
             self._pace(job, placement, host)
@@ -153,14 +156,25 @@ class Tending:
     def _end(
         self, job: Job, placement: Placement, host: Host, instance: InstanceReport, ending: Ending
     ) -> None:
-        cause = ending.outcome.cause
-        if cause is Cause.EXITED:
-            self._candidates.proved_good(job, host)
-        elif cause in (Cause.HOST_FAULT, Cause.CANNOT_START, Cause.LOST):
-            self._candidates.failed(job, host, ending.outcome)
+        desk, outcome, health = self._desk, ending.outcome, self._desk.health
+        if outcome == Outcome(Cause.EXITED, 0):
+            health.ran_well(job, host, desk.now)
+        else:
+            self._candidates.failed(job, host, instance, outcome)
         if not job.changing:
-            last = cause is Cause.CANNOT_START and not self._candidates.has_untried_host(job, host.name)
-            self._desk.change(job, End(placement.epoch, ending, instance.ran_seconds, last))
+            last = outcome.cause is Cause.CANNOT_START and health.has_failed_everywhere(job, desk.now)
+            doubted = health.doubts_end(job, host, instance, outcome, desk.now)
+            desk.change(job, End(placement.epoch, ending, instance.ran_seconds, last, doubted))
+
+    def _prove(self, job: Job, host: Host, epoch: int) -> None:
+        desk = self._desk
+        if job.proved_epoch == epoch or job.started_at is None:
+            return
+        if desk.now < (at := job.started_at + desk.health.proof_seconds(job, host)):
+            desk.wake(job, at)
+        else:
+            job.proved_epoch = epoch
+            desk.health.ran_well(job, host, desk.now)
 
 
 def _may_resume(outcome: Outcome) -> bool:

@@ -1,0 +1,389 @@
+"""The one record of failures, for hosts, labs and jobs. See "Health" in docs/scheduling.md.
+
+A failure is at first evidence only against the pair of a job and a host, and that job backs off from that
+host. It becomes the host's fault when the host says so, or when the job then does well elsewhere. It becomes
+the job's fault when it repeats in several labs.
+"""
+
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from enum import Enum, auto
+from math import inf
+
+from tidepool.model.fleet import FAILED_A_START
+from tidepool.model.host_messages import InstanceReport, TransferFault
+from tidepool.model.ids import JobId, Ticket, UserName
+from tidepool.model.job import Cause, Outcome
+from tidepool.policy.tuning import Tuning
+from tidepool.site.fleet import Fleet, Host, Lab
+from tidepool.site.job import Job
+
+NOT_RUNNABLE = (126, 127)  # a shell's exit codes for a program that it cannot find or execute
+REPEATED = 3  # so many failures with no success between them are a pattern
+MOST_DOUBLINGS = 20
+FAILS_JOBS = "Jobs that run elsewhere fail here, so it is rested and will be tried again"
+
+
+class Kind(Enum):
+    NO_ROOM = auto()  # lost or refused: never the job's fault, and the host's own reports show its state
+    INPUTS = auto()  # its inputs cannot be had, which no host is to blame for
+    SET_UP = auto()  # the host could not make or keep a sandbox
+    START = auto()  # a program is missing, on this host or on all
+    EXIT = auto()  # it failed or was killed
+
+
+# In how many labs each kind must be met before the job is blamed, if the pool has so many.
+LABS_TO_BLAME = {Kind.INPUTS: 6, Kind.SET_UP: 6, Kind.START: 3, Kind.EXIT: 2}
+
+
+@dataclass(slots=True)
+class Failure:
+    user: UserName
+    host: Host
+    ticket: Ticket
+    kind: Kind
+    outcome: Outcome
+    at: float
+    ran_seconds: float
+    is_hosts_fault: bool = False  # the job has since done well elsewhere
+
+
+@dataclass(slots=True)
+class _JobHealth:
+    touched_at: float
+    failures: dict[Host, Failure] = field(default_factory=dict)  # the latest on each, since it last did well
+    first_at: float = inf
+    counts: dict[Host | Lab, int] = field(default_factory=dict)  # of those failures
+    until: dict[Host | Lab, float] = field(default_factory=dict)
+    exits: int = 0  # in all. One that fails again and again says little about any host.
+    breaks: int = 0  # of its transfers, since one arrived
+    unreachable: dict[Host, Host] = field(default_factory=dict)  # and who dialled each, since its last save
+
+
+@dataclass(slots=True)
+class _HostHealth:
+    accused: dict[JobId, Failure] = field(default_factory=dict)  # by the jobs that failed on it
+    strikes: int = 0  # quarantines in a row
+
+    @property
+    def convictions(self) -> int:
+        return sum(each.is_hosts_fault for each in self.accused.values())
+
+
+@dataclass(slots=True)
+class _LabHealth:
+    first_at: float
+    convicted: set[Host] = field(default_factory=set)  # since any of its hosts did well
+    strikes: int = 0
+    until: float = -inf
+
+
+class Health:
+    def __init__(self, fleet: Fleet, tuning: Tuning) -> None:
+        self._fleet = fleet
+        self._tuning = tuning
+        self._jobs: dict[JobId, _JobHealth] = {}  # it outlasts a job's return to the queue
+        self._hosts: dict[Host, _HostHealth] = {}
+        self._labs: dict[Lab, _LabHealth] = {}
+        self._quarantined: dict[Host, tuple[float, str]] = {}  # until when, and why
+        self._changed: dict[Host, None] = {}
+
+    # Hosts and labs
+
+    def quarantine_reason(self, host: Host) -> str | None:
+        return self._quarantined[host][1] if host in self._quarantined else None
+
+    def take_changed(self) -> Iterable[Host]:
+        """The hosts that have gone into quarantine or come out of it since the last call."""
+        if not self._changed:
+            return ()
+        changed, self._changed = self._changed, {}
+        return changed
+
+    def host_admitted_fault(self, host: Host, detail: str, now: float) -> None:
+        self._quarantine(host, f"{FAILED_A_START}: {detail}", now)
+
+    def expire(self, now: float) -> None:
+        """The next job that a released host gets is its probe."""
+        for host in [host for host, (until, _) in self._quarantined.items() if until <= now]:
+            self._release(host)
+        stale = now - self._tuning.longest_quarantine_seconds
+        for job in [job for job, known in self._jobs.items() if known.touched_at < stale]:
+            del self._jobs[job]
+        for known in self._hosts.values():
+            known.accused = {job: each for job, each in known.accused.items() if each.at >= stale}
+
+    # Where a job should not go
+
+    def avoids(self, job: Job, host: Host, now: float) -> bool:
+        known = self._jobs.get(job.id)
+        return known is not None and max(known.until.get(host, now), known.until.get(host.lab, now)) > now
+
+    def retry_at(self, job: Job, now: float) -> float:
+        """When it next stops avoiding a host."""
+        known = self._jobs.get(job.id)
+        return min((at for at in known.until.values() if at > now), default=inf) if known else inf
+
+    def back_off(self, job: Job, host: Host, seconds: float, now: float) -> None:
+        """For a passing trouble, which is evidence of nothing."""
+        until = self._of(job, now).until
+        until[host] = max(until.get(host, now), now + seconds)
+
+    def failed_on(self, job: Job) -> list[Host]:
+        """Since it last did well. The ledger remembers some that an earlier controller saw."""
+        known = self._jobs.get(job.id)
+        recorded = (self._fleet.hosts[name] for name in job.record.faults)
+        return list(dict.fromkeys((*recorded, *(known.failures if known else ()))))
+
+    def last_failure(self, job: Job) -> Failure | None:
+        known = self._jobs.get(job.id)
+        return max(known.failures.values(), key=lambda each: each.at, default=None) if known else None
+
+    def has_untried_host(self, job: Job) -> bool:
+        return self._has_untried(job, self._eligible(job))
+
+    def has_failed_everywhere(self, job: Job, now: float) -> bool:
+        return not self._has_untried(job, self._eligible(job, now - self._tuning.cheap_rerun_seconds))
+
+    # Instances
+
+    def failed(self, job: Job, host: Host, instance: InstanceReport, outcome: Outcome, now: float) -> None:
+        """A candidate or an instance came to nothing."""
+        kind, tuning = _kind_of(outcome, started=instance.epoch > 0), self._tuning
+        if kind is None or (kind is Kind.NO_ROOM and instance.ran_seconds > tuning.cheap_rerun_seconds):
+            self.back_off(job, host, tuning.backoff_seconds, now)
+            return
+        known = self._of(job, now)
+        if host in known.failures and known.failures[host].ticket == instance.ticket:
+            return
+        failure = known.failures[host] = Failure(
+            job.record.user, host, instance.ticket, kind, outcome, now, instance.ran_seconds
+        )
+        known.first_at = min(known.first_at, now)
+        known.exits += kind is Kind.EXIT
+        self._count(known, host, now)
+        if kind in (Kind.SET_UP, Kind.START, Kind.EXIT):
+            self._hosts.setdefault(host, _HostHealth()).accused[job.id] = failure
+
+    def ran_well(self, job: Job, host: Host, now: float) -> None:
+        """Its instance there has succeeded, or has run for `proof_seconds`."""
+        if record := self._hosts.get(host):
+            # A host may lack only what one user's programs need.
+            record.accused = {k: each for k, each in record.accused.items() if each.user != job.record.user}
+            record.strikes = 0
+            if not record.accused:
+                del self._hosts[host]
+        self._labs.pop(host.lab, None)
+        self._release(host)
+        self._convict(job, (each for each in self._failures(job) if each.host is not host), now)
+
+    def proof_seconds(self, job: Job, host: Host) -> float:
+        """How long an instance must run to show that job and host work: well past where either failed."""
+        on_host = self._hosts[host].accused.values() if host in self._hosts else ()
+        longest = max((each.ran_seconds for each in (*self._failures(job), *on_host)), default=0.0)
+        return 2 * longest + self._tuning.proof_seconds
+
+    def left_campus(self, job: Job, now: float) -> None:
+        """Another campus has set it up, and this one will hear no more of it."""
+        self._convict(job, (each for each in self._failures(job) if each.kind is Kind.SET_UP), now)
+
+    def doubts_end(
+        self, job: Job, host: Host, instance: InstanceReport, outcome: Outcome, now: float
+    ) -> bool:
+        """Whether that host's word is too little for the job to fail on. Call `failed` first."""
+        kind, record = _kind_of(outcome, started=True), job.record
+        if kind not in (Kind.START, Kind.EXIT) or (record.saved and record.saved.end):
+            return False
+        assert kind is not None
+        if self.has_failed_everywhere(job, now):
+            return False
+        known = self._hosts.get(host) or _HostHealth()
+        if known.convictions:
+            return True
+        if kind is Kind.START or outcome.cause is Cause.KILLED or record.faults:
+            witnesses = {host, *(self._fleet.hosts[name] for name in record.faults)}
+            eligible = self._eligible(job, now - self._tuning.cheap_rerun_seconds)
+            return not self._are_enough(witnesses, LABS_TO_BLAME[kind], eligible)
+        if self._jobs[job.id].exits > 1:
+            return False
+        has_saved_here = record.saved is not None and record.saved.checkpoint.epoch == instance.epoch
+        is_newly_moved = instance.epoch > 1 and not has_saved_here
+        fails_others = any(other != job.id for other in known.accused)
+        return (is_newly_moved or fails_others) and instance.ran_seconds < self._tuning.cheap_rerun_seconds
+
+    def cannot_be_set_up(self, job: Job, now: float) -> bool:
+        """Whether the job is to blame, and not the hosts."""
+        last = self.last_failure(job)
+        if last is None or last.kind not in (Kind.SET_UP, Kind.INPUTS):
+            return False
+        witnesses = {each.host for each in self._failures(job) if each.kind is last.kind}
+        if last.kind is Kind.INPUTS:
+            if now < self._jobs[job.id].first_at + self._tuning.outlasts_failover_seconds:
+                return False
+        elif (
+            len(witnesses) < 2
+            or sum(self._jobs[job.id].counts[h] for h in witnesses) < LABS_TO_BLAME[last.kind]
+        ):
+            return False  # in a small pool, the same hosts must fail it again
+        # A sound lab may only be switched off for the night.
+        eligible = list(self._eligible(job, away_since=now - self._tuning.overnight_seconds))
+        if witnesses.issuperset(eligible):
+            return True
+        return self._are_enough(witnesses, LABS_TO_BLAME[last.kind], eligible)
+
+    def blame(self, job: Job) -> None:
+        """It fails everywhere, so its failures say nothing against the hosts."""
+        for host in self.failed_on(job):
+            if known := self._hosts.get(host):
+                known.accused.pop(job.id, None)
+                if not known.convictions:
+                    known.strikes = 0
+                    self._release(host)
+
+    def forget(self, job: Job) -> None:
+        self._jobs.pop(job.id, None)
+
+    # Transfers
+
+    def transfer_failed(self, job: Job, source: Host, target: Host, fault: TransferFault, now: float) -> None:
+        known, seconds = self._of(job, now), self._tuning.transfer_backoff_seconds
+        known.breaks += 1
+        if fault is TransferFault.BROKEN and known.breaks < REPEATED:
+            return  # it resumes, so the same pair is worth another try
+        suspect, other = (source, target) if fault is TransferFault.BAD_SOURCE else (target, source)
+        self.back_off(job, suspect, seconds, now)
+        if fault is not TransferFault.FULL:  # either end may be to blame, so try others for both
+            self.back_off(job, other, self._tuning.backoff_seconds, now)
+        if fault is TransferFault.UNREACHABLE:
+            dialled, dialler = (target, source) if target.address else (source, target)
+            known.unreachable[dialled] = dialler
+            if sum(each.lab is target.lab for each in known.unreachable) >= REPEATED:
+                known.until[target.lab] = now + seconds
+
+    def transfer_arrived(self, job: Job, target: Host) -> None:
+        if known := self._jobs.get(job.id):
+            known.breaks = 0
+            known.unreachable.pop(target, None)
+
+    def saved(self, job: Job) -> None:
+        if known := self._jobs.get(job.id):
+            known.unreachable.clear()
+
+    def unreachable(self, job: Job) -> dict[Host, Host]:
+        """The hosts that are in touch with us but did not answer a peer, and that peer."""
+        known = self._jobs.get(job.id)
+        return {host: peer for host, peer in known.unreachable.items() if host.in_touch} if known else {}
+
+    def _of(self, job: Job, now: float) -> _JobHealth:
+        known = self._jobs.setdefault(job.id, _JobHealth(now))
+        known.touched_at = now
+        return known
+
+    def _failures(self, job: Job) -> list[Failure]:
+        known = self._jobs.get(job.id)
+        return list(known.failures.values()) if known else []
+
+    def _count(self, known: _JobHealth, host: Host, now: float) -> None:
+        """The job backs off from the host at once, and from the lab once failures there are a pattern."""
+        first, longest = self._tuning.backoff_seconds, self._tuning.longest_backoff_seconds
+        on_host = known.counts[host] = known.counts.get(host, 0) + 1
+        in_lab = known.counts[host.lab] = known.counts.get(host.lab, 0) + 1
+        known.until[host] = now + _doubled(first, on_host, longest)
+        if in_lab >= REPEATED:
+            known.until[host.lab] = now + _doubled(first, in_lab, longest)
+
+    def _has_untried(self, job: Job, hosts: Iterable[Host]) -> bool:
+        tried = self.failed_on(job)
+        return any(host not in tried for host in hosts)
+
+    def _eligible(self, job: Job, away_since: float = inf) -> Iterator[Host]:
+        """The hosts that could run it, counting those that went out of touch after that time."""
+        for host in self._fleet.hosts.values():
+            is_there = host.in_touch or (host.since > away_since and not host.is_revoked)
+            if is_there and not host.drained and host.could_run(job.spec, job.record.needs):
+                yield host
+
+    def _are_enough(self, witnesses: set[Host], labs: int, eligible: Iterable[Host]) -> bool:
+        """A lab with a convicted host is no witness. In a pool of few labs, more hosts make up for them."""
+        credible = {host for host in witnesses if host.lab not in self._labs}
+        hosts = [host for host in eligible if host.lab not in self._labs]
+        has_labs = len({host.lab for host in credible}) >= min(labs, len({host.lab for host in hosts}))
+        return has_labs and len(credible) >= max(1, min(labs, len(hosts)))
+
+    def _convict(self, job: Job, failures: Iterable[Failure], now: float) -> None:
+        for failure in failures:
+            host, known = failure.host, self._hosts.get(failure.host)
+            if known is None or known.accused.get(job.id) is not failure or not host.local:
+                continue  # it was never accused, or has done well since
+            if failure.kind is Kind.EXIT and self._jobs[job.id].exits > 1:
+                continue
+            failure.is_hosts_fault = True
+            if failure.kind is Kind.EXIT and known.convictions < REPEATED:
+                continue  # some programs fail by chance
+            if failure.kind is not Kind.SET_UP:
+                self._quarantine(host, f"{FAILS_JOBS} (the last {_in_brief(failure.outcome)}).", now)
+            self._convict_lab(host, failure.at, now)
+        if known_job := self._jobs.get(job.id):
+            known_job.failures, known_job.counts, known_job.first_at = {}, {}, inf
+
+    def _convict_lab(self, host: Host, failed_at: float, now: float) -> None:
+        lab = host.lab
+        known = self._labs.setdefault(lab, _LabHealth(failed_at))
+        known.convicted.add(host)
+        if len(known.convicted) < REPEATED or now < known.until:
+            return
+        known.strikes += 1
+        known.until = now + self._quarantine_seconds(known.strikes + REPEATED - 1)
+        why = f"{len(known.convicted)} hosts of its lab failed jobs that run elsewhere, so it is rested."
+        for each in lab.hosts:
+            is_idle = each.offer is not None and each.room.slots == each.offer.slots
+            may_be_mended = each.since > known.first_at
+            if (is_idle and not may_be_mended) or each in self._quarantined:
+                until, own = self._quarantined.get(each, (now, why))
+                self._quarantined[each] = (max(until, known.until), own)
+                self._changed[each] = None
+
+    def _quarantine(self, host: Host, why: str, now: float) -> None:
+        if host.local and host not in self._quarantined:
+            known = self._hosts.setdefault(host, _HostHealth())
+            known.strikes += 1
+            self._quarantined[host] = (now + self._quarantine_seconds(known.strikes), why)
+            self._changed[host] = None
+
+    def _quarantine_seconds(self, strikes: int) -> float:
+        return _doubled(self._tuning.quarantine_seconds, strikes, self._tuning.longest_quarantine_seconds)
+
+    def _release(self, host: Host) -> None:
+        if self._quarantined.pop(host, None):
+            self._changed[host] = None
+
+
+def _doubled(first: float, times: int, longest: float) -> float:
+    return min(first * (1 << min(times - 1, MOST_DOUBLINGS)), longest)
+
+
+def _in_brief(outcome: Outcome) -> str:
+    """Anyone may read a host's reason, so it has none of the job's own words."""
+    if outcome.cause is Cause.EXITED:
+        return f"exited with code {outcome.exit_code}"
+    return {Cause.KILLED: "was killed", Cause.CANNOT_START: "could not start"}.get(
+        outcome.cause, "left no result"
+    )
+
+
+def _kind_of(outcome: Outcome, *, started: bool) -> Kind | None:
+    match outcome.cause:
+        case Cause.LOST | Cause.NO_ROOM:
+            return Kind.NO_ROOM
+        case Cause.HOST_FAULT:
+            return Kind.SET_UP
+        case Cause.CANNOT_START:
+            return Kind.START if started else Kind.INPUTS
+        case Cause.EXITED if outcome.exit_code == 0:
+            return None
+        case Cause.EXITED if outcome.exit_code in NOT_RUNNABLE:
+            return Kind.START
+        case Cause.EXITED | Cause.KILLED | Cause.MISSING_RESULT:
+            return Kind.EXIT
+        case _:
+            return None
