@@ -1,0 +1,23 @@
+"""What `host join --service` gives the service's user. `drills.desktop` does it on a real system."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from tidepool.model.views import Role
+from tidepool.node import service
+
+
+@pytest.mark.parametrize("role", [Role.HOST, Role.SITE])
+def test_only_a_host_gets_kvm_and_may_keep_the_machine_awake_until_it_leaves(tmp_path, monkeypatch, role):
+    calls, rule = [], tmp_path / service.POLKIT_RULE.name
+    monkeypatch.setattr(service, "_call", lambda *command, advice="": calls.append(" ".join(command)))
+    monkeypatch.setattr(service.grp, "getgrnam", lambda name: SimpleNamespace(gr_name=name))
+    monkeypatch.setattr(service, "UNITS", tmp_path)
+    monkeypatch.setattr(service, "POLKIT_RULE", rule)
+    service.start_service(role)
+    assert calls[-1].startswith("systemctl restart")
+    assert ("usermod --append --groups kvm tidepool" in calls) == (role is Role.HOST)
+    assert (rule.exists() and "inhibit-block-sleep" in rule.read_text()) == (role is Role.HOST)
+    assert service.remove_service(role, service.HOME / role)
+    assert list(tmp_path.iterdir()) == []
