@@ -372,7 +372,10 @@ class Oracle:
         assert record.checkpoint is not None
         key = (record.id, record.checkpoint)
         self._world.note("a job lost every copy")
-        for machine in self.keepers(key):
+        keepers, others = self.keepers(key), self._world.machines.values()
+        # To the pool, a clone that lacks the copy is its twin with an old disk.
+        denied = {each.desktop.name for each in others if each not in keepers}
+        for machine in (each for each in keepers if each.desktop.name not in denied):
             name = machine.desktop.name
             overlooked = (
                 name in self._named[key] and not machine.is_revoked and (name, key) not in self._damaged

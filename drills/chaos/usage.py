@@ -5,6 +5,7 @@ from drills.chaos.servers import USERS
 from drills.chaos.verdict import require
 from drills.chaos.world import World
 from tidepool.broker.core.schema import Account
+from tidepool.broker.core.usage import FRESH_SECONDS
 from tidepool.model.job import JobState
 
 STEP_SECONDS = 1.0
@@ -22,6 +23,7 @@ class Usage:
 
     def check(self) -> None:
         world = self._world
+        world.run(FRESH_SECONDS)  # a new leader's report shows only what the last one had stored
         for user in USERS:
             assert world.leader is not None
             rows = world.leader.meter.report(Account(user, False, 1, 0), None, None).users
