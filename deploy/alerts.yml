@@ -27,6 +27,13 @@ groups:
           summary: "The vault on {{ $labels.broker }} has not caught up."
           remedy: Check that broker's free disk and its log.
 
+      - alert: TidepoolLedgerDamaged
+        expr: max by (broker) (delta(tidepool_ledger_damage[1d])) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.broker }} found its ledger damaged, and mended it."
+          remedy: Check that broker's disk, or replace the broker.
+
       - alert: TidepoolCampusUnserved
         expr: max by (campus) (tidepool_campus_served) == 0
         for: 2m

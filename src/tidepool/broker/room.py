@@ -6,6 +6,7 @@ from pathlib import Path
 from tidepool.model.units import format_size
 
 FULL_BELOW_BYTES = 4 << 20
+_REMEDY = "Nothing is lost. Free some space, and it carries on by itself."
 
 
 class NoRoom(Exception):
@@ -18,6 +19,9 @@ def lack_of_room(name: str, directory: Path, needed: int = FULL_BELOW_BYTES) -> 
     if free >= needed:
         return ""
     return (
-        f"The disk of {name} is full: its ledger needs {format_size(needed)} free in {directory}. "
-        "Nothing is lost. Free some space, and it carries on by itself."
+        f"The disk of {name} is full: its ledger needs {format_size(needed)} free in {directory}. {_REMEDY}"
     )
+
+
+def is_lack_of_room(words: str) -> bool:
+    return words.endswith(_REMEDY)

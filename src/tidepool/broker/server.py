@@ -28,6 +28,7 @@ from tidepool.broker.recovery import Notes
 from tidepool.broker.replication.keeper import Keeper
 from tidepool.broker.replication.process import NEEDS_ETCD, client_endpoint, has_etcd, make_credentials
 from tidepool.broker.replication.storage import Storage
+from tidepool.broker.room import is_lack_of_room
 from tidepool.broker.tasks import first_of, until
 from tidepool.broker.vault.authority import Oracle, voters
 from tidepool.broker.vault.process import VaultProcess
@@ -124,7 +125,10 @@ class Broker:
         return json_response(BrokerHealth(self._folder.name, leading, ready, state, lagging, warnings))
 
     def _excuse(self) -> str:
-        return self._peers.full_disk or self._peers.standing.waiting
+        """If the ledger waits while another broker's disk is full, that is most likely why."""
+        waiting = self._peers.standing.waiting
+        others = (report.standing.waiting for report in self._peers.reports.values())
+        return self._peers.full_disk or (waiting and next(filter(is_lack_of_room, others), waiting))
 
     def _broker_health(self) -> metrics.Brokers:
         heard = {self._folder.address, *self._peers.reports}

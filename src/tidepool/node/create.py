@@ -96,7 +96,7 @@ def complete(path: Path, settings: NodeFile, authority: str, enrolled: Enrolled)
         write_checked(layout.pool_keys, enrolled.pool_keys)
     others = tuple(broker for broker in enrolled.brokers if broker != (settings.advertise or settings.listen))
     write_settings(path, msgspec.structs.replace(settings, brokers=others))
-    write_file(layout.identity, msgspec.json.encode(enrolled.identity), 0o644)
+    write_checked(layout.identity, enrolled.identity, 0o644)
     return Folder.load(path)
 
 

@@ -64,12 +64,18 @@ class Folder:
         path = path.absolute()
         layout = Layout(path)
         try:
-            identity = msgspec.json.decode(layout.identity.read_bytes(), type=Identity)
+            identity = read_checked(layout.identity, Identity)
         except PermissionError:
             raise TidepoolError(
                 Code.FORBIDDEN, f"{path} belongs to another user. Run this as them."
             ) from None
-        except (OSError, msgspec.DecodeError):
+        except ValueError:
+            raise TidepoolError(
+                Code.UNFIT_MACHINE,
+                f"{layout.identity} is damaged. Restore credentials/ from a backup, or revoke the node and "
+                "join under a new name.",
+            ) from None
+        except OSError:
             raise TidepoolError(
                 Code.NOT_FOUND,
                 f"{path} is not a node's folder. Make one with `tidepool {role or 'host'} join`, "

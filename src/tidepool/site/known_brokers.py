@@ -2,19 +2,33 @@
 
 import asyncio
 import logging
+from pathlib import Path
 
 from tidepool.durable import write_file
+from tidepool.model.errors import TidepoolError
 from tidepool.model.ids import Address
+from tidepool.net.addresses import checked_address
 from tidepool.node.folder import Folder
 
 log = logging.getLogger(__name__)
+
+
+def _read(path: Path) -> tuple[Address, ...]:
+    """A damaged address that is still well formed does no harm: no broker of the pool answers there."""
+    try:
+        return tuple(checked_address(line) for line in path.read_text().split())
+    except FileNotFoundError:
+        return ()
+    except (ValueError, TidepoolError):
+        log.warning("%s is damaged, and will be written afresh.", path)
+        return ()
 
 
 class KnownBrokers:
     def __init__(self, folder: Folder) -> None:
         self._path = folder.data / "brokers.txt"
         self._configured = folder.brokers
-        self._learnt = tuple(self._path.read_text().split()) if self._path.exists() else ()
+        self._learnt = _read(self._path)
         self._unsaved = asyncio.Event()
 
     @property

@@ -203,7 +203,8 @@ class Keeper:
                 await Upkeep(self._own, self._peers).tend_members()
             await asyncio.sleep(STEP_SECONDS)
         self._storage.discard_salvage()
-        await asyncio.to_thread(self._origin.adopt)
+        with suppress(OSError):
+            await asyncio.to_thread(self._origin.adopt)
         upkeep = Upkeep(self._own, self._peers)
         await first_of(upkeep.run(), self._audit.keep_scrubbing(), self._audit.keep_comparing())
         raise AssertionError("none returns")

@@ -46,7 +46,7 @@ async def _upload_results(place: Workplace, epoch: int, packed: Packed, output: 
             if error.code is not Code.OVER_QUOTA:
                 raise
             log.info("Job %s: %s", place.job, error)
-            services.tell(events.ResultsRefused(place.job, place.ticket, "its results do not fit"))
+            services.tell(events.ResultsRefused(place.job, place.ticket, error.message))
         await asyncio.sleep(QUOTA_RETRY_SECONDS)
 
 
