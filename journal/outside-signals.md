@@ -98,9 +98,35 @@ signal, and costs 86 to 92, against 111 before in the same noisy minute. **It is
 Watching for good would close the second gap, but every checkpoint stops and continues a job's children, so every threaded parent would pay at every call.
 
 ## Costs
-[jobs.md](../docs/jobs.md#signals-and-tracing) has the figures. A job that computes is cheaper than it was, since process 1 sleeps until
+A signal to a handler took 47 to 94 µs against 4, and starting a program 2.1 to 5.3 ms against 1.8 to 4.0. A job that computes is cheaper than it was, since process 1 sleeps until
 something happens: the ten looks a second took 0.4% of a core. Each start costs about 20 ms more, as process 1 compiles more code. A job that
 starts many threads or programs pays for several stops at each. The worst is a parent with many threads, all of which stop at a child's end:
 with 300 idle ones, a child cost 17.9 ms against 3.0.
 
-It also lists what still goes unseen, and what a job may notice.
+
+## Removing the tracer
+Everything above describes 0.3.0. Tried with real programs, the tracer made those that fork or take signals 1.3 to 1.5 times slower, changed what calls returned when
+nothing had failed, and ruled out debuggers, `io_uring` and arm64. Every job paid that, to notice one thing: somebody picking off an inner process by hand, who could
+falsify the job anyway. So we asked what each real killer does. The tracer still runs as `python -m experiments.tracer`.
+
+| Killer | Whom it signals | What notices |
+|---|---|---|
+| A shutdown, a logout, a stopped service, systemd-oomd | Every process of a cgroup or a user | Process 1. It waits 20 ms after the job's end, in case the sweep began with the youngest. |
+| The kernel's, earlyoom | The highest `oom_score` | Process 1, which has the highest. |
+| The kernel's, in a cgroup around the agent | The highest, but as a share of that cgroup's limit, so often the worker | That cgroup's count of kills, read at each capture and at the end. |
+| earlyoom with `--prefer` or `--sort-by-rss` | The worker | The agent ends the job itself, 2% of memory before that program would act. |
+| A suspend | Nobody, but its freezer cuts blocked writes short | The gap between two clocks. |
+
+- **The decoy is process 1 itself.** A separate one could be killed by the job's own `kill -9 -1`, and somebody would have to notice its death before the
+  next victim's. The job cannot signal process 1, and when it dies the kernel kills the rest.
+- **A second victim must still be the job,** since process 1 frees almost nothing. A score is the adjustment plus the share of memory in thousandths, so the job gets
+  990 less twice its limit's share. In 0.3.0 all had 1000, which made the largest worker the first victim.
+- **An end during low memory** was the obvious rule, and we dropped it. By the time of the end, the victim's memory is free again. And a job that rightly fills a small host would never be
+  allowed to finish. So the agent stops first, and only where it has found earlyoom or nohang running, at the levels on earlyoom's command line.
+
+`python -m drills.earlyoom` sets earlyoom 1.7 on a job that exits with 0 on SIGTERM, and on a pipeline. All eight trials were noticed: four by process 1 alone, and
+four with `--prefer` by stopping first. With `--prefer` and the agent unaware, both jobs succeeded falsely, so each part is needed. That gap remains for up to five minutes after such a killer is started,
+and for one that has another name or is hidden by `hidepid`. In a cgroup of 300 MB, the kernel killed a pipeline's worker, the script went on to exit with 0, and the count made it a loss.
+
+One test of the tracer had demanded more than Linux gives: a thread that spawns children blocks signals for a moment, and the kernel then cuts a sibling's `send` short, 12 times of 12 outside any sandbox.
+The wait of 20 ms and a [new process id](seen-machine.md) cost more than not loading the tracer saves: a start and exit took 124 to 128 ms, against 97 to 113 ms, at a load average of 60.

@@ -1,0 +1,25 @@
+# When the pool's own signal ends a job
+
+With `checkpoint_signal = "SIGTERM"`, a trainer saved, exited with 0, and succeeded at step 30 of 250. With SIGINT, Python's built-in handler
+was taken for the program's, and the job failed while it was still loading. Go, Java, Node and R install handlers of their own too, and procfs
+shows only that there is one.
+
+| Option | Verdict |
+|---|---|
+| Start the job with SIGINT ignored, so that Python installs nothing | A shell cannot trap a signal that was ignored at its start, `except KeyboardInterrupt` stops working, and it helps no other runtime. |
+| Take an exit with 0 after SIGTERM for exit 85, if a file has changed since the signal | Built, and it checkpointed the trainer. Removed: see below. |
+| Take a death by the signal for exit 85 | A handler that saves and then dies looks just like a runtime's, which dies in the middle of a write. |
+| Go back to the saved checkpoint, and send the signal later next time | Chosen. It can cost time, but not the answer. |
+
+**The wrong guess.** We thought a changed file showed that the job had saved. But a shell runs its trap only once its child has finished, so a
+wrapper that had done all its work was started again on it, and would have been for ever. A job that has just finished looks the same, and so does
+one that leaves after flushing a log. Each would have repeated output. Only the job can say that its files are consistent, by an offer or by exit 85.
+
+**Going back must make progress.** The next instance would meet the same signal at the same point. So the end carries a delay, four times as long
+as the command had run, which the broker keeps in the job's record. We considered deriving it from the epoch, but that would also delay the saves of a job
+that had only lost its hosts, and an agent's memory does not follow a job to its next host. A job that is slow to load loses an instance or two. One that never learns
+to offer finishes without checkpoints, having lost at most 4/3 of its run, and its history says what to change.
+
+**Which ends stand.** A job that has outlived the signal is believed: it has offered after SIGUSR1, or exited with 85, or lived to get a second
+SIGTERM, or lived for a minute after its offer. Even then a death by that signal goes back, as does an error while a signal is unanswered. The price is
+that a job whose first signal comes in its last moments does its last stretch twice.
