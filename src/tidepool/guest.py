@@ -7,8 +7,20 @@ sandbox, so it imports only the standard library.
 import os
 import socket
 import sys
+from collections.abc import Callable
+from pathlib import Path
 
 _CONTROL = "/run/tidepool"
+_FOLDER = "/tmp/.tidepool-background"
+# Where a thread that has nothing to do waits, by module and function.
+_IDLING = {
+    *(("threading", name) for name in ("wait", "join", "_wait_for_tstate_lock")),
+    *(("multiprocessing.connection", name) for name in ("_recv", "wait")),
+    ("concurrent.futures.thread", "_worker"),
+    ("multiprocessing.pool", "_handle_tasks"),
+    ("selectors", "select"),
+    ("socket", "accept"),
+}
 
 
 def due() -> bool:
@@ -23,9 +35,7 @@ def safe_point() -> None:
     """
     if not os.path.exists(f"{_CONTROL}/offers"):
         return
-    for stream in (sys.stdout, sys.stderr):
-        if stream is not None and not stream.closed:
-            stream.flush()
+    _flush()
     with socket.socket(socket.AF_UNIX) as connection:
         connection.settimeout(None)  # whatever default the program has set
         connection.connect(f"{_CONTROL}/offers")
@@ -33,6 +43,99 @@ def safe_point() -> None:
         connection.recv(1)
 
 
+def save_in_background(write: Callable[[Path], object], *, despite_threads: bool = False) -> bool:
+    """If a checkpoint is due, forks, and returns True while the child calls `write(folder)`.
+
+    The checkpoint is the directory and the output as they are now, with that folder's files laid over them.
+    Nothing is saved if `write` fails, or if another thread is at work, unless `despite_threads` vouches that
+    none touches the state, the files or the output. `status` then says why.
+    """
+    if not due():
+        return False
+    _flush()
+    busy = _busy_threads()
+    with open(f"{_CONTROL}/background", "rb", buffering=0) as offer:
+        how = offer.read(len(b"fork\n"))
+    if not how:
+        return False
+    if not despite_threads and (busy := busy or _busy_threads()):
+        with open(f"{_CONTROL}/background-report", "w") as report:
+            print(
+                f"the thread {busy[0]!r} was at work. Bring it to rest, or pass despite_threads=True",
+                file=report,
+            )
+        return False
+    if how == b"wait\n":
+        return _save(write)
+    return _fork(write)
+
+
 def resumed_from() -> int:
     """The number of the saved checkpoint that this instance resumed from, 0 at first."""
     return int(os.environ.get("TIDEPOOL_CHECKPOINT", "0"))
+
+
+def _flush() -> None:
+    for stream in (sys.stdout, sys.stderr):
+        if stream is not None and not stream.closed:
+            stream.flush()
+
+
+def _busy_threads() -> list[str]:
+    import threading
+
+    names = {thread.ident: thread.name for thread in threading.enumerate()}
+    return [
+        names.get(ident, str(ident))
+        for ident, frame in sys._current_frames().items()
+        if ident != threading.get_ident()
+        and (frame.f_globals.get("__name__"), frame.f_code.co_name) not in _IDLING
+    ]
+
+
+def _fork(write: Callable[[Path], object]) -> bool:
+    """Twice, so that the program's own `wait` never meets the child."""
+    from contextlib import suppress
+
+    random = sys.modules.get("random")
+    generator = random.getstate() if random else None  # which Python seeds afresh in a child
+    if child := os.fork():
+        with suppress(ChildProcessError):  # the program ignores SIGCHLD
+            os.waitpid(child, 0)
+        return True
+    try:
+        if not os.fork():
+            if random:
+                random.setstate(generator)
+            os.dup2(2, 1)  # what it prints would come after the checkpoint, at no fixed place
+            _save(write, _hide_shared_memory)
+    finally:
+        os._exit(0)
+
+
+def _save(write: Callable[[Path], object], prepare: Callable[[], object] = int) -> bool:
+    with open(f"{_CONTROL}/background-report", "w", errors="replace") as report:
+        try:
+            prepare()
+            write(Path(_FOLDER))
+            _flush()
+        except Exception as error:
+            import traceback
+
+            traceback.print_exc()
+            print(" ".join(f"{type(error).__name__}: {error}".split())[:200], file=report)
+            return False
+        print("ok", file=report)
+    return True
+
+
+def _hide_shared_memory() -> None:
+    """A fork does not copy it, so the child would read what the job wrote later. Now it crashes instead."""
+    import ctypes
+
+    protect = ctypes.CDLL(None).mprotect
+    for line in Path("/proc/self/maps").read_bytes().splitlines():
+        addresses, rights = line.split()[:2]
+        if rights[1::2] == b"ws":
+            start, end = (int(each, 16) for each in addresses.split(b"-"))
+            protect(ctypes.c_size_t(start), ctypes.c_size_t(end - start), 0)

@@ -24,6 +24,7 @@ from tidepool.host.link import Link
 from tidepool.host.memory import Memory
 from tidepool.host.peers import COPY_PATH, HostPeers
 from tidepool.host.runtime.interface import Runtime
+from tidepool.host.runtime.safe_points import offered_features
 from tidepool.host.shelf import HostShelf
 from tidepool.host.tasks import in_thread
 from tidepool.host.vault import VaultClient
@@ -45,7 +46,6 @@ from tidepool.model.host_messages import (
 )
 from tidepool.model.ids import Address, Ticket
 from tidepool.model.job import FINAL_STATES
-from tidepool.model.spec import FEATURES
 
 log = logging.getLogger(__name__)
 
@@ -114,7 +114,10 @@ class Agent:
         known = self._memory.known
         hello = self._core.hello(self.port, known.generation, known.stamp, time.monotonic())
         return replace(
-            hello, offer=replace(hello.offer, features=FEATURES), can_stock=True, advertise=self.advertise
+            hello,
+            offer=replace(hello.offer, features=offered_features()),
+            can_stock=True,
+            advertise=self.advertise,
         )
 
     def obey(self, order: JobOrder) -> None:

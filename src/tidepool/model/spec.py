@@ -12,9 +12,11 @@ DATA_ENTRY = "data"  # whatever a job calls it, so that the same files have the 
 HOST_ARCHITECTURE = "x86_64"  # the only one that the sandbox runs on
 # The fields of a spec that 0.3.0 cannot read. A host offers them by name, and gets only jobs that it knows.
 RESUME = "resume"
+RESTART_FILES = "restart_files"
 FEATURES = (
     RESUME,
     "data",
+    RESTART_FILES,
 )
 _LINUX_NAMES = {"amd64": "x86_64", "x86-64": "x86_64", "arm64": "aarch64"}
 
@@ -70,6 +72,7 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     flavour: Flavour | None = None  # of a VM; the broker chooses it at admission
     resume: Origin | None = None  # what it starts from in place of its inputs; the broker sets it
     data: dict[str, Bundle] = {}  # like software, but each at /data/NAME. A bundle has one entry, DATA_ENTRY.
+    restart_files: tuple[str, ...] = ()  # globs: finishing such a file is a safe point
 
     @property
     def features(self) -> tuple[str, ...]:

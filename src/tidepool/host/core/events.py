@@ -57,7 +57,7 @@ class Captured(InstanceEvent, frozen=True):
 class CaptureFailed(InstanceEvent, frozen=True):
     """Nothing was captured, and the job goes on."""
 
-    reason: str = ""
+    reason: str = "The job would not stay stopped."  # empty if a later safe point is to take its place
 
 
 class Stopped(InstanceEvent, frozen=True):

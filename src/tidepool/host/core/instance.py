@@ -79,6 +79,7 @@ class Instance:
         self._number = self.origin.number if self.origin else 0  # of the latest capture
         self._capturing = False
         self._capture_after = -inf
+        self._retry_seconds = CAPTURE_RETRY_SECONDS
         self._due: Due | None = None
         self._due_at = inf
         self._due_shown = self._is_piled_up = False
@@ -168,17 +169,19 @@ class Instance:
 
     def captured(self, proposal: Proposal) -> None:
         self._capturing = False
-        self.trouble = ""
+        self.trouble, self._retry_seconds = "", CAPTURE_RETRY_SECONDS
         if self.phase is not Phase.ENDED:
             self.proposal = proposal
 
     def capture_failed(self, reason: str, now: float) -> None:
-        self.trouble = reason
+        """With no reason, it gave way to a later safe point. Tries thin out, as each may cost the job."""
         self._number -= 1
         self._captured_at = -inf
         self._capturing = False
         self._owes_capture = True
-        self._capture_after = now + CAPTURE_RETRY_SECONDS
+        if reason:
+            self.trouble, self._capture_after = reason, now + self._retry_seconds
+            self._retry_seconds = max(min(2 * self._retry_seconds, self._interval / 2), CAPTURE_RETRY_SECONDS)
 
     def stopped(self, outcome: Outcome, now: float) -> None:
         if outcome.cause not in _UPLOADED_CAUSES:

@@ -1,7 +1,10 @@
 """From a still directory to a proposal, and from a saved checkpoint back to a directory."""
 
+import asyncio
 import logging
+from concurrent.futures import Future
 from contextlib import ExitStack
+from pathlib import Path
 
 import msgspec
 
@@ -10,7 +13,7 @@ from tidepool.checkpoint.capture.head_start import worth_sweeping
 from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom
 from tidepool.host.core import effects, events
 from tidepool.host.instance.workplace import Workplace
-from tidepool.host.runtime.interface import OutputPositions, Sandbox
+from tidepool.host.runtime.interface import OutputPositions, SafePoint, Sandbox
 from tidepool.host.runtime.safe_points import Declined
 from tidepool.host.tasks import in_thread, uninterrupted
 from tidepool.model.errors import Code, TidepoolError
@@ -44,9 +47,15 @@ class Save(ExitStack):
         self._order = order
         self._shelf = place.services.shelf
         self._taken: tuple[store.Capture, OutputPositions] | None = None
+        self._sequel: Future[Path | None] | None = None
         self._trouble = "The job would not stay stopped."
 
-    async def take_frozen(self, sandbox: Sandbox) -> None:
+    @property
+    def is_dropped(self) -> bool:
+        sequel = self._sequel
+        return sequel is not None and sequel.done() and not sequel.cancelled() and bool(sequel.exception())
+
+    async def take_frozen(self, sandbox: Sandbox, point: SafePoint) -> None:
         for _ in range(FREEZE_ATTEMPTS):
             try:
                 positions = await sandbox.freeze()
@@ -56,7 +65,10 @@ class Save(ExitStack):
             if positions is None:
                 return
             await self.take(positions)
-            if self._taken is None or await sandbox.stayed_frozen():
+            if self._taken is None:
+                return
+            if await sandbox.stayed_frozen():
+                self._sequel = await in_thread(point.follow_up)
                 return
             self.discard()
 
@@ -87,11 +99,16 @@ class Save(ExitStack):
                 async with place.spool.turn:  # the job may end while the capture settles
                     with self._shelf.noticing_damage(place.job):
                         await in_thread(capture.settle)
+                        folder = await asyncio.wrap_future(self._sequel) if self._sequel else None
+                        if folder:
+                            raise Declined("This host cannot add a background save's files to a checkpoint.")
                     output, receipts = await place.spool.upload(order.epoch, positions, order.committed)
                 # Whatever the store comes to list, the core must hear of, or nobody would delete it.
                 return await uninterrupted(self._seal(capture, output, receipts, pause_seconds))
             except (NoRoom, NoCopy, BadCopy) as error:
                 self._fail(error)
+            except Declined as refusal:
+                self._trouble = str(refusal)
         return place.services.tell(events.CaptureFailed(place.job, place.ticket, self._trouble))
 
     def _fail(self, error: TidepoolError) -> None:

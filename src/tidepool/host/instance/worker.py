@@ -14,7 +14,7 @@ from tidepool.host.core import effects, events
 from tidepool.host.instance.ending import upload_end
 from tidepool.host.instance.saving import Save, is_worth_passing, restore
 from tidepool.host.instance.workplace import Workplace
-from tidepool.host.runtime.interface import Sandbox
+from tidepool.host.runtime.interface import SafePoint, Sandbox
 from tidepool.host.runtime.safe_points import Declined
 from tidepool.host.tasks import in_thread, uninterrupted
 from tidepool.model.errors import Code, TidepoolError
@@ -40,6 +40,8 @@ class Worker:
         self._warming: asyncio.Task[None] | None = None
         self._prepared = self._due = self._killed = False
         self._paused_at = 0.0
+        self._point = SafePoint()
+        self._saving: tuple[Save, asyncio.Task[object]] | None = None
         self._may_go_on = asyncio.Event()
         self._pile_bytes = min(place.order.record.needs.disk // PILE_SHARE_OF_DISK, MAX_PILE_BYTES)
 
@@ -122,6 +124,9 @@ class Worker:
             if isinstance(event, Outcome):
                 self._stop(event)
                 break
+            self._point = event
+            if self._saving and self._saving[0].is_dropped:  # for the sake of this safe point
+                await asyncio.wait([self._saving[1]])
             previous, self._paused_at = self._paused_at, time.monotonic()
             piles = self.place.spool.waiting_bytes() // self._pile_bytes
             if event.exited or piles or not await self._lets_pass(self._paused_at - previous, first):
@@ -197,7 +202,9 @@ class Worker:
         assert self._sandbox is not None
         self._sandbox.set_due(False)
         with Save(self.place, order) as save:
-            await save.take_frozen(self._sandbox)
+            if task := asyncio.current_task():
+                self._saving = save, task
+            await save.take_frozen(self._sandbox, self._point)
             if self._killed:
                 save.discard()  # the end's upload may already have passed this safe point
             self._may_go_on.set()

@@ -10,6 +10,9 @@ from tidepool.host.runtime import machine
 from tidepool.host.runtime.folders import hand_over
 from tidepool.host.runtime.interface import Launch
 from tidepool.model.job_paths import (
+    BACKGROUND_FOLDER,
+    BACKGROUND_PATH,
+    BACKGROUND_REPORTS,
     DATA,
     OFFER_DESCRIPTOR,
     OFFER_PATH,
@@ -19,6 +22,7 @@ from tidepool.model.job_paths import (
     TMP,
     WORK,
 )
+from tidepool.model.restart_files import pattern_of
 
 PYTHON = "/usr/bin/python3"
 SYSTEM_PATH = "/usr/bin:/bin:/usr/local/bin"
@@ -39,6 +43,7 @@ _ISOLATION = (
     *("--unshare-all", "--unshare-user", "--disable-userns", "--cap-drop", "ALL"),
     *("--uid", "1000", "--gid", "1000", "--die-with-parent", "--as-pid-1"),
 )
+_STDBUF_LIBRARIES = ("/usr/lib/coreutils/libstdbuf.so", "/usr/libexec/coreutils/libstdbuf.so")
 _INIT = "tidepool.host.runtime.init"
 _RUN_INIT = f"import sys; sys.path.append('{CONTROL}/init'); from {_INIT}.main import main; main()"
 # Once it has dropped root, bubblewrap cannot reach under the agent's 0700 folder.
@@ -63,6 +68,8 @@ def environment(launch: Launch) -> dict[str, str]:
         "PYTHONDONTWRITEBYTECODE": "1",  # or the caches would be among the results
         "PYTHONUSERBASE": CONTROL,  # finds tidepool.guest even after a script replaces PYTHONPATH
     }
+    if launch.spec.restart_files:
+        defaults |= _unbuffered()
     python_path = [launch.spec.env.get("PYTHONPATH"), f"{CONTROL}/{_site_packages()}"]
     fixed = {
         "PWD": WORK,
@@ -73,9 +80,18 @@ def environment(launch: Launch) -> dict[str, str]:
         "TIDEPOOL_CHECKPOINT": str(launch.checkpoint),
         "TIDEPOOL_DUE": f"{CONTROL}/due",
         "TIDEPOOL_FD": str(OFFER_DESCRIPTOR),
+        "TIDEPOOL_BACKGROUND": f"{CONTROL}/{BACKGROUND_PATH}",
+        "TIDEPOOL_BACKGROUND_FOLDER": f"{TMP}/{BACKGROUND_FOLDER}",
+        "TIDEPOOL_BACKGROUND_REPORT": f"{CONTROL}/{BACKGROUND_REPORTS}",
         "TIDEPOOL_SAFE_POINT": f"{CONTROL}/{OFFER_PATH}",
     }
     return defaults | machine.environment(launch.limits, launch.spec.env) | fixed
+
+
+def _unbuffered() -> dict[str, str]:
+    """A program that is saved without knowing it has not flushed its stdout. This does what `stdbuf` does."""
+    settings = {"PYTHONUNBUFFERED": "1", "GFORTRAN_UNBUFFERED_PRECONNECTED": "y", "_STDBUF_O": "L"}
+    return settings | {"LD_PRELOAD": next(filter(os.path.exists, _STDBUF_LIBRARIES), "")}
 
 
 def prepare(launch: Launch) -> None:
@@ -93,6 +109,7 @@ def prepare(launch: Launch) -> None:
         MAX_PROCESSES,
         launch.limits.memory,
         _oom_score(launch),
+        pattern_of(launch.spec.restart_files),
     )
     contents = {
         "order": marshal.dumps(order, 4),  # a format that every Python 3 reads without an import

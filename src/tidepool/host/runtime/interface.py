@@ -15,6 +15,7 @@ Call everything from the main thread's event loop: a sandbox dies with the threa
 """
 
 from collections.abc import Awaitable, Callable
+from concurrent.futures import Future
 from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -65,6 +66,12 @@ class SafePoint:
     """The job waits at a safe point until `resume` is called."""
 
     exited: bool = False  # by exit 85, so the sandbox is empty
+    # Call it, on a thread, between a good capture and `resume`. If it gives a future, the capture counts only
+    # once that is done, with the files of any folder that it gives laid over it. It may fail with `Declined`,
+    # which has no text if the job has ended or a later safe point is to take this one's place.
+    follow_up: Callable[[], Future[Path | None] | None] = field(
+        default=lambda: None, compare=False, repr=False
+    )
 
 
 class Sandbox(Protocol):
@@ -90,6 +97,7 @@ class Sandbox(Protocol):
         """At a safe point, stills the directory. The positions cover all output before the safe point.
 
         None means that there is nothing to capture, as the job has ended or would not stop: just `resume`.
+        So too after `safe_points.Declined`, which it raises if a checkpoint here might be wrong.
         """
 
     async def stayed_frozen(self) -> bool:

@@ -143,6 +143,8 @@ class Run:
         kind, _, detail = report.partition(" ")
         if kind == "cannot_start":
             return Outcome(Cause.CANNOT_START, 127, detail)
+        if kind == "cannot_watch":
+            return Outcome(Cause.HOST_FAULT, detail=f"the sandbox cannot watch for restart files: {detail}")
         code = self._process.returncode
         if kind == "signalled" or code in (-signal.SIGTERM, -signal.SIGHUP):
             return Outcome(Cause.LOST, detail="the host signalled the whole sandbox, as a shutdown does")

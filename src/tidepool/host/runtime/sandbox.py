@@ -9,6 +9,7 @@ from tidepool.host.runtime.channels import Channels
 from tidepool.host.runtime.freezer import Freezer
 from tidepool.host.runtime.interface import Launch, OutputPositions, SafePoint
 from tidepool.host.runtime.run import Run
+from tidepool.host.runtime.safe_points.background import Background
 from tidepool.host.runtime.safe_points.gate import Gate
 from tidepool.host.runtime.signaller import RESTART, Signaller
 from tidepool.host.runtime.watch import Watch
@@ -28,6 +29,7 @@ class ProcessSandbox:
         self._run: Run | None = None
         self._channels: Channels | None = None
         self._gate: Gate | None = None
+        self._background = Background(launch)
         self._due = self._wanted = self._signalled = False
         self._safe_point: SafePoint | None = None
         self._given: SafePoint | None = None  # the one that the caller is working on
@@ -76,7 +78,7 @@ class ProcessSandbox:
         if self._init() != init:
             return None
         async with self._signalling:
-            freezer = self._freezer = self._freezer or Freezer(init)
+            freezer = self._freezer = self._freezer or Freezer(init, gate.held_threads)
             for _ in range(DRAINS):
                 if not await asyncio.to_thread(freezer.freeze):
                     return None
@@ -84,6 +86,8 @@ class ProcessSandbox:
                 if await asyncio.to_thread(freezer.is_still):
                     break
         self._end(self._limits.check_host() if self._limits else None)  # or we might save half-done work
+        if self._launch.spec.restart_files:
+            await asyncio.to_thread(gate.inspect, positions)
         return positions if self._init() == init and not run.is_lingering else None
 
     async def stayed_frozen(self) -> bool:
@@ -127,7 +131,7 @@ class ProcessSandbox:
 
     def _end(self, verdict: Outcome | None) -> None:
         if verdict and not self._verdict:
-            self._verdict = verdict
+            self._verdict = self._background.explain(verdict)
             self._go_on.set()
             if self._run:
                 self._run.kill()
@@ -172,8 +176,11 @@ class ProcessSandbox:
         try:
             self._gate = gate = Gate(
                 self._launch,
+                self._background,
                 pids=lambda: run.pids() if (run := self._run) else [],
-                on_offer=lambda: loop.call_soon_threadsafe(self._announce, SafePoint()),
+                on_offer=lambda: loop.call_soon_threadsafe(
+                    self._announce, SafePoint(follow_up=gate.follow_up)
+                ),
                 on_error=lambda error: loop.call_soon_threadsafe(self._end, _cannot_listen(error)),
             )
             self._signalled = False
@@ -197,7 +204,11 @@ class ProcessSandbox:
             while not (await asyncio.wait([ending], timeout=limits.gap))[0]:
                 if run.init:
                     lowered = lowered or run.set_session_nice(LOWEST_NICE)
-                    self._end(await asyncio.to_thread(lambda: limits.check(run.pids())))
+                    self._end(
+                        await asyncio.to_thread(
+                            lambda: limits.check(self._background.spare_memory(run.pids()))
+                        )
+                    )
         finally:
             run.kill()
             asking.cancel()

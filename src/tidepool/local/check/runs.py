@@ -4,7 +4,8 @@ import asyncio
 import os
 import time
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, closing, suppress
+from concurrent.futures import Future
+from contextlib import ExitStack, asynccontextmanager, closing, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
@@ -20,10 +21,11 @@ from tidepool.host.runtime.interface import Launch, OutputPositions, Runtime, Sa
 from tidepool.host.runtime.safe_points import Declined
 from tidepool.host.tasks import in_thread
 from tidepool.local.check import logs
-from tidepool.model.job import Cause, Outcome
+from tidepool.model.job import Cause, Checkpoint, Outcome
 from tidepool.model.spec import JobSpec
 
 JOB = "1"
+LOOK_SECONDS = 0.02
 SUCCESS = Outcome(Cause.EXITED, 0)
 
 
@@ -83,6 +85,7 @@ class Runner:
         self._run = Run(folder)
         self._directory = folder / "state"
         self._given: list[Entry] = []
+        self._point = SafePoint()
 
     async def undisturbed(self, seconds: float) -> Run:
         await self._lay_inputs()
@@ -161,7 +164,8 @@ class Runner:
             with suppress(TimeoutError):
                 event = await asyncio.wait_for(sandbox.next_event(), left)
                 if isinstance(event, SafePoint):
-                    self._run.offers += 1
+                    self._run.offers += event is not self._point
+                    self._point = event
                     return True
                 self._run.outcome = event
         return False
@@ -175,24 +179,52 @@ class Runner:
         base = saves[-1].sealed.checkpoint if saves else None
         if base:
             await in_thread(store.warm, JOB, base, self._directory)
-        sandbox.set_due(True)
-        while await self._reaches_safe_point(sandbox, deadline):
-            paused_at = time.monotonic()
+        count = len(saves)
+        while len(saves) == count:
+            sandbox.set_due(True)
+            if not await self._reaches_safe_point(sandbox, deadline):
+                break
             try:
-                positions, self._run.declined = await sandbox.freeze(), ""
+                await self._capture(sandbox, store, base, deadline)
             except Declined as refusal:
-                positions, self._run.declined = None, str(refusal)
-            if positions:
-                with closing(await in_thread(store.begin_capture, JOB, self._directory, base)) as capture:
-                    if await sandbox.stayed_frozen():
-                        pause, epoch = time.monotonic() - paused_at, len(self._run.restores) + 1
-                        heads = await in_thread(logs.heads_in, self._directory)
-                        sandbox.set_due(False)
-                        await sandbox.resume()
-                        sealed = await in_thread(store.seal, capture, epoch, len(saves) + 1)
-                        return saves.append(Saved(sealed, positions, pause, self._run.offers, heads))
-            await sandbox.resume()
-        return sandbox.set_due(False)
+                self._run.declined = str(refusal) or self._run.declined
+        sandbox.set_due(False)
+
+    async def _capture(
+        self, sandbox: Sandbox, store: CopyStore, base: Checkpoint | None, deadline: float
+    ) -> None:
+        run, paused_at = self._run, time.monotonic()
+        with ExitStack() as stack:
+            try:
+                if not (positions := await sandbox.freeze()):
+                    return
+                capture = stack.enter_context(
+                    closing(await in_thread(store.begin_capture, JOB, self._directory, base))
+                )
+                pause, offers = time.monotonic() - paused_at, run.offers
+                heads = await in_thread(logs.heads_in, self._directory)
+                if not await sandbox.stayed_frozen():
+                    return
+                sequel = await in_thread(self._point.follow_up)
+                sandbox.set_due(False)
+            finally:
+                await sandbox.resume()
+            if sequel and await self._outcome_of(sequel, sandbox, deadline):
+                raise Declined("A background save's files cannot be added to a checkpoint.")
+            sealed = await in_thread(store.seal, capture, len(run.restores) + 1, len(run.saves) + 1)
+            run.saves.append(Saved(sealed, positions, pause, offers, heads))
+            run.declined = ""
+
+    async def _outcome_of(
+        self, sequel: Future[Path | None], sandbox: Sandbox, deadline: float
+    ) -> Path | None:
+        """A safe point that takes the capture's place is left for the caller."""
+        while not sequel.done():
+            if self._run.outcome or (now := time.monotonic()) > deadline:
+                raise Declined("")
+            if await self._reaches_safe_point(sandbox, now + LOOK_SECONDS) and not sequel.done():
+                await sandbox.resume()
+        return sequel.result()
 
     def _restore(self, store: CopyStore) -> None:
         run, saved = self._run, self._run.saves[-1]

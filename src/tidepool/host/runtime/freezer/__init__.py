@@ -8,6 +8,7 @@ afterwards that it never ran. The rest are held one by one with ptrace, for the 
 import os
 import signal
 import time
+from collections.abc import Callable, Container
 from contextlib import suppress
 
 from tidepool import process_tree
@@ -24,8 +25,9 @@ _TERMINATIONS = sum(
 class Freezer:
     """One freeze of the descendants of a sandbox's process 1. `thaw` ends it, and never blocks."""
 
-    def __init__(self, init: int) -> None:
-        self._init = init
+    def __init__(self, init: int, held: Callable[[], Container[int]] = frozenset) -> None:
+        """`held` gives the threads that are held already, by other means."""
+        self._init, self._held = init, held
         self._hold = Hold()
         self._stillness: Stillness | None = None
         self._sleepers: Stillness = {}  # as each was first found
@@ -74,7 +76,7 @@ class Freezer:
 
     def _count(self, pid: int, thread: int, may_hold: bool) -> int | None:
         """Its context switches, or None if it can run."""
-        if self._hold.has_stopped(thread):
+        if self._hold.has_stopped(thread) or thread in self._held():
             return _HELD
         call = calls.current(pid, thread)  # first, as it waits until a sleeper has left its CPU
         status = process_tree.read_fields(f"/proc/{pid}/task/{thread}/status")

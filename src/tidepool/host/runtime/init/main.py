@@ -14,6 +14,10 @@ import resource
 import signal
 import sys
 
+TYPE_CHECKING = False  # importing `typing` would slow every start
+if TYPE_CHECKING:
+    from collections.abc import Callable
+
 TERMINATIONS = {signal.SIGHUP, signal.SIGINT, signal.SIGQUIT, signal.SIGTERM}
 FINISH = signal.SIGUSR1  # from the agent, once it has let the job's filters finish
 AWAITED = {signal.SIGCHLD, FINISH, *TERMINATIONS}
@@ -75,14 +79,25 @@ def become_job(command: list[str], environment: dict[str, str], descriptors: lis
         os._exit(127)
 
 
-def start(command: list[str], environment: dict[str, str], descriptors: list[int], oom_score: int) -> int:
+def start(
+    command: list[str],
+    environment: dict[str, str],
+    descriptors: list[int],
+    oom_score: int,
+    prepare: "Callable[[], object]",
+) -> int:
     """None of the job's code runs before this process is the first victim, and out of the job's reach."""
     awaited, go_on = os.pipe()
     adjust_oom_score(oom_score)
     if (job := os.fork()) == 0:
         os.close(go_on)
         if os.read(awaited, 1):
-            become_job(command, environment, descriptors)
+            try:
+                prepare()
+            except OSError as error:
+                report(f"cannot_watch {error.strerror}")
+            else:
+                become_job(command, environment, descriptors)
         os._exit(127)
     adjust_oom_score(FIRST_VICTIM)
     libc.prctl(PR_SET_DUMPABLE, 0, 0, 0, 0)  # or the job could trace this process and forge its reports
@@ -134,10 +149,19 @@ def watch(job: int) -> str:
 
 def main() -> None:
     with open(sys.argv[1], "rb") as file:
-        command, environment, max_processes, memory, oom_score = marshal.load(file)
+        command, environment, max_processes, memory, oom_score, restart_files = marshal.load(file)
     confine(max_processes, memory)
     report("ready")
     if not os.read(0, 1):
         return  # the agent died before bubblewrap had tied our life to it
-    report(watch(start(command, environment, [int(number) for number in sys.argv[2:]], oom_score)))
+    descriptors = [int(number) for number in sys.argv[2:]]
+    if restart_files:
+        from tidepool.host.runtime.init.restart_files import Server
+
+        server = Server(descriptors.pop(), restart_files)
+        job = start(command, environment, descriptors, oom_score, server.install_filter)
+        server.start()
+    else:
+        job = start(command, environment, descriptors, oom_score, int)
+    report(watch(job))
     os._exit(0)

@@ -1,6 +1,12 @@
 """How a job offers a safe point, and whether all that it has written by then would be saved."""
 
+import platform
+import re
+
 from tidepool.host.runtime.interface import OutputPositions
+from tidepool.model.spec import FEATURES, RESTART_FILES
+
+RESTART_FILES_LINUX = (5, 19)  # before it, a signal could have a rename that was being held made twice
 
 
 class Declined(Exception):
@@ -9,3 +15,8 @@ class Declined(Exception):
     def __init__(self, reason: str, output: OutputPositions | None = None) -> None:
         super().__init__(reason)
         self.output = output  # so far, which may still be uploaded
+
+
+def offered_features() -> tuple[str, ...]:
+    is_recent = tuple(map(int, re.findall(r"\d+", platform.release())[:2])) >= RESTART_FILES_LINUX
+    return tuple(name for name in FEATURES if is_recent or name != RESTART_FILES)

@@ -1,40 +1,83 @@
 """All that one run of a job's command passes through on its way to a checkpoint."""
 
+import os
 from collections.abc import Callable
+from concurrent.futures import Future
+from contextlib import suppress
+from pathlib import Path
 
 from tidepool.host.runtime.interface import Launch, OutputPositions
 from tidepool.host.runtime.safe_points import Declined
+from tidepool.host.runtime.safe_points.background import Background
 from tidepool.host.runtime.safe_points.offers import Offers
+from tidepool.host.runtime.safe_points.restart_files import RestartFiles
 from tidepool.host.runtime.safe_points.settling import Settling
 
 
 class Gate:
-    """The callbacks are called on other threads. `settle` and `close` block."""
+    """The callbacks are called on other threads. All but `answer` and `held_threads` block."""
 
     def __init__(
         self,
         launch: Launch,
+        background: Background,
         pids: Callable[[], list[int]],
         on_offer: Callable[[], object],
         on_error: Callable[[OSError], object],
     ) -> None:
-        self._pids = pids
+        self._background, self._pids, self._on_offer = background, pids, on_offer
         self._settling = Settling()
-        self.offers = Offers(launch.scratch / "control", pids, on_offer, on_error)
+        self._restart_files: RestartFiles | None = None
+        self.offers = Offers(launch.scratch / "control", pids, self._offered, on_error)
         self.job_ends = [self.offers.job_end]
+        if globs := launch.spec.restart_files:
+            try:
+                self._restart_files = RestartFiles(globs, self.offers, pids)
+            except OSError:
+                self.offers.close()
+                raise
+            self.job_ends.append(self._restart_files.job_end)
 
     def settle(self, drain: Callable[[], OutputPositions | None]) -> None:
         """At a safe point, returns once the job may be frozen, or has ended. Raises `Declined`."""
+        offers, is_provisional = self.offers, bool(self.held_threads())
         try:
-            reason = self._settling.settle(self._pids, self.offers.waiting, self.offers.history, drain)
+            reason = self._settling.settle(self._pids, offers.waiting, offers.history, drain, is_provisional)
         except OSError as error:
             reason = f"The host cannot tell whether it has output in transit: {error}."
         if reason:
             raise Declined(reason, drain())
+
+    def held_threads(self) -> frozenset[int]:
+        """Those that cannot run until `answer`, and must not be disturbed."""
+        return self._restart_files.held_threads() if self._restart_files else frozenset()
+
+    def inspect(self, positions: OutputPositions | None) -> None:
+        """Once the job is frozen. Raises `Declined`."""
+        if self._restart_files and (reason := self._restart_files.objection()):
+            raise Declined(reason, positions)
+
+    def follow_up(self) -> Future[Path | None] | None:
+        """As `SafePoint.follow_up`."""
+        if not (forkers := self.offers.forkers()):
+            return self._restart_files.follow_up() if self._restart_files else None
+        answer, done = self._background.begin(set().union(*forkers.values()), self._pids)
+        for writer, callers in forkers.items():
+            with suppress(BrokenPipeError):
+                os.write(writer, answer * len(callers))
+        return done
 
     def answer(self) -> None:
         self.offers.answer()
 
     def close(self) -> None:
         self._settling.stop()
+        self._background.stop()
+        if self._restart_files:
+            self._restart_files.close()
         self.offers.close()
+
+    def _offered(self) -> None:
+        if self._restart_files:
+            self._restart_files.drop()
+        self._on_offer()

@@ -1,7 +1,7 @@
 """Takes a job's offers of a safe point, on threads, so that a flood never reaches the event loop.
 
 They come in three ways: a byte on the inherited descriptor, a byte on a connection of its own, which is how
-`tidepool.guest` does it, or a read of the path. Once one is held, so is every other until all are answered.
+`tidepool.guest` does it, or a read of a path. Once one is held, so is every other until all are answered.
 """
 
 import os
@@ -12,11 +12,12 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
+from functools import partial
 from pathlib import Path
 
 from tidepool.host.runtime.safe_points import processes
 from tidepool.host.runtime.safe_points.offer_path import OfferPath
-from tidepool.model.job_paths import OFFER_PATH, OFFER_SOCKET
+from tidepool.model.job_paths import BACKGROUND_PATH, OFFER_PATH, OFFER_SOCKET
 
 READ_BYTES = 1 << 12
 MAX_CONNECTIONS = 256  # the rest wait to be accepted
@@ -42,7 +43,11 @@ class Offers:
         self._lock = threading.Lock()
         self._unanswered: dict[socket.socket, int] = {}
         self._senders: dict[socket.socket, set[int]] = {}  # of the unanswered bytes
-        self._writers: list[int] = []  # of the FIFOs whose readers wait
+        self._writers: dict[
+            int, str
+        ] = {}  # of the FIFOs whose readers wait, with the name of each one's path
+        self._others: list[tuple[int, Callable[[], object]]] = []
+        self._paths: dict[str, OfferPath] = {}
         self._connections: dict[int, socket.socket] = {}
         self._rested_at = threading.local()
         self._is_closing = False
@@ -56,7 +61,11 @@ class Offers:
             _listen(self._listener, control / OFFER_SOCKET)
             self._closing = os.eventfd(0)
             stack.callback(os.close, self._closing)
-            self._path = OfferPath(control / OFFER_PATH, self._take_reader, on_error)
+            with ExitStack() as opened:
+                for name in (OFFER_PATH, BACKGROUND_PATH):
+                    self._paths[name] = OfferPath(control / name, partial(self._take_reader, name), on_error)
+                    opened.callback(self._paths[name].close)
+                opened.pop_all()
             self._descriptors = stack.pop_all()
         self._thread = threading.Thread(target=self._serve, name="job-offers", daemon=True)
         self._thread.start()
@@ -65,10 +74,26 @@ class Offers:
         with self._lock:
             self._answer()
 
+    def take(self, pid: int, release: Callable[[], object]) -> None:
+        """An offer made for a process that is held by other means."""
+        with self._lock:
+            was_holding = self._is_holding
+            self.history.note(pid)
+            self._others.append((pid, release))
+            self._hold_or_answer(was_holding)
+
+    def forkers(self) -> dict[int, set[int]]:
+        """The processes that wait to save in the background, by the descriptor that answers them."""
+        with self._lock:
+            writers = [writer for writer, name in self._writers.items() if name == BACKGROUND_PATH]
+            return {writer: processes.holders_of([os.fstat(writer)], self._pids()) for writer in writers}
+
     def waiting(self) -> set[int]:
         """The processes whose offers are held, without any that has given up waiting."""
         with self._lock:
-            senders = {pid for pids in self._senders.values() for pid in pids}
+            senders = {pid for pids in self._senders.values() for pid in pids} | {
+                pid for pid, _ in self._others
+            }
             fifos = [os.fstat(writer) for writer in self._writers]
         return senders | (processes.holders_of(fifos, self._pids()) if fifos else set())
 
@@ -78,13 +103,15 @@ class Offers:
             poller = select.poll()
             for end in (self._inherited.fileno(), self.job_end, self._listener.fileno()):
                 poller.register(end, select.POLLIN)
-            return not (self._is_holding or self._connections or self._path.is_in_use() or poller.poll(0))
+            is_read = any(path.is_in_use() for path in self._paths.values())
+            return not (self._is_holding or self._connections or is_read or poller.poll(0))
 
     def close(self) -> None:
         self._is_closing = True
         os.eventfd_write(self._closing, 1)
         self._thread.join()
-        self._path.close()
+        for path in self._paths.values():
+            path.close()
         with self._lock:
             self._answer()
             for connection in self._connections.values():
@@ -93,18 +120,20 @@ class Offers:
 
     @property
     def _is_holding(self) -> bool:
-        return bool(self._unanswered or self._writers)
+        return bool(self._unanswered or self._writers or self._others)
 
     def _answer(self) -> None:
         for connection, count in self._unanswered.items():
             with suppress(OSError):  # the job does not read its answers
                 connection.send(b"\n" * count)
-        for writer in self._writers:
-            self._path.release(writer)
-        self._unanswered, self._senders, self._writers = {}, {}, []
+        for writer, name in self._writers.items():
+            self._paths[name].release(writer)
+        for _, release in self._others:
+            release()
+        self._unanswered, self._senders, self._writers, self._others = {}, {}, {}, []
 
     def _hold_or_answer(self, was_holding: bool) -> None:
-        if not (was_holding or self.wanted):
+        if self._is_closing or not (was_holding or self.wanted):
             self._answer()
         elif not was_holding:
             self._on_offer()
@@ -124,7 +153,8 @@ class Offers:
                     return
                 self._take(descriptor)
             if time.monotonic() - swept_at >= SWEEP_SECONDS:
-                self._path.sweep()
+                for path in self._paths.values():
+                    path.sweep()
                 swept_at = time.monotonic()
             self._rest_if_busy()
 
@@ -161,20 +191,20 @@ class Offers:
         self._unanswered[connection] = min(self._unanswered.get(connection, 0) + len(data), READ_BYTES)
         return self._hold_or_answer(was_holding)
 
-    def _take_reader(self, writer: int) -> None:
+    def _take_reader(self, name: str, writer: int) -> None:
         """The reader's `open` may not have returned yet. One that closes it unread has made no offer."""
         gone, pause = select.poll(), 0.0001
         gone.register(writer, 0)
         while not (readers := processes.holders_of([os.fstat(writer)], self._pids())):
             if gone.poll(0) or self._is_closing or pause > SWEEP_SECONDS:
-                return self._path.release(writer)
+                return self._paths[name].release(writer)
             time.sleep(pause)
             pause *= 2
         with self._lock:
             was_holding = self._is_holding
             for reader in readers:
                 self.history.note(reader)
-            self._writers.append(writer)
+            self._writers[writer] = name
             self._hold_or_answer(was_holding)
         return self._rest_if_busy()
 

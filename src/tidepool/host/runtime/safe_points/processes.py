@@ -66,7 +66,7 @@ class Process:
         return {number: end.channel for number, end in (self.ends or {}).items() if end.writes}
 
     def threads(self) -> list[Thread]:
-        return [_thread(self.pid, status) for status in process_tree.thread_statuses(self.pid)]
+        return threads_of(self.pid)
 
     def counters(self) -> dict[str, str]:
         """Of what it has read and written, with the children that it has collected."""
@@ -143,6 +143,10 @@ class Offerers:
         self.themselves &= alive
         for pid in self._parents.keys() - alive:
             del self._parents[pid], self.counts[pid], self.first_at[pid]
+
+
+def threads_of(pid: int) -> list[Thread]:
+    return [_thread(pid, status) for status in process_tree.thread_statuses(pid)]
 
 
 def reads_from(thread: Thread, descriptors: Iterable[int]) -> bool:

@@ -29,7 +29,7 @@ SHORT_PATIENCE_SECONDS = 0.1  # once they have taken that
 LONE_SECONDS = (
     3.0  # a process that has made repeated offers for so long has waited for any that would join it
 )
-SUBSHELL_SECONDS = 1.0  # all of a script's helpers look alike, so they are waited for only briefly
+BRIEF_SECONDS = 1.0
 LONGEST_GAP_SECONDS = 0.05
 
 
@@ -37,6 +37,13 @@ class Obstacle(NamedTuple):
     reason: str
     distance: tuple[int, int] = (0, 0)  # workers and bytes that are awaited
     is_lasting: bool = False
+
+
+class Wariness(NamedTuple):
+    """Whether to wait for processes that have never offered. All of a script's helpers look alike."""
+
+    of_programs: bool
+    of_shells: bool
 
 
 class Settling:
@@ -56,8 +63,12 @@ class Settling:
         waiting: Callable[[], set[int]],
         history: Offerers,
         drain: Callable[[], object],
+        is_provisional: bool,
     ) -> str:
-        """Why the safe point must be declined, or nothing. `drain` empties the job's stdout and stderr."""
+        """Why the safe point must be declined, or nothing. `drain` empties the job's stdout and stderr.
+
+        A provisional checkpoint is dropped if another worker turns up, so none is long awaited.
+        """
         began = progress_at = time.monotonic()
         is_patient = began >= self._impatient_until
         patience, gap = self._patience if is_patient else SHORT_PATIENCE_SECONDS, 0.0005
@@ -67,7 +78,9 @@ class Settling:
             offerers = waiting()
             if len(alive := pids()) <= 2:
                 return "" if offerers or len(alive) < 2 else _LEFT.reason
-            obstacle, stillness = _look(Job(alive), offerers, history, drain, time.monotonic() - began)
+            is_early = time.monotonic() - began < min(BRIEF_SECONDS, patience / 2)
+            wary = Wariness(of_programs=is_early or not is_provisional, of_shells=is_early)
+            obstacle, stillness = _look(Job(alive), offerers, history, drain, wary)
             if not obstacle and (not stillness or stillness == earlier):
                 return ""
             if obstacle and obstacle.is_lasting:
@@ -90,7 +103,7 @@ _LEFT = Obstacle("The process that offered a safe point did not wait for the ans
 
 
 def _look(
-    job: Job, offerers: set[int], history: Offerers, drain: Callable[[], object], waited: float
+    job: Job, offerers: set[int], history: Offerers, drain: Callable[[], object], wary: Wariness
 ) -> tuple[Obstacle | None, dict[int, list[int]]]:
     """Data may move while we look, so this counts only if the next finds that no filter has run since."""
     if not offerers:
@@ -106,7 +119,7 @@ def _look(
     workers = {pid for pid in job.keys() - offerers - ancestors if pid in history.counts}
     found = filters.downstream(job, offerers, twins, family | twins | workers)
     strangers = job.keys() - family - found.keys() - filters.upstream(job, offerers)[1]
-    awaited = workers | _likely_workers(job, offerers, strangers, history, waited)
+    awaited = workers | _likely_workers(job, offerers, strangers, history, wary)
     busy = [job[pid] for pid in awaited if not _is_idle(job[pid])]
     parents = [job[pid] for pid in ancestors - offerers if pid in history.themselves]
     if busy := busy + [parent for parent in parents if any(map(is_at_work, parent.threads()))]:
@@ -125,15 +138,15 @@ def _look(
 
 
 def _likely_workers(
-    job: Job, offerers: set[int], strangers: set[int], history: Offerers, waited: float
+    job: Job, offerers: set[int], strangers: set[int], history: Offerers, wary: Wariness
 ) -> set[int]:
     """Those that have never offered, but run the same program, and may be on their way to a first offer."""
     now, lineage = time.monotonic(), offerers | job.ancestors(offerers)
     for pid in lineage:
         if history.counts.get(pid, 0) > 1 and now - history.first_at.get(pid, now) >= LONE_SECONDS:
             return set()
-    names = {job[pid].name for pid in offerers} - filters.SHELLS
-    if waited < SUBSHELL_SECONDS:
+    names = {job[pid].name for pid in offerers if wary.of_programs} - filters.SHELLS
+    if wary.of_shells:
         names |= {job[pid].name for pid in lineage} & filters.SHELLS
     return {pid for pid in strangers if job[pid].name in names}
 

@@ -1,0 +1,228 @@
+"""Holds a thread of the job as it finishes a restart file, by closing it or renaming it into place.
+
+A seccomp filter hands over every rename and every open for writing. Handing over every close too would be
+simpler, but a signal that arrives during a handover fails the call, and a pipe that was not closed hangs a
+shell. So a restart file is opened here, and gets a descriptor from a range whose closes are handed over.
+
+This runs inside the sandbox with the job's own rights, so a path can lead nowhere that the job could not go.
+"""
+
+import ctypes
+import fcntl
+import os
+import re
+import select
+import socket
+import stat
+import struct
+import threading
+
+FIRST, LAST = 900, 963  # the descriptors for restart files, which are below the limit of `select`
+CROWDED = 800  # a process with so many open might be given one of those at the same moment
+WORK = b"/work/"
+_AT_FDCWD = -100
+_SECCOMP, _ARCHITECTURE, _CALLS = {
+    "x86_64": (
+        317,
+        0xC000003E,
+        {2: "open", 85: "creat", 257: "openat", 3: "close", 82: "rename", 264: "renameat", 316: "renameat2"},
+    ),
+    "aarch64": (277, 0xC00000B7, {56: "openat", 57: "close", 38: "renameat", 276: "renameat2"}),
+}[os.uname().machine]
+_SET_MODE_FILTER = 1
+_SPEC_ALLOW, _NEW_LISTENER, _WAIT_KILLABLE = 4, 8, 32  # once a call has been taken up, no signal repeats it
+_LOAD, _IF_EQUAL, _IF_ABOVE, _IF_AT_LEAST, _IF_ANY_BIT, _RETURN = 0x20, 0x15, 0x25, 0x35, 0x45, 0x06
+_ALLOW, _NOTIFY = 0x7FFF0000, 0x7FC00000
+_RECEIVE, _SEND, _ADD_DESCRIPTOR = 0xC0502100, 0xC0182101, 0x40182103
+_CONTINUE, _SET_NUMBER = 1, 1
+_NOTIFICATION = struct.Struct("QIIiIQ6Q")
+
+libc = ctypes.CDLL(None, use_errno=True)
+
+
+def _install(to_server: socket.socket) -> None:
+    """For this process and all its descendants."""
+    code = _step(_LOAD, 4) + _step(_IF_EQUAL, _ARCHITECTURE, 1, 0) + _step(_RETURN, _ALLOW) + _step(_LOAD, 0)
+    for number, name in _CALLS.items():
+        rule = _step(_RETURN, _NOTIFY) + _step(_RETURN, _ALLOW)
+        if name == "close":
+            rule = _step(_LOAD, 16) + _step(_IF_AT_LEAST, FIRST, 0, 2) + _step(_IF_ABOVE, LAST, 1, 0) + rule
+        elif name in ("open", "openat"):
+            rule = _step(_LOAD, 24 if name == "open" else 32) + _step(_IF_ANY_BIT, os.O_ACCMODE, 0, 1) + rule
+        code += _step(_IF_EQUAL, number, 0, len(rule) // 8) + rule
+    steps = ctypes.create_string_buffer(code := code + _step(_RETURN, _ALLOW))
+    program = struct.pack("HP", len(code) // 8, ctypes.addressof(steps))
+    listener = libc.syscall(_SECCOMP, _SET_MODE_FILTER, _SPEC_ALLOW | _NEW_LISTENER | _WAIT_KILLABLE, program)
+    if listener < 0:
+        raise OSError(ctypes.get_errno(), f"seccomp is refused: {os.strerror(ctypes.get_errno())}")
+    socket.send_fds(to_server, [b"l"], [listener])
+    os.close(listener)
+
+
+def _step(operation: int, operand: int, skip_if: int = 0, skip_unless: int = 0) -> bytes:
+    return struct.pack("HBBI", operation, skip_if, skip_unless, operand)
+
+
+class Server:
+    """Tells the agent, in packets of `KIND CALL THREAD DESCRIPTOR IS_NEW PATH`, and awaits `CALL` in answer.
+
+    `began` needs no answer. `redirected` is a close that leaves the file open under another number.
+    """
+
+    def __init__(self, agent: int, pattern: bytes) -> None:
+        self._from_job, self._to_server = socket.socketpair()
+        self._agent = agent
+        self._pattern = re.compile(pattern, re.DOTALL)
+        self._held: dict[int, bool] = {}  # by call: whether it has been carried out here
+        self._unchanged: dict[bytes, tuple[int, int]] = {}  # the time and size of a file that was not emptied
+
+    def install_filter(self) -> None:
+        """In the job's first process."""
+        _install(self._to_server)
+
+    def start(self) -> None:
+        self._to_server.close()
+        os.umask(0)
+        if listeners := socket.recv_fds(self._from_job, 1, 1)[1]:
+            self._listener = listeners[0]
+            threading.Thread(target=self._serve, daemon=True).start()
+
+    def _serve(self) -> None:
+        try:
+            poller = select.poll()
+            for descriptor in (self._listener, self._agent):
+                poller.register(descriptor, select.POLLIN)
+            while True:
+                for descriptor, events in poller.poll():
+                    if not events & select.POLLIN:
+                        poller.unregister(descriptor)
+                    elif descriptor == self._listener:
+                        self._receive()
+                    else:
+                        call = int(os.read(self._agent, 32))
+                        self._respond(call, 0 if self._held.pop(call) else None)
+        finally:
+            os._exit(1)  # or the job would wait for ever
+
+    def _receive(self) -> None:
+        notification = bytearray(_NOTIFICATION.size)
+        try:
+            fcntl.ioctl(self._listener, _RECEIVE, notification)
+        except FileNotFoundError:  # a signal has called it off
+            return
+        call, thread, _, number, _, _, *arguments = _NOTIFICATION.unpack(notification)
+        try:
+            is_taken = self._take(call, thread, _CALLS[number], *arguments)
+        except OSError:  # the kernel will give the job the error that it deserves
+            is_taken = False
+        if not is_taken:
+            self._respond(call, None)
+
+    def _take(self, call: int, thread: int, name: str, *given: int) -> bool:
+        if name == "close":
+            return self._close(call, thread, ctypes.c_int(given[0]).value)
+        if name == "creat":
+            given = (_AT_FDCWD, given[0], os.O_CREAT | os.O_WRONLY | os.O_TRUNC, given[1])
+        elif name == "open":
+            given = (_AT_FDCWD, *given)
+        elif name == "rename":
+            given = (_AT_FDCWD, given[0], _AT_FDCWD, given[1])
+        path = _path(thread, *given[:2])
+        if name.startswith("rename"):
+            flags = given[4] & 0xFFFFFFFF if name == "renameat2" else 0
+            return self._rename(call, thread, path, _path(thread, *given[2:4]), flags)
+        return self._matches(path) and self._open(call, thread, path, given[2] & 0x7FFFFFFF, given[3])
+
+    def _open(self, call: int, thread: int, path: bytes, flags: int, mode: int) -> bool:
+        before = os.stat(path) if os.path.exists(path) else None
+        used = set(map(int, os.listdir(f"/proc/{thread}/fd")))
+        if before and not stat.S_ISREG(before.st_mode):
+            return False
+        self._tell(b"began", call, thread, -1, path)
+        number = min(set(range(FIRST, LAST + 1)) - used, default=None)
+        if number is None or len(used) > CROWDED:
+            return False
+        with open(f"/proc/{thread}/status", "rb") as status:
+            umask = int(status.read().partition(b"\nUmask:")[2].split()[0], 8)
+        opened = os.open(path, flags, mode & 0o7777 & ~umask)
+        try:
+            self._unchanged.pop(path, None)
+            if before and not flags & os.O_TRUNC:
+                self._unchanged[path] = (before.st_mtime_ns, before.st_size)
+            try:
+                number = self._add(call, opened, _SET_NUMBER, number, flags)
+            except OSError:  # it has lowered its limit
+                number = self._add(call, opened, 0, 0, flags)
+        finally:
+            os.close(opened)
+        self._respond(call, number)
+        return True
+
+    def _add(self, call: int, opened: int, how: int, number: int, flags: int) -> int:
+        request = bytearray(struct.pack("QIIII", call, how, opened, number, flags & os.O_CLOEXEC))
+        return int(fcntl.ioctl(self._listener, _ADD_DESCRIPTOR, request))
+
+    def _close(self, call: int, thread: int, number: int) -> bool:
+        links = b"/proc/%d/fd/" % thread
+        link = links + b"%d" % number
+        if not (self._matches(path := os.readlink(link)) and os.lstat(link).st_mode & stat.S_IWUSR):
+            return False
+        aliases = [
+            int(each) for each in os.listdir(links) if int(each) != number and _leads(links + each, path)
+        ]
+        file = os.stat(link)
+        if 1 in aliases or (aliases and not file.st_size):
+            self._tell(b"redirected", call, thread, aliases[0], path)
+        elif aliases or not file.st_size or self._unchanged.get(path) == (file.st_mtime_ns, file.st_size):
+            return False
+        else:
+            self._tell(b"finished", call, thread, number, path)
+        self._held[call] = False
+        return True
+
+    def _rename(self, call: int, thread: int, source: bytes, target: bytes, flags: int) -> bool:
+        if self._matches(source) or self._matches(target):
+            self._tell(b"began", call, thread, -1, target)
+        if not self._matches(target) or libc.renameat2(_AT_FDCWD, source, _AT_FDCWD, target, flags):
+            return False
+        self._unchanged.pop(target, None)
+        self._held[call] = True
+        self._tell(b"finished", call, thread, -1, target)
+        return True
+
+    def _matches(self, path: bytes) -> bool:
+        return path.startswith(WORK) and bool(self._pattern.fullmatch(path, len(WORK)))
+
+    def _tell(self, kind: bytes, call: int, thread: int, number: int, path: bytes) -> None:
+        is_new = path not in self._unchanged
+        os.write(self._agent, b"%s %d %d %d %d %s" % (kind, call, thread, number, is_new, path))
+
+    def _respond(self, call: int, result: "int | None") -> None:
+        """With no result, the kernel carries the call out."""
+        response = struct.pack("QqiI", call, result or 0, 0, _CONTINUE if result is None else 0)
+        libc.ioctl(self._listener, ctypes.c_ulong(_SEND), response)  # it fails only if the thread has died
+
+
+def _path(thread: int, folder: int, address: int) -> bytes:
+    """With the links among its folders resolved."""
+    with open(f"/proc/{thread}/mem", "rb", buffering=0) as memory:
+        given, end, _ = os.pread(memory.fileno(), 4096, min(address, 2**62)).partition(b"\0")
+    if not (given and end):
+        raise FileNotFoundError
+    folder = ctypes.c_int(folder).value
+    start = b"/proc/%d/cwd" % thread if folder == _AT_FDCWD else b"/proc/%d/fd/%d" % (thread, folder)
+    parent, name = os.path.split(os.path.join(start, given.rstrip(b"/")))
+    handle = os.open(parent, os.O_PATH | os.O_DIRECTORY)
+    try:
+        return (
+            os.path.join(os.readlink(b"/proc/self/fd/%d" % handle), name) + given[len(given.rstrip(b"/")) :]
+        )
+    finally:
+        os.close(handle)
+
+
+def _leads(link: bytes, path: bytes) -> bool:
+    try:
+        return os.readlink(link) == path and bool(os.lstat(link).st_mode & stat.S_IWUSR)
+    except FileNotFoundError:
+        return False

@@ -1,0 +1,171 @@
+"""Saves whose files a forked child writes while the job goes on. docs/saving.md has the protocol."""
+
+import os
+import select
+import signal
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import Future
+from contextlib import suppress
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from tidepool import process_tree
+from tidepool.checkpoint.tree import remove_tree
+from tidepool.host.runtime import bubblewrap, usage
+from tidepool.host.runtime.interface import Launch
+from tidepool.host.runtime.safe_points import Declined, processes
+from tidepool.model.job import Cause, Outcome
+from tidepool.model.job_paths import BACKGROUND_FOLDER, BACKGROUND_REPORTS
+
+FORK, WAIT = b"fork\n", b"wait\n"
+LOOK_SECONDS = 0.05
+MEMORY_LOOK_SHARE = 0.05  # of the time, as sharing out the pages of a large process is slow
+STUCK_SECONDS = 60.0
+MAX_REPORT_BYTES = 1 << 16
+
+
+class Background:
+    """One instance's. `stop` blocks."""
+
+    def __init__(self, launch: Launch) -> None:
+        self._launch = launch
+        self._answer = FORK  # until a child has taken too much memory
+        self._thread: threading.Thread | None = None
+        self._stopping = threading.Event()
+        self._memory_lock = threading.Lock()
+        self._savers: Callable[[], set[int]] = set
+        self._callers: set[int] = set()
+        self._has_child = False
+        self._failure = ""
+
+    def begin(self, callers: set[int], pids: Callable[[], list[int]]) -> tuple[bytes, Future[Path | None]]:
+        """While the job is frozen. What to answer each caller, and the folder once all have written to it."""
+        self.stop()
+        scratch = self._launch.scratch
+        folder, fifo = scratch / "background", scratch / "control" / BACKGROUND_REPORTS
+        for stale in (folder, self._shown):
+            remove_tree(stale) if _is_folder(stale) else stale.unlink(missing_ok=True)
+        folder.mkdir()
+        bubblewrap.give_to_jobs(folder)
+        folder.rename(self._shown)
+        fifo.unlink(missing_ok=True)
+        os.mkfifo(fifo)
+        fifo.chmod(0o622)
+        reports = os.open(fifo, os.O_RDONLY | os.O_NONBLOCK)
+        file = os.fstat(reports)
+        self._savers, self._failure = lambda: processes.holders_of([file], pids()), ""
+        self._callers, self._has_child = callers, self._answer == FORK
+        done: Future[Path | None] = Future()
+        arguments = (reports, len(callers), pids, done)
+        self._thread = threading.Thread(target=self._run, args=arguments, name="job-background", daemon=True)
+        self._thread.start()
+        return self._answer, done
+
+    def explain(self, verdict: Outcome) -> Outcome:
+        """A cgroup can end the job before `spare_memory` looks."""
+        if verdict.cause is not Cause.MEMORY_LIMIT or not self._has_child:
+            return verdict
+        return replace(
+            verdict, detail=f"{verdict.detail}, during a background save, which can need twice as much"
+        )
+
+    def spare_memory(self, pids: list[int]) -> list[int]:
+        """Ends the savers if the job is over its limit with them. Returns the processes that still count."""
+        with self._memory_lock:
+            savers, limit = self._savers() - self._callers, self._launch.limits.memory
+            if not (savers and usage.check_memory(pids, limit)):
+                return pids
+            self._answer, self._failure = (
+                WAIT,
+                (
+                    f"Its background save was ended, as the job and its copy needed over {limit >> 20} MB. "
+                    "It will now wait for each save. Give it up to twice the memory."
+                ),
+            )
+            doomed = {pid for saver in savers for pid in process_tree.tree(saver)}
+            _end(doomed)
+            return [pid for pid in pids if pid not in doomed]
+
+    def stop(self) -> None:
+        if self._thread:
+            self._stopping.set()
+            self._thread.join()
+            self._thread = None
+            self._stopping.clear()
+
+    @property
+    def _shown(self) -> Path:
+        return self._launch.scratch / "tmp" / BACKGROUND_FOLDER
+
+    def _run(
+        self, reports: int, savers: int, pids: Callable[[], list[int]], done: Future[Path | None]
+    ) -> None:
+        try:
+            self._await_reports(reports, savers, pids)
+            folder = self._shown.rename(self._launch.scratch / "background")  # out of the job's sight
+            if not _is_folder(folder):
+                raise Declined("Its background save replaced its folder.")
+        except (Declined, OSError) as error:
+            _end(self._savers() - self._callers)
+            if done.set_running_or_notify_cancel():
+                done.set_exception(error if isinstance(error, Declined) else _failed(str(error)))
+        else:
+            self._has_child = False
+            if done.set_running_or_notify_cancel():
+                done.set_result(folder)
+        finally:
+            self._savers = set
+            os.close(reports)
+
+    def _await_reports(self, reports: int, savers: int, pids: Callable[[], list[int]]) -> None:
+        poller = select.poll()
+        poller.register(reports, select.POLLIN)
+        said, seen, earlier = b"", set[int](), None
+        active_at = memory_at = time.monotonic()
+        while True:
+            if has_left := any(events == select.POLLHUP for _, events in poller.poll(1000 * LOOK_SECONDS)):
+                time.sleep(LOOK_SECONDS)
+            alive = self._savers()  # before the reports, which a saver writes before it goes
+            with suppress(BlockingIOError):
+                said = (said + os.read(reports, MAX_REPORT_BYTES))[:MAX_REPORT_BYTES]
+            lines, now = said.split(b"\n")[:-1], time.monotonic()
+            if self._stopping.is_set() or self._failure:
+                raise Declined(self._failure)
+            if error := next((line for line in lines if line != b"ok"), None):
+                raise _failed(error.decode(errors="replace")[:150])
+            if len(lines) >= savers:
+                return
+            seen |= alive
+            if has_left and not alive and max(len(seen), len(lines) + 1) >= savers:
+                raise _failed("its process died, as it does if it reads shared memory, such as a mapped file")
+            if (activity := _activity(alive)) != earlier or activity is None:
+                earlier, active_at = activity, now
+            elif now - active_at > STUCK_SECONDS:
+                raise _failed("it stood still, perhaps for a lock that another thread held at the fork")
+            if now >= memory_at and alive:
+                self.spare_memory(pids())
+                memory_at = now + (time.monotonic() - now) / MEMORY_LOOK_SHARE
+
+
+def _activity(savers: set[int]) -> list[int] | None:
+    """None if they can run, and otherwise what changes if they have."""
+    threads = [
+        each for saver in savers for pid in process_tree.tree(saver) for each in processes.threads_of(pid)
+    ]
+    return None if any(map(processes.is_at_work, threads)) else [thread.switches for thread in threads]
+
+
+def _is_folder(path: Path) -> bool:
+    return path.is_dir() and not path.is_symlink()
+
+
+def _failed(why: str) -> Declined:
+    return Declined(f"Its background save failed: {why.rstrip('.')}.")
+
+
+def _end(pids: set[int]) -> None:
+    for pid in pids:
+        process_tree.send_signal(pid, signal.SIGKILL)

@@ -1,0 +1,220 @@
+"""Turns the restart files that a job finishes into offers, and says afterwards whether each ended its set.
+
+Process 1 holds the threads (`init/restart_files.py`). What it says is as little trusted as the job.
+"""
+
+import os
+import re
+import select
+import socket
+import stat
+import threading
+import time
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import Future
+from contextlib import suppress
+from pathlib import Path
+
+from tidepool import process_tree
+from tidepool.host.runtime.safe_points import Declined
+from tidepool.host.runtime.safe_points.offers import Offers
+from tidepool.host.runtime.safe_points.redirections import follow_until_closed
+from tidepool.host.runtime.safe_points.restart_sets import RestartSets
+from tidepool.model.job_paths import WORK
+from tidepool.model.restart_files import pattern_of
+
+PACKET_BYTES = 8192
+LOOKS = 8  # in a quiet time, so that one spent with the whole host stopped does not count
+_WORK = os.fsencode(WORK + "/")
+
+
+class RestartFiles:
+    """`close` blocks."""
+
+    def __init__(self, globs: Sequence[str], offers: Offers, pids: Callable[[], list[int]]) -> None:
+        self._globs, self._offers, self._pids = globs, offers, pids
+        self._patterns = [re.compile(pattern_of([glob]), re.DOTALL) for glob in globs]
+        self._lock = threading.RLock()
+        self._sets = RestartSets(len(globs))
+        self._held: dict[
+            int, tuple[int, int]
+        ] = {}  # by thread: its process, and the descriptor that it closes
+        self._stopwatch = _Stopwatch(0)
+        self._awaited: Future[Path | None] | None = None
+        self._quiet = 0.0
+        self._is_disturbed = False  # since the job was frozen
+        self._ours, self._theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        self.job_end = self._theirs.fileno()
+        self._wake = os.eventfd(0)
+        self._is_closed = False
+        self._thread = threading.Thread(target=self._serve, name="job-restart-files", daemon=True)
+        self._thread.start()
+
+    def held_threads(self) -> frozenset[int]:
+        with self._lock:
+            return frozenset(self._held)
+
+    def objection(self) -> str:
+        """Why a job that is frozen at a restart file must not be saved, if it must not."""
+        with self._lock:
+            closing, self._is_disturbed = set(self._held.values()), False
+            if not closing:
+                return ""
+            if missing := self._sets.missing_globs:
+                return f"It has finished no restart file that matches {self._globs[min(missing)][:80]!r}."
+            if not self._sets.is_whole:
+                return "It has written fewer restart files than last time."
+        if path := next(self._open_files(closing), None):
+            return f"Its restart file {path.decode(errors='replace')[-80:]!r} is still open for writing."
+        return ""
+
+    def follow_up(self) -> Future[Path | None] | None:
+        """Call it once the job is captured, before it goes on."""
+        with self._lock:
+            if not self._held:
+                return None
+            awaited: Future[Path | None] = Future()
+            self._awaited, self._quiet = awaited, 0.0
+            if self._is_disturbed:
+                self.drop()
+            return awaited
+
+    def drop(self) -> None:
+        """The capture that waits to be confirmed is of no use."""
+        with self._lock:
+            awaited, self._awaited, self._is_disturbed = self._awaited, None, True
+        if awaited and awaited.set_running_or_notify_cancel():
+            awaited.set_exception(Declined(""))
+
+    def close(self) -> None:
+        self._is_closed = True
+        os.eventfd_write(self._wake, 1)
+        self._thread.join()
+        self.drop()
+        with self._lock:
+            self._ours.close()
+            self._theirs.close()
+            os.close(self._wake)
+
+    def _serve(self) -> None:
+        poller = select.poll()
+        for descriptor in (self._ours.fileno(), self._wake):
+            poller.register(descriptor, select.POLLIN)
+        while not self._is_closed:
+            is_timing = self._awaited is not None and not self._held
+            look, before = self._sets.quiet_seconds / LOOKS, self._stopwatch.read()
+            ready = dict(poller.poll(1000 * look if is_timing else None))
+            if self._wake in ready:
+                os.eventfd_read(self._wake)
+            if self._ours.fileno() in ready:
+                with suppress(ValueError):
+                    kind, *numbers, path = self._ours.recv(PACKET_BYTES).split(b" ", 5)
+                    self._hear(kind, path.removeprefix(_WORK), *map(int, numbers))
+            elif is_timing:
+                self._add_quiet(min(self._stopwatch.read() - before, 2 * look + 0.002))
+
+    def _add_quiet(self, seconds: float) -> None:
+        with self._lock:
+            self._quiet += seconds
+            if self._quiet >= self._sets.quiet_seconds:
+                awaited, self._awaited = self._awaited, None
+                if awaited and awaited.set_running_or_notify_cancel():
+                    awaited.set_result(None)
+
+    def _hear(self, kind: bytes, path: bytes, *numbers: int) -> None:
+        call, inner_thread, descriptor, is_new = numbers
+        pid, thread = self._outside(inner_thread)
+
+        def answer() -> None:
+            with self._lock, suppress(OSError):
+                self._ours.send(b"%d" % call, socket.MSG_DONTWAIT)
+
+        def finished(descriptor: int, let_go: Callable[[], object]) -> None:
+            self._finished(pid, thread, descriptor, path, bool(is_new), let_go)
+
+        self.drop()
+        if kind == b"began":
+            with self._lock:
+                if not self._held and not any(each != path for each in self._open_files(set())):
+                    self._sets.passed(self._stopwatch.read())
+                self._stopwatch = _Stopwatch(thread)
+        elif not thread:
+            answer()
+        elif kind == b"redirected":
+            follow_until_closed(pid, thread, descriptor, answer, finished)
+        else:
+            finished(descriptor, answer)
+
+    def _finished(
+        self, pid: int, thread: int, descriptor: int, path: bytes, is_new: bool, let_go: Callable[[], object]
+    ) -> None:
+        def release() -> None:
+            with self._lock:
+                self._held.pop(thread, None)
+                self._stopwatch = _Stopwatch(thread)
+                if not self._is_closed:
+                    os.eventfd_write(self._wake, 1)
+            let_go()
+
+        self.drop()
+        globs = {index for index, pattern in enumerate(self._patterns) if pattern.fullmatch(path)}
+        with self._lock:
+            if may_be_last := self._sets.finished(pid, path, globs, is_new):
+                self._held[thread] = (pid, descriptor)
+        if may_be_last:
+            self._offers.take(pid, release)
+        else:
+            release()
+
+    def _outside(self, inner_thread: int) -> tuple[int, int]:
+        """The process and the thread as this host numbers them. Zeros if it has gone."""
+        for pid in reversed(self._pids()[1:]):
+            for status in process_tree.thread_statuses(pid):
+                if status.get("NSpid", "").split()[-1:] == [str(inner_thread)]:
+                    return pid, int(status["Pid"])
+        return 0, 0
+
+    def _open_files(self, closing: set[tuple[int, int]]) -> Iterator[bytes]:
+        """The restart files that the job can still write, through a descriptor or a mapping."""
+        for pid in self._pids()[1:]:
+            with suppress(OSError):
+                yield from filter(self._matches, _writable_by(pid, closing))
+
+    def _matches(self, path: bytes) -> bool:
+        return any(pattern.fullmatch(path) for pattern in self._patterns)
+
+
+def _writable_by(pid: int, closing: set[tuple[int, int]]) -> Iterator[bytes]:
+    paths = []
+    for name in os.listdir(f"/proc/{pid}/fd"):
+        link = os.fsencode(f"/proc/{pid}/fd/{name}")
+        with suppress(FileNotFoundError):
+            if (pid, int(name)) not in closing and os.lstat(link).st_mode & stat.S_IWUSR:
+                paths.append(os.readlink(link))
+    for line in Path(f"/proc/{pid}/maps").read_bytes().splitlines():
+        if len(words := line.split(maxsplit=5)) == 6 and words[1][1::2] == b"ws":
+            paths.append(words[5])
+    return (path.removeprefix(_WORK) for path in paths if path.startswith(_WORK))
+
+
+class _Stopwatch:
+    """Leaves out the time for which a thread waits for a CPU, as a job does while its host's owner works."""
+
+    def __init__(self, thread: int) -> None:
+        self._thread, self._began, self._seconds = thread, time.monotonic(), 0.0
+        self._ran, self._waited_before = self._times() or (0.0, 0.0)
+        self._waited = self._waited_before
+
+    def read(self) -> float:
+        now, ran = time.monotonic(), self._ran
+        state = process_tree.read_fields(f"/proc/{self._thread}/status").get("State", "")[:1]
+        self._ran, self._waited = self._times() or (ran, self._waited)
+        if state not in ("R", "D") or self._ran > ran:  # a wait is counted only once it has ended
+            self._seconds = max(self._seconds, now - self._began - self._waited + self._waited_before)
+        return self._seconds
+
+    def _times(self) -> tuple[float, float] | None:
+        with suppress(OSError):
+            ran, waited, _ = Path(f"/proc/{self._thread}/schedstat").read_text().split()
+            return int(ran) / 1e9, int(waited) / 1e9
+        return None

@@ -1,0 +1,135 @@
+"""A forked child writes a job's state while the job goes on."""
+
+import asyncio
+
+import pytest
+
+from tidepool import guest
+from tidepool.host.runtime.safe_points import Declined
+from tidepool.model.job import Cause, Outcome
+
+MIB = 1 << 20
+PROGRAM = """
+import mmap, os, random, threading, time
+from tidepool import guest
+state = [0]
+def write(folder):
+    while not os.path.exists("/tmp/go") and os.getpid() != main: time.sleep(0.01)
+    {write}
+    (folder / "state").write_text(f"{{state[0]}} {{random.random()}}")
+main = os.getpid()
+{start}
+while True:
+    state[0] += 1
+    random.seed(state[0])
+    print(state[0])
+    guest.save_in_background(write{options})
+    {step}
+    time.sleep(0.01)
+"""
+
+
+def program(start="", write="", step="", options=""):
+    return ["python3", "-c", PROGRAM.format(**locals())]
+
+
+async def capture(job):
+    """The output at the next call, and the folder to come."""
+    job.sandbox.set_due(True)
+    point = await job.sandbox.next_event()
+    output = job.stdout if await job.sandbox.freeze() else None
+    folder = asyncio.wrap_future(point.follow_up())
+    job.sandbox.set_due(False)
+    await job.sandbox.resume()
+    return output, folder
+
+
+async def save(job):
+    output, folder = await capture(job)
+    (job.launch.scratch / "tmp/go").touch()
+    return output, await asyncio.wait_for(folder, 50)
+
+
+def test_it_does_nothing_outside_a_sandbox():
+    assert not guest.save_in_background(lambda folder: 1 / 0)
+
+
+async def test_the_job_goes_on_while_its_child_writes_what_it_had_at_the_call(start):
+    import random
+
+    job = await start(program(write="print('writing')", step="assert not [*os.scandir()]"))
+    output, folder = await capture(job)
+    while len(job.stdout) < len(output) + 20:
+        await asyncio.sleep(0.01)
+    assert not folder.done()
+    (job.launch.scratch / "tmp/go").touch()
+    step = int(output.split()[-1])
+    assert ((await folder) / "state").read_text() == f"{step} {random.Random(step).random()}"
+    assert "writing" not in job.stdout
+    later, folder = await save(job)
+    assert (folder / "state").read_text().split()[0] == later.split()[-1]
+
+
+THREAD = "threading.Thread(target={}, name='helper', daemon=True).start()"
+AT_WORK = THREAD.format("lambda: [time.sleep(0.01) for _ in iter(int, 1)]")
+FAILURES = {
+    "raises": (program(write="1 / 0"), "failed: ZeroDivisionError: division by zero"),
+    "is killed": (program(write="os.kill(os.getpid(), 9)"), "its process died"),
+    "exits": (program(write="raise SystemExit"), "its process died"),
+    "reads shared memory": (program("shared = mmap.mmap(-1, 9)", "shared[0]"), "reads shared memory"),
+    "has a thread at work": (program(AT_WORK), "the thread 'helper' was at work"),
+}
+
+
+@pytest.mark.parametrize("way", FAILURES)
+async def test_a_save_that_cannot_be_trusted_fails_with_a_reason_and_the_job_goes_on(start, way):
+    command, reason = FAILURES[way]
+    job = await start(command)
+    for _ in range(2):
+        with pytest.raises(Declined, match=reason):
+            await save(job)
+
+
+@pytest.mark.parametrize(
+    "command",
+    [program(THREAD.format("threading.Event().wait")), program(AT_WORK, options=", despite_threads=True")],
+)
+async def test_threads_that_rest_or_are_vouched_for_do_not_stop_a_save(start, command):
+    output, folder = await save(await start(command))
+    assert (folder / "state").read_text().split()[0] == output.split()[-1]
+
+
+async def test_a_child_that_never_gets_its_lock_is_ended(start, monkeypatch):
+    monkeypatch.setattr("tidepool.host.runtime.safe_points.background.STUCK_SECONDS", 0.3)
+    job = await start(program("lock = threading.Lock(); lock.acquire()", "lock.acquire()"))
+    with pytest.raises(Declined, match="stood still"):
+        await save(job)
+
+
+async def test_a_child_that_takes_too_much_memory_goes_and_the_job_then_waits_for_its_saves(start):
+    rewrite = "data[::4096] = bytes([state[0] % 256]) * (len(data) // 4096)"
+    job = await start(program("data = bytearray(b'x') * (100 << 20)", step=rewrite), memory=160 * MIB)
+    with pytest.raises(Declined, match="needed over 160 MB"):
+        await asyncio.wait_for((await capture(job))[1], 50)
+    output, folder = await capture(job)
+    assert ((await folder) / "state").read_text().split()[0] == output.split()[-1]
+
+
+async def test_a_shell_can_follow_the_protocol_in_several_workers_at_once(start):
+    worker = """
+    while sleep 0.01; do
+        [ -e "$TIDEPOOL_DUE" ] && read how <"$TIDEPOOL_BACKGROUND" || continue
+        (exec 8>"$TIDEPOOL_BACKGROUND_REPORT"; sleep 0.$1
+         echo $how >"$TIDEPOOL_BACKGROUND_FOLDER/$1"; echo ok >&8) &
+    done"""
+    _, folder = await save(await start(f"work() {{ {worker}; }}; work 1 & work 3 & wait"))
+    assert {path.name: path.read_text() for path in folder.iterdir()} == {"1": "fork\n", "3": "fork\n"}
+
+
+async def test_the_jobs_end_does_not_wait_for_a_save(start):
+    job = await start(program(step="if os.path.exists('/tmp/end'): break"))
+    _, folder = await capture(job)
+    (job.launch.scratch / "tmp/end").touch()
+    assert await job.finish() == Outcome(Cause.EXITED, 0)
+    with pytest.raises(Declined, match=r"^$"):
+        await folder
