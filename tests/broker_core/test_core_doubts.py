@@ -90,9 +90,9 @@ def test_failovers_drop_no_usage_and_count_none_twice():
     for seconds in (30, 70, 5):
         for _ in range(seconds):
             pool.wait(1)
-        pool.now += 2  # with no leader
+        pool.now += 1000  # the next leader's clock is fast
         pool.restart()
         pool.connect("north", "south")
     pool.wait(2)
     (ada,) = pool.core.meter.report(pool.core.accounts.get("ada"), None, None).users
-    assert ada.slot_seconds == pytest.approx(pool.now)
+    assert ada.slot_seconds == 30 + 70 + 5 + 2

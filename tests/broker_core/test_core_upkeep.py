@@ -101,10 +101,9 @@ def test_usage_outlasts_a_restart_and_is_kept_by_month_and_by_user(pool):
     pool.running()
     run_for(pool, 3)
     before = usage(pool)
-    pool.restart()
-    assert usage(pool) == before
     pool.now += 31 * DAY
     pool.restart()
+    assert usage(pool) == before
     pool.connect("north", "south")
     run_for(pool, 4)
     assert usage(pool).months == ("1970-01", "1970-02")

@@ -2,7 +2,7 @@
 
 It keeps count of what runs and what is lent, and once a second charges those counts. So its cost follows the
 number of labs and users, not of hosts or jobs. The totals are stored once a minute. In between, one
-record says what has been added and at what rates, whenever those change, so that a new leader can carry on.
+record, the tab, holds what has been added, so that a new leader carries on from there.
 """
 
 from collections import Counter
@@ -24,11 +24,14 @@ from tidepool.model.upkeep import CampusUsage, LabUsage, Usage, UserUsage
 CHARGE_SECONDS = 1.0
 LONGEST_CHARGE_SECONDS = 5.0  # a leader that was paused does not know what ran meanwhile
 STORE_SECONDS = 60.0
-LONGEST_GAP_SECONDS = STORE_SECONDS + 30  # that a new leader charges at the last one's rates
+IDLE_TAB_SECONDS = 5.0  # between writes of the tab while no job runs
 FRESH_SECONDS = 2.0  # of a report, so that watchers cannot cause more writes than this allows
 
 USER, LAB = "user", "lab"
 Totals: TypeAlias = dict[tuple[str, ...], list[float]]  # by month, USER or LAB, its name and the campus
+
+
+_Tab: TypeAlias = list[tuple[tuple[str, ...], list[float]]]
 
 
 class _Load(NamedTuple):
@@ -36,12 +39,6 @@ class _Load(NamedTuple):
     campus: CampusName
     lab: LabName
     cores: int
-
-
-class _Tab(NamedTuple):
-    wall: float
-    unstored: list[tuple[tuple[str, ...], list[float]]]
-    rates: list[tuple[tuple[str, ...], list[float]]]  # for each second from then on
 
 
 class Meter:
@@ -54,16 +51,9 @@ class Meter:
         self._clock = clock
         rows = snapshot.rows(Table.USAGE, list[float])
         self._stored: Totals = {tuple(name.split("/")): seconds for name, seconds in rows}
-        self._unstored: Totals = {}
-        self._rates: Totals = {}
-        self._charged_at = self._stored_at = clock.now
-        self._charged_wall = clock.wall
-        if (tab := snapshot.row(Table.TAB, ONLY, _Tab)) and not outbox.halt:
-            self._unstored = dict(tab.unstored)
-            gap = min(max(0.0, clock.wall - tab.wall), LONGEST_GAP_SECONDS)
-            for key, rates in tab.rates:
-                _add(self._unstored, key, [rate * gap for rate in rates])
-            self._write_tab()
+        self._unstored: Totals = dict(snapshot.row(Table.TAB, ONLY, _Tab) or ())
+        self._charged_at = self._stored_at = self._tab_at = clock.now
+        self._has_inherited = bool(self._unstored)
         self._running: dict[JobId, _Load] = {}
         self._user_jobs: Counter[tuple[UserName, CampusName]] = Counter()
         self._user_cores: Counter[tuple[UserName, CampusName]] = Counter()
@@ -80,12 +70,16 @@ class Meter:
     def tick(self) -> None:
         if self._clock.now >= self._charged_at + CHARGE_SECONDS:
             self._charge()
+            if self._unstored and (self._running or self._clock.now >= self._tab_at + IDLE_TAB_SECONDS):
+                self._outbox.boundary()
+                self._outbox.put(Table.TAB.key(ONLY), list(self._unstored.items()))
+                self._tab_at = self._clock.now
         if self._clock.now >= self._stored_at + STORE_SECONDS:
             self._store()
 
     def report(self, asker: Account, first: str | None, last: str | None) -> Usage:
         """Of those months and the ones between. It shows only what is stored."""
-        if self._clock.now >= self._stored_at + FRESH_SECONDS:
+        if self._has_inherited or self._clock.now >= self._stored_at + FRESH_SECONDS:
             self._store()
         sums: Totals = {}
         for (month, kind, name, campus), seconds in self._stored.items():
@@ -115,38 +109,28 @@ class Meter:
     def _charge(self) -> None:
         """Nothing is known of a campus that no controller serves, so nothing is charged for it."""
         seconds = min(self._clock.now - self._charged_at, LONGEST_CHARGE_SECONDS)
-        self._charged_at, self._charged_wall, rates = self._clock.now, self._clock.wall, Totals()
+        self._charged_at = self._clock.now
         month = f"{datetime.fromtimestamp(self._clock.wall, UTC):%Y-%m}"
         for (user, campus), jobs in self._user_jobs.items():
             if campus in self._outbox.routes:
                 cores = self._user_cores[user, campus]
-                rates[month, USER, user, campus] = [jobs, cores]
+                _add(self._unstored, (month, USER, user, campus), [jobs * seconds, cores * seconds])
         for campus in self._outbox.routes:
             hosts = self._directory.campuses[campus]
             for lab in sorted(hosts.labs):
                 counts = hosts.lent_hosts[lab], hosts.lent_slots[lab], self._lab_jobs[lab]
                 if any(counts):
-                    rates[month, LAB, lab, campus] = list(counts)
-        for key, each in rates.items():
-            _add(self._unstored, key, [rate * seconds for rate in each])
-        if rates != self._rates:
-            self._rates = rates
-            self._outbox.boundary()
-            self._write_tab()
-
-    def _write_tab(self) -> None:
-        tab = _Tab(self._charged_wall, list(self._unstored.items()), list(self._rates.items()))
-        self._outbox.put(Table.TAB.key(ONLY), tab)
+                    _add(self._unstored, (month, LAB, lab, campus), [count * seconds for count in counts])
 
     def _store(self) -> None:
-        """In one batch with the tab, or a new leader would count something twice."""
-        unstored, self._unstored, self._stored_at = self._unstored, {}, self._clock.now
-        if unstored:
+        """In one batch with the tab's removal, or a new leader would count something twice."""
+        if self._unstored:
             self._outbox.cut()
-            self._write_tab()
-        for key, seconds in unstored.items():
+            self._outbox.delete(Table.TAB.key(ONLY))
+        for key, seconds in self._unstored.items():
             _add(self._stored, key, seconds)
             self._outbox.put(Table.USAGE.key("/".join(key)), self._stored[key])
+        self._unstored, self._stored_at, self._has_inherited = {}, self._clock.now, False
 
 
 def _add(totals: Totals, key: tuple[str, ...], seconds: list[float]) -> None:
