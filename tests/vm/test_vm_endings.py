@@ -196,3 +196,12 @@ async def test_no_byte_is_lost_or_repeated_over_twenty_restores_in_a_flood(prepa
         launch = successor
     lines = output.split(b"\n")[:-1]
     assert len(lines) > 20 and lines == [b"%d" % number for number in range(1, len(lines) + 1)]
+
+
+async def test_each_start_in_a_guest_has_its_own_process_id_and_host_name(prepare):
+    script = "echo $$ $(uname -n) | tee -a starts; getent hosts $(uname -n) >&2 || exit 1"
+    launches = [await prepare(f"{script}; [ $(wc -l <starts) = 2 ] || exit 85") for _ in range(2)]
+    assert await asyncio.gather(*map(finish, launches)) == [Outcome(Cause.EXITED, 0)] * 2
+    lines = [line.split() for launch in launches for line in launch.stdout.read_text().splitlines()]
+    pids, names = map(set, zip(*lines, strict=True))
+    assert len(names) == 4 and len(pids) >= 3

@@ -80,7 +80,8 @@ def furnish() -> None:
     mount("pts", "/dev/pts", "-t", "devpts")
     for name, target in (("fd", "fd"), ("stdin", "fd/0"), ("stdout", "fd/1"), ("stderr", "fd/2")):
         os.symlink(f"/proc/self/{target}", f"/dev/{name}")
-    socket.sethostname("tidepool")
+    Path("/run/tidepool/hosts").touch()
+    run("busybox", "mount", "-o", "bind", "/run/tidepool/hosts", "/etc/hosts")
     run("busybox", "ip", "link", "set", "lo", "up")
     # What is still only in memory when a job is cut short is missing from its results.
     Path("/proc/sys/vm/dirty_expire_centisecs").write_text("500")
@@ -128,8 +129,16 @@ def is_starved() -> bool:
     return available is not None and int(available[1]) < STARVED_KIB
 
 
+def take_new_identity() -> None:
+    """Programs seed themselves from their host's name and their process id, and every guest boots alike."""
+    socket.sethostname(name := f"tidepool-{os.urandom(5).hex()}")
+    Path("/run/tidepool/hosts").write_text(f"127.0.0.1 localhost {name} tidepool\n::1 localhost\n")
+    Path("/proc/sys/kernel/ns_last_pid").write_text(str(300 + int.from_bytes(os.urandom(4), "big") % 32000))
+
+
 def run_job(order: "dict[str, Any]", stdout: int, stderr: int, carriers: "set[int]") -> "list[object]":
     """How it ended, as a kind and its particulars."""
+    take_new_identity()
     try:
         job = subprocess.Popen(
             order["command"],
