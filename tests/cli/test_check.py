@@ -101,3 +101,35 @@ def test_a_vm_resumes_without_safe_points(check):
         script, more=f'runtime = "vm"\nmemory = "256MB"\nimage = "{os.environ["TIDEPOOL_TEST_IMAGE"]}"'
     )
     assert (code, "60 lines of stdout and 1 result match" in said) == (0, True), said
+
+
+OWN = """exec python3 -c '
+import os, time
+from tidepool import guest
+n = int(open("n").read()) if os.path.exists("n") else 0
+log = open("log", "a", buffering={buffering})
+def write(folder):
+    with open(f"{{folder}}/n", "w") as file: file.write(str(n))
+while n < 40:
+    time.sleep(0.05); n += 1
+    print(n); print(n, file=log)
+    {save}
+'"""
+OWN_SAVES = {
+    "restart files": (OWN.format(buffering=1, save='write(".")'), "n", 0, "resumes properly"),
+    "an unflushed file": (
+        OWN.format(buffering=-1, save='write(".")'),
+        "n",
+        1,
+        "loses what it had not flushed",
+    ),
+    "a wrong glob": (OWN.format(buffering=1, save='write(".")'), "m", 1, "Check the globs"),
+    "in the background": (OWN.format(buffering=1, save="guest.save_in_background(write)"), "", 0, "properly"),
+}
+
+
+@pytest.mark.parametrize("job", OWN_SAVES)
+def test_restart_files_and_background_saves_are_tried(check, job):
+    script, glob, code, words = OWN_SAVES[job]
+    exit_code, said = check(script, more=f'restart_files = ["{glob}"]' if glob else "")
+    assert (exit_code, words in said) == (code, True), said

@@ -73,6 +73,7 @@ def _variable(text: str) -> tuple[str, str]:
 @click.option("--retries", type=int, metavar="N", help="After its own failures. A lost host uses none.")
 @click.option("--checkpoint-every", type=DURATION, help="By default the pool chooses.")
 @click.option("--checkpoint-signal", type=signal_name, metavar="SIGNAL", help="Sent when one is due.")
+@click.option("--restart-files", multiple=True, metavar="GLOB", help="Save the job as it finishes these.")
 @click.option("--runtime", metavar="NAME", help="process, the default, or vm.")
 @click.option("--software", type=click.Path(), metavar="DIR", help="A folder to see read-only at /software.")
 @click.option("--data", multiple=True, type=click.Path(), help="A file or folder to see read-only in /data.")
@@ -136,6 +137,7 @@ def _given(flags: dict[str, Any], command: tuple[str, ...]) -> JobFile:
         "command": command or flags["command"],
         "env": dict(flags["env"]),
         "results": tuple(map(_text, flags["results"])) or None,
+        "restart_files": tuple(map(_text, flags["restart_files"])) or None,
         "labels": labels or None,
     }
     return JobFile(**flags | gathered)

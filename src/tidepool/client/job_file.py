@@ -40,6 +40,7 @@ class JobFile(Struct, frozen=True):
     retries: int | None = None
     checkpoint_every: Duration | None = None
     checkpoint_signal: Annotated[str, parsed_by(signal_name)] | None = None
+    restart_files: tuple[str, ...] | None = None
     runtime: str | None = None
     software: str | None = None
     image: str | None = None

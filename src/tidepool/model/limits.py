@@ -9,6 +9,7 @@ import msgspec
 
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import DIGEST_PATTERN, JOB_ID_PATTERN, NAME_PATTERN
+from tidepool.model.restart_files import is_glob
 from tidepool.model.spec import VM, Bundle, JobSpec, Resources
 
 MAX_ARRAY = 1_000_000
@@ -17,6 +18,7 @@ MAX_NAME_CHARACTERS = 200
 MAX_KEY_CHARACTERS = 200
 MAX_FILES = 250_000  # in a job's inputs, its directory, a checkpoint and its results alike
 MAX_RESULT_PATTERNS = 1_000
+MAX_RESTART_GLOBS = 32
 MAX_LABELS = 64
 MAX_DATA = 64
 MAX_VM_DATA = 16  # each is a drive, and so is its software
@@ -46,7 +48,8 @@ def check_spec(spec: JobSpec) -> None:
     """Raises a `TidepoolError` that names the first thing wrong with the spec."""
     _check_size(spec)
     _check_command(spec)
-    _check_results(spec.results)
+    _check_paths("result", spec.results, MAX_RESULT_PATTERNS)
+    _check_restart_files(spec)
     _check_checkpoints(spec)
     check_data_names(spec.data, spec.runtime)
     check_needs(spec.needs, spec.time_limit)
@@ -155,13 +158,24 @@ def _check_command(spec: JobSpec) -> None:
             raise _invalid(f"env cannot set {variable[:80]!r}: the pool sets the TIDEPOOL_ variables.")
 
 
-def _check_results(patterns: tuple[str, ...]) -> None:
-    check_range("the number of results", len(patterns), 0, MAX_RESULT_PATTERNS)
+def _check_restart_files(spec: JobSpec) -> None:
+    _check_paths("restart file", spec.restart_files, MAX_RESTART_GLOBS)
+    if spec.restart_files and spec.runtime == VM:
+        raise _invalid("A VM is saved whole, and takes no `restart_files`.")
+    for glob in spec.restart_files:
+        if not is_glob(glob):
+            raise _invalid(
+                f"The restart file {glob[:80]!r} must be a short and simple glob, such as '*.cpt'."
+            )
+
+
+def _check_paths(kind: str, patterns: tuple[str, ...], most: int) -> None:
+    check_range(f"the number of {kind}s", len(patterns), 0, most)
     for pattern in patterns:
         path = PurePosixPath(pattern)
         if not pattern or "\0" in pattern or path.is_absolute() or ".." in path.parts:
             raise _invalid(
-                f"The result {pattern[:80]!r} must be a path inside the job's directory, "
+                f"The {kind} {pattern[:80]!r} must be a path inside the job's directory, "
                 "with no leading '/' and no '..'."
             )
 

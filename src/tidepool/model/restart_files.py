@@ -3,6 +3,8 @@
 import re
 from collections.abc import Iterable
 
+MAX_CHARACTERS = 255
+MAX_STARS = 3  # each multiplies the time that a long path can take to match
 _PARTS = re.compile(r"\*\*/|\*+|\?|\[!?[^\]/]+\]|.", re.DOTALL)
 
 
@@ -12,6 +14,15 @@ def pattern_of(globs: Iterable[str]) -> bytes:
     A glob without a slash names files in any folder. One that names a folder names all that is in it.
     """
     return b"|".join(_translate(glob).encode(errors="surrogateescape") for glob in globs)
+
+
+def is_glob(text: str) -> bool:
+    try:
+        re.compile(pattern_of([text[:MAX_CHARACTERS]]))
+    except (re.error, UnicodeError):
+        return False
+    stars = len(re.findall(r"\*+", text))
+    return len(text) <= MAX_CHARACTERS and stars <= MAX_STARS and bool(text.strip("./"))
 
 
 def _translate(glob: str) -> str:

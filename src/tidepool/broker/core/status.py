@@ -4,6 +4,7 @@ from math import ceil
 
 from msgspec.structs import replace
 
+from tidepool.broker.core.advice import way_to_save
 from tidepool.broker.core.directory import Demand, Directory
 from tidepool.broker.core.dispatch import Dispatcher
 from tidepool.broker.core.family import Family
@@ -15,7 +16,7 @@ from tidepool.broker.core.waits import Waits
 from tidepool.model.ids import HostName
 from tidepool.model.job import CUT_SHORT, FINAL_STATES, JobRecord, JobState
 from tidepool.model.reasons import Reason
-from tidepool.model.spec import Resources
+from tidepool.model.spec import JobSpec, Resources
 from tidepool.model.units import format_duration
 from tidepool.model.views import HolderView, InstanceView, JobView
 
@@ -115,9 +116,9 @@ class Viewer:
             return replace(
                 view, host=latest.host, lab=latest.lab, campus=latest.campus, ended_at=latest.ended_at
             )
-        return self._with_runner(view, record, latest) if record.runner else view
+        return self._with_runner(view, record, latest, submission.spec) if record.runner else view
 
-    def _with_runner(self, view: JobView, record: JobRecord, runner: InstanceView) -> JobView:
+    def _with_runner(self, view: JobView, record: JobRecord, runner: InstanceView, spec: JobSpec) -> JobView:
         if record.lost_at is None:
             view = replace(view, host=runner.host, lab=runner.lab)
         if record.saved and record.saved.end:
@@ -131,6 +132,8 @@ class Viewer:
         warning = f"nothing is saved, so {format_duration(ceil(at_risk))} of work is at risk"
         if sum(len(campus.labs) for campus in self._directory.campuses.values()) < 2:
             warning += ": a checkpoint needs holders in two labs, and the pool has only one"
+        elif not view.reason and (way := way_to_save(spec, at_risk)):
+            warning += f". {way}"
         if not view.reason:
             view = replace(view, reason=warning, reason_code=Reason.NOTHING_SAVED)
         return replace(view, at_risk_seconds=at_risk, warning=warning)

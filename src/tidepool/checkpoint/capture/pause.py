@@ -70,6 +70,13 @@ class Capture:
             self.shelf.may_defer = False  # or every later capture might be lost in the same way
             raise
 
+    def overlay(self, folder: Path) -> None:
+        """Adds a still folder's files, in place of any at the same paths. Raises OSError if it cannot."""
+        self.settle()
+        with self._step():
+            if self._scan:
+                self._scan.overlay(folder)
+
     def take(self) -> tuple[Scan | None, ExitStack]:
         """Only the first caller gets anything, so that `close` cannot pull pages from under `seal`."""
         with self._lock:

@@ -13,12 +13,16 @@ import os
 import stat
 from array import array
 from contextlib import closing
+from itertools import repeat
 from pathlib import Path
+
+from msgspec import msgpack
 
 from tidepool.checkpoint import tree
 from tidepool.checkpoint.capture.compare import CHUNK_PAGES, Blocks, Comparer, data_positions
 from tidepool.checkpoint.capture.crew import TAG_TYPE, Sweep
 from tidepool.checkpoint.capture.head_start import HeadStart
+from tidepool.checkpoint.capture.overlay import merge
 from tidepool.checkpoint.capture.sweeper import Listed
 from tidepool.checkpoint.capture.tag_sets import TAG_BYTES
 from tidepool.checkpoint.errors import NoRoom, TooLarge
@@ -78,6 +82,23 @@ class Scan:
         if early and sweep:
             with closing(early.crew):
                 self._take_in(sweep, early)
+
+    def overlay(self, folder: Path) -> None:
+        """Once it has settled."""
+        upper = Scan(Comparer(self.draft, self.base), None)
+        upper.run(folder)
+        merged, moved = merge(*(_decoded(scan.entries) for scan in (self, upper)))
+        self._count_blocks(upper._block_count)
+        if len(merged) > MAX_ENTRIES:
+            raise TooLarge(
+                f"The job's directory has more than {MAX_ENTRIES - 1:,} files. Pack or delete some."
+            )
+        parts, self.blocks, self.entries = (self.blocks, upper.blocks), [], NewEntries()
+        for entry in merged:
+            self.entries.append(entry)
+        for blocks, indices in zip(map(Blocks.join, parts), moved, strict=True):
+            blocks.owners = np.array(indices, np.int64)[blocks.owners]
+            self.blocks.append(blocks.take(np.flatnonzero(blocks.owners >= 0)))
 
     def _take_in(self, sweep: Sweep, early: HeadStart) -> None:
         owners, formers, numbers, positions, tags = self._add_entries(sweep, early)
@@ -180,3 +201,7 @@ class Scan:
             raise TooLarge(
                 f"The job's directory holds more than {MAX_BLOCKS * BLOCK >> 30} GiB. Delete some."
             )
+
+
+def _decoded(entries: NewEntries) -> list[Entry]:
+    return msgpack.decode(b"".join(part.tobytes() for part in entries.finish(repeat(0))), type=list[Entry])

@@ -11,6 +11,7 @@ import msgspec
 from tidepool.checkpoint import store
 from tidepool.checkpoint.capture.head_start import worth_sweeping
 from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom
+from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.core import effects, events
 from tidepool.host.instance.workplace import Workplace
 from tidepool.host.runtime.interface import OutputPositions, SafePoint, Sandbox
@@ -36,6 +37,16 @@ async def restore(place: Workplace, origin: Checkpoint) -> None:
 async def is_worth_passing(place: Workplace, ran_seconds: float) -> bool:
     """Whether a job's first safe point would save little work, in a pause that a head start would shorten."""
     return ran_seconds < LITTLE_WORK_SECONDS and bool(await in_thread(worth_sweeping, place.directory))
+
+
+def lay_over(capture: store.Capture, folder: Path) -> None:
+    """Adds the files of a background save, and removes its folder."""
+    try:
+        capture.overlay(folder)
+    except OSError as error:
+        raise Declined(f"The files of its background save do not fit into its directory: {error}.") from None
+    finally:
+        remove_tree(folder)
 
 
 class Save(ExitStack):
@@ -101,7 +112,7 @@ class Save(ExitStack):
                         await in_thread(capture.settle)
                         folder = await asyncio.wrap_future(self._sequel) if self._sequel else None
                         if folder:
-                            raise Declined("This host cannot add a background save's files to a checkpoint.")
+                            await in_thread(lay_over, capture, folder)
                     output, receipts = await place.spool.upload(order.epoch, positions, order.committed)
                 # Whatever the store comes to list, the core must hear of, or nobody would delete it.
                 return await uninterrupted(self._seal(capture, output, receipts, pause_seconds))

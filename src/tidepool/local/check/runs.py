@@ -16,6 +16,7 @@ from tidepool.files.bundle import Entry, Kind, read_index
 from tidepool.files.pack import Packed
 from tidepool.files.results import pack_results
 from tidepool.files.unpack import unpack
+from tidepool.host.instance.saving import lay_over
 from tidepool.host.runtime.host_disk import HostDisk
 from tidepool.host.runtime.interface import Launch, OutputPositions, Runtime, SafePoint, Sandbox
 from tidepool.host.runtime.safe_points import Declined
@@ -209,8 +210,8 @@ class Runner:
                 sandbox.set_due(False)
             finally:
                 await sandbox.resume()
-            if sequel and await self._outcome_of(sequel, sandbox, deadline):
-                raise Declined("A background save's files cannot be added to a checkpoint.")
+            if sequel and (folder := await self._outcome_of(sequel, sandbox, deadline)):
+                await in_thread(lay_over, capture, folder)
             sealed = await in_thread(store.seal, capture, len(run.restores) + 1, len(run.saves) + 1)
             run.saves.append(Saved(sealed, positions, pause, offers, heads))
             run.declined = ""

@@ -112,7 +112,7 @@ async def _try(subject: Subject, folder: Path, seconds: float, say: Say) -> Verd
     found = await _judge(
         subject, plain, resumed, lambda: again.undisturbed(max(deadline - time.monotonic(), kept_back)), say
     )
-    return verdict.with_causes(found, resumed, subject.spec.results)
+    return verdict.with_causes(found, resumed, subject.spec)
 
 
 async def _judge(

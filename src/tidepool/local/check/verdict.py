@@ -12,6 +12,7 @@ from tidepool.files.bundle import shown
 from tidepool.local.check.comparison import Comparison, Lines
 from tidepool.local.check.runs import SUCCESS, Run
 from tidepool.model.job import Cause
+from tidepool.model.spec import JobSpec
 from tidepool.model.units import counted, format_duration
 
 CHANCE_LINES = 20  # so many lines of random output do not agree by chance
@@ -78,11 +79,11 @@ def ended_early(plain: Run, resumed: Run) -> Verdict | None:
     )
 
 
-def with_causes(verdict: Verdict, resumed: Run, results: Sequence[str]) -> Verdict:
+def with_causes(verdict: Verdict, resumed: Run, spec: JobSpec) -> Verdict:
     """Adds what the resumed run shows of the slips that are usual in wrappers."""
     answer, lines = verdict.answer, list(verdict.lines)
     if logs := resumed.begun_again:
-        if answer is not Answer.BROKEN and _are_among(logs, results):
+        if answer is not Answer.BROKEN and _are_among(logs, spec.results):
             answer, lines = Answer.BROKEN, ["The job resumes wrongly."]
         lines.append(
             f"After a restore it begins {_named(logs)} again, and loses the rest. Append: `>>`, `tee -a`."
@@ -90,6 +91,12 @@ def with_causes(verdict: Verdict, resumed: Run, results: Sequence[str]) -> Verdi
     locks = {path for each in resumed.restores for path in each.state if _LOCK.search(path)}
     if answer is Answer.BROKEN and locks:
         lines.append(f"A restore brings back {_named(sorted(locks))}. Keep lock and pid files in /tmp.")
+    if spec.restart_files and answer is Answer.BROKEN and resumed.restores:
+        lines.append("A restore loses what it had not flushed, and repeats what it does on starting.")
+    if spec.restart_files and not (resumed.saves or resumed.declined):
+        lines[-1] = (
+            "It finished no set of `restart_files` that was followed by a quiet time. Check the globs."
+        )
     if resumed.declined and resumed.saves:
         lines.append(f"Its later safe points were declined. {resumed.declined}")
     return Verdict(answer, lines)
