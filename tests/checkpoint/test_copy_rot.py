@@ -20,6 +20,7 @@ from tests.checkpoint.copy_helpers import (
     write_at,
 )
 from tidepool.checkpoint.store import CopyStore
+from tidepool.model.errors import TidepoolError
 
 STATE = noise(MIB)
 
@@ -99,12 +100,20 @@ def test_shared_blocks_are_read_past_the_page_cache_and_only_as_often_as_they_mu
     assert read_for_next() >= MIB - PAGE
 
 
-@pytest.mark.parametrize("name", ["format", "format.again"])
-def test_a_format_marker_with_any_bit_flipped_is_made_again(runner, work, tmp_path, name):
-    first, marker = next(saves(runner, work)), tmp_path / "runner" / name
-    sound = marker.read_bytes()
-    for bit in range(8 * len(sound)):
-        marker.write_bytes((int.from_bytes(sound) ^ 1 << bit).to_bytes(len(sound)))
-        named = []
+@pytest.mark.parametrize("names", [["format"], ["format.again"], ["format", "format.again"]])
+def test_format_markers_with_any_bit_flipped_are_made_again(runner, work, tmp_path, names):
+    first, named = next(saves(runner, work)), []
+    sound = {tmp_path / "runner" / name: (tmp_path / "runner" / name).read_bytes() for name in names}
+    for bit in range(16):
+        for marker, content in sound.items():
+            marker.write_bytes((int.from_bytes(content) ^ 1 << bit).to_bytes(len(content)))
         assert CopyStore(tmp_path / "runner", 2**40, named.append).verify(JOB, first)
-        assert (marker.read_bytes(), len(named)) == (sound, 1)
+        assert {marker: marker.read_bytes() for marker in sound} == sound
+    assert len(named) == 16
+
+
+def test_a_later_version_is_not_taken_for_a_flipped_bit(runner, tmp_path):
+    (tmp_path / "runner/format").write_text("3\n")
+    (tmp_path / "runner/format.again").write_text("3\n3\n")
+    with pytest.raises(TidepoolError, match="version 3"):
+        CopyStore(tmp_path / "runner", 2**40)
