@@ -11,7 +11,7 @@ from drills.history.disruption import stalls
 from drills.history.evidence import Evidence
 from drills.history.reach import reached
 from drills.history.saved import claims
-from drills.history.testimony import UNDECIDED, Attempt, Listing, Survey
+from drills.history.testimony import UNDECIDED, Attempt, Listing, Survey, Unanswered
 from drills.record import RECORD_FILE, Output, Status
 
 _MOST_SHOWN = 5
@@ -24,7 +24,7 @@ def main(folder: Path) -> None:
     if not (folder / RECORD_FILE).exists():
         raise click.ClickException(f"{folder} has no {RECORD_FILE}. Name the --out of a drill.")
     run = Evidence.read(folder)
-    if not run.every(Listing):
+    if not any(isinstance(entry, Listing | Unanswered) for entry in run.entries):
         raise click.ClickException(
             "No witness saw this run to its end. Run the drill with --hook drills.history.witness:hook."
         )

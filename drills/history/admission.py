@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from drills.history.evidence import Evidence, grouped, regressions
-from drills.history.testimony import UNDECIDED, Attempt, Cancelled, Listing, Refusal
+from drills.history.testimony import UNDECIDED, Attempt, Cancelled, Listing, Refusal, Unanswered
 from drills.history.witness import ADMIN
 from drills.real.researcher import OVER
 from drills.record import Answer, Crash, Probe, Submit, Withdraw
@@ -22,8 +22,9 @@ def a_key_gives_one_job(run: Evidence) -> Iterator[str]:
 
 def acknowledged_jobs_exist(run: Evidence) -> Iterator[str]:
     listed = {(each.user, job["id"]) for each in run.every(Listing) for job in each.jobs}
+    is_listed = not any(each.what == "listings" for each in run.every(Unanswered))
     for user, key, job in sorted(_acknowledged(run)):
-        if (user, job) not in listed:
+        if is_listed and (user, job) not in listed:
             yield f"job {job} was acknowledged for the key {key}, and is not listed at the end"
     for refusal in run.every(Refusal):
         yield f"{refusal.request} got {refusal.code} at {run.when(refusal.at)}: {refusal.message}"
@@ -74,6 +75,11 @@ def every_job_finishes(run: Evidence) -> Iterator[str]:
         all_wiped = named and all(run.wipes_of(holder["host"]) for holder in named[-1])
         if not (view["state"] == "held" and view["reason"] and all_wiped):
             yield f"job {job} is still {view['state']}: {view['reason']}"
+
+
+def the_pool_answers_in_the_end(run: Evidence) -> Iterator[str]:
+    for each in run.every(Unanswered):
+        yield f"the witness gave up on its last {each.what} at {run.when(each.at)}"
 
 
 def no_node_ends_by_itself(run: Evidence) -> Iterator[str]:

@@ -37,6 +37,7 @@ PROMISES: dict[str, list[Check]] = {
     ],
     "Progress": [
         admission.every_job_finishes,
+        admission.the_pool_answers_in_the_end,
         admission.no_node_ends_by_itself,
         disruption.service_returns_in_time,
         disruption.no_healthy_job_is_interrupted,

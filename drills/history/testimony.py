@@ -46,6 +46,12 @@ class Listing(Entry, frozen=True):
     jobs: list[Json]
 
 
+class Unanswered(Entry, frozen=True):
+    """The witness gave up on its last requests, two minutes after the run."""
+
+    what: str
+
+
 class Charged(Entry, frozen=True):
     """What `usage` said when the run was over. Asking earlier would make the leader store its counts."""
 
@@ -176,7 +182,9 @@ class Decay(Entry, frozen=True):
 
 
 _OfVaults: TypeAlias = Shelved | ReadBack | Stock | Rot | Story
-_OfErrands: TypeAlias = Drain | Backup | Certificates | Signalled | Hold | Decay | Charged | Resumed
+_OfErrands: TypeAlias = (
+    Drain | Backup | Certificates | Signalled | Hold | Decay | Charged | Resumed | Unanswered
+)
 Testimony: TypeAlias = (
     Attempt | Cancelled | Refusal | Listing | Survey | Status | Output | Fault | _OfErrands | _OfVaults
 )

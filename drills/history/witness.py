@@ -35,6 +35,7 @@ from drills.history.testimony import (
     Refusal,
     Shelved,
     Testimony,
+    Unanswered,
 )
 from drills.real.api import BROKER_TLS_NAME, new_session
 from drills.real.researcher import OVER
@@ -91,27 +92,36 @@ class Witness:
 
     async def _run(self) -> None:
         async with new_session() as self._session:
-            self._reads: set[asyncio.Task[None]] = set()
-            submissions: set[asyncio.Task[None]] = set()
-            async with asyncio.timeout(None) as deadline, asyncio.TaskGroup() as self._group:
-                for errand in ERRANDS.get(self._scene.begin.scenario, ()):
-                    self._group.create_task(errand(self._scene))
-                for number in itertools.count():
-                    if not threading.main_thread().is_alive():
-                        self._scene.ending.set()
-                    if self._scene.ending.is_set():
-                        break
-                    if self._unswamped():
-                        self._read_all()
-                    if len(submissions) < _MOST_SUBMISSIONS_AT_ONCE:
-                        submit = self._flood if number % _FLOOD_EVERY == 0 else self._submit_and_cancel
-                        self._spawn(submissions, submit(f"witness{number}"))
-                    await asyncio.sleep(_ROUND_SECONDS)
-                deadline.reschedule(asyncio.get_running_loop().time() + _CLOSING_SECONDS)
-            async with asyncio.timeout(_CLOSING_SECONDS):
-                for user in sorted(self._users):
-                    await self._list(user)
-                await self._read_usage()
+            for what, work in (("requests", self._watch), ("listings", self._list_all)):
+                try:
+                    await work()
+                except TimeoutError:
+                    self._note(Unanswered(what))
+
+    async def _watch(self) -> None:
+        self._reads: set[asyncio.Task[None]] = set()
+        submissions: set[asyncio.Task[None]] = set()
+        async with asyncio.timeout(None) as deadline, asyncio.TaskGroup() as self._group:
+            for errand in ERRANDS.get(self._scene.begin.scenario, ()):
+                self._group.create_task(errand(self._scene))
+            for number in itertools.count():
+                if not threading.main_thread().is_alive():
+                    self._scene.ending.set()
+                if self._scene.ending.is_set():
+                    break
+                if self._unswamped():
+                    self._read_all()
+                if len(submissions) < _MOST_SUBMISSIONS_AT_ONCE:
+                    submit = self._flood if number % _FLOOD_EVERY == 0 else self._submit_and_cancel
+                    self._spawn(submissions, submit(f"witness{number}"))
+                await asyncio.sleep(_ROUND_SECONDS)
+            deadline.reschedule(asyncio.get_running_loop().time() + _CLOSING_SECONDS)
+
+    async def _list_all(self) -> None:
+        async with asyncio.timeout(_CLOSING_SECONDS):
+            for user in sorted(self._users):
+                await self._list(user)
+            await self._read_usage()
 
     def _spawn(self, tasks: set[asyncio.Task[None]], work: Coroutine[Any, Any, None]) -> None:
         task = self._group.create_task(work)

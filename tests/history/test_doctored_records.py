@@ -29,6 +29,7 @@ from drills.history.testimony import (
     Stock,
     Story,
     Survey,
+    Unanswered,
 )
 from drills.jobs import standard
 from drills.record import (
@@ -405,6 +406,7 @@ FORGERIES = {
         admin_has(listed("2", "w1", "queued")),
     ],
     admission.every_job_finishes: [{"answer": None}, HELD, HELD | {"wipe": fault(24, Action.WIPE, "b1")}],
+    admission.the_pool_answers_in_the_end: [{"gave up": Unanswered("listings", at=150)}],
     admission.no_node_ends_by_itself: [
         {"crash": Crash("b2", 1, at=9)},
         {"crash": Crash("b2", 1, at=9), "full": fault(8, Action.FILL_DISK, "b2")},
