@@ -13,7 +13,7 @@ HOST = f"{HOME}/host"
 IDLE_SECONDS = 60  # in place of GNOME's 15 minutes
 SUSPENDED = Path("/run/suspended")
 # No emulated processor has all of an EPYC.
-STAND_IN_CPU = "Nehalem,-vme,+xsave,+avx,+avx2"
+STAND_IN_CPU = "Nehalem,level=13,-vme,+xsave,+avx,+avx2"
 CHAIN = """
 import hashlib, time
 state = bytearray(8 << 20)

@@ -16,11 +16,14 @@ _LISTING = """
     bc00001800           mov esp, 0x180000
     b0ff                 mov al, 0xff
     e621                 out 0x21, al  ; mask the old interrupt controller
-    c705000118008f000800 mov [0x180100], 0x8008f  ; interrupt 32 goes to `tick`
+    c70500011800a8000800 mov [0x180100], 0x800a8  ; interrupt 32 goes to `tick`
     c70504011800008e1000 mov [0x180104], 0x108e00
     6800001800           push 0x180000
     6800000701           push 0x1070000
     0f015c2402           lidt [esp+2]
+    c70508001800ffff0000 mov [0x180008], 0xffff  ; a code segment, as the loader's is in read-only memory
+    c7050c001800009bcf00 mov [0x18000c], 0xcf9b00
+    0f01542402           lgdt [esp+2]
     b800020400           mov eax, 0x40200  ; allow AVX
     0f22e0               mov cr4, eax
     31c9                 xor ecx, ecx
