@@ -86,8 +86,8 @@ def _run(world: World, random: Random, mix: type[Faults], *, old_ledger: bool) -
     if old_ledger:
         return
     users.check_the_ledger_has_their_jobs()
+    usage.check()
     if isinstance(faults, Damage):
-        usage.check()
         faults.mend_lab()
     if not world.run_until(lambda: not any(audit.leaks(world)), 60.0, step=2.0):
         world.note("something was left until the next resync", next(audit.leaks(world)))

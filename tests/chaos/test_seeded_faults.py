@@ -18,7 +18,7 @@ def chaos(*arguments, hash_seed="0"):
     )
 
 
-@pytest.mark.parametrize("seed", [*range(20), 22434, 710058, 940726, 961189, 980524])
+@pytest.mark.parametrize("seed", [*range(20), 22434, 710058, 940726, 961189, 980524, 2000112, 2000210])
 def test_no_promise_is_broken_and_the_pool_comes_to_rest(seed):
     result = run_seed(seed)
     assert not result.promise, f"{result.how}\nRead it with `python -m drills.chaos --seeds {seed} --trace`."
@@ -38,6 +38,12 @@ def test_a_backward_range_is_refused():
 @pytest.mark.parametrize("seed", [*range(1, 4), 922372, 930929, 986112])
 def test_nor_is_one_broken_among_drains_and_class_changes(seed):
     result = run_seed(seed, upkeep=True)
+    assert not result.promise, result.how
+
+
+@pytest.mark.parametrize("seed", [*range(10), 18, 2001193, 2001226])
+def test_nor_with_a_broken_lab_full_disks_rot_and_cold_starts(seed):
+    result = run_seed(seed, damage=True)
     assert not result.promise, result.how
 
 
