@@ -49,7 +49,7 @@ def test_data_is_in_no_checkpoint_and_a_restore_needs_neither_runner_nor_vault(u
 
 def test_data_that_no_host_could_take_or_that_leads_out_of_itself_is_refused(up, job_file, tmp_path):
     world = up(labs=['disk = "40MB"'])
-    assert "This pool cannot run it" in world.run("submit", job_file, check=False).stderr
+    assert "its data takes" in world.run("submit", job_file, check=False).stderr
     (tmp_path / "bundle").mkdir()
     (tmp_path / "bundle" / "data").symlink_to("/usr")
     link = world.client.upload([f"{tmp_path}/bundle/"])

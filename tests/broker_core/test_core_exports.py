@@ -72,11 +72,13 @@ def test_holders_keep_a_failed_jobs_checkpoint_until_the_vault_has_it_for_a_week
 def test_the_campus_hears_when_a_checkpoint_that_was_never_exported_may_go(pool, how):
     job = saved(pool)
     pool.core.control.cancel("ada", job)
+    pool.core.storage.open_export(pool.record(job), FILES)
     if how == "removed":
         pool.core.control.remove("ada", job)
     pool.wait(WEEK_SECONDS + 3600 if how == "lapsed" else 0)
     assert pool.take_mail(site.JobNews)[-1][1].record.is_settled
     assert not [key for key in pool.ledger if key.startswith("kept/")]
+    assert pool.core.storage.used("ada") == 0
 
 
 def test_a_saved_end_is_nothing_to_resume_from(pool):

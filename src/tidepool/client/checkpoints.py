@@ -19,6 +19,15 @@ TROUBLE_SECONDS = 10.0  # for another host to be tried, or a lost one to return
 def exported(call: Caller, job: JobId, *, to_resume: bool = False) -> list[CheckpointView]:
     """Waits until each checkpoint is in the vault, or has been unable to get there for a while."""
     call(routes.EXPORT, ExportRequest(to_resume), job)
+    views = _awaited(call, job)
+    if late := [view.id for view in views if view.can_ask]:  # they have saved for the first time since
+        for each in [job] if to_resume else late:
+            call(routes.EXPORT, ExportRequest(to_resume), each)
+        views = _awaited(call, job)
+    return [view for view in views if view.id == job or not view.can_ask]
+
+
+def _awaited(call: Caller, job: JobId) -> list[CheckpointView]:
     pause, moved_at = 0.05, time.monotonic()
     while True:
         views = list(_views(call, job))

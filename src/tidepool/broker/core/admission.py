@@ -46,6 +46,11 @@ def why_too_much(demand: Demand, offers: Collection[Offer]) -> str:
             return (
                 f"the job asks for {what} = {show(asked)}, and no suitable host offers more than {show(most)}"
             )
+    if needs.disk + demand.data_disk > (most := max(total.disk for total in suited)):
+        return (
+            f"its data takes {format_size(demand.data_disk)} of a host's disk, packed and unpacked, besides "
+            f"disk = {format_size(needs.disk)}, and no suitable host offers more than {format_size(most)}"
+        )
     return (
         f"no host offers {format_size(needs.memory)} of memory, {format_size(needs.disk)} of disk "
         f"and {needs.cores} cores together"

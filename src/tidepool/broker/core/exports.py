@@ -127,6 +127,7 @@ class Exports:
         until = known.until if known and is_over else self._hour + DAY_HOURS
         self._outbox.boundary()
         self._store(record.id, Kept(record.user, until, origin, trouble))
+        self._storage.close_exports(record.id)
         return replace(record, version=record.version + 1, export=None)
 
     def forget(self, family: Family, only: JobRecord | None) -> None:
@@ -155,6 +156,7 @@ class Exports:
         if checkpoint is None:
             if record.id in self._kept:
                 self._store(record.id, None)
+            self._storage.close_exports(record.id)
             return replace(record, export=None) if record.export else record
         origin = self._exported(record, exactly=True)
         self._store(record.id, Kept(record.user, self._hour + WEEK_HOURS, origin))
@@ -195,6 +197,7 @@ class Exports:
             family, record = found
             self._jobs.put(family, record, replace(record, version=record.version + 1, export=None))
         self._store(job, None)
+        self._storage.close_exports(job)
 
     def _store(self, job: JobId, kept: Kept | None) -> None:
         old = self._kept.pop(job, None)

@@ -140,7 +140,7 @@ class Kept(Struct, frozen=True):
     """A job's checkpoint, as far as it has reached the vault. See `exports`."""
 
     user: UserName
-    until: float  # wall clock
+    until: int  # the last hour for which it is kept, as `exports` counts them
     origin: Origin | None = None
     trouble: str = ""  # why it never will
 

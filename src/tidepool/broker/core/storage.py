@@ -47,6 +47,7 @@ class Storage:
         self._inputs: dict[tuple[UserName, Digest], Inputs] = {}
         self._input_bytes: Counter[UserName] = Counter()
         self._pins: OrderedDict[tuple[UserName, Digest], float] = OrderedDict()  # soonest to expire first
+        self._exporting: dict[JobId, set[tuple[UserName, Digest]]] = {}
         self.default_image: Bundle | None = None
         self.image_lender: UserName = ""
         for name, inputs in snapshot.rows(Table.INPUTS, Inputs):
@@ -112,7 +113,15 @@ class Storage:
             is_asked = record.export is not None and record.export.asked > 0
             spare = 0 if is_asked else int(self._accounts.get(record.user).quota * SPARE_SHARE_OF_QUOTA)
             self._require_room(record.user, bundle.size, "The checkpoint's files take", spare)
-        return self.open_inputs(record.user, bundle)
+        number = self.open_inputs(record.user, bundle)
+        self._exporting.setdefault(record.id, set()).add((record.user, bundle.digest))
+        return number
+
+    def close_exports(self, job: JobId) -> None:
+        """Frees the quota that its broken uploads take. After a change of leader, their pins run out."""
+        for user, digest in sorted(self._exporting.pop(job, ())):
+            self.unpin(user, digest)
+            self.drop_if_unused(user, digest)
 
     def invite(self, host: HostName, job: JobId) -> None:
         """The job's controller has chosen that host. No write keeps this: it tells each new leader."""
