@@ -55,7 +55,11 @@ def main(size: int, way: str, rest: float) -> None:
                 pool.kill(view.host)
                 note("restored in", job, lambda now: now.epoch > view.epoch)
                 began = time.monotonic()
-                note("a second job saved in", client.submit(client.spec(job)), lambda view: view.saved_checkpoint)
+                note(
+                    "a second job saved in",
+                    client.submit(client.spec(job)),
+                    lambda view: view.saved_checkpoint,
+                )
                 click.echo(f"load average          {os.getloadavg()[0]:6.1f}")
         finally:
             pool.kill(*(node.name for node in pool.nodes))
