@@ -212,3 +212,17 @@ def test_a_slow_start_does_not_hide_a_quick_rhythm(name):
     found = confirmed([(1 if step else 8, name.format(step)) for step in range(60)])
     assert found[-20:] == list(range(39, 59))
     assert "{" in name or len(found) >= 57
+
+
+@pytest.mark.parametrize("save", ["echo a >state", "/bin/echo a >state", "echo a >new; mv new state"])
+async def test_a_job_that_is_held_can_be_killed(start, save):
+    job = await start(["bash", "-c", f"{save}; sleep 600"], restart_files=("state",))
+    await job.reach_safe_point()
+    await asyncio.wait_for(job.sandbox.kill(), 30)
+    assert (await job.finish()).cause is Cause.LOST
+
+
+async def test_a_file_whose_writer_crashed_is_not_finished(start):
+    job = await start(["bash", "-c", "sh -c 'echo half; kill -9 $$' >state; true"], restart_files=("state",))
+    job.sandbox.set_wanted(True)
+    assert await job.sandbox.next_event() == SUCCESS

@@ -4,6 +4,7 @@ Such a file is moved to descriptor 1, and goes with a `dup2` or an exit, which p
 for that time the one thread is stopped at each of its system calls.
 """
 
+import ctypes
 import os
 import signal
 import threading
@@ -13,7 +14,10 @@ from contextlib import suppress
 from tidepool.host.runtime.freezer import ptrace
 
 _OWN_TRACEE = 0x40000000 | 0x20000000  # __WALL and __WNOTHREAD
-_REPORT_EXEC, _REPORT_EXIT, _EXIT, _STOP, _LISTEN = 0x10, 0x40, 6, 128, 0x4208
+_REPORT_EXEC, _REPORT_EXIT = 0x10, 0x40
+_EXIT, _STOP = 6, 128  # events
+_GET_EVENT_MESSAGE, _LISTEN = 0x4201, 0x4208
+KILL_LOOK_SECONDS = 0.02
 _CALL_STOP = signal.SIGTRAP | 0x80
 MAX_STOPS = 20_000  # a program with that many calls to make is not slowed any further
 
@@ -41,15 +45,23 @@ def _follow(pid: int, thread: int, descriptor: int, answer: Callable[[], object]
             number, event = os.WSTOPSIG(status), status >> 16
             arriving = 0 if event or number == _CALL_STOP else number
             is_over = event == _EXIT or not _holds(pid, descriptor, file)
-            if is_over and not arriving:
+            if is_over and not arriving and not (event == _EXIT and _exit_status(thread)):
                 may_go_on = threading.Event()
                 finished(descriptor, may_go_on.set)
-                may_go_on.wait()
+                while not may_go_on.wait(KILL_LOOK_SECONDS):
+                    if os.waitpid(thread, _OWN_TRACEE | os.WNOHANG)[0]:
+                        return  # it was killed, and its sandbox cannot end while we have it
             if (is_over and not arriving) or stops == MAX_STOPS:
                 ptrace.ask(ptrace.DETACH, thread, arriving)
                 return
             is_stopped = event == _STOP and number != signal.SIGTRAP
             ptrace.ask(_LISTEN if is_stopped else ptrace.SYSCALL, thread, arriving)
+
+
+def _exit_status(thread: int) -> int:
+    status = ctypes.c_ulong(1)
+    ptrace.ask(_GET_EVENT_MESSAGE, thread, ctypes.addressof(status))
+    return status.value
 
 
 def _holds(pid: int, descriptor: int, file: tuple[int, int] | None) -> bool:
