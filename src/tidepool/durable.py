@@ -1,14 +1,18 @@
 """The one way to write a small file so that a power cut leaves the old one or the new one."""
 
+import logging
 import os
+import re
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from contextlib import suppress
 from pathlib import Path
 
 from tidepool.model.formats import Format
 
 TEMPORARY_PREFIX = ".writing-"  # what a crash leaves behind; safe to delete at start-up
-_FORMAT_MARKER = "format"
+_FORMAT_MARKER, _FORMAT_AGAIN = "format", "format.again"
+_TWICE = re.compile(rb"([0-9]+\n)\1")
 
 
 def sync_directory(path: Path) -> None:
@@ -41,16 +45,56 @@ def write_file(path: Path, content: bytes | Iterator[memoryview], mode: int = 0o
     sync_directory(path.parent)
 
 
-def open_versioned_directory(path: Path, kind: Format) -> None:
-    """Makes it if it is new. One of another version is refused, untouched."""
-    marker = path / _FORMAT_MARKER
-    if marker.exists():
-        kind.require(marker.read_text(errors="replace"))
-    else:
+def _log_damage(what: str) -> None:
+    logging.getLogger(__name__).error("This disk damaged %s, which has been written afresh.", what)
+
+
+def open_versioned_directory(
+    path: Path, kind: Format, on_damage: Callable[[str], None] = _log_damage
+) -> None:
+    """Makes it if it is new, and mends its marker. One of another version is refused, untouched."""
+    version, again = read_version(path, kind), _content(path / _FORMAT_AGAIN)
+    if not (path / _FORMAT_MARKER).exists():
         make_directory(path)
         mark_version(path, kind)
+        return
+    if version is None or (again and not _TWICE.fullmatch(again)):
+        on_damage(f"the {kind.label}'s format marker")
+    elif again:
+        return
+    with suppress(OSError):  # the folder may be read-only, or its disk full
+        _write_version(path, version or kind.version)
+
+
+def read_version(path: Path, kind: Format) -> int | None:
+    """None if the marker is missing or damaged. Refuses a version that this release does not know.
+
+    One flipped bit in `format` could pass for a later version. So `format.again` has the same line twice
+    over, and every later version must write it too.
+    """
+    marker = _content(path / _FORMAT_MARKER)
+    if sound := _TWICE.fullmatch(_content(path / _FORMAT_AGAIN)):
+        kind.require(sound[1].decode())
+    if not re.fullmatch(rb"[1-9][0-9]*\n?", marker):
+        return None
+    known = [f"{each}\n".encode() for each in kind.readable]
+    if marker not in known and any(
+        (int.from_bytes(marker) ^ int.from_bytes(each)).bit_count() == 1 for each in known
+    ):
+        return None
+    kind.require(marker.decode())
+    return int(marker)
 
 
 def mark_version(path: Path, kind: Format) -> None:
     """Call it before writing what an older version of the format lacks."""
-    write_file(path / _FORMAT_MARKER, b"%d\n" % kind.version)
+    _write_version(path, kind.version)
+
+
+def _write_version(path: Path, version: int) -> None:
+    write_file(path / _FORMAT_MARKER, b"%d\n" % version)
+    write_file(path / _FORMAT_AGAIN, 2 * (b"%d\n" % version))
+
+
+def _content(path: Path) -> bytes:
+    return path.read_bytes() if path.exists() else b""

@@ -6,11 +6,13 @@ import sqlite3
 import subprocess
 import sys
 from contextlib import closing, contextmanager, suppress
+from functools import partial
 
 import pytest
 
 from tests.server.test_broker_faults import assert_refuses
 from tidepool.broker.recovery import recover
+from tidepool.client import Client
 from tidepool.local.plan import new_plan, regular_fleet
 from tidepool.model.spec import JobSpec
 from tidepool.model.views import Role
@@ -158,6 +160,47 @@ def test_a_clone_is_named_and_has_no_vote(brokers):
     pool.pool.start(*pool.names)
     pool.wait_until_ready()
     pool.check_nothing_is_lost()
+
+
+@pytest.mark.parametrize("count", [1, 3])
+def test_a_restored_backup_undoes_no_cancellation_and_no_revocation(brokers, tidepool, tmp_path, count):
+    pool = brokers(count)
+    pool.submit(2)
+    wanted, unwanted = pool.acknowledged.values()
+    ada, folder = tmp_path / "ada.toml", pool.folder("broker1").path
+    admin = partial(tidepool, config=pool.pool.client_file)
+    ada.write_text(admin("token", "user", "ada").stdout)
+    admin("backup", "take", folder, tmp_path / "backup")
+    tidepool("status", config=ada)
+    admin("cancel", unwanted)
+    admin("revoke", "--user", "ada")
+    pool.pool.kill(*pool.names)
+    shutil.rmtree(folder)
+    admin("backup", "restore", tmp_path / "backup", folder)
+    pool.pool.start("broker1")
+    pool.wait_until_ready("broker1")
+    with pool.client("broker1") as client:
+        assert {job.id: job.state for job in client.jobs()} == {wanted: "queued", unwanted: "cancelled"}
+    assert "revoked" in tidepool("status", config=ada, check=False).stderr
+
+
+@pytest.mark.parametrize("count", [1, 3])
+def test_one_jobs_results_do_not_stop_another_users(mount, brokers, tidepool, tmp_path, count):
+    pool = brokers(count, hosts=3)  # so that a job's end can be saved
+    pool.pool.kill(*pool.names)
+    for name in pool.names:
+        shutil.rmtree(vault := pool.folder(name).data / "vault")
+        vault.symlink_to(mount(tmp_path / f"disk-of-{name}", "-t", "tmpfs", "-o", "size=40m", "none"))
+    pool.pool.start(*pool.names)
+    pool.wait_until_ready()
+    (ada := tmp_path / "ada.toml").write_text(
+        tidepool("token", "user", "ada", config=pool.pool.client_file).stdout
+    )
+    with Client(ada) as greedy, pool.client() as other:
+        large = greedy.submit(JobSpec(("sh", "-c", "head -c 45000000 /dev/urandom > out")))
+        pool.eventually(lambda: "left for all users" in greedy.status(large).reason)
+        small = other.submit(JobSpec(("sh", "-c", "head -c 9000000 /dev/urandom > out; echo done")))
+        pool.eventually(lambda: other.status(small).state == "succeeded")
 
 
 @pytest.fixture

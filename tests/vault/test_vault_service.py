@@ -267,9 +267,10 @@ async def test_a_shelf_that_the_ledger_never_heard_of_is_kept(one):
 
 def test_an_unknown_format_is_refused_with_nothing_touched(tmp_path):
     (tmp_path / "format").write_text("3\n")
+    (tmp_path / "format.again").write_text("3\n3\n")
     with refused(Code.UNKNOWN_FORMAT):
         Disk(tmp_path)
-    assert [file.name for file in tmp_path.iterdir()] == ["format"]
+    assert sorted(file.name for file in tmp_path.iterdir()) == ["format", "format.again"]
 
 
 @pytest.mark.usefixtures("either_way")

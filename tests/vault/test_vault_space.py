@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from tidepool.broker.vault.disk import Disk
 from tidepool.client.vault import upload_inputs
 from tidepool.files.blobs import BlobFolder
 from tidepool.model.errors import Code, TidepoolError
@@ -46,3 +47,11 @@ async def test_a_resubmission_replaces_a_part_that_rotted_unnoticed(one, tmp_pat
     part.write_bytes(content[:-9] + bytes([content[-9] ^ 1]) + content[-8:])
     await one.as_user(upload_inputs, inputs)
     assert BlobFolder(part.parent).holds_intact(part.name)
+
+
+@pytest.mark.parametrize("marker", [b"2*", b"0\n", b"3\n", b"\xb2\n", b""])
+def test_a_damaged_format_marker_is_written_afresh(tmp_path, marker):
+    Disk(tmp_path)
+    (tmp_path / "format").write_bytes(marker)
+    Disk(tmp_path)
+    assert (tmp_path / "format").read_text() == "2\n"

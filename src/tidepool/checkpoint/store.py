@@ -12,7 +12,6 @@ from tidepool import durable
 from tidepool.checkpoint.capture.compare import warm_up
 from tidepool.checkpoint.capture.pause import Capture
 from tidepool.checkpoint.capture.seal import Sealed, seal
-from tidepool.checkpoint.disk.marker import open_marked
 from tidepool.checkpoint.disk.room import Room, full_disk_as_no_room
 from tidepool.checkpoint.disk.shelf import JobShelf, Standing
 from tidepool.checkpoint.errors import BadCopy, NoCopy
@@ -20,7 +19,9 @@ from tidepool.checkpoint.restore.directory import restore
 from tidepool.checkpoint.restore.standby import Standbys
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.wire.arrival import BrokenArrivals
+from tidepool.durable import open_versioned_directory
 from tidepool.model.errors import TidepoolError
+from tidepool.model.formats import Format
 from tidepool.model.ids import JOB_ID_PATTERN, JobId
 from tidepool.model.job import Checkpoint
 from tidepool.model.limits import check_job_id
@@ -35,7 +36,7 @@ class CopyStore:
     def __init__(self, root: Path, limit: int, on_damage: Callable[[str], None] = lambda _: None) -> None:
         """Opens or makes the store, which takes at most `limit` bytes. What it finds is unverified."""
         self._on_damage = on_damage
-        open_marked(root, on_damage)
+        open_versioned_directory(root, Format.COPY_STORE, on_damage)
         root.chmod(0o700)
         self._jobs_directory = root / "jobs"
         durable.make_directory(self._jobs_directory)

@@ -15,7 +15,7 @@ from blake3 import blake3
 
 from tidepool.broker.core.recovery import SEQUENCES_PER_ERA
 from tidepool.broker.ledger.interface import Record
-from tidepool.durable import make_directory, open_versioned_directory, write_file
+from tidepool.durable import make_directory, open_versioned_directory, read_version, write_file
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
 from tidepool.net.identity import Identity
@@ -62,7 +62,7 @@ class BackupFolder:
             raise TidepoolError(
                 Code.NOT_FOUND, f"{self.path} holds no finished backup. Take one with `tidepool backup take`."
             )
-        Format.BACKUP.require(self._format.read_text(errors="replace"))
+        read_version(self.path, Format.BACKUP)
         content = self._pool.read_bytes()
         if blake3(content[_HASH_BYTES:]).digest() != content[:_HASH_BYTES]:
             raise TidepoolError(Code.INVALID, f"{self._pool} is damaged. Use another backup.")
