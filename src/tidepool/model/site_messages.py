@@ -30,6 +30,7 @@ class Draft(Message, frozen=True):
     """Let the runner go on to its next checkpoint without saving this one. Earlier drafts are outlived."""
 
     checkpoint: Checkpoint
+    age: float | None = None  # seconds since its safe point, if a peer has it
 
 
 class Claim(Message, frozen=True):

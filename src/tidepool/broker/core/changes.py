@@ -107,7 +107,8 @@ class Changes:
                 return self._save(record, action)
             case Draft():
                 _check_is_next(record, action.checkpoint)
-                return replace(record, version=record.version + 1, draft=action.checkpoint)
+                at = None if action.age is None else self._clock.wall - action.age
+                return replace(record, version=record.version + 1, draft=action.checkpoint, drafted_at=at)
             case Claim():
                 return self._claim(record, spec, action)
             case SetHolders():

@@ -59,6 +59,10 @@ class Histories:
                 ended = replace(
                     instances[placement.epoch], ended_at=self._clock.wall, saved_checkpoint=number
                 )
+                if placement is old.runner:
+                    kept_until = max(ended.started_at, new.saved.captured_at if new.saved else 0.0)
+                    unsaved = max(0.0, (old.lost_at or self._clock.wall) - kept_until)
+                    ended = replace(ended, stopped_at=old.lost_at, unsaved_seconds=unsaved)
                 if placement is old.trial:
                     ended = replace(ended, ended="its trial start was not needed")
                 elif outcome:

@@ -18,7 +18,7 @@ from tidepool.host.runtime.interface import OutputPositions, SafePoint, Sandbox
 from tidepool.host.runtime.safe_points import Declined
 from tidepool.host.tasks import in_thread, uninterrupted
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.job import Checkpoint, Output, Proposal, SegmentReceipt
+from tidepool.model.job import Checkpoint, Output, Proposal, SaveCost, SegmentReceipt
 
 log = logging.getLogger(__name__)
 
@@ -102,7 +102,7 @@ class Save(ExitStack):
         self._taken = None
         self.close()
 
-    async def finish(self, pause_seconds: float) -> None:
+    async def finish(self, cost: SaveCost) -> None:
         place, order = self._place, self._order
         if self._taken:
             capture, positions = self._taken
@@ -115,7 +115,7 @@ class Save(ExitStack):
                             await in_thread(lay_over, capture, folder)
                     output, receipts = await place.spool.upload(order.epoch, positions, order.committed)
                 # Whatever the store comes to list, the core must hear of, or nobody would delete it.
-                return await uninterrupted(self._seal(capture, output, receipts, pause_seconds))
+                return await uninterrupted(self._seal(capture, output, receipts, cost))
             except (NoRoom, NoCopy, BadCopy) as error:
                 self._fail(error)
             except Declined as refusal:
@@ -127,7 +127,7 @@ class Save(ExitStack):
         self._trouble = error.message
 
     async def _seal(
-        self, capture: store.Capture, output: Output, receipts: tuple[SegmentReceipt, ...], pause: float
+        self, capture: store.Capture, output: Output, receipts: tuple[SegmentReceipt, ...], cost: SaveCost
     ) -> None:
         order, shelf = self._order, self._shelf
         with shelf.noticing_damage(order.job):
@@ -138,11 +138,12 @@ class Save(ExitStack):
             receipts=receipts,
             size=sealed.size,
             delta_size=sealed.delta_size,
-            pause_seconds=pause,
+            pause_seconds=cost.pause,
             ran_seconds=order.ran_seconds,
             end=order.end,
+            cost=cost,
         )
-        facts = (order.job, order.number, pause, sealed.size, sealed.delta_size)
+        facts = (order.job, order.number, cost.pause, sealed.size, sealed.delta_size)
         log.info("Job %s: captured checkpoint %d in a pause of %.3f s: %d bytes, delta %d", *facts)
         copy = shelf.describe(order.job, sealed.checkpoint, capture.used_before)
         self._place.services.tell(events.Captured(order.job, order.ticket, proposal, copy))

@@ -11,6 +11,7 @@ from tidepool.checkpoint.capture.compare import warm_up
 from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.core import effects, events
+from tidepool.host.instance.cost import CostMeter
 from tidepool.host.instance.ending import upload_end
 from tidepool.host.instance.saving import Save, is_worth_passing, restore
 from tidepool.host.instance.workplace import Workplace
@@ -40,6 +41,9 @@ class Worker:
         self._warming: asyncio.Task[None] | None = None
         self._prepared = self._due = self._killed = False
         self._paused_at = 0.0
+        saved = place.order.record.saved
+        self._meter = CostMeter(place.scratch, place.order.spec, saved.cost if saved else None)
+        self._timing: asyncio.Task[None] | None = None
         self._point = SafePoint()
         self._saving: tuple[Save, asyncio.Task[object]] | None = None
         self._may_go_on = asyncio.Event()
@@ -128,6 +132,7 @@ class Worker:
             if self._saving and self._saving[0].is_dropped:  # for the sake of this safe point
                 await asyncio.wait([self._saving[1]])
             previous, self._paused_at = self._paused_at, time.monotonic()
+            self._meter.safe_point(event.exited)
             piles = self.place.spool.waiting_bytes() // self._pile_bytes
             if event.exited or piles or not await self._lets_pass(self._paused_at - previous, first):
                 self._may_go_on.clear()
@@ -136,6 +141,8 @@ class Worker:
             first = False
             if not self._killed:
                 await sandbox.resume()
+                if event.exited:
+                    self._time_start()
         await self._kill()
 
     async def _watch_output(self) -> None:
@@ -173,14 +180,25 @@ class Worker:
         log.info("Job %s: starting epoch %d from checkpoint %d", launch.job, epoch, launch.checkpoint)
         self._sandbox = sandbox = await self._services.runtime.start(launch)
         sandbox.set_wanted(True)  # the core judges each one, by how rarely they come
+        self._time_start()
         if self._due:
-            sandbox.set_due(True)
+            self._ask(sandbox)
         return sandbox
+
+    def _time_start(self) -> None:
+        if self._timing:
+            self._timing.cancel()
+        if not self._killed:
+            self._timing = self._begin(self._meter.time_start)
+
+    def _ask(self, sandbox: Sandbox) -> None:
+        self._meter.falls_due()
+        sandbox.set_due(True)
 
     async def _show_due(self, order: effects.SetDue) -> None:
         await asyncio.wait([self._warm(order.base)])
         if self._sandbox and self._due:
-            self._sandbox.set_due(True)
+            self._ask(self._sandbox)
 
     @property
     def _is_warming(self) -> bool:
@@ -208,13 +226,13 @@ class Worker:
             if self._killed:
                 save.discard()  # the end's upload may already have passed this safe point
             self._may_go_on.set()
-            await save.finish(time.monotonic() - self._paused_at)
+            await save.finish(self._meter.taken(time.monotonic() - self._paused_at))
 
     async def _save_end(self, order: effects.Capture) -> None:
         await self._kill()
         with Save(self.place, order) as save:
             await save.take(self.place.spool.positions())
-            await save.finish(0.0)
+            await save.finish(self._meter.at_end())
 
     async def _upload_end(self, order: effects.UploadEnd) -> None:
         await self._kill()

@@ -38,6 +38,7 @@ class Workplace:
         self.order = order
         self.folder = services.work / ticket
         self.directory = self.folder / "state"
+        self.scratch = self.folder / "scratch"
         self.spool = Spool(order.job, self.folder, order.record.output, services.vault, services.on_damage)
         # Whoever reads the directory may briefly change its modes, which another reader must not see.
         self.reading = asyncio.Lock()
@@ -56,7 +57,7 @@ class Workplace:
             spec=self.order.spec,
             limits=record.needs,
             directory=self.directory,
-            scratch=self.folder / "scratch",
+            scratch=self.scratch,
             stdout=self.spool.path(Stream.STDOUT),
             stderr=self.spool.path(Stream.STDERR),
             software=self.mounts.software,

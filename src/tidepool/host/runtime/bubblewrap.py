@@ -6,7 +6,7 @@ from importlib.resources import files
 from pathlib import Path
 
 from tidepool.checkpoint.tree import remove_tree
-from tidepool.host.runtime import machine
+from tidepool.host.runtime import looks, machine
 from tidepool.host.runtime.folders import hand_over
 from tidepool.host.runtime.interface import Launch
 from tidepool.model.job_paths import (
@@ -30,6 +30,7 @@ MAX_PROCESSES = 1024  # threads count too
 JOB_USER = 65533  # when the agent is root: Debian leaves it unassigned, while daemons share `nobody`
 
 CONTROL = "/run/tidepool"
+LOOKS = f"{CONTROL}/{looks.FOLDER}"
 # Debian keeps parts of these programs in /etc, and they fail without them.
 SETTINGS = ("java-*-openjdk", "R", "matplotlibrc", "fonts", "openmpi")
 _ETC = {
@@ -78,7 +79,7 @@ def environment(launch: Launch) -> dict[str, str]:
         "TIDEPOOL_TASK": str(launch.task),
         "TIDEPOOL_EPOCH": str(launch.epoch),
         "TIDEPOOL_CHECKPOINT": str(launch.checkpoint),
-        "TIDEPOOL_DUE": f"{CONTROL}/due",
+        "TIDEPOOL_DUE": f"{LOOKS}/{looks.LINK}/due",
         "TIDEPOOL_FD": str(OFFER_DESCRIPTOR),
         "TIDEPOOL_BACKGROUND": f"{CONTROL}/{BACKGROUND_PATH}",
         "TIDEPOOL_BACKGROUND_FOLDER": f"{TMP}/{BACKGROUND_FOLDER}",
@@ -102,6 +103,8 @@ def prepare(launch: Launch) -> None:
     for number, shown in enumerate(_read_only(launch).values()):
         mount_point = launch.scratch / f"read-only{number}"
         mount_point.mkdir() if shown.is_dir() else mount_point.touch()
+    (launch.scratch / "control" / looks.FOLDER).mkdir(parents=True)  # to mount it on
+    looks.Looks(launch.scratch).make(CONTROL)
     package = f"{_site_packages()}/tidepool"
     order = (
         list(launch.spec.command),
@@ -176,6 +179,7 @@ def _mounts(
     return [
         *arguments,
         *("--proc", "/proc", "--dev", "/dev", "--ro-bind", f"{scratch}/control", CONTROL),
+        *("--bind", f"{scratch}/{looks.FOLDER}", LOOKS),
         *(word for at in machine.MOUNTS for word in ("--ro-bind", f"{scratch}/control/machine{at}", at)),
         *("--bind", f"{scratch}/tmp", TMP, "--bind", f"{scratch}/shm", SHARED_MEMORY),
         *(word for device in map(str, devices) for word in ("--dev-bind", device, device)),

@@ -9,7 +9,7 @@ from contextlib import suppress
 from pathlib import Path
 
 FOLDER = "looks"  # in the scratch folder. Its mount is writable, or no access time would be kept.
-LINK = "control"
+LINK = "at"
 
 
 class Looks:

@@ -11,6 +11,7 @@ from pathlib import Path
 
 from tidepool import process_tree
 from tidepool.checkpoint import file_systems
+from tidepool.host.runtime import looks
 from tidepool.host.runtime.folders import walk
 from tidepool.host.runtime.interface import Launch
 from tidepool.model.job import Cause, Outcome
@@ -73,7 +74,8 @@ def _kilobytes(pids: Iterable[int], file: str, names: tuple[str, ...]) -> int:
 
 
 def _roots(launch: Launch) -> list[Path]:
-    return [launch.directory, launch.scratch / "tmp", launch.scratch / "shm", launch.stdout, launch.stderr]
+    scratch = (launch.scratch / name for name in ("tmp", "shm", looks.FOLDER))
+    return [launch.directory, *scratch, launch.stdout, launch.stderr]
 
 
 def _list(bwrap: str, roots: list[Path]) -> tuple[list[Entry], bool]:

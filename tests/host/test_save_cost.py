@@ -1,0 +1,70 @@
+"""What a checkpoint is taken to cost. The bounds are wide, as a busy machine may only lengthen a wait."""
+
+import asyncio
+import time
+
+import pytest
+
+from tidepool.host.instance.cost import CostMeter
+from tidepool.host.runtime.interface import Launch, SafePoint
+from tidepool.host.runtime.looks import Looks
+from tidepool.host.runtime.process import ProcessRuntime
+from tidepool.model.spec import JobSpec
+
+OFFER = "printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD"
+UNTIL_DUE = "until [ -e $TIDEPOOL_DUE ]; do sleep 0.02; done"
+
+
+@pytest.fixture
+async def ask(tmp_path):
+    """Runs a script until it has made `ready`, asks it for a checkpoint, and gives the cost and the wait."""
+    sandboxes = []
+
+    async def ask(script, **options):
+        spec = JobSpec(("sh", "-c", script), **options)
+        (work := tmp_path / "work").mkdir()
+        paths = (work, tmp_path / "scratch", tmp_path / "stdout", tmp_path / "stderr")
+        launch = Launch("1", 0, 1, 0, spec, spec.needs, *paths)
+        sandboxes.append(sandbox := await ProcessRuntime().start(launch))
+        meter = CostMeter(launch.scratch, spec)
+        timing = asyncio.create_task(meter.time_start())
+        while not (work / "ready").exists():
+            await asyncio.sleep(0.02)
+        if (work / "looks").exists():
+            await timing
+        if not (options or Looks(launch.scratch).are_stamped()):
+            pytest.skip("this file system keeps no access times")
+        meter.falls_due()
+        asked_at = time.monotonic()
+        sandbox.set_due(True)
+        point = await sandbox.next_event()
+        assert isinstance(point, SafePoint)
+        meter.safe_point(point.exited)
+        timing.cancel()
+        return meter.taken(0.25), time.monotonic() - asked_at
+
+    yield ask
+    for sandbox in sandboxes:
+        await sandbox.kill()
+
+
+async def test_a_jobs_own_saving_counts_and_its_work_before_it_notices_does_not(ask):
+    cost, waited = await ask(f"touch ready; sleep 2; {UNTIL_DUE}; sleep 0.5; {OFFER}")
+    assert 0.5 <= cost.own < waited - 1
+    assert (cost.pause, cost.restart) == (0.25, 0)
+
+
+async def test_a_job_that_never_looks_saves_for_its_own_reasons(ask):
+    cost, _ = await ask("touch ready; sleep 1; exit 85")
+    assert cost.seconds == 0.25
+
+
+async def test_the_start_after_exit_85_counts(ask):
+    cost, _ = await ask(f"sleep 1; touch looks ready; {UNTIL_DUE}; exit 85")
+    assert cost.restart >= 0.5
+
+
+async def test_a_signalled_job_is_timed_from_the_request(ask):
+    script = f"trap 'sleep 0.5; {OFFER}' USR1; touch ready; while :; do sleep 0.02; done"
+    cost, waited = await ask(script, checkpoint_signal="SIGUSR1")
+    assert 0.5 <= cost.own <= waited + 0.1
