@@ -23,10 +23,13 @@ class Usage:
 
     def check(self) -> None:
         world = self._world
-        world.run(FRESH_SECONDS)  # a new leader's report shows only what the last one had stored
+        leader = None
+        while leader is None or leader is not world.leader:  # a new one shows only what the last had stored
+            require(world.run_until(lambda: world.leader, 60.0), "progress", "no broker leads")
+            leader = world.leader
+            world.run(FRESH_SECONDS)
         for user in USERS:
-            assert world.leader is not None
-            rows = world.leader.meter.report(Account(user, False, 1, 0), None, None).users
+            rows = leader.meter.report(Account(user, False, 1, 0), None, None).users
             charged = sum(row.slot_seconds for row in rows)
             # Both counts are samples, so each change to a job may put them a step apart.
             most = self._most[user] + 2 * STEP_SECONDS * world.oracle.changes_of_state[user]
