@@ -13,6 +13,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [looking-after](looking-after.md) | Renewal, drains, backups and upgrades |
 | Broker | [broker-core](broker-core.md), [fair-share](fair-share.md) | The state machine, and whose job starts next |
 | | [ledger](ledger.md), [old-disks](old-disks.md) | SQLite and etcd, and members that return with an old or empty disk |
+| | [trusting-the-ledger](trusting-the-ledger.md) | Damaged, copied and restored ledgers, full disks, and usage across a failover |
 | | [cost-of-a-call](cost-of-a-call.md) | Fewer calls to etcd, quicker takeovers and commands, and why the seal stays |
 | | [vault](vault.md), [vault-process](vault-process.md) | Inputs, output and results; their own process, and packs |
 | | [uplinks](uplinks.md) | How the vaults share the uplinks with checkpoints |

@@ -1,0 +1,55 @@
+# Damaged, copied and restored ledgers
+
+## The problem
+A record of clients under faults showed that 0.3.0 believed whatever its disks said. One flipped bit in one etcd member ran
+`pay-9000` for `pay-1000`. A folder from before the pool grew led alone and acknowledged jobs that were then lost. A restore
+undid cancellations. etcd checks its log but not its database, and SQLite checks only its log, which it cuts short in silence.
+
+## Damage
+| Option | Verdict |
+|---|---|
+| A checksum in each value | Misses a record that vanishes or returns, and 0.3.0 could not read it |
+| etcd's own corruption check | Raises an alarm that stops the cluster, and does nothing for SQLite or a cold start |
+| **One sum of all records' hashes, rewritten by each write** | Chosen. It is one more record, which 0.3.0 ignores |
+
+A term of 0.3.0 leaves the sum stale, so checked terms have longer ids, and a ledger whose last term is an unchecked one is taken as found.
+
+The sum is not enough, in three ways.
+- **A member judges each guard by its own disk.** With a bit flipped in the guard's key it refuses every later write, and keeps an old
+  ledger that matches its sum. So members compare those keys, and a new leader needs a second member to confirm what it read.
+- **A damaged frame in SQLite's log drops every later commit,** leaving a consistent ledger. The broker notes its last stamp in a file, unsynced.
+- **A lone broker has nothing to mend from,** and restoring a backup for one bit loses more than the bit did. So its file holds each record twice.
+
+Median milliseconds a SQLite commit, three runs each, on a 32-core VM at a load of about 50, so only roughly:
+
+| Records a commit | Plain | With the sum | And the second copy |
+|--:|--:|--:|--:|
+| 2 | 0.86 to 1.08 | 0.52 to 0.62 | 0.55 to 0.81 |
+| 101 | 5.5 to 6.8 | 5.2 to 6.1 | 6.6 to 9.9 |
+
+The sum is lost in the noise. For 36,000 records of 72 MB, verifying takes 0.2 s at each failover, and comparing the copies 0.4 s at a lone broker's start.
+
+## Old folders
+When every other node is down or old too, nothing in a folder's contents shows that it is stale.
+- *Merge the stale branch's jobs later.* Needs ids and upload numbers that never collide, so long random ones for everybody. Not built.
+- *Wait for a controller's stamp.* Kept, for new jobs after any start from disk. It fails if the controller's folder is as old.
+- *Notice that the folder was copied,* by a file's inode and time of birth. Kept: it needs no witness. A snapshot of a whole disk escapes it.
+
+**A wrong guess:** that refusing clients was enough. The stale leader heard the newer list of brokers, announced its own with a higher
+version, and so told the real brokers that they were revoked. A doubted ledger now announces nothing, and one that lacks a listed broker halts.
+
+## Restores
+Controllers keep the last 4,000 cancellations and revocations, sealed and numbered, and a recovered ledger repeats them before it serves
+anyone. Holding every job instead is the fallback, for when no controller has them all. Running jobs still cannot carry on from a later
+checkpoint, because the output that it covers was lost with the vault.
+
+## Usage
+**Tried and dropped:** store the rates, and let a new leader extrapolate by wall time. It wrote less, but overcharged in 14 of 300 simulated
+runs, by up to 90 s a job at each failover, when a clock was fast. Now the unstored totals are one record, written every second while jobs run.
+
+## Disks
+Quotas may add up to more than the disk. A fixed share for each user wastes a disk that one user has alone, so a user may hold four times what is
+still free, as switches share buffers. A member that cannot be read for lack of room must never count as an empty disk, so the broker waits.
+
+The `rot` scenario's failure with seed 6001 was the scenario's: uploads share parts by hard links, differently on each broker, so it had
+damaged all three copies of one. With a scenario that follows inodes, that seed passes.
