@@ -21,7 +21,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [kept-checkpoints](kept-checkpoints.md) | Fetching and resuming a stopped job's checkpoint; environments as software |
 | | [output-in-transit](output-in-transit.md) | Pipes, filters and workers at a safe point; offers from any process |
 | | [check](check.md) | Whether a job resumes, before it is submitted |
-| Host | [host-agent](host-agent.md), [sandbox](sandbox.md), [outside-signals](outside-signals.md), [unseen-checkpoints](unseen-checkpoints.md), [checkpoint-signal](checkpoint-signal.md), [seen-machine](seen-machine.md), [watching](watching.md), [virtual-machines](virtual-machines.md) | Running a job |
+| Host | [host-agent](host-agent.md), [sandbox](sandbox.md), [outside-signals](outside-signals.md), [unseen-checkpoints](unseen-checkpoints.md), [checkpoint-signal](checkpoint-signal.md), [seen-machine](seen-machine.md), [watching](watching.md), [idle-priority](idle-priority.md), [virtual-machines](virtual-machines.md) | Running a job |
 | | [owners](owners.md) | Lending only while idle, and owners' limits |
 | | [host-disk](host-disk.md), [staying-awake](staying-awake.md) | Disks that are full, XFS and btrfs; desktops that suspend |
 | | [damage-on-hosts](damage-on-hosts.md) | Checking whatever a host reads back from its own disk |

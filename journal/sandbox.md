@@ -70,7 +70,7 @@ sandbox has its own session.
 | SCHED_IDLE, in the busy process's session | Under 0.5% |
 | Nice 19, in the busy process's session | 1.5% |
 
-A starved process is slow even to stop: on that core a freeze took 0.8 s and a kill 0.24 s. So a freeze may take
+SCHED_IDLE was [later dropped](idle-priority.md). A starved process is slow even to stop: on that core a freeze took 0.8 s and a kill 0.24 s. So a freeze may take
 up to 30 s before its safe point is given up. Where CPU cgroups are in use, the agent's own cgroup weight decides.
 
 ## Limits

@@ -334,7 +334,7 @@ async def test_a_job_runs_at_idle_priority(start):
     job = await start("nice; ionice; chrt -p $$")
     assert await job.finish() == SUCCESS
     assert job.stdout.startswith("19\nidle\n")
-    assert "SCHED_IDLE" in job.stdout
+    assert "SCHED_OTHER" in job.stdout
 
 
 AGENT = """

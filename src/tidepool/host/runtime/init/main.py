@@ -68,8 +68,7 @@ def become_job(command: list[str], environment: dict[str, str], descriptors: lis
         for number in signal.valid_signals() - {signal.SIGKILL, signal.SIGSTOP}:
             signal.signal(number, signal.SIG_DFL)
         signal.pthread_sigmask(signal.SIG_SETMASK, [])
-        os.nice(39)
-        os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+        os.nice(39)  # SCHED_IDLE would slow a pipeline by a sixth: journal/idle-priority.md
         os.chdir(environment["PWD"])
         os.execvpe(command[0], command, environment)
     except (OSError, ValueError) as error:
