@@ -12,8 +12,8 @@ HOME = "/var/lib/tidepool"
 HOST = f"{HOME}/host"
 IDLE_SECONDS = 60  # in place of GNOME's 15 minutes
 SUSPENDED = Path("/run/suspended")
-# No emulated processor has all of an EPYC.
-STAND_IN_CPU = "Nehalem,level=13,-vme,+xsave,+avx,+avx2"
+# No emulated processor has all of an EPYC, and under emulation a KVM guest cannot keep AVX on.
+STAND_IN_CPU = "Nehalem,-vme"
 CHAIN = """
 import hashlib, time
 state = bytearray(8 << 20)

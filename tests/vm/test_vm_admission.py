@@ -184,6 +184,11 @@ async def test_a_host_whose_kvm_does_not_work_emulates(fake_kvm, tmp_path, monke
     assert await accelerators(Vms.KVM, tmp_path) == ["tcg"]
 
 
+async def test_the_trial_guest_needs_no_avx(tmp_path):
+    (emulated,) = await VmRuntime().flavours(tmp_path)
+    assert await trial.problem_with(emulated, tmp_path) == ""
+
+
 @pytest.mark.parametrize("lost", ["memory", "devices"])
 async def test_kvm_is_not_offered_if_a_restored_guest_is_not_exact(fake_kvm, tmp_path, monkeypatch, lost):
     save = trial._save

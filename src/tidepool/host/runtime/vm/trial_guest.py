@@ -16,7 +16,7 @@ _LISTING = """
     bc00001800           mov esp, 0x180000
     b0ff                 mov al, 0xff
     e621                 out 0x21, al  ; mask the old interrupt controller
-    c70500011800a8000800 mov [0x180100], 0x800a8  ; interrupt 32 goes to `tick`
+    c70500011800c5000800 mov [0x180100], 0x80000 + tick  ; interrupt 32 goes to `tick`
     c70504011800008e1000 mov [0x180104], 0x108e00
     6800001800           push 0x180000
     6800000701           push 0x1070000
@@ -24,14 +24,22 @@ _LISTING = """
     c70508001800ffff0000 mov [0x180008], 0xffff  ; a code segment, as the loader's is in read-only memory
     c7050c001800009bcf00 mov [0x18000c], 0xcf9b00
     0f01542402           lgdt [esp+2]
-    b800020400           mov eax, 0x40200  ; allow AVX
+    b800020000           mov eax, 0x200
+    0f22e0               mov cr4, eax
+    660fefc0             pxor xmm0, xmm0
+    b801000000           mov eax, 1
+    0fa2                 cpuid
+    89cf                 mov edi, ecx
+    81e700000010         and edi, 0x10000000  ; AVX is used if there is any
+    7417                 jz timer
+    b800020400           mov eax, 0x40200
     0f22e0               mov cr4, eax
     31c9                 xor ecx, ecx
     31d2                 xor edx, edx
     b807000000           mov eax, 7
     0f01d1               xsetbv
     c5fc77               vzeroall
-    31db                 xor ebx, ebx
+    31db                 timer: xor ebx, ebx
     c705f000e0feff010000 mov [0xfee000f0], 0x1ff  ; the APIC's timer, every 10 ms
     c705e003e0fe0b000000 mov [0xfee003e0], 0xb
     c7052003e0fe20000200 mov [0xfee00320], 0x20020
@@ -48,14 +56,20 @@ _LISTING = """
     81c600100000         add esi, 4096
     81fe00003000         cmp esi, 0x300000
     75e7                 jne page
-    c5f96ecb             vmovd xmm1, ebx
+    85ff                 test edi, edi
+    750e                 jnz avx
+    660f6ecb             movd xmm1, ebx
+    660ffec1             paddd xmm0, xmm1
+    660f7ec0             movd eax, xmm0
+    eb17                 jmp print
+    c5f96ecb             avx: vmovd xmm1, ebx
     c4e27d58c9           vpbroadcastd ymm1, xmm1
     c5fdfec1             vpaddd ymm0, ymm0, ymm1
-    c4e37d39c101         vextracti128 xmm1, ymm0, 1
+    c4e37d39c101         vextracti128 xmm1, ymm0, 1  ; the upper half, which only XSAVE keeps
     c5f97ec8             vmovd eax, xmm1
-    c1e818               shr eax, 24  ; the upper half, which only XSAVE keeps
+    c1e818               print: shr eax, 24
     e6e9                 out 0xe9, al
-    ebb3                 jmp idle
+    eba1                 jmp idle
 """
 
 
