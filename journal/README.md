@@ -18,6 +18,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [vault](vault.md), [vault-process](vault-process.md) | Inputs, output and results; their own process, and packs |
 | | [uplinks](uplinks.md) | How the vaults share the uplinks with checkpoints |
 | | [client](client.md), [web-page](web-page.md) | The API, the commands and the page |
+| | [read-only-data](read-only-data.md) | Large inputs that are in no checkpoint |
 | | [kept-checkpoints](kept-checkpoints.md) | Fetching and resuming a stopped job's checkpoint; environments as software |
 | | [output-in-transit](output-in-transit.md) | Pipes, filters and workers at a safe point; offers from any process |
 | | [check](check.md) | Whether a job resumes, before it is submitted |
