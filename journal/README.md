@@ -34,7 +34,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [control-plane-scale](control-plane-scale.md) | 20,000 hosts and a million jobs |
 | | [health](health.md) | Telling a broken host or lab from a broken job |
 | | [tails](tails.md) | The slowest saves and restores |
-| Evidence | [fault-simulation](fault-simulation.md), [history-checker](history-checker.md) | How the promises are tested, and what that found |
+| Evidence | [fault-simulation](fault-simulation.md), [history-checker](history-checker.md), [checks-that-can-fail](checks-that-can-fail.md) | How the promises are tested, and what that found |
 | | [scenario-runner](scenario-runner.md), [simulator-against-real-runs](simulator-against-real-runs.md) | Real drills, and whether the simulator predicts them |
 | | [controller-memory](controller-memory.md) | Why a controller seemed to leak |
 | | [simulator-speed](simulator-speed.md), [the-hour](the-hour.md) | A simulated week; 4,000 real agents |
