@@ -18,3 +18,15 @@ Before systemd 257 a lock does not stop its own user. So an agent that was start
 
 The lock is held by `systemd-inhibit ... cat`, whose input is a pipe from the agent. So it ends with the agent however that dies, and needs no D-Bus library.
 The agent takes it once at its start, so that `doctor` can name a missing rule before any job is lost to it.
+
+## Against a real GNOME
+
+`python -m drills.desktop sleep FOLDER` ran once, on an emulated Debian 13 with systemd 257. The login screen's timeout was 60 s, and a note stood in for the suspend itself.
+
+| | |
+|---|---|
+| No job | GNOME suspended it 135 s after the login screen's start |
+| A job, with the agent as its service | Still awake after 269 s |
+| `host reclaim` | The lock had gone within 0.5 s |
+| Without the polkit rule | "Interactive authentication required", which `doctor` showed. With the rule back the agent took the lock unasked. |
+| `systemctl poweroff --check-inhibitors=yes` under the lock | Accepted |

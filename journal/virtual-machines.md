@@ -50,6 +50,25 @@ times slower wastes most of what is lent, so an owner now opts out. No guest has
 
 Local pools stay emulated, since hundreds of hosts would each run the trial.
 
+### A trial that saves and restores
+Reaching the firmware says nothing of checkpoints. A host has no image when it starts, so the trial guest is some sixty instructions. Its output depends on a
+general register, a vector register, a megabyte of memory and the APIC's timer. It goes through a job's own monitor, freeze and restore in about 1.5 s.
+One zeroed page, or a lost `devices` file, fails it.
+
+`python -m drills.desktop kvm` runs it under `kvm_amd` in an emulated Debian 13 (Linux 6.12, QEMU 10.0), as the service's user:
+
+| CPU model | Result |
+|---|---|
+| `EPYC`, the real one | Refused for features that no emulated processor has. The host fell back, and `doctor` said why. |
+| Nehalem with AVX | A triple fault. I first blamed the loader's GDT, then CPUID's level. It is the emulator: XCR0 reads 7 after `xsetbv`, and 1 after the next exit to KVM. The trial rightly refused KVM. |
+| Nehalem | Saved, restored and exact, and KVM was offered. |
+
+The scene goes on to kill the hosts of a Linux guest under KVM. That part has not been run to its end.
+
+## Software and data
+9p cannot be migrated while it is mounted, and a drive that each host builds for itself may differ in its bytes under a guest's cache. So the submitter makes
+one squashfs for each, which travels as `data`. Old images have no mount points, so the guest's init binds the image into a new root.
+
 ## Read against QEMU's documentation
 | It says | We had | Now |
 |---|---|---|
