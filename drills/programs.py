@@ -1,6 +1,6 @@
 """Runs real programs twice on a local pool, takes one run's host again and again, and compares the two.
 
-python -m drills.programs [--losses 4] examples/gromacs examples/training
+python -m drills.programs [--losses 4] examples/gromacs examples/lammps examples/training
 """
 
 import filecmp
@@ -27,9 +27,10 @@ UNSAVED_SECONDS = 1.0  # of work after a save, for each loss to throw away
 @click.command(help=__doc__)
 @click.argument("examples", nargs=-1, required=True, type=click.Path(exists=True, path_type=Path))
 @click.option("--losses", type=click.IntRange(1), default=4, show_default=True)
-def main(examples: tuple[Path, ...], losses: int) -> None:
+@click.option("--software", type=click.Path(exists=True), help="In place of what gather.sh would make.")
+def main(examples: tuple[Path, ...], losses: int, software: str | None) -> None:
     for example in examples:
-        if (example / "gather.sh").exists() and not (example / "software").exists():
+        if (example / "gather.sh").exists() and not (software or (example / "software").exists()):
             subprocess.run(["sh", example / "gather.sh"], check=True)
     faults = []
     with tempfile.TemporaryDirectory(prefix="tidepool-") as name:
@@ -37,15 +38,17 @@ def main(examples: tuple[Path, ...], losses: int) -> None:
         try:
             with Client(pool.client_file) as client:
                 for example in examples:
-                    faults += drill(pool, client, example, losses)
+                    faults += drill(pool, client, example, losses, software)
         finally:
             pool.kill(*(node.name for node in pool.nodes))
     sys.exit("\n".join(faults) or 0)
 
 
-def drill(pool: LocalPool, client: Client, example: Path, losses: int) -> list[str]:
+def drill(pool: LocalPool, client: Client, example: Path, losses: int, software: str | None) -> list[str]:
     """Prints what it measured, and returns what was wrong."""
-    job = read_job_file(example / "job.toml").overridden_by(JobFile(checkpoint_every=SAVE_SECONDS))
+    job = read_job_file(example / "job.toml").overridden_by(
+        JobFile(checkpoint_every=SAVE_SECONDS, software=software)
+    )
     calm, troubled = (
         client.submit(job.spec(), inputs=job.inputs, software=job.software_folder()) for _ in range(2)
     )

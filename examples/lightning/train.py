@@ -15,10 +15,8 @@ class Model(lightning.LightningModule):
         layers = (torch.nn.Linear(32, 256), torch.nn.Tanh(), torch.nn.Linear(256, 1))
         self.network = torch.nn.Sequential(*layers)
 
-    def on_train_epoch_start(self):
-        torch.manual_seed(self.current_epoch)  # Lightning does not save the generator
-
     def training_step(self, batch, index):
+        torch.manual_seed(self.global_step)  # Lightning's checkpoints do not hold the generator
         noisy = batch + 0.01 * torch.randn_like(batch)
         loss = torch.nn.functional.mse_loss(self.network(noisy), batch.sin().sum(1, keepdim=True))
         if self.trainer.is_last_batch:
