@@ -42,6 +42,9 @@ it would never write the next file. So a capture is provisional: the job goes on
 The size of the last three sets then says which file to hold at, so that after the first sets there is one pause for each, and a stall in mid-set does no harm.
 Time spent waiting for a CPU is left out, because jobs run at idle priority. These rules were chosen by reasoning and by tests, not by a sweep.
 
+LAMMPS with two ranks, each writing its own file, found a race: the agent heard that a file was begun only after others had been opened, missed
+the gap before it, and took two sets for one. So it saved 3 of 12. Process 1 now waits for the agent before it touches the file.
+
 What remains: a first set with a silence in it longer than the quiet time, under one glob, is split. Nothing can tell that from two sets.
 
 ## Unflushed output

@@ -35,6 +35,12 @@ WAYS = {
         ["*.cpt"],
         ["state.cpt"],
     ),
+    "through one temporary name": (
+        "put('t.cpt'); os.rename('t.cpt', 'a.cpt'); put('t.cpt'); "
+        "time.sleep(0.03); os.rename('t.cpt', 'b.cpt')",
+        ["*.cpt"],
+        ["a.cpt", "b.cpt"],
+    ),
     "a set under one glob": (
         "put('a.cpt'); put('b.cpt'); put('c.cpt')",
         ["*.cpt"],
@@ -99,19 +105,20 @@ async def test_a_script_is_held_as_its_file_is_finished(start, shell, save):
         assert output.endswith(files["state"]) and files["state"].strip().isdigit()
 
 
-async def test_ranks_are_each_held_at_their_last_file_until_all_have_finished(start):
+@pytest.mark.parametrize("lag", ["0", "0.02"])
+async def test_ranks_are_each_held_at_their_last_file_until_all_have_finished(start, lag):
     ranks = """
 import multiprocessing, time
 def run(rank):
     for step in range(1, 10**6):
-        time.sleep(0.4); together.wait(); time.sleep(0.02 * rank)
+        time.sleep(0.4); together.wait(); time.sleep(LAG * rank)
         for name in [f"{rank}.cpt", "meta.cpt"][: 1 + (rank == 0)]:
             with open(name, "w") as file: file.write(str(step))
         print(step)
 together = multiprocessing.Barrier(3)
 for rank in range(3): multiprocessing.Process(target=run, args=[rank]).start()
 """
-    job = await start(["python3", "-c", ranks], restart_files=("*.cpt",))
+    job = await start(["python3", "-c", ranks.replace("LAG", lag)], restart_files=("*.cpt",))
     for output, files in await checkpoints(job, 2):
         [step] = set(files.values())
         assert len(files) == 4

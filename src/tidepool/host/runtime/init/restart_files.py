@@ -64,9 +64,9 @@ def _step(operation: int, operand: int, skip_if: int = 0, skip_unless: int = 0) 
 
 
 class Server:
-    """Tells the agent, in packets of `KIND CALL THREAD DESCRIPTOR IS_NEW PATH`, and awaits `CALL` in answer.
+    """Tells the agent, in packets of `KIND CALL THREAD DESCRIPTOR REPLACES PATH`, and awaits `CALL` in answer.
 
-    `began` needs no answer. `redirected` is a close that leaves the file open under another number.
+    It is `began`, `finished`, or `redirected` for a close that leaves the file open under another number.
     """
 
     def __init__(self, agent: int, pattern: bytes) -> None:
@@ -74,6 +74,7 @@ class Server:
         self._agent = agent
         self._pattern = re.compile(pattern, re.DOTALL)
         self._held: dict[int, bool] = {}  # by call: whether it has been carried out here
+        self._replaces: dict[bytes, bool] = {}  # by path: whether a former file of that name has given way
         self._unchanged: dict[bytes, tuple[int, int]] = {}  # the time and size of a file that was not emptied
 
     def install_filter(self) -> None:
@@ -90,19 +91,30 @@ class Server:
     def _serve(self) -> None:
         try:
             poller = select.poll()
-            for descriptor in (self._listener, self._agent):
+            for descriptor in (self._agent, self._listener):
                 poller.register(descriptor, select.POLLIN)
             while True:
-                for descriptor, events in poller.poll():
+                for descriptor, events in poller.poll()[:1]:  # serving one may use up the other's news
                     if not events & select.POLLIN:
                         poller.unregister(descriptor)
                     elif descriptor == self._listener:
                         self._receive()
                     else:
-                        call = int(os.read(self._agent, 32))
-                        self._respond(call, 0 if self._held.pop(call) else None)
+                        self._take_answer()
         finally:
             os._exit(1)  # or the job would wait for ever
+
+    def _take_answer(self) -> int:
+        call = int(os.read(self._agent, 32))
+        if call in self._held:
+            self._respond(call, 0 if self._held.pop(call) else None)
+        return call
+
+    def _begin(self, call: int, thread: int, path: bytes) -> None:
+        """The agent must see the job as it is before the file is touched."""
+        self._tell(b"began", call, thread, -1, path)
+        while self._take_answer() != call:
+            pass
 
     def _receive(self) -> None:
         notification = bytearray(_NOTIFICATION.size)
@@ -138,7 +150,7 @@ class Server:
         used = set(map(int, os.listdir(f"/proc/{thread}/fd")))
         if before and not stat.S_ISREG(before.st_mode):
             return False
-        self._tell(b"began", call, thread, -1, path)
+        self._begin(call, thread, path)
         number = min(set(range(FIRST, LAST + 1)) - used, default=None)
         if number is None or len(used) > CROWDED:
             return False
@@ -147,6 +159,7 @@ class Server:
         opened = os.open(path, flags, mode & 0o7777 & ~umask)
         try:
             self._unchanged.pop(path, None)
+            self._replaces[path] = bool(before and flags & os.O_TRUNC)
             if before and not flags & os.O_TRUNC:
                 self._unchanged[path] = (before.st_mtime_ns, before.st_size)
             try:
@@ -182,7 +195,8 @@ class Server:
 
     def _rename(self, call: int, thread: int, source: bytes, target: bytes, flags: int) -> bool:
         if self._matches(source) or self._matches(target):
-            self._tell(b"began", call, thread, -1, target)
+            self._begin(call, thread, target)
+            self._replaces[target] = os.path.lexists(target)
         if not self._matches(target) or libc.renameat2(_AT_FDCWD, source, _AT_FDCWD, target, flags):
             return False
         self._unchanged.pop(target, None)
@@ -194,8 +208,8 @@ class Server:
         return path.startswith(WORK) and bool(self._pattern.fullmatch(path, len(WORK)))
 
     def _tell(self, kind: bytes, call: int, thread: int, number: int, path: bytes) -> None:
-        is_new = path not in self._unchanged
-        os.write(self._agent, b"%s %d %d %d %d %s" % (kind, call, thread, number, is_new, path))
+        replaces = kind != b"began" and self._replaces.pop(path, False)
+        os.write(self._agent, b"%s %d %d %d %d %s" % (kind, call, thread, number, replaces, path))
 
     def _respond(self, call: int, result: "int | None") -> None:
         """With no result, the kernel carries the call out."""

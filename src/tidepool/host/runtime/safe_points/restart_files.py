@@ -9,7 +9,6 @@ import select
 import socket
 import stat
 import threading
-import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import suppress
@@ -20,6 +19,7 @@ from tidepool.host.runtime.safe_points import Declined
 from tidepool.host.runtime.safe_points.offers import Offers
 from tidepool.host.runtime.safe_points.redirections import follow_until_closed
 from tidepool.host.runtime.safe_points.restart_sets import RestartSets
+from tidepool.host.runtime.safe_points.stopwatch import Stopwatch
 from tidepool.model.job_paths import WORK
 from tidepool.model.restart_files import pattern_of
 
@@ -39,7 +39,7 @@ class RestartFiles:
         self._held: dict[
             int, tuple[int, int]
         ] = {}  # by thread: its process, and the descriptor that it closes
-        self._stopwatch = _Stopwatch(0)
+        self._stopwatch = Stopwatch()
         self._awaited: Future[Path | None] | None = None
         self._quiet = 0.0
         self._is_disturbed = False  # since the job was frozen
@@ -122,7 +122,7 @@ class RestartFiles:
                     awaited.set_result(None)
 
     def _hear(self, kind: bytes, path: bytes, *numbers: int) -> None:
-        call, inner_thread, descriptor, is_new = numbers
+        call, inner_thread, descriptor, replaces = numbers
         pid, thread = self._outside(inner_thread)
 
         def answer() -> None:
@@ -130,14 +130,15 @@ class RestartFiles:
                 self._ours.send(b"%d" % call, socket.MSG_DONTWAIT)
 
         def finished(descriptor: int, let_go: Callable[[], object]) -> None:
-            self._finished(pid, thread, descriptor, path, bool(is_new), let_go)
+            self._finished(pid, thread, descriptor, path, bool(replaces), let_go)
 
         self.drop()
         if kind == b"began":
             with self._lock:
-                if not self._held and not any(each != path for each in self._open_files(set())):
+                if not self._held and not any(self._open_files(set())):
                     self._sets.passed(self._stopwatch.read())
-                self._stopwatch = _Stopwatch(thread)
+                self._stopwatch.restart(thread)
+            answer()
         elif not thread:
             answer()
         elif kind == b"redirected":
@@ -146,12 +147,18 @@ class RestartFiles:
             finished(descriptor, answer)
 
     def _finished(
-        self, pid: int, thread: int, descriptor: int, path: bytes, is_new: bool, let_go: Callable[[], object]
+        self,
+        pid: int,
+        thread: int,
+        descriptor: int,
+        path: bytes,
+        replaces: bool,
+        let_go: Callable[[], object],
     ) -> None:
         def release() -> None:
             with self._lock:
                 self._held.pop(thread, None)
-                self._stopwatch = _Stopwatch(thread)
+                self._stopwatch.restart(thread)
                 if not self._is_closed:
                     os.eventfd_write(self._wake, 1)
             let_go()
@@ -159,7 +166,7 @@ class RestartFiles:
         self.drop()
         globs = {index for index, pattern in enumerate(self._patterns) if pattern.fullmatch(path)}
         with self._lock:
-            if may_be_last := self._sets.finished(pid, path, globs, is_new):
+            if may_be_last := self._sets.finished(pid, path, globs, replaces):
                 self._held[thread] = (pid, descriptor)
         if may_be_last:
             self._offers.take(pid, release)
@@ -195,26 +202,3 @@ def _writable_by(pid: int, closing: set[tuple[int, int]]) -> Iterator[bytes]:
         if len(words := line.split(maxsplit=5)) == 6 and words[1][1::2] == b"ws":
             paths.append(words[5])
     return (path.removeprefix(_WORK) for path in paths if path.startswith(_WORK))
-
-
-class _Stopwatch:
-    """Leaves out the time for which a thread waits for a CPU, as a job does while its host's owner works."""
-
-    def __init__(self, thread: int) -> None:
-        self._thread, self._began, self._seconds = thread, time.monotonic(), 0.0
-        self._ran, self._waited_before = self._times() or (0.0, 0.0)
-        self._waited = self._waited_before
-
-    def read(self) -> float:
-        now, ran = time.monotonic(), self._ran
-        state = process_tree.read_fields(f"/proc/{self._thread}/status").get("State", "")[:1]
-        self._ran, self._waited = self._times() or (ran, self._waited)
-        if state not in ("R", "D") or self._ran > ran:  # a wait is counted only once it has ended
-            self._seconds = max(self._seconds, now - self._began - self._waited + self._waited_before)
-        return self._seconds
-
-    def _times(self) -> tuple[float, float] | None:
-        with suppress(OSError):
-            ran, waited, _ = Path(f"/proc/{self._thread}/schedstat").read_text().split()
-            return int(ran) / 1e9, int(waited) / 1e9
-        return None

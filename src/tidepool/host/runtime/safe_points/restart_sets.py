@@ -59,12 +59,12 @@ class RestartSets:
         self._gaps = [*kept, (seconds, self._now)]
         self._first_at = self._now if self._first_at is None else self._first_at
 
-    def finished(self, pid: int, path: bytes, globs: Set[int], is_new: bool) -> bool:
+    def finished(self, pid: int, path: bytes, globs: Set[int], replaces: bool) -> bool:
         """Whether that may be the last file that the process has for this set."""
-        if is_new and path in self._names and not self._has_cycled:
+        if replaces and path in self._names and not self._has_cycled:
             self._has_cycled = True
-            if self._names[path]:  # its start took so long that a gap between sets passed for none
-                self._gaps = [(gap, end) for gap, end in self._gaps if end != self._first_at]
+            self._gaps = [(gap, end) for gap, end in self._gaps if end != self._first_at]  # its start
+            if self._names[path]:  # which took so long that a gap between sets passed for none
                 self._begin_set()
         if len(self._names) > MAX_NAMES:
             self._names.clear()
