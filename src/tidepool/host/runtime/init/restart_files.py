@@ -64,7 +64,7 @@ def _step(operation: int, operand: int, skip_if: int = 0, skip_unless: int = 0) 
 
 
 class Server:
-    """Tells the agent, in packets of `KIND CALL THREAD DESCRIPTOR REPLACES PATH`, and awaits `CALL` in answer.
+    """Sends the agent packets of `KIND CALL THREAD DESCRIPTOR REPLACES PATH`, and awaits `CALL` in answer.
 
     It is `began`, `finished`, or `redirected` for a close that leaves the file open under another number.
     """
