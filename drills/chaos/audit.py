@@ -117,13 +117,13 @@ def _with_room(world: World, job: str, size: int) -> list[Machine]:
 
 
 def _kept_by(campus: CampusCore) -> Iterator[str]:
-    desk = campus.desk
-    yield from (f"job {job}" for job in desk.jobs)
-    for job, hosts in desk.present.items():
+    state = campus.state
+    yield from (f"job {job}" for job in state.jobs)
+    for job, hosts in state.present.items():
         yield from (f"a holding of {job} on {host.name}" for host in hosts)
-    for host in desk.fleet.hosts.values():
+    for host in state.fleet.hosts.values():
         yield from (f"a booking for {job} on {host.name}" for job in host.bookings)
-        yield from (f"a target of {job} on {host.name}" for job in host.target_of)
+        yield from (f"a target of {job} on {host.name}" for job in host.holder_of)
         for link in (way for duplex in host.links for way in (duplex.inward, duplex.outward)):
             if link.granted or link.owed_bytes or link.weight > 0.001:
                 yield f"a share of the link of {link.name}"

@@ -22,12 +22,8 @@ class Upkeep(Faults):
         self._world.clients.spawn(self._drain_for, name, self._duration())
 
     def rush(self) -> None:
-        """Controllers learn of one an hour ahead, which is longer than a run, so here they are told."""
         world, seconds = self._world, self._random.uniform(3, 25)
-        self._say("a rush is expected", f"in {seconds:.1f} s")
-        for controller in world.controllers.values():
-            for campus in controller.core._campuses.values():
-                campus.desk.rushes.expect(controller.process.now + seconds)
+        self._say("a class is about to begin", f"in {seconds:.1f} s")
         world.clock.after(seconds, self._strike, self._begin_class, [])
 
     def end_revived_drains(self) -> None:

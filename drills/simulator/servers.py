@@ -97,7 +97,7 @@ class Servers:
         hurried = replace(self._tuning, save_cost_seconds=seconds, longest_interval_seconds=seconds)
         self._tick_seconds = HURRIED_TICK_SECONDS if on else TICK_SECONDS
         for campus in self.campuses.values():
-            campus.desk.tuning = hurried if on else self._tuning
+            campus.state.tuning = hurried if on else self._tuning
 
     def settle(self) -> None:
         """Pass messages until nobody has more to say at this moment."""
@@ -129,7 +129,7 @@ class Servers:
             for link, message in batch.messages:
                 if isinstance(message, Roster):
                     for posting in message.postings:
-                        self.campuses[posting.campus].desk.fleet.has_broker = bool(posting.brokers)
+                        self.campuses[posting.campus].state.fleet.has_broker = bool(posting.brokers)
                 elif isinstance(message, ToCampus):
                     self._routes[message.campus] = (link, message.generation)
                     for item in message.items:

@@ -196,7 +196,7 @@ def test_a_host_that_is_asked_for_a_copy_that_it_lacks_says_what_it_has():
 
 def controlled(pool, job):
     [campus] = pool.controllers["north-site"].core._campuses.values()
-    return campus.desk.jobs[job]
+    return campus.state.jobs[job]
 
 
 @pytest.mark.parametrize("late", ["report", "save"])
@@ -209,7 +209,7 @@ def test_a_save_that_waited_for_a_paused_server_keeps_the_time_of_its_safe_point
     its, runner = controlled(pool, job), pool.runner(job)
     first = its.record.saved
     is_in_flight = {
-        "report": lambda: its.due and its.due[1] == its.record.next_number,
+        "report": lambda: its.pace.ordered and its.pace.ordered[1] == its.record.next_number,
         "save": lambda: its.changing,
     }
     assert pool.run_until(is_in_flight[late], 10, step=0.0001)

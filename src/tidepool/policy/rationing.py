@@ -34,7 +34,7 @@ SLIGHT_SECONDS = 0.25
 Cargo = TypeVar("Cargo")
 
 
-class Worth(IntEnum):
+class Priority(IntEnum):
     RESTORE = 0
     REPAIR = 1
     SAVE = 2
@@ -58,7 +58,7 @@ class Flow(Generic[Cargo]):
         "top_rate",
     )
 
-    def __init__(self, cargo: Cargo, links: list[Link], size: int, worth: Worth, since: float) -> None:
+    def __init__(self, cargo: Cargo, links: list[Link], size: int, priority: Priority, since: float) -> None:
         self.cargo = cargo
         self.links = links
         self.size = size
@@ -67,7 +67,7 @@ class Flow(Generic[Cargo]):
         self.prompt_rate = max(size / PROMPT_SECONDS, 1.0)
         self.is_slight = size <= line_rate * SLIGHT_SHARE * SLIGHT_SECONDS
         # Small ones go first, which saves the most work for each byte, but age wins in the end.
-        self.rank = (worth, -inf if self.is_slight else since + 2 * size / line_rate)
+        self.rank = (priority, -inf if self.is_slight else since + 2 * size / line_rate)
         self.fixed = False  # its rate was agreed with another controller, and cannot change
         self.is_endless = False  # it may last for hours, so even in a restore's rank it must starve nothing
         self.overdue_at = since + OVERDUE_FLOOR_SECONDS + OVERDUE_FACTOR * size / line_rate
@@ -83,9 +83,9 @@ class Flow(Generic[Cargo]):
             kept = TRICKLE_SHARE / 2  # one that trickles already still has some to give
         elif self.is_endless and other.overdue:
             kept = TRICKLE_SHARE
-        elif self.rank[0] is Worth.RESTORE:
+        elif self.rank[0] is Priority.RESTORE:
             return 0
-        elif other.rank[0] is Worth.RESTORE:
+        elif other.rank[0] is Priority.RESTORE:
             kept = TRICKLE_SHARE
         elif other.size * OVERTAKING_RATIO < self.size:
             kept = OVERTAKEN_SHARE
@@ -99,7 +99,7 @@ class Flow(Generic[Cargo]):
 class Rationing(Generic[Cargo]):
     def __init__(self) -> None:
         self._moving: dict[Link, dict[Flow[Cargo], None]] = {}
-        self._waiting: dict[Link, list[tuple[tuple[Worth, float], int, Flow[Cargo]]]] = {}
+        self._waiting: dict[Link, list[tuple[tuple[Priority, float], int, Flow[Cargo]]]] = {}
         self._arrived: list[Flow[Cargo]] = []
         self._eased: dict[Link, None] = {}
         self._changed: dict[Flow[Cargo], None] = {}
@@ -152,7 +152,7 @@ class Rationing(Generic[Cargo]):
 
     def promote(self, flow: Flow[Cargo]) -> None:
         """A restore has come to wait for a transfer that is under way."""
-        flow.rank = (Worth.RESTORE, flow.rank[1])
+        flow.rank = (Priority.RESTORE, flow.rank[1])
         self._take_up_to(flow, flow.top_rate)
 
     def grant(self) -> list[Flow[Cargo]]:
@@ -189,7 +189,7 @@ class Rationing(Generic[Cargo]):
         """Start the flow, or return the link that stops it."""
         # Overtaking at full speed would stop a large transfer dead, and leave its other links idle.
         least = min(flow.top_rate * LEAST_SHARE, flow.prompt_rate)
-        forced = flow.top_rate if flow.rank[0] is Worth.RESTORE else least
+        forced = flow.top_rate if flow.rank[0] is Priority.RESTORE else least
         if flow.is_slight:
             forced = max(least, flow.size / SLIGHT_SECONDS)
         rate, tightest = flow.top_rate, flow.links[0]

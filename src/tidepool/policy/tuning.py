@@ -4,20 +4,49 @@ from msgspec import Struct
 
 
 class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
-    # Saving
+    # Pacing
     link_fill: float = 0.7  # of a link's budget that saves are planned to use; the rest is for repair
     save_cost_seconds: float = 0.02  # what a save is taken to cost beyond its pause
     first_save_seconds: float = 20.0
     longest_interval_seconds: float = 1800.0  # unless the links demand more
     draft_ratio: float = 2.0  # a job gets drafts once its links make its interval this much too long
+    draft_link_share: float = 0.25  # of the runner's own link, at most
     earliest_save: float = 0.7  # of such a job's interval; sooner than that, every capture is a draft
-    standby_free_share: float = 0.2  # of a campus's slots; with fewer free, a busy holder is not replaced
-    holder_patience_seconds: float = 45.0  # the longest wait for a silent holder before it is replaced
+    save_delay_per_delta: float = 0.1  # of the interval more, for each delta's worth that a link owes others
+    longest_save_delay: float = 0.8  # of the interval
 
-    # Restoring
+    # Placement: what each thing is expected to cost a job
+    restore_chance: float = 0.5  # that a placement ends in a restore, and not with the job's end
+    power_off_loss_seconds: float = 200.0  # a lab that has just lost a host, and so may have lost power
+    remote_loss_seconds: float = 400.0  # another campus
+    closing_loss_seconds: float = 800.0  # a lab that is about to close
+    failure_loss_seconds: float = 2000.0  # a place like those where the job has failed
+    usual_size: int = 3 << 30  # of a job that has not yet been captured
+    usual_delta: int = 400 << 20
+    bearable_save_seconds: float = 60.0
+    jobs_a_free_slot: int = 4  # that may count on it for their restores
+    strained_link: float = 1.2  # times the usual load of a campus's lab links
+    standby_free_share: float = 0.2  # of a campus's slots; with fewer free, a busy holder is not replaced
+    draws: int = 12  # hosts of a lab that are compared
+    noise: float = 0.15
+    uplink_backlog_seconds: float = 300.0  # a campus that saves across its uplink takes no more first copies
+
+    # Starting and restoring
+    retry_seconds: float = 3.0  # whatever crosses the broker to another campus may be lost, and is repeated
+    recheck_seconds: float = 10.0
+    answer_seconds: float = 1.5  # for a host to begin preparing, doubled for each that has not
+    longest_answer_seconds: float = 12.0
+    hand_back_seconds: float = 1.0  # a new job that finds no slot returns to the broker's queue
     usual_trial_seconds: float = 45.0
     longest_trial_seconds: float = 600.0
+    quick_move_seconds: float = 5.0  # a restore goes to another campus if its copy gets there this soon
     move_backlog_seconds: float = 10.0  # no restore joins a longer queue for an uplink
+
+    # Moving
+    evacuate_seconds: float = 1800.0  # jobs and copies leave a lab over this long before it closes
+    thin_interval_seconds: float = 600.0  # a job that its uplink saves less often than this moves away
+    drain_patience_seconds: float = 120.0  # how long a drained job's copy may take to another campus
+    stay_seconds: float = 60.0  # at least, after a move that found no better place
 
     # Health
     backoff_seconds: float = 1.0  # a job avoids a host that failed it for this long, doubled each time
@@ -30,11 +59,25 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     outlasts_failover_seconds: float = 30.0
     overnight_seconds: float = 16 * 3600.0
 
-    # Doubting oneself
-    settle_seconds: float = 6.0  # silence counts for nothing this long after a start, a lag or a late host
+    # The failure detector
+    grace_seconds: float = 6.0  # silence counts for nothing this long after a start, a lag or a late host
+    longest_grace_seconds: float = 120.0
     straggler_seconds: float = 45.0  # a host may need this long to find a controller after an outage
-    cut_off_seconds: float = 300.0  # how long a campus that is wholly out of touch keeps its jobs
+    failover_seconds: float = 1.5  # most need only this long
+    cheap_copy_seconds: float = 0.2  # a holder that is this quick to replace is given only that
+    holder_patience_seconds: float = 45.0  # the longest wait for a silent holder before it is replaced
+    silence_window_seconds: float = 15.0
+    lone_silence_share: float = 0.02  # of a campus's hosts: so few silences in that window are not our fault
+    cut_off_silences: int = 3  # in that window, besides the one that leaves the campus out of touch
+    cut_off_share: float = 0.1  # of each lab's hosts: with no more in touch, the campus is cut off
+    cut_off_seconds: float = 300.0  # how long such a campus keeps its jobs
 
-    # Moving
-    evacuate_seconds: float = 1800.0  # jobs and copies leave a lab over this long before it closes
-    thin_interval_seconds: float = 600.0  # a job that its uplink saves less often than this moves away
+    @property
+    def closing_seconds(self) -> float:
+        """Nothing new goes to a lab that closes sooner."""
+        return 1.5 * self.evacuate_seconds
+
+    @property
+    def lease_seconds(self) -> float:
+        """Of a booking on another campus."""
+        return 4 * self.retry_seconds

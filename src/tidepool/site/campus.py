@@ -40,17 +40,19 @@ from tidepool.model.site_messages import (
     Witness,
 )
 from tidepool.policy import links
+from tidepool.policy.timetable import closes_in
 from tidepool.policy.tuning import Tuning
-from tidepool.site.attendance import Attendance
-from tidepool.site.desk import LEASE_SECONDS, Desk
-from tidepool.site.fleet import Host
-from tidepool.site.guests import Guests
+from tidepool.site.fleet import Host, is_empty
 from tidepool.site.job import Job
-from tidepool.site.openings import count_openings, is_last_resort
+from tidepool.site.links.gauge import UplinkGauge
+from tidepool.site.links.remote import RemoteBookings
+from tidepool.site.links.transfers import Transfers
+from tidepool.site.membership import Membership
+from tidepool.site.reconcile.reconciler import Reconciler
 from tidepool.site.records import Records
-from tidepool.site.tending.tending import Tending
-from tidepool.site.transfers import Transfers
-from tidepool.site.uplink_gauge import UplinkGauge
+from tidepool.site.services.admission import count_openings, is_last_resort
+from tidepool.site.services.pacing import Pacer
+from tidepool.site.state import CampusState
 
 CHORES_SECONDS = 2.0
 RESYNC_SECONDS = 300.0
@@ -63,14 +65,15 @@ class Mail(NamedTuple):
 
 class CampusCore:
     def __init__(self, name: CampusName, tuning: Tuning, random: Random, now: float) -> None:
-        self.desk = desk = Desk(name, tuning, random, now)
-        self._transfers = Transfers(desk)
-        self._guests = Guests(desk, self._transfers)
-        self._gauge = UplinkGauge(desk.fleet.uplink, self._transfers)
-        self._attendance = Attendance(desk)
-        self._tending = Tending(desk, self._transfers)
-        self._records = Records(desk, self._attendance, self._tending)
-        self._guest_bookings: dict[tuple[Host, JobId], float] = {}
+        self.state = state = CampusState(name, tuning, random, now)
+        self._transfers = Transfers(state)
+        self._remote = RemoteBookings(state, self._transfers)
+        self._gauge = UplinkGauge(state.fleet.uplink, self._transfers)
+        self._pacer = Pacer(state)
+        self._membership = Membership(state, self._pacer)
+        self._reconciler = Reconciler(state, self._transfers, self._pacer)
+        self._records = Records(state, self._membership, self._reconciler, self._pacer)
+        self._remote_slots: dict[tuple[Host, JobId], float] = {}
         self._jobs_seen = 0
         self._load: Load | None = None
         self._link_use: dict[str, float] = {}
@@ -80,72 +83,70 @@ class CampusCore:
 
     @property
     def next_wake(self) -> float:
-        return min(self.desk.next_wake, self._chores_at, self._gauge.next_wake)
+        return min(self.state.next_deadline, self._chores_at, self._gauge.next_wake)
 
     def host(self, name: HostName) -> Host | None:
         """One of this campus's own hosts, if the broker has told of it."""
-        host = self.desk.fleet.hosts.get(name)
+        host = self.state.fleet.hosts.get(name)
         return host if host and host.local else None
 
-    def doubt(self, now: float, *, is_busy: bool) -> None:
-        self.desk.now = now
-        if is_busy:
-            self.desk.doubts.note_busy(now)
-        self._attendance.doubt()
+    def begin_grace(self, now: float, *, is_busy: bool) -> None:
+        self.state.clock.now = now
+        self.state.detector.begin_grace(is_busy=is_busy)
 
     def controller_replaced(self, campus: CampusName, now: float) -> None:
         """Another campus's controller is gone, and will never give back what it booked here."""
-        self.desk.now = now
-        self._guests.dismiss_all_of(campus)
+        self.state.clock.now = now
+        self._remote.dismiss_all_of(campus)
 
     def witness(self, stamp: Stamp) -> None:
-        self.desk.to_broker.append(Witness(stamp))
+        self.state.to_broker.append(Witness(stamp))
 
     def host_joined(self, host: Host, hello: Hello, address: Address, now: float) -> None:
-        self.desk.now = now
+        self.state.clock.now = now
         if hello.stamp:
             self.witness(hello.stamp)
-        for job in list(self.desk.watchers.get(host, ())):
+        for job in list(self.state.watchers.get(host, ())):
             self._transfers.cancel_with(job, host)
-            job.due = None
-        self._attendance.joined(host, hello, address)
-        self._stop_leftovers(host, [Abort(*each) for each in hello.transfers if each[0] in self.desk.jobs])
+            self._pacer.repeat_order(job)
+        self._membership.joined(host, hello, address)
+        self._stop_leftovers(host, [Abort(*each) for each in hello.transfers if each[0] in self.state.jobs])
         for holding in hello.holdings:
             self._report(host, holding, greeting=True)
 
     def host_said(self, host: Host, message: Vitals | Stocked | JobReport, now: float) -> None:
-        self.desk.now = now
+        self.state.clock.now = now
         if isinstance(message, Vitals):
-            self._attendance.vitals(host, message)
+            self._membership.vitals(host, message)
         elif isinstance(message, Stocked):
-            self._tending.stocking.heard(host, message)
+            self._reconciler.prefetch.heard(host, message)
         else:
             self._report(host, message)
 
     def host_probed(self, host: Host, address: Address | None, now: float) -> None:
         """`address` is None if the host could not be dialled."""
-        self.desk.now = now
-        self._attendance.probed(host, address)
+        self.state.clock.now = now
+        self._membership.probed(host, address)
 
     def host_silent(self, host: Host, last_heard: float, now: float) -> None:
-        self.desk.now = now
-        self._attendance.fell_silent(host, last_heard)
+        self.state.clock.now = now
+        self._membership.fell_silent(host, last_heard)
 
     def host_heard_again(self, host: Host, now: float) -> None:
         """A silent host has spoken on the same connection. It has missed the orders of that time."""
-        self.desk.now = now
-        self._attendance.heard_again(host)
+        self.state.clock.now = now
+        self._membership.heard_again(host)
         self._stop_leftovers(host, [])
         for holding in list(host.holdings.values()):
             self._announce(host, holding)
 
     def host_died(self, host: Host, now: float) -> None:
         """Its agent is known to have ended."""
-        self.desk.now = now
-        self._attendance.died(host)
+        self.state.clock.now = now
+        self._membership.died(host)
 
     def from_broker(self, items: tuple[CampusOrder, ...], stamp: Stamp, now: float) -> None:
-        self.desk.now = now
+        self.state.clock.now = now
         self._records.stamp = stamp
         for item in items:
             match item:
@@ -155,10 +156,10 @@ class CampusCore:
                     self._records.take(item)
                 case Directory():
                     for info in item.hosts:
-                        self._attendance.read_directory(info)
+                        self._membership.read_directory(info)
                 case Heard():
-                    if item.report.job in self.desk.jobs:
-                        self._report(self.desk.fleet.hosts[item.host], item.report)
+                    if item.report.job in self.state.jobs:
+                        self._report(self.state.fleet.hosts[item.host], item.report)
                 case Tell():
                     if host := self.host(item.host):
                         self._pass_on(host, item.order, item.sender)
@@ -170,175 +171,173 @@ class CampusCore:
                     assert_never(item)
 
     def drain(self, now: float, wall: float) -> Mail:
-        desk = self.desk
-        desk.now, desk.wall_offset = now, wall - now
-        desk.ring_timers()
+        state = self.state
+        state.clock.now, state.clock.wall_offset = now, wall - now
+        state.mark_due()
         if now >= self._chores_at:
             self._do_chores()
         self._settle()
         self._publish()
-        mail = Mail(desk.to_hosts, desk.to_broker)
-        desk.to_hosts, desk.to_broker = [], []
+        mail = Mail(state.to_hosts, state.to_broker)
+        state.to_hosts, state.to_broker = [], []
         return mail
 
     def _settle(self) -> None:
-        desk = self.desk
+        state = self.state
         while True:
-            self._attendance.review_quarantines()
-            if not (desk.stirred or desk.slot_freed):
+            self._membership.review_quarantines()
+            if not (state.dirty or state.has_free_slot):
                 self._transfers.grant()
-                if not desk.stirred:
+                if not state.dirty:
                     return
-            if desk.slot_freed:
-                desk.slot_freed = False
+            if state.has_free_slot:
+                state.has_free_slot = False
                 self._offer_slots()
-            stirred, desk.stirred = desk.stirred, {}
-            for job in sorted(stirred, key=_is_new) if len(stirred) > 1 else stirred:
-                if desk.jobs.get(job.id) is job:
-                    self._tending.tend(job)
+            dirty, state.dirty = state.dirty, {}
+            for job in sorted(dirty, key=_is_new) if len(dirty) > 1 else dirty:
+                if state.jobs.get(job.id) is job:
+                    state.wake(job, self._reconciler.reconcile(job))
 
     def _offer_slots(self) -> None:
-        """Restores get free slots first (rule 13), in the order in which they began to wait."""
-        waiting = self._tending.restoration.waiting
-        for job in sorted(waiting, key=_is_new):
-            if not any(lab.free for lab in self.desk.fleet.labs.values()):
+        """Before any other job is looked at."""
+        state = self.state
+        for job in self._reconciler.queue.in_order():
+            if not any(lab.free for lab in state.fleet.labs.values()):
                 return
-            self._tending.tend(job)
+            state.wake(job, self._reconciler.reconcile(job))
 
     def _report(self, host: Host, report: JobReport, *, greeting: bool = False) -> None:
-        desk = self.desk
-        job = desk.jobs.get(report.job)
-        if isinstance(report, Holding) and not self._attendance.holding(host, report):
+        state = self.state
+        job = state.jobs.get(report.job)
+        if isinstance(report, Holding) and not self._membership.holding(host, report):
             return
         if job is None or isinstance(report, Tail):
-            self._report_abroad(host, report)
+            self._forward(host, report)
             return
-        desk.stirred[job] = None
+        state.mark(job)
         if isinstance(report, Holding):
             self._records.heard(job, host, report, greeting=greeting)
         elif isinstance(report, TransferFailed):
             self._transfers.failed(job, report)
         elif isinstance(report, ExportEnded):
-            self._tending.exports.heard(job, host, report)
+            self._reconciler.exports.heard(job, host, report)
 
-    def _report_abroad(self, host: Host, report: JobReport) -> None:
-        self.desk.report_abroad(host, report)
+    def _forward(self, host: Host, report: JobReport) -> None:
+        self.state.forward(host, report)
         if isinstance(report, Holding):
-            if report.instance and self._guest_bookings.pop((host, report.job), None):
-                self.desk.unbook(host, report.job)
-            if not (report.instance or report.copies):
-                self._attendance.forget_holding(host, report.job)
+            if report.instance and self._remote_slots.pop((host, report.job), None):
+                self.state.unbook(host, report.job)
+            if is_empty(report):
+                self._membership.forget_holding(host, report.job)
 
     def _stop_leftovers(self, host: Host, listed: list[Abort]) -> None:
         """No link is booked for them any more. What is still wanted is ordered afresh, and resumes."""
         for abort in dict.fromkeys([*host.missed_aborts, *listed]):
-            self.desk.order(host, abort)
+            self.state.order(host, abort)
         host.missed_aborts = []
 
     def _announce(self, host: Host, holding: Holding) -> None:
-        if job := self.desk.jobs.get(holding.job):
-            job.due = None
+        if job := self.state.jobs.get(holding.job):
+            self._pacer.repeat_order(job)
             self._records.tell(job, host)
         else:
-            self.desk.report_abroad(host, holding)
+            self.state.forward(host, holding)
 
     def _pass_on(self, host: Host, order: JobOrder | Book, sender: CampusName | None) -> None:
         """Carry out another campus's order, as far as this campus's slots and links allow."""
-        desk = self.desk
+        state = self.state
         if isinstance(order, Book):
-            if order.job not in desk.jobs and (order.job in host.bookings or host.unbooked.fits(order.needs)):
-                self._guest_bookings[host, order.job] = desk.now + LEASE_SECONDS
-                desk.book(host, order.job, order.needs)
+            if order.job not in state.jobs and (
+                order.job in host.bookings or host.unbooked.fits(order.needs)
+            ):
+                self._remote_slots[host, order.job] = state.clock.now + self.state.tuning.lease_seconds
+                state.book(host, order.job, order.needs)
             return
-        if isinstance(order, Transfer) and not self._guests.admit(order, sender):
-            desk.report_abroad(host, TransferFailed(order.job, order.id, TransferFault.BUSY))
+        if isinstance(order, Transfer) and not self._remote.admit(order, sender):
+            state.forward(host, TransferFailed(order.job, order.id, TransferFault.BUSY))
             return
-        if isinstance(order, Prepare) and not self._guests.admit_inputs(order, host):
+        if isinstance(order, Prepare) and not self._remote.admit_inputs(order, host):
             return  # its controller hears nothing, and tries another host
         if isinstance(order, Abort):
-            self._guests.dismiss(order.id)
+            self._remote.dismiss(order.id)
         over = isinstance(order, News) and (order.record is None or order.record.is_settled)
-        if over and order.job not in desk.jobs and host.in_touch:  # or it is told when it returns
-            self._attendance.forget_holding(host, order.job)
-        desk.order(host, order)
+        if over and order.job not in state.jobs and host.in_touch:  # or it is told when it returns
+            self._membership.forget_holding(host, order.job)
+        state.order(host, order)
 
     def _replan(self, plans: tuple[CampusPlan, ...]) -> None:
-        for host in self.desk.fleet.replan(links.Plans(plans)):
-            self.desk.host_changed(host)
-            self.desk.stir_watchers(host)
-        self.desk.timetable.plans = self.desk.fleet.plans
+        for host in self.state.fleet.replan(links.Plans(plans)):
+            self.state.host_changed(host)
+            self.state.mark_watchers(host)
         self._chores_at = -inf
 
     def _assigned(self, assign: Assign) -> None:
         """Whatever was on its way over the last connection may be lost, so start from what is said now."""
-        desk = self.desk
+        state = self.state
         self._replan(assign.plans)
-        desk.broker_takes_drafts = assign.takes_drafts
-        desk.to_broker = [item for item in desk.to_broker if isinstance(item, Witness)]
+        state.to_broker = [item for item in state.to_broker if isinstance(item, Witness)]
         for info in assign.hosts:
-            self._attendance.read_directory(info)
-        for lab in desk.fleet.other_labs:
+            self._membership.read_directory(info)
+        for lab in state.fleet.other_labs:
             for host in lab.hosts:
-                self._attendance.forget_holdings(host)
-        self._attendance.doubt()
+                self._membership.forget_holdings(host)
+        state.detector.begin_grace()
         self._records.take_all(assign.jobs)
         self._jobs_seen, self._load, self._resync_at = 0, None, -inf
 
     def _do_chores(self) -> None:
-        desk = self.desk
-        self._chores_at = desk.now + CHORES_SECONDS
+        state = self.state
+        self._chores_at = state.clock.now + CHORES_SECONDS
         self._load_stale = True
-        desk.slot_freed = True  # an uplink may have cleared for a waiting restore
+        state.has_free_slot = True  # an uplink may have cleared for a waiting restore
         self._measure_links()
-        desk.health.expire(desk.now)
-        self._guests.dismiss_lapsed()
-        for host, job in [key for key, until in self._guest_bookings.items() if until < desk.now]:
-            del self._guest_bookings[host, job]
-            attempt = desk.jobs[job].attempt if job in desk.jobs else None
-            if not (attempt and attempt.host is host):  # the job may have come here, and taken it over
-                desk.unbook(host, job)
-        for lab in desk.fleet.labs.values():
-            lab.closes = desk.now + desk.timetable.closes_in(
-                lab.campus, lab.name, desk.now + desk.wall_offset
-            )
-        if desk.now >= self._resync_at:
-            self._resync_at = desk.now + RESYNC_SECONDS
-            for job_id, hosts in desk.present.items():
-                if job_id not in desk.jobs:
-                    desk.to_broker += [Heard(h.name, h.holdings[job_id]) for h in hosts if h.in_touch]
+        state.health.expire()
+        self._remote.dismiss_lapsed()
+        for host, job in [key for key, until in self._remote_slots.items() if until < state.clock.now]:
+            del self._remote_slots[host, job]
+            if not (job in state.jobs and state.jobs[job].is_prepared_on(host)):  # it may have come here
+                state.unbook(host, job)
+        now, wall = state.clock.now, state.clock.now + state.clock.wall_offset
+        for lab in state.fleet.labs.values():
+            lab.closes = now + closes_in(state.fleet.plans, lab.campus, lab.name, wall)
+        if state.clock.now >= self._resync_at:
+            self._resync_at = state.clock.now + RESYNC_SECONDS
+            for job_id, hosts in state.present.items():
+                if job_id not in state.jobs:
+                    state.to_broker += [Heard(h.name, h.holdings[job_id]) for h in hosts if h.in_touch]
 
     def _measure_links(self) -> None:
-        fleet = self.desk.fleet
+        fleet = self.state.fleet
         duplexes = [fleet.uplink, *(lab.link for lab in fleet.home_labs)]
         for duplex in duplexes:
             duplex.sample_use()
-        is_idle = not (self.desk.jobs or self.desk.present)  # then its past says nothing of its future
+        is_idle = not (self.state.jobs or self.state.present)  # then its past says nothing of its future
         self._link_use = {each.outward.name: 0.0 if is_idle else round(each.use, 1) for each in duplexes}
 
     def _publish(self) -> None:
-        desk = self.desk
-        if desk.unpublished:
+        state = self.state
+        if state.unpublished:
             # A host that has not had time to find this controller stays listed as it was.
-            hosts = [host for host in desk.unpublished if host.run or not desk.unsettled]
+            hosts = [host for host in state.unpublished if host.run or not state.detector.is_in_grace()]
             if hosts:
-                desk.to_broker.insert(0, Directory(tuple(host.info for host in hosts)))
+                state.to_broker.insert(0, Directory(tuple(host.info for host in hosts)))
                 self._load_stale = True
             for host in hosts:
-                del desk.unpublished[host]
-        if self._gauge.has_moved(desk.now) or self._load_stale:
+                del state.unpublished[host]
+        if self._gauge.has_moved(state.clock.now) or self._load_stale:
             self._load_stale = False
             self._publish_load()
 
     def _publish_load(self) -> None:
-        desk, waiting = self.desk, self._tending.restoration.waiting
-        restores = sum(placeable for job, placeable in waiting.items() if job.is_restore)
-        openings = count_openings(desk, sum(waiting.values()))
+        state, waiting = self.state, self._reconciler.queue.claims()
+        restores = sum(job.is_restore for job in waiting)
+        openings = count_openings(state, len(waiting))
         load = Load(
-            openings, self._jobs_seen, restores, self._link_use, is_last_resort(desk), self._gauge.granted
+            openings, self._jobs_seen, restores, self._link_use, is_last_resort(state), self._gauge.granted
         )
         if load != self._load:
             self._load = load
-            desk.to_broker.append(load)
+            state.to_broker.append(load)
 
 
 def _is_new(job: Job) -> bool:

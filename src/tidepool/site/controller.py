@@ -39,6 +39,7 @@ from tidepool.site.waiting_room import WaitingRoom, most_needed_first
 
 MANY_HOSTS = 1500  # later hosts ask for fewer answers to their beats, which are much of our work
 ORPHAN_SECONDS = 10.0  # without a broker for this long, another controller may have been given our campuses
+ONLY_ORPHAN_SECONDS = 120.0  # if there was no other, someone would first have to set one up
 CROWD_HOSTS = 20  # connecting between two checks; a healthy host may be waiting behind so many handshakes
 CLONE = (
     "Another running agent has this host's name and key. If this machine was cloned from an image, "
@@ -124,7 +125,7 @@ class ControllerCore:
             return
         self._stamp = _later(self._stamp, message.stamp)
         campus = self._campuses[name]
-        campus.desk.leader_offset = None if message.wall is None else message.wall - now
+        campus.state.leader_offset = None if message.wall is None else message.wall - now
         campus.from_broker(message.items, message.stamp, now)
         for item in message.items:
             if isinstance(item, Assign | Directory):
@@ -233,12 +234,13 @@ class ControllerCore:
         self._check_at = now + CHECK_SECONDS
         self._notice_lag(now)
         if len(self._callers) >= CROWD_HOSTS:
-            self._doubt(now, is_busy=True)
+            self._begin_grace(now, is_busy=True)
         self._callers.clear()
         self._room.stop_waiting_for_answers()
         if self._orphaned_at is not None:
-            self._doubt(now, is_busy=False)
-            if now > self._orphaned_at + ORPHAN_SECONDS:
+            self._begin_grace(now, is_busy=False)
+            has_rival = len(self._roster.controllers) > 1
+            if now > self._orphaned_at + (ORPHAN_SECONDS if has_rival else ONLY_ORPHAN_SECONDS):
                 for session in list(self._open.values()):
                     self._dismiss(session, TurnAway("This controller has lost touch with the brokers."))
         for name in self._liveness.check(now):
@@ -247,11 +249,11 @@ class ControllerCore:
 
     def _notice_lag(self, now: float) -> None:
         if self._liveness.lagged(now):
-            self._doubt(now, is_busy=True)
+            self._begin_grace(now, is_busy=True)
 
-    def _doubt(self, now: float, *, is_busy: bool) -> None:
+    def _begin_grace(self, now: float, *, is_busy: bool) -> None:
         for campus in self._campuses.values():
-            campus.doubt(now, is_busy=is_busy)
+            campus.begin_grace(now, is_busy=is_busy)
 
     def _take_roster(self, roster: Roster, now: float) -> None:
         moved = _told_to_hosts(roster) != _told_to_hosts(self._roster)
@@ -274,7 +276,7 @@ class ControllerCore:
 
     def _take_campus(self, message: ToCampus, assign: Assign, now: float) -> None:
         name = message.campus
-        known = self._campuses[name].desk.fleet.hosts if name in self._campuses else {}
+        known = self._campuses[name].state.fleet.hosts if name in self._campuses else {}
         if not known.keys() <= {info.name for info in assign.hosts}:
             self._give_up(name)  # the ledger has lost enrolments, and those hosts must ask again
         self._generations[name] = message.generation
@@ -289,7 +291,7 @@ class ControllerCore:
     def _place_brokers(self) -> None:
         for posting in self._roster.postings:
             if campus := self._campuses.get(posting.campus):
-                campus.desk.fleet.has_broker = bool(posting.brokers)
+                campus.state.fleet.has_broker = bool(posting.brokers)
 
     def _may_serve(self, campus: CampusName) -> bool:
         return any(

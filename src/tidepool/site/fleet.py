@@ -1,5 +1,6 @@
 """The pool's hosts as one campus's controller sees them: its own first hand, the others by the directory."""
 
+from collections import deque
 from math import inf
 
 from tidepool.model.fleet import HostInfo, HostState, Offer, Peer, Room
@@ -14,6 +15,10 @@ NO_ROOM = Room(0, Resources(0, 0, 0))
 SAVES_SHARE_OF_WRITES = 0.5  # of what an owner allows; the rest is for the jobs' own
 
 
+def is_empty(holding: Holding) -> bool:
+    return not (holding.instance or holding.copies or holding.in_memory)
+
+
 class Lab:
     def __init__(self, name: LabName, campus: CampusName, link: Duplex, uplink: Duplex) -> None:
         self.name = name
@@ -26,7 +31,6 @@ class Lab:
         self.slots = 0  # of its ready hosts
         self.free_slots = 0
         self.closes = inf  # on the controller's clock
-        self.silenced_at = -inf  # when one of its hosts last fell silent
 
 
 class Host:
@@ -44,7 +48,7 @@ class Host:
         self.run = ""
         self.address: Address | None = None
         self.offer: Offer | None = None
-        self.can_stock = False  # only this campus's own hosts say so
+        self.streams = False  # see `Hello.streams`. Only this campus's own hosts say so.
         self.wear: Link | None = None  # its owner's limit on writes, which stretches intervals as a link does
         self.writes_left = inf
         self.damaged, self.damage = 0, ""
@@ -52,7 +56,7 @@ class Host:
         self.bookings: dict[JobId, Resources] = {}  # slots promised that its reports do not show yet
         self.holdings: dict[JobId, Holding] = {}
         self.rival_copies: set[tuple[JobId, Checkpoint]] = set()  # listed by a clone that was turned away
-        self.target_of: dict[JobId, LabName | None] = {}  # the jobs that it is to hold, and where each runs
+        self.holder_of: dict[JobId, LabName | None] = {}  # the jobs that it is to hold, and where each runs
         self.missed_aborts: list[Abort] = []  # while it was out of touch
         self.counted = (0, 0)  # the slots and free slots that its lab's totals include
 
@@ -120,6 +124,15 @@ class Host:
         holding = self.holdings.get(job)
         return holding is not None and checkpoint in holding.copies
 
+    def can_send(self, job: JobId, checkpoint: Checkpoint) -> bool:
+        holding = self.holdings.get(job)
+        return holding is not None and (checkpoint in holding.copies or checkpoint in holding.in_memory)
+
+    def is_known_to_lack(self, job: JobId, checkpoint: Checkpoint) -> bool:
+        """As against being out of touch. The agent that we hear may also be a clone, on an old disk."""
+        is_denied = self.has_told_of(job) and not self.has_copy(job, checkpoint)
+        return self.is_revoked or (is_denied and (job, checkpoint) not in self.rival_copies)
+
     def has_base(self, job: JobId) -> bool:
         holding = self.holdings.get(job)
         return holding is not None and bool(holding.copies)
@@ -140,6 +153,7 @@ class Fleet:
         self._uplinks: dict[CampusName, Duplex] = {}
         self.uplink = self._uplink(campus)
         self.has_broker = False
+        self.slots_freed_at: deque[float] = deque(maxlen=20)  # on this campus
         self._broker_link = Link(campus, self._broker_budget())
 
     def enrol(self, info: HostInfo) -> Host:

@@ -1,6 +1,10 @@
-"""What a controller keeps about one of its jobs. All but the record and the spec can be lost or wrong."""
+"""What a controller keeps about one of its jobs. All but the record and the spec can be lost or wrong.
+
+A job is two state machines: its run, and its save.
+"""
 
 from dataclasses import dataclass
+from enum import Enum, auto
 from math import inf
 from zlib import crc32
 
@@ -9,19 +13,132 @@ from tidepool.model.ids import Ticket
 from tidepool.model.job import Checkpoint, JobRecord, Placement, Proposal
 from tidepool.model.spec import JobSpec
 from tidepool.policy.links import Link
-from tidepool.site.fleet import Host, Lab
+from tidepool.site.fleet import Host
 
 BURST_SECONDS = 1.0  # reports that are read closer together may have been held up together
 
 
+class RunPhase(Enum):
+    IDLE = auto()  # held or over; only its copies are looked after
+    WAITING = auto()  # for a slot
+    PREPARING = auto()  # a host is being made into a candidate
+    RUNNING = auto()
+    MOVING = auto()  # running, while it is saved and prepared elsewhere
+    FINISHING = auto()  # its instance has ended, and that is being recorded
+    GRACE = auto()  # its runner is silent, but the fault may be ours
+    RESCUING = auto()  # its runner is lost, and its last capture is being saved first
+    SPECULATIVE = auto()  # its runner is silent, and another instance runs on trial
+    STRANDED = auto()  # no copy is in reach
+
+
+class SavePhase(Enum):
+    IDLE = auto()
+    DRAFTING = auto()  # the capture goes to one peer, and is not saved
+    REPLICATING = auto()  # it goes to the holders
+    COMMITTING = auto()  # the ledger has been asked to save it
+
+
 @dataclass(slots=True)
-class Attempt:
-    """A host that is being made into a candidate."""
+class Candidate:
+    """A host with a booked slot, on which a verified directory is being made."""
 
     host: Host
     origin: Checkpoint | None
     asked_at: float | None = None  # when it was told to prepare
     ticket: Ticket | None = None
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Capture:
+    proposal: Proposal
+    at: float  # its safe point, on our clock
+
+
+class Run:
+    def __init__(self) -> None:
+        self.phase = RunPhase.WAITING
+        self.candidate: Candidate | None = None
+        self.unanswered = 0  # candidates in a row whose host did not answer in time
+        self.started_at: float | None = None  # of the runner, on our clock
+        self.proved_epoch = 0  # the latest whose instance has been counted as a success
+        self.trial_started_at: float | None = None
+        self.trial_failed = False  # trials that never last would keep a lost runner in place for ever
+        self.move_after: float | None = None  # a move sets out from a capture no older than this
+        self.stay_until = 0.0  # after a move that found no better place
+        self._started_before: float | None = None  # `started_at`, before the latest burst of reports
+        self._burst_at = -inf
+
+    def runner_changed(self, started_at: float | None) -> None:
+        self.started_at = self._started_before = started_at
+        self.move_after, self.trial_failed = None, False
+
+    def follow_clock(self, ran_seconds: float, now: float) -> None:
+        """A pause of the host stops the instance's clock, and not ours."""
+        if now >= self._burst_at + BURST_SECONDS:
+            self._started_before, self._burst_at = self.started_at, now
+        self.started_at = now - ran_seconds
+
+    def capture_of(self, proposal: Proposal) -> Capture:
+        """A late report looks like a pause of the host, so it takes two to move a capture's time."""
+        starts = [start for start in (self.started_at, self._started_before) if start is not None]
+        return Capture(proposal, min(starts, default=0.0) + proposal.ran_seconds)
+
+
+class Save:
+    def __init__(self, now: float) -> None:
+        self.phase = SavePhase.IDLE
+        self.capture: Capture | None = None  # None exactly when idle
+        self.draft: Capture | None = None  # the one that the record names, if we have seen it
+        self.safe_at = now  # when the work that is not saved began
+        self.saved_at = -inf
+        self.rescued_since: float | None = None  # when the runner went, if it has
+        self.holders: list[Host] = []  # the hosts that are to hold its checkpoints
+        self.neighbour: Host | None = None  # in the runner's lab, for drafts
+
+    @property
+    def is_rescue(self) -> bool:
+        """A restore waits for it."""
+        return self.capture is not None and self.rescued_since is not None
+
+    @property
+    def is_of_draft(self) -> bool:
+        return self.capture is not None and self.capture is self.draft
+
+    def begin(self, capture: Capture, phase: SavePhase) -> None:
+        self.capture, self.phase = capture, phase
+
+    def stop(self) -> None:
+        self.capture, self.phase = None, SavePhase.IDLE
+
+    def committed(self, now: float) -> None:
+        self.safe_at, self.saved_at = self.capture.at if self.capture else now, now
+        self.stop()
+
+    def drafted(self, draft: Checkpoint | None) -> None:
+        self.draft = self.capture if self.capture and self.capture.proposal.checkpoint == draft else None
+        self.stop()
+
+    def runner_changed(self, started_at: float) -> None:
+        self.safe_at, self.rescued_since = started_at, None
+        self.stop()
+
+
+class Pace:
+    """How often the job is captured and saved, and why. Only services/pacing.py writes it."""
+
+    def __init__(self) -> None:
+        self.pause_seconds: float | None = None
+        self.delta_size = 0
+        self.captured_at = -inf
+        self.interval = 0.0
+        self.draft_interval = 0.0  # 0 unless its saves are rare enough for drafts to pay
+        self.drafts_leave_lab = False  # they go to its first holder, and not to a neighbour
+        self.affordable = 0.0  # the shortest interval that its links allow
+        self.slowed_by: Link | None = None  # the link that keeps `interval` above what is wanted
+        self.ordered: tuple[int, int, bool, bool] | None = None  # what its runner was last told
+        self.route: list[Link] = []
+        self.route_from: Host | None = None  # the runner for which that was worked out
+        self.weight = 0.0
 
 
 class Job:
@@ -30,51 +147,14 @@ class Job:
         self.record = record
         self.spec = spec
         self.turn = crc32(record.id.encode()) / 2**32  # its place, where all jobs must not act at once
+        self.run = Run()
+        self.save = Save(now)
+        self.pace = Pace()
         self.changing = False  # a change to this version of the record is in flight
         self.rest_until = 0.0  # after a refusal
-        self.wake_at = inf
-        self.asked_abroad_at = -inf
+        self.deadline = inf
+        self.asked_remote_at = -inf
         self.watched: dict[Host, None] = {}  # hosts whose coming or going matters to it
-
-        # The runner
-        self.started_at: float | None = None
-        self.started_before: float | None = None  # `started_at`, before the latest burst of reports
-        self.burst_at = -inf
-        self.proved_epoch = 0  # the latest whose instance has been counted as a success
-        self.safe_at = now  # when the work that is not saved began
-        self.saved_at = -inf
-        self.lost_at: float | None = None  # when it went, if a save of its work is being finished
-
-        # Saving
-        self.targets: list[Host] = []  # the hosts that are to hold its checkpoints
-        self.proposal: Proposal | None = None
-        self.captured_at = now
-        self.pause_seconds: float | None = None
-        self.commit_seconds = 0.0  # from capture to commit, at its last save
-        self.delta_size = 0
-        self.interval = 0.0
-        self.affordable = 0.0  # the shortest interval that its links allow
-        self.slowed_by: Link | None = None  # the link that keeps `interval` above what is wanted
-        self.due: tuple[int, int, bool] | None = None  # the epoch, number and urgency last ordered
-        self.route: list[Link] = []
-        self.route_from: Host | None = None  # the runner for which that was worked out
-        self.weight = 0.0
-        self.neighbours: dict[Lab, Host] = {}  # for extra copies
-
-        # Drafting
-        self.draft_interval = 0.0  # 0 unless its saves are rare enough for drafts to pay
-        self.is_drafting = False  # `proposal` is to be a draft
-        self.draft: Proposal | None = None  # the one that the record names, if its proposal is known
-        self.drafted_at = -inf  # when that was captured
-
-        # Starting and restoring
-        self.attempt: Attempt | None = None
-        self.unanswered = 0  # attempts in a row whose host did not answer in time
-        self.trial_started_at: float | None = None
-        self.trial_failed = False  # trials that never last would keep a lost runner in place for ever
-        self.waiting_since: float | None = None
-        self.moving_since: float | None = None
-        self.stay_until = 0.0  # after a move that found no better place
 
     @property
     def is_restore(self) -> bool:
@@ -83,32 +163,9 @@ class Job:
     @property
     def size(self) -> int:
         """Of a first copy."""
-        if self.proposal:
-            return self.proposal.size
+        if capture := self.save.capture:
+            return capture.proposal.size
         return self.record.saved.size if self.record.saved else 0
-
-    @property
-    def is_saving_draft(self) -> bool:
-        return self.draft is not None and self.proposal is self.draft
-
-    def follow_clock(self, ran_seconds: float, now: float) -> None:
-        """A pause of the host stops the instance's clock, and not ours."""
-        if now >= self.burst_at + BURST_SECONDS:
-            self.started_before, self.burst_at = self.started_at, now
-        self.started_at = now - ran_seconds
-
-    @property
-    def is_being_rescued(self) -> bool:
-        """Its runner has gone, and its restore waits for the proposal to be saved."""
-        return self.proposal is not None and self.lost_at is not None
-
-    def time_of(self, proposal: Proposal) -> float:
-        """When the runner captured it. A late report looks like a pause of the host, so that takes two."""
-        starts = [start for start in (self.started_at, self.started_before) if start is not None]
-        return min(starts, default=0.0) + proposal.ran_seconds
-
-    def propose_draft(self) -> None:
-        self.proposal, self.captured_at, self.is_drafting = self.draft, self.drafted_at, False
 
     def instance_on(self, host: Host) -> InstanceReport | None:
         holding = host.holdings.get(self.id)
@@ -117,3 +174,6 @@ class Job:
     def instance_of(self, placement: Placement, host: Host) -> InstanceReport | None:
         instance = self.instance_on(host)
         return instance if instance and instance.ticket == placement.ticket else None
+
+    def is_prepared_on(self, host: Host) -> bool:
+        return self.run.candidate is not None and self.run.candidate.host is host

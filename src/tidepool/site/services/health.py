@@ -15,12 +15,14 @@ from tidepool.model.host_messages import InstanceReport, TransferFault
 from tidepool.model.ids import JobId, Ticket, UserName
 from tidepool.model.job import Cause, Outcome
 from tidepool.policy.tuning import Tuning
+from tidepool.site.clock import Clock
 from tidepool.site.fleet import Fleet, Host, Lab
 from tidepool.site.job import Job
 
 NOT_RUNNABLE = (126, 127)  # a shell's exit codes for a program that it cannot find or execute
 REPEATED = 3  # so many failures with no success between them are a pattern
 MOST_DOUBLINGS = 20
+_SOURCES_FAULTS = (TransferFault.BAD_SOURCE, TransferFault.NO_BASE)
 FAILS_JOBS = "Jobs that run elsewhere fail here, so it is rested and will be tried again"
 
 
@@ -79,7 +81,8 @@ class _LabHealth:
 
 
 class Health:
-    def __init__(self, fleet: Fleet, tuning: Tuning) -> None:
+    def __init__(self, clock: Clock, fleet: Fleet, tuning: Tuning) -> None:
+        self._clock = clock
         self._fleet = fleet
         self._tuning = tuning
         self._jobs: dict[JobId, _JobHealth] = {}  # it outlasts a job's return to the queue
@@ -100,14 +103,14 @@ class Health:
         changed, self._changed = self._changed, {}
         return changed
 
-    def host_admitted_fault(self, host: Host, detail: str, now: float) -> None:
-        self._quarantine(host, f"{FAILED_A_START}: {detail}", now)
+    def host_admitted_fault(self, host: Host, detail: str) -> None:
+        self._quarantine(host, f"{FAILED_A_START}: {detail}")
 
-    def expire(self, now: float) -> None:
+    def expire(self) -> None:
         """The next job that a released host gets is its probe."""
-        for host in [host for host, (until, _) in self._quarantined.items() if until <= now]:
+        for host in [host for host, (until, _) in self._quarantined.items() if until <= self._clock.now]:
             self._release(host)
-        stale = now - self._tuning.longest_quarantine_seconds
+        stale = self._clock.now - self._tuning.longest_quarantine_seconds
         for job in [job for job, known in self._jobs.items() if known.touched_at < stale]:
             del self._jobs[job]
         for known in self._hosts.values():
@@ -115,19 +118,22 @@ class Health:
 
     # Where a job should not go
 
-    def avoids(self, job: Job, host: Host, now: float) -> bool:
+    def avoids(self, job: Job, host: Host) -> bool:
         known = self._jobs.get(job.id)
-        return known is not None and max(known.until.get(host, now), known.until.get(host.lab, now)) > now
+        return (
+            known is not None
+            and max(known.until.get(host, -inf), known.until.get(host.lab, -inf)) > self._clock.now
+        )
 
-    def retry_at(self, job: Job, now: float) -> float:
+    def retry_at(self, job: Job) -> float:
         """When it next stops avoiding a host."""
         known = self._jobs.get(job.id)
-        return min((at for at in known.until.values() if at > now), default=inf) if known else inf
+        return min((at for at in known.until.values() if at > self._clock.now), default=inf) if known else inf
 
-    def back_off(self, job: Job, host: Host, seconds: float, now: float) -> None:
+    def back_off(self, job: Job, host: Host, seconds: float) -> None:
         """For a passing trouble, which is evidence of nothing."""
-        until = self._of(job, now).until
-        until[host] = max(until.get(host, now), now + seconds)
+        until = self._of(job).until
+        until[host] = max(until.get(host, -inf), self._clock.now + seconds)
 
     def failed_on(self, job: Job) -> list[Host]:
         """Since it last did well. The ledger remembers some that an earlier controller saw."""
@@ -142,30 +148,32 @@ class Health:
     def has_untried_host(self, job: Job) -> bool:
         return self._has_untried(job, self._eligible(job))
 
-    def has_failed_everywhere(self, job: Job, now: float) -> bool:
-        return not self._has_untried(job, self._eligible(job, now - self._tuning.cheap_rerun_seconds))
+    def has_failed_everywhere(self, job: Job) -> bool:
+        return not self._has_untried(
+            job, self._eligible(job, self._clock.now - self._tuning.cheap_rerun_seconds)
+        )
 
     # Instances
 
-    def failed(self, job: Job, host: Host, instance: InstanceReport, outcome: Outcome, now: float) -> None:
+    def failed(self, job: Job, host: Host, instance: InstanceReport, outcome: Outcome) -> None:
         """A candidate or an instance came to nothing."""
         kind, tuning = _kind_of(outcome, started=instance.epoch > 0), self._tuning
         if kind is None or (kind is Kind.NO_ROOM and instance.ran_seconds > tuning.cheap_rerun_seconds):
-            self.back_off(job, host, tuning.backoff_seconds, now)
+            self.back_off(job, host, tuning.backoff_seconds)
             return
-        known = self._of(job, now)
+        known = self._of(job)
         if host in known.failures and known.failures[host].ticket == instance.ticket:
             return
         failure = known.failures[host] = Failure(
-            job.record.user, host, instance.ticket, kind, outcome, now, instance.ran_seconds
+            job.record.user, host, instance.ticket, kind, outcome, self._clock.now, instance.ran_seconds
         )
-        known.first_at = min(known.first_at, now)
+        known.first_at = min(known.first_at, self._clock.now)
         known.exits += kind is Kind.EXIT
-        self._count(known, host, now)
+        self._count(known, host)
         if kind in (Kind.SET_UP, Kind.START, Kind.EXIT):
             self._hosts.setdefault(host, _HostHealth()).accused[job.id] = failure
 
-    def ran_well(self, job: Job, host: Host, now: float) -> None:
+    def ran_well(self, job: Job, host: Host) -> None:
         """Its instance there has succeeded, or has run for `proof_seconds`."""
         if record := self._hosts.get(host):
             # A host may lack only what one user's programs need.
@@ -175,7 +183,7 @@ class Health:
                 del self._hosts[host]
         self._labs.pop(host.lab, None)
         self._release(host)
-        self._convict(job, (each for each in self._failures(job) if each.host is not host), now)
+        self._convict(job, (each for each in self._failures(job) if each.host is not host))
 
     def proof_seconds(self, job: Job, host: Host) -> float:
         """How long an instance must run to show that job and host work: well past where either failed."""
@@ -183,26 +191,24 @@ class Health:
         longest = max((each.ran_seconds for each in (*self._failures(job), *on_host)), default=0.0)
         return 2 * longest + self._tuning.proof_seconds
 
-    def left_campus(self, job: Job, now: float) -> None:
+    def left_campus(self, job: Job) -> None:
         """Another campus has set it up, and this one will hear no more of it."""
-        self._convict(job, (each for each in self._failures(job) if each.kind is Kind.SET_UP), now)
+        self._convict(job, (each for each in self._failures(job) if each.kind is Kind.SET_UP))
 
-    def doubts_end(
-        self, job: Job, host: Host, instance: InstanceReport, outcome: Outcome, now: float
-    ) -> bool:
+    def doubts_end(self, job: Job, host: Host, instance: InstanceReport, outcome: Outcome) -> bool:
         """Whether that host's word is too little for the job to fail on. Call `failed` first."""
         kind, record = _kind_of(outcome, started=True), job.record
         if kind not in (Kind.START, Kind.EXIT) or (record.saved and record.saved.end):
             return False
         assert kind is not None
-        if self.has_failed_everywhere(job, now):
+        if self.has_failed_everywhere(job):
             return False
         known = self._hosts.get(host) or _HostHealth()
         if known.convictions:
             return True
         if kind is Kind.START or outcome.cause is Cause.KILLED or record.faults:
             witnesses = {host, *(self._fleet.hosts[name] for name in record.faults)}
-            eligible = self._eligible(job, now - self._tuning.cheap_rerun_seconds)
+            eligible = self._eligible(job, self._clock.now - self._tuning.cheap_rerun_seconds)
             return not self._are_enough(witnesses, LABS_TO_BLAME[kind], eligible)
         if self._jobs[job.id].exits > 1:
             return False
@@ -211,14 +217,14 @@ class Health:
         fails_others = any(other != job.id for other in known.accused)
         return (is_newly_moved or fails_others) and instance.ran_seconds < self._tuning.cheap_rerun_seconds
 
-    def cannot_be_set_up(self, job: Job, now: float) -> bool:
+    def cannot_be_set_up(self, job: Job) -> bool:
         """Whether the job is to blame, and not the hosts."""
         last = self.last_failure(job)
         if last is None or last.kind not in (Kind.SET_UP, Kind.INPUTS):
             return False
         witnesses = {each.host for each in self._failures(job) if each.kind is last.kind}
         if last.kind is Kind.INPUTS:
-            if now < self._jobs[job.id].first_at + self._tuning.outlasts_failover_seconds:
+            if self._clock.now < self._jobs[job.id].first_at + self._tuning.outlasts_failover_seconds:
                 return False
         elif (
             len(witnesses) < 2
@@ -226,7 +232,7 @@ class Health:
         ):
             return False  # in a small pool, the same hosts must fail it again
         # A sound lab may only be switched off for the night.
-        eligible = list(self._eligible(job, away_since=now - self._tuning.overnight_seconds))
+        eligible = list(self._eligible(job, away_since=self._clock.now - self._tuning.overnight_seconds))
         if witnesses.issuperset(eligible):
             return True
         return self._are_enough(witnesses, LABS_TO_BLAME[last.kind], eligible)
@@ -239,26 +245,27 @@ class Health:
                 if not known.convictions:
                     known.strikes = 0
                     self._release(host)
+        self.forget(job)
 
     def forget(self, job: Job) -> None:
         self._jobs.pop(job.id, None)
 
     # Transfers
 
-    def transfer_failed(self, job: Job, source: Host, target: Host, fault: TransferFault, now: float) -> None:
-        known, seconds = self._of(job, now), self._tuning.transfer_backoff_seconds
+    def transfer_failed(self, job: Job, source: Host, target: Host, fault: TransferFault) -> None:
+        known, seconds = self._of(job), self._tuning.transfer_backoff_seconds
         known.breaks += 1
         if fault is TransferFault.BROKEN and known.breaks < REPEATED:
             return  # it resumes, so the same pair is worth another try
-        suspect, other = (source, target) if fault is TransferFault.BAD_SOURCE else (target, source)
-        self.back_off(job, suspect, seconds, now)
+        suspect, other = (source, target) if fault in _SOURCES_FAULTS else (target, source)
+        self.back_off(job, suspect, seconds)
         if fault is not TransferFault.FULL:  # either end may be to blame, so try others for both
-            self.back_off(job, other, self._tuning.backoff_seconds, now)
+            self.back_off(job, other, self._tuning.backoff_seconds)
         if fault is TransferFault.UNREACHABLE:
             dialled, dialler = (target, source) if target.address else (source, target)
             known.unreachable[dialled] = dialler
             if sum(each.lab is target.lab for each in known.unreachable) >= REPEATED:
-                known.until[target.lab] = now + seconds
+                known.until[target.lab] = self._clock.now + seconds
 
     def transfer_arrived(self, job: Job, target: Host) -> None:
         if known := self._jobs.get(job.id):
@@ -274,23 +281,23 @@ class Health:
         known = self._jobs.get(job.id)
         return {host: peer for host, peer in known.unreachable.items() if host.in_touch} if known else {}
 
-    def _of(self, job: Job, now: float) -> _JobHealth:
-        known = self._jobs.setdefault(job.id, _JobHealth(now))
-        known.touched_at = now
+    def _of(self, job: Job) -> _JobHealth:
+        known = self._jobs.setdefault(job.id, _JobHealth(self._clock.now))
+        known.touched_at = self._clock.now
         return known
 
     def _failures(self, job: Job) -> list[Failure]:
         known = self._jobs.get(job.id)
         return list(known.failures.values()) if known else []
 
-    def _count(self, known: _JobHealth, host: Host, now: float) -> None:
+    def _count(self, known: _JobHealth, host: Host) -> None:
         """The job backs off from the host at once, and from the lab once failures there are a pattern."""
         first, longest = self._tuning.backoff_seconds, self._tuning.longest_backoff_seconds
         on_host = known.counts[host] = known.counts.get(host, 0) + 1
         in_lab = known.counts[host.lab] = known.counts.get(host.lab, 0) + 1
-        known.until[host] = now + _doubled(first, on_host, longest)
+        known.until[host] = self._clock.now + _doubled(first, on_host, longest)
         if in_lab >= REPEATED:
-            known.until[host.lab] = now + _doubled(first, in_lab, longest)
+            known.until[host.lab] = self._clock.now + _doubled(first, in_lab, longest)
 
     def _has_untried(self, job: Job, hosts: Iterable[Host]) -> bool:
         tried = self.failed_on(job)
@@ -310,7 +317,7 @@ class Health:
         has_labs = len({host.lab for host in credible}) >= min(labs, len({host.lab for host in hosts}))
         return has_labs and len(credible) >= max(1, min(labs, len(hosts)))
 
-    def _convict(self, job: Job, failures: Iterable[Failure], now: float) -> None:
+    def _convict(self, job: Job, failures: Iterable[Failure]) -> None:
         for failure in failures:
             host, known = failure.host, self._hosts.get(failure.host)
             if known is None or known.accused.get(job.id) is not failure or not host.local:
@@ -321,33 +328,33 @@ class Health:
             if failure.kind is Kind.EXIT and known.convictions < REPEATED:
                 continue  # some programs fail by chance
             if failure.kind is not Kind.SET_UP:
-                self._quarantine(host, f"{FAILS_JOBS} (the last {_in_brief(failure.outcome)}).", now)
-            self._convict_lab(host, failure.at, now)
+                self._quarantine(host, f"{FAILS_JOBS} (the last {_in_brief(failure.outcome)}).")
+            self._convict_lab(host, failure.at)
         if known_job := self._jobs.get(job.id):
             known_job.failures, known_job.counts, known_job.first_at = {}, {}, inf
 
-    def _convict_lab(self, host: Host, failed_at: float, now: float) -> None:
+    def _convict_lab(self, host: Host, failed_at: float) -> None:
         lab = host.lab
         known = self._labs.setdefault(lab, _LabHealth(failed_at))
         known.convicted.add(host)
-        if len(known.convicted) < REPEATED or now < known.until:
+        if len(known.convicted) < REPEATED or self._clock.now < known.until:
             return
         known.strikes += 1
-        known.until = now + self._quarantine_seconds(known.strikes + REPEATED - 1)
+        known.until = self._clock.now + self._quarantine_seconds(known.strikes + REPEATED - 1)
         why = f"{len(known.convicted)} hosts of its lab failed jobs that run elsewhere, so it is rested."
         for each in lab.hosts:
             is_idle = each.offer is not None and each.room.slots == each.offer.slots
             may_be_mended = each.since > known.first_at
             if (is_idle and not may_be_mended) or each in self._quarantined:
-                until, own = self._quarantined.get(each, (now, why))
+                until, own = self._quarantined.get(each, (self._clock.now, why))
                 self._quarantined[each] = (max(until, known.until), own)
                 self._changed[each] = None
 
-    def _quarantine(self, host: Host, why: str, now: float) -> None:
+    def _quarantine(self, host: Host, why: str) -> None:
         if host.local and host not in self._quarantined:
             known = self._hosts.setdefault(host, _HostHealth())
             known.strikes += 1
-            self._quarantined[host] = (now + self._quarantine_seconds(known.strikes), why)
+            self._quarantined[host] = (self._clock.now + self._quarantine_seconds(known.strikes), why)
             self._changed[host] = None
 
     def _quarantine_seconds(self, strikes: int) -> float:

@@ -8,11 +8,11 @@ from tidepool.model.host_messages import Export, ExportEnded
 from tidepool.model.job import Checkpoint, JobRecord, WantedExport
 from tidepool.model.site_messages import Exported, Invite
 from tidepool.model.spec import RESUME
-from tidepool.policy.rationing import Flow, Worth
-from tidepool.site.desk import RETRY_SECONDS, Desk
+from tidepool.policy.rationing import Flow, Priority
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
-from tidepool.site.transfers import Cargo, Transfers
+from tidepool.site.links.transfers import Cargo, Transfers
+from tidepool.site.state import CampusState
 
 FIRST_REST_SECONDS = 1.0  # after a failure. It doubles, since each try writes the whole checkpoint out.
 LONGEST_REST_SECONDS = 6 * 3600.0
@@ -36,8 +36,8 @@ class _Effort:
 
 
 class Exports:
-    def __init__(self, desk: Desk, transfers: Transfers) -> None:
-        self._desk = desk
+    def __init__(self, state: CampusState, transfers: Transfers) -> None:
+        self._state = state
         self._rationing = transfers.rationing
         self._efforts: dict[Job, _Effort] = {}
 
@@ -59,19 +59,19 @@ class Exports:
         effort.ended = ended
         effort.failures += 1  # if it was none, the record will soon want no more
         rest = FIRST_REST_SECONDS * 2 ** min(effort.failures - 1, 20)
-        effort.rest_until = self._desk.now + min(rest, LONGEST_REST_SECONDS)
+        effort.rest_until = self._state.clock.now + min(rest, LONGEST_REST_SECONDS)
 
     def forget(self, job: Job) -> None:
         if effort := self._efforts.pop(job, None):
             self._stop(effort)
 
     def _advance(self, job: Job, wanted: WantedExport, checkpoint: Checkpoint) -> None:
-        desk, effort = self._desk, self._efforts.setdefault(job, _Effort(wanted.asked))
+        state, effort = self._state, self._efforts.setdefault(job, _Effort(wanted.asked))
         if effort.asked != wanted.asked:
             effort.asked, effort.failures, effort.rest_until = wanted.asked, 0, -inf
             if not (effort.ended and effort.ended.origin):
                 effort.ended = None
-            if (upload := effort.upload) and upload.flow.rank[0] is Worth.SPARE:
+            if (upload := effort.upload) and upload.flow.rank[0] is Priority.SPARE:
                 self._rationing.close(upload.flow)
                 upload.flow = self._request(job, upload.host, wanted)
         if (upload := effort.upload) and not _can_go_on(upload, wanted):
@@ -84,27 +84,27 @@ class Exports:
         effort.ended = None
         if effort.upload:
             self._order(job, effort.upload, wanted)
-        elif desk.now < effort.rest_until:
-            desk.wake(job, effort.rest_until)
+        elif state.clock.now < effort.rest_until:
+            state.clock.reached(effort.rest_until)
         elif wanted.trouble and self._able(job, checkpoint):
             self._say(job, Exported())  # so that the next outcome is news
         else:
             self._begin(job, effort, wanted, checkpoint)
 
     def _able(self, job: Job, checkpoint: Checkpoint) -> list[Host]:
-        return [h for h in self._desk.sources(job, checkpoint) if h.offer and RESUME in h.offer.features]
+        return [h for h in self._state.holders(job, checkpoint) if h.offer and RESUME in h.offer.features]
 
     def _begin(self, job: Job, effort: _Effort, wanted: WantedExport, checkpoint: Checkpoint) -> None:
-        desk = self._desk
+        state = self._state
         if able := self._able(job, checkpoint):
             able.sort(key=lambda host: (not host.local, _is_needed(job, host), host.name))
             host = able[effort.failures % len(able)]
-            effort.upload = _Upload(host, self._request(job, host, wanted))  # the grant stirs the job
-            desk.watch(job, host)
-        elif desk.unsettled:
-            desk.wake(job, desk.doubts.settled_at)
+            effort.upload = _Upload(host, self._request(job, host, wanted))  # the grant marks the job
+            state.watch(job, host)
+        elif state.detector.is_in_grace():
+            return
         elif awaited := self._awaited(job, checkpoint):
-            desk.wake(job, desk.now + 10 * RETRY_SECONDS)
+            state.clock.reached(state.clock.now + 10 * self._state.tuning.retry_seconds)
             names = ", ".join(sorted(host.name for host in awaited))
             trouble = f"It waits for one of these hosts to return, or to be upgraded: {names}."[:500]
             if trouble != wanted.trouble and all(h.has_told_of(job.id) for h in awaited if h.in_touch):
@@ -115,19 +115,21 @@ class Exports:
 
     def _awaited(self, job: Job, checkpoint: Checkpoint) -> list[Host]:
         """The hosts that may have the checkpoint, as against those that are known not to."""
-        desk, record = self._desk, job.record
-        named = desk.named([*record.possible_holders, *([record.runner.host] if record.runner else [])])
+        state, record = self._state, job.record
+        named = state.named([*record.possible_holders, *([record.runner.host] if record.runner else [])])
         return [
             host
-            for host in dict.fromkeys([*named, *desk.present.get(job.id, ())])
+            for host in dict.fromkeys([*named, *state.present.get(job.id, ())])
             if host.state is not HostState.REVOKED
             and (host.has_copy(job.id, checkpoint) or (host in named and not host.has_told_of(job.id)))
         ]
 
     def _request(self, job: Job, host: Host, wanted: WantedExport) -> Flow[Cargo]:
         """As for results, if someone waits for it. Otherwise it takes what saves leave over."""
-        worth = Worth.RESTORE if wanted.asked else Worth.SPARE
-        flow = Flow[Cargo](job, [duplex.outward for duplex in host.links], job.size, worth, self._desk.now)
+        priority = Priority.RESTORE if wanted.asked else Priority.SPARE
+        flow = Flow[Cargo](
+            job, [duplex.outward for duplex in host.links], job.size, priority, self._state.clock.now
+        )
         flow.top_rate /= 2
         flow.is_endless = True
         self._rationing.request(flow)
@@ -135,21 +137,21 @@ class Exports:
 
     def _order(self, job: Job, upload: _Upload, wanted: WantedExport) -> None:
         """The host goes on only while the order is repeated."""
-        desk, old, rate, checkpoint = self._desk, upload.order, upload.flow.rate, job.record.resumable
+        state, old, rate, checkpoint = self._state, upload.order, upload.flow.rate, job.record.resumable
         assert checkpoint is not None
         if not (rate or old):
             return
-        if old is None or desk.now >= upload.repeat_at or rate != old.rate:
-            name = old.id if old else f"{desk.random.getrandbits(48):x}"
+        if old is None or state.clock.now >= upload.repeat_at or rate != old.rate:
+            name = old.id if old else f"{state.random.getrandbits(48):x}"
             upload.order = Export(job.id, name, old.checkpoint if old else checkpoint, rate)
-            upload.repeat_at = desk.now + RETRY_SECONDS
-            desk.to_broker.append(Invite(upload.host.name, job.id))
-            desk.order(upload.host, upload.order)
-        desk.wake(job, upload.repeat_at)
+            upload.repeat_at = state.clock.now + self._state.tuning.retry_seconds
+            state.to_broker.append(Invite(upload.host.name, job.id))
+            state.order(upload.host, upload.order)
+        state.clock.reached(upload.repeat_at)
 
     def _say(self, job: Job, exported: Exported) -> None:
         if not job.changing:  # or its answer brings the job here again
-            self._desk.change(job, exported)
+            self._state.change(job, exported)
 
     def _stop(self, effort: _Effort) -> None:
         if effort.upload:

@@ -5,12 +5,12 @@ from dataclasses import dataclass
 from tidepool.model.host_messages import Prepare, ShareInputs, Stocked
 from tidepool.model.spec import Bundle
 from tidepool.policy.links import path
-from tidepool.policy.rationing import LEAST_RATE, Flow, Worth
-from tidepool.site.desk import LEASE_SECONDS, Desk
+from tidepool.policy.rationing import LEAST_RATE, Flow, Priority
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
-from tidepool.site.tending.inputs import Inputs
-from tidepool.site.transfers import Cargo, Transfers
+from tidepool.site.links.inputs import Inputs
+from tidepool.site.links.transfers import Cargo, Transfers
+from tidepool.site.state import CampusState
 
 REST_SECONDS = 300.0  # after a failure
 
@@ -24,11 +24,11 @@ class _Delivery:
     give_up_at: float | None = None  # once it has been ordered
 
 
-class Stocking:
+class Prefetch:
     """A job has one delivery at a time, which waits behind every checkpoint for its turn on the links."""
 
-    def __init__(self, desk: Desk, transfers: Transfers, inputs: Inputs) -> None:
-        self._desk = desk
+    def __init__(self, state: CampusState, transfers: Transfers, inputs: Inputs) -> None:
+        self._state = state
         self._rationing = transfers.rationing
         self._inputs = inputs
         self._deliveries: dict[Job, _Delivery] = {}
@@ -37,19 +37,23 @@ class Stocking:
     def tend(self, job: Job, runner: Host | None) -> None:
         delivery = self._deliveries.get(job)
         if delivery is None:
-            if runner and job.spec.mounted and self._desk.now >= self._rest_until.get(job, self._desk.now):
+            if (
+                runner
+                and job.spec.mounted
+                and self._state.clock.now >= self._rest_until.get(job, self._state.clock.now)
+            ):
                 self._begin(job, runner)
         elif not (delivery.runner.in_touch and delivery.holder.in_touch):
             self.forget(job)
         elif delivery.give_up_at is None:
             self._order_if_granted(job, delivery)
-        elif self._desk.now < delivery.give_up_at:
-            self._desk.wake(job, delivery.give_up_at)
+        elif self._state.clock.now < delivery.give_up_at:
+            self._state.clock.reached(delivery.give_up_at)
         else:
             self._end(job, delivery, arrived=False)
 
     def heard(self, host: Host, answer: Stocked) -> None:
-        job = self._desk.jobs.get(answer.job)
+        job = self._state.jobs.get(answer.job)
         if job and (delivery := self._deliveries.get(job)) and delivery.holder is host:
             self._end(job, delivery, answer.arrived)
 
@@ -62,35 +66,35 @@ class Stocking:
         saved, large = job.record.saved, [each for each in job.spec.mounted if each.size >= LEAST_RATE]
         if not (saved and large and runner.local and runner.in_touch and runner.address):
             return
-        for holder in self._desk.sources(job, saved.checkpoint):
+        for holder in self._state.holders(job, saved.checkpoint):
             could_resume = holder is not runner and holder.could_run(job.spec, job.record.needs)
             lacking = [each for each in large if not self._inputs.has(holder, each.digest)]
-            if holder.can_stock and could_resume and lacking:
+            if holder.local and could_resume and lacking:
                 size = sum(each.size for each in lacking)
-                flow = Flow[Cargo](job, path(runner, holder), size, Worth.SPARE, self._desk.now)
+                flow = Flow[Cargo](job, path(runner, holder), size, Priority.SPARE, self._state.clock.now)
                 flow.fixed = True
-                self._rationing.request(flow)  # the grant stirs the job
+                self._rationing.request(flow)  # the grant marks the job
                 self._deliveries[job] = _Delivery(runner, holder, lacking, flow)
                 return
 
     def _order_if_granted(self, job: Job, delivery: _Delivery) -> None:
-        desk, runner, rate = self._desk, delivery.runner, delivery.flow.rate
+        state, runner, rate = self._state, delivery.runner, delivery.flow.rate
         if rate:
-            seconds = 2 * delivery.flow.size / rate + LEASE_SECONDS
+            seconds = 2 * delivery.flow.size / rate + self._state.tuning.lease_seconds
             order = Prepare(
                 job.id, job.record, job.spec, (runner.peer,), rate, from_vault=False, stock_seconds=seconds
             )
             for bundle in job.spec.mounted:
-                desk.order(runner, ShareInputs(job.id, bundle.digest, delivery.holder.name))
-            desk.order(delivery.holder, order)
-            delivery.give_up_at = desk.now + seconds
-            desk.wake(job, delivery.give_up_at)
+                state.order(runner, ShareInputs(job.id, bundle.digest, delivery.holder.name))
+            state.order(delivery.holder, order)
+            delivery.give_up_at = state.clock.now + seconds
+            state.clock.reached(delivery.give_up_at)
 
     def _end(self, job: Job, delivery: _Delivery, arrived: bool) -> None:
         self.forget(job)
         if arrived:
             for bundle in delivery.bundles:
                 self._inputs.remember(bundle.digest, delivery.holder)
-            self._desk.stirred[job] = None
+            self._state.mark(job)
         else:
-            self._rest_until[job] = self._desk.now + REST_SECONDS
+            self._rest_until[job] = self._state.clock.now + REST_SECONDS

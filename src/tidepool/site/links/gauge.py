@@ -3,7 +3,7 @@
 from math import ceil, inf
 
 from tidepool.policy.links import Duplex, Link
-from tidepool.site.transfers import Transfers
+from tidepool.site.links.transfers import Transfers
 
 STEPS = 10  # of the budget, so that few changes are worth a message
 HOLD_SECONDS = 0.25  # a rise shows at once, and a fall only this long after the last change

@@ -3,16 +3,16 @@
 from dataclasses import dataclass, field
 from itertools import count
 from math import inf
-from typing import TypeAlias
+from typing import NamedTuple, TypeAlias
 
 from tidepool.model.host_messages import Abort, Prepare, Transfer, TransferFailed, TransferFault
 from tidepool.model.ids import JobId
 from tidepool.model.job import Checkpoint
 from tidepool.policy.links import Link, path
-from tidepool.policy.rationing import Flow, Rationing, Worth
-from tidepool.site.desk import RETRY_SECONDS, Desk
+from tidepool.policy.rationing import Flow, Priority, Rationing
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
+from tidepool.site.state import CampusState
 
 OVERDUE_SECONDS = 1.0
 REPEAT_SECONDS = 30.0
@@ -23,6 +23,16 @@ SECOND_BID_SECONDS = 15.0
 CRAWL_SECONDS = 4 * SECOND_BID_SECONDS  # a shorter transfer would gain little by a second bid
 
 
+class Shipping(NamedTuple):
+    """What is to be sent."""
+
+    checkpoint: Checkpoint
+    size: int  # expected on the wire
+    since: float  # from when its age is counted
+    priority: Priority
+    in_memory: bool = False  # the target keeps it as a draft
+
+
 @dataclass(slots=True, eq=False)
 class Shipment:
     id: str
@@ -30,6 +40,7 @@ class Shipment:
     checkpoint: Checkpoint
     source: Host
     target: Host
+    in_memory: bool
     ordered_at: float | None = None
     first_ordered_at: float = inf
     flow: Flow["Cargo"] = field(init=False)
@@ -40,26 +51,27 @@ Cargo: TypeAlias = Shipment | Job | Prepare | None
 
 
 class Transfers:
-    def __init__(self, desk: Desk) -> None:
-        self._desk = desk
+    def __init__(self, state: CampusState) -> None:
+        self._state = state
         self.rationing: Rationing[Cargo] = Rationing()
         self._shipments: dict[JobId, dict[Host, Shipment]] = {}
         self._needs: dict[JobId, int] = {}  # the size to order, after a push that outgrew its order
         self._busy: dict[JobId, tuple[int, float]] = {}  # refusals by another campus, and when to ask again
         self._bid_again: set[JobId] = set()
         self._reserved: dict[Job, Flow[Cargo]] = {}
-        self._id_prefix = f"{desk.random.getrandbits(48):x}"
+        self._id_prefix = f"{state.random.getrandbits(48):x}"
         self._numbers = count()
 
     def of(self, job: Job) -> dict[Host, Shipment]:
         return self._shipments.get(job.id) or {}
 
-    def ship(self, job: Job, checkpoint: Checkpoint, sources: list[Host], target: Host, worth: Worth) -> bool:
+    def ship(self, job: Job, shipping: Shipping, sources: list[Host], target: Host) -> bool:
         """See that a transfer to the target is under way. False if none of the sources can reach it."""
-        desk = self._desk
+        priority = shipping.priority
+        state = self._state
         if under_way := self.of(job).get(target):
-            is_promoted = under_way.flow.rank[0] > worth
-            if is_promoted and under_way.ordered_at is not None and worth is Worth.RESTORE:
+            is_promoted = under_way.flow.rank[0] > priority
+            if is_promoted and under_way.ordered_at is not None and priority is Priority.RESTORE:
                 self.rationing.promote(under_way.flow)
             if under_way.ordered_at is not None or not is_promoted:
                 return True
@@ -67,34 +79,31 @@ class Transfers:
         sources = [source for source in sources if source.address or target.address]
         if not sources:
             return False
-        if job.id in self._busy and desk.now < self._busy[job.id][1]:
-            desk.wake(job, self._busy[job.id][1])
+        if job.id in self._busy and state.clock.now < self._busy[job.id][1]:
+            state.wake(job, self._busy[job.id][1])
             return True
         source = sources[0] if len(sources) == 1 else min(sources, key=lambda s: self._cost(job, s, target))
-        is_delta = job.proposal is not None and target.has_copy(job.id, job.record.checkpoint)
-        size = max(
-            job.proposal.delta_size if job.proposal and is_delta else job.size, self._needs.get(job.id, 0)
-        )
-        since = job.captured_at if job.proposal else desk.now
-        shipment = Shipment(f"{self._id_prefix}-{next(self._numbers)}", job, checkpoint, source, target)
-        shipment.flow = Flow(shipment, path(source, target), size, worth, since)
+        size = max(shipping.size, self._needs.get(job.id, 0))
+        name = f"{self._id_prefix}-{next(self._numbers)}"
+        shipment = Shipment(name, job, shipping.checkpoint, source, target, shipping.in_memory)
+        shipment.flow = Flow(shipment, path(source, target), size, priority, shipping.since)
         if not (source.local and target.local):
             shipment.flow.fixed = True
             shipment.flow.top_rate /= 2 ** min(self._busy.get(job.id, (0, 0.0))[0], 3)
         self.rationing.request(shipment.flow)
         self._shipments.setdefault(job.id, {})[target] = shipment
-        desk.wake(job, max(shipment.flow.overdue_at, desk.now + OVERDUE_SECONDS))
-        desk.watch(job, source)
-        desk.watch(job, target)
+        state.wake(job, max(shipment.flow.overdue_at, state.clock.now + OVERDUE_SECONDS))
+        state.watch(job, source)
+        state.watch(job, target)
         return True
 
     def tidy(self, job: Job) -> None:
         """Close the job's transfers that have arrived or never will, and nudge those that are slow."""
         for shipment in list(self.of(job).values()):
             source, target = shipment.source, shipment.target
-            if target.has_copy(job.id, shipment.checkpoint):
+            if target.can_send(job.id, shipment.checkpoint):
                 self._forgive(job)
-                self._desk.health.transfer_arrived(job, target)
+                self._state.health.transfer_arrived(job, target)
                 self._close(shipment, tell=not (source.local and target.local))
             elif not (source.in_touch and target.in_touch) or job.record.has_outlived(shipment.checkpoint):
                 self.cancel(shipment)
@@ -128,16 +137,16 @@ class Transfers:
         if shipment is None:
             return
         self.cancel(shipment)
-        now, fault = self._desk.now, failure.fault
+        now, fault = self._state.clock.now, failure.fault
         if fault is TransferFault.BUSY:
             refusals = self._busy.get(job.id, (0, 0.0))[0] + 1
-            self._busy[job.id] = (refusals, now + self._desk.random.uniform(0.1, 0.5) * min(refusals, 10))
+            self._busy[job.id] = (refusals, now + self._state.random.uniform(0.1, 0.5) * min(refusals, 10))
             return
-        self._desk.health.transfer_failed(job, shipment.source, shipment.target, fault, now)
+        self._state.health.transfer_failed(job, shipment.source, shipment.target, fault)
 
     def reserve(self, job: Job, links: list[Link], size: int) -> None:
-        """Ask for a rate at which the job's host may fetch something itself. The grant stirs the job."""
-        flow: Flow[Cargo] = Flow(job, links, size, Worth.RESTORE, self._desk.now)
+        """Ask for a rate at which the job's host may fetch something itself. The grant marks the job."""
+        flow: Flow[Cargo] = Flow(job, links, size, Priority.RESTORE, self._state.clock.now)
         flow.fixed = True
         self._reserved[job] = flow
         self.rationing.request(flow)
@@ -157,11 +166,11 @@ class Transfers:
         for flow in self.rationing.grant():
             cargo = flow.cargo
             if isinstance(cargo, Job):
-                self._desk.stirred[cargo] = None
+                self._state.mark(cargo)
             elif isinstance(cargo, Shipment) and cargo.ordered_at is None:
                 self._order(cargo)
             elif isinstance(cargo, Shipment):
-                self._desk.order(cargo.source, _as_order(cargo))  # the sender alone keeps the pace
+                self._state.order(cargo.source, _as_order(cargo))  # the sender alone keeps the pace
 
     def _forgive(self, job: Job) -> None:
         self._needs.pop(job.id, None)
@@ -172,42 +181,44 @@ class Transfers:
         """Refusals lowered its rate, which cannot change, though the other campus may have room by now."""
         flow, job = shipment.flow, shipment.job.id
         is_lowered = flow.fixed and job in self._busy and job not in self._bid_again
-        is_due = self._desk.now >= shipment.first_ordered_at + SECOND_BID_SECONDS
+        is_due = self._state.clock.now >= shipment.first_ordered_at + SECOND_BID_SECONDS
         return is_lowered and is_due and flow.size > flow.rate * CRAWL_SECONDS
 
     def _cost(self, job: Job, source: Host, target: Host) -> tuple[bool, float]:
         seconds = max((link.owed_bytes + job.size) / link.budget for link in path(source, target))
         runs_it = job.record.runner is not None and job.record.runner.host == source.name
-        return self._desk.health.avoids(job, source, self._desk.now), seconds * (2 if runs_it else 1)
+        return self._state.health.avoids(job, source), seconds * (2 if runs_it else 1)
 
     def _order(self, shipment: Shipment) -> None:
-        desk, order = self._desk, _as_order(shipment)
-        desk.order(shipment.target, order)
-        desk.order(shipment.source, order)
-        shipment.ordered_at = desk.now
-        shipment.first_ordered_at = min(shipment.first_ordered_at, desk.now)
-        desk.wake(shipment.job, self._nudge_at(shipment, desk.now))
+        state, order = self._state, _as_order(shipment)
+        state.order(shipment.target, order)
+        state.order(shipment.source, order)
+        shipment.ordered_at = state.clock.now
+        shipment.first_ordered_at = min(shipment.first_ordered_at, state.clock.now)
+        state.wake(shipment.job, self._nudge_at(shipment, state.clock.now))
 
     def _hasten(self, shipment: Shipment) -> None:
-        flow, now = shipment.flow, self._desk.now
-        if now >= flow.overdue_at and flow.rank[0] is not Worth.SPARE:
+        flow, now = shipment.flow, self._state.clock.now
+        if now >= flow.overdue_at and flow.rank[0] is not Priority.SPARE:
             flow.overdue_at = now + REPEAT_SECONDS / 3
             self.rationing.hasten(flow)
-        self._desk.wake(shipment.job, max(flow.overdue_at, now + OVERDUE_SECONDS))
+        self._state.wake(shipment.job, max(flow.overdue_at, now + OVERDUE_SECONDS))
 
     def _nudge_at(self, shipment: Shipment, ordered_at: float) -> float:
         flow = shipment.flow
         if flow.fixed:
             is_young = ordered_at < shipment.first_ordered_at + FAILOVER_SECONDS
             return ordered_at + (
-                FAILOVER_RETRY_SECONDS if is_young or self._desk.unsettled else RETRY_SECONDS
+                FAILOVER_RETRY_SECONDS
+                if is_young or self._state.detector.is_in_grace()
+                else self._state.tuning.retry_seconds
             )
         throttled = flow.top_rate < min(link.budget for link in flow.links)
         return ordered_at + (OVERDUE_SECONDS if throttled else REPEAT_SECONDS)
 
     def _nudge(self, shipment: Shipment, ordered_at: float) -> None:
-        if self._desk.now < (at := self._nudge_at(shipment, ordered_at)):
-            self._desk.wake(shipment.job, at)
+        if self._state.clock.now < (at := self._nudge_at(shipment, ordered_at)):
+            self._state.wake(shipment.job, at)
             return
         if not shipment.flow.fixed:
             self.rationing.unthrottle(shipment.flow)
@@ -219,13 +230,21 @@ class Transfers:
         shipment.flow.cargo = None  # or the two would wait for the garbage collector
         if tell and shipment.ordered_at is not None:
             for end in (shipment.source, shipment.target):
-                self._desk.order(end, Abort(shipment.job.id, shipment.id))
+                self._state.order(end, Abort(shipment.job.id, shipment.id))
 
 
 def _as_order(shipment: Shipment) -> Transfer:
     job, flow, source, target = shipment.job, shipment.flow, shipment.source.peer, shipment.target.peer
     return Transfer(
-        job.id, shipment.id, shipment.checkpoint, source, target, flow.size, flow.rate, _limit(job)
+        job.id,
+        shipment.id,
+        shipment.checkpoint,
+        source,
+        target,
+        flow.size,
+        flow.rate,
+        _limit(job),
+        shipment.in_memory,
     )
 
 

@@ -15,10 +15,10 @@ from tidepool.model.ids import Digest, RunId
 from tidepool.model.spec import Bundle
 from tidepool.policy.links import path
 from tidepool.policy.rationing import LEAST_RATE
-from tidepool.site.desk import RETRY_SECONDS, Desk
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
-from tidepool.site.transfers import Transfers
+from tidepool.site.links.transfers import Transfers
+from tidepool.site.state import CampusState
 
 HOSTS_REMEMBERED = 64
 BUNDLES_REMEMBERED = 1000
@@ -27,8 +27,8 @@ LEAST_SHARED_BYTES = 16 << 10  # less costs no more than the messages about it
 
 
 class Inputs:
-    def __init__(self, desk: Desk, transfers: Transfers) -> None:
-        self._desk = desk
+    def __init__(self, state: CampusState, transfers: Transfers) -> None:
+        self._state = state
         self._transfers = transfers
         self._cached_on: OrderedDict[Digest, dict[Host, RunId]] = OrderedDict()  # lost at a restart
         self._relied_on: dict[Job, list[Host]] = {}
@@ -49,7 +49,7 @@ class Inputs:
             sharer = self._nearest(bundle.digest, host)
             if sharer is None and not self._may_use_vault(job, bundle.digest, host):
                 self._followers.setdefault(bundle.digest, {})[job] = None
-                self._desk.wake(job, self._desk.now + RETRY_SECONDS)
+                self._state.clock.reached(self._state.clock.now + self._state.tuning.retry_seconds)
                 return None
             self._followers.get(bundle.digest, {}).pop(job, None)
             self._sharers[job] = sharer
@@ -57,14 +57,14 @@ class Inputs:
             if sharer and all(self.has(sharer, each.digest) for each in lacking):
                 self._relied_on[job] = [host, sharer]
             else:
-                links += [link for link in self._desk.fleet.path_from_vault(host) if link not in links]
+                links += [link for link in self._state.fleet.path_from_vault(host) if link not in links]
             self._transfers.reserve(job, links, sum(each.size for each in lacking))
         rate, sharer = self._transfers.reserved_rate(job), self._sharers[job]
         if not rate:
             return None
         if sharer:
             for each in lacking:
-                self._desk.order(sharer, ShareInputs(job.id, each.digest, host.name))
+                self._state.order(sharer, ShareInputs(job.id, each.digest, host.name))
         nearby = (sharer.peer,) if sharer else ()
         return Prepare(job.id, job.record, job.spec, nearby, rate, from_vault=job not in self._relied_on)
 
@@ -88,7 +88,7 @@ class Inputs:
 
     def _lacked_by(self, host: Host, job: Job) -> list[Bundle]:
         """Those that are large enough to ration."""
-        least, fleet = LEAST_RATE, self._desk.fleet
+        least, fleet = LEAST_RATE, self._state.fleet
         if not fleet.has_broker:
             crowding = int(fleet.uplink.inward.budget * CROWDING_SECONDS / (job.spec.array or 1))
             least = min(least, max(crowding, LEAST_SHARED_BYTES))
@@ -113,7 +113,7 @@ class Inputs:
         followers.pop(finished, None)
         for job in list(islice(followers, 2)):  # one for the sharer that is free again, and one for the new
             del followers[job]
-            self._desk.stirred[job] = None
+            self._state.mark(job)
         if followers:
             self._followers[digest] = followers
 

@@ -1,11 +1,11 @@
 """Grants a finished job a rate for its results, which may have to cross the campus's uplink."""
 
 from tidepool.model.host_messages import UNGRANTED_RATE, Drain, Phase
-from tidepool.policy.rationing import Flow, Worth
-from tidepool.site.desk import Desk
+from tidepool.policy.rationing import Flow, Priority
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
-from tidepool.site.transfers import Cargo, Transfers
+from tidepool.site.links.transfers import Cargo, Transfers
+from tidepool.site.state import CampusState
 
 GRACE_SECONDS = 0.3  # most results are small, and have arrived by then
 WAITING_SHARE = 0.06  # of a link, beyond what is granted: about half of what is kept for headers
@@ -13,8 +13,8 @@ GUESSED_SIZE = 64 << 20
 
 
 class Results:
-    def __init__(self, desk: Desk, transfers: Transfers) -> None:
-        self._desk = desk
+    def __init__(self, state: CampusState, transfers: Transfers) -> None:
+        self._state = state
         self._transfers = transfers
         self._asked_at: dict[Job, float] = {}
         self._flows: dict[Job, Flow[Cargo]] = {}
@@ -31,19 +31,19 @@ class Results:
             self._transfers.rationing.close(flow)
 
     def _pace(self, job: Job, runner: Host) -> None:
-        desk = self._desk
+        state = self._state
         if flow := self._flows.get(job):
-            desk.order(runner, Drain(job.id, flow.rate or self._trickle(flow)))
-        elif desk.now < (at := self._asked_at.setdefault(job, desk.now + GRACE_SECONDS)):
-            desk.wake(job, at)
+            state.order(runner, Drain(job.id, flow.rate or self._trickle(flow)))
+        elif state.clock.now < (at := self._asked_at.setdefault(job, state.clock.now + GRACE_SECONDS)):
+            state.clock.reached(at)
         else:
             links = [duplex.outward for duplex in runner.links]
-            self._flows[job] = flow = Flow[Cargo](job, links, GUESSED_SIZE, Worth.RESTORE, desk.now)
+            self._flows[job] = flow = Flow[Cargo](job, links, GUESSED_SIZE, Priority.RESTORE, state.clock.now)
             flow.top_rate /= 2  # results may be gigabytes, and saves must go on beside them
             flow.is_endless = True  # those over a quota wait for a save of their own job
             self._transfers.rationing.request(flow)
             for each in self._waiting():
-                desk.stirred[each] = None
+                state.mark(each)
 
     def _waiting(self) -> list[Job]:
         return [job for job, flow in self._flows.items() if not flow.rate]

@@ -3,17 +3,17 @@
 from tidepool.model.host_messages import Abort, Prepare, Transfer
 from tidepool.model.ids import CampusName, JobId
 from tidepool.policy.links import Link, path
-from tidepool.policy.rationing import Flow, Worth
-from tidepool.site.desk import LEASE_SECONDS, Desk
+from tidepool.policy.rationing import Flow, Priority
 from tidepool.site.fleet import Host
-from tidepool.site.transfers import Cargo, Transfers
+from tidepool.site.links.transfers import Cargo, Transfers
+from tidepool.site.state import CampusState
 
 KEPT_ROOM = ""  # stands among the guests' ids
 
 
-class Guests:
-    def __init__(self, desk: Desk, transfers: Transfers) -> None:
-        self._desk = desk
+class RemoteBookings:
+    def __init__(self, state: CampusState, transfers: Transfers) -> None:
+        self._state = state
         self._transfers = transfers
         self._rationing = transfers.rationing
         self._flows: dict[str, tuple[Flow[Cargo], float]] = {}  # and when each lapses
@@ -25,11 +25,13 @@ class Guests:
         if guest:
             flow = guest[0]
         else:
-            source, target = self._desk.named((order.source.name, order.target.name))
-            flow = Flow[Cargo](None, _home_links(source, target), order.size, Worth.RESTORE, self._desk.now)
+            source, target = self._state.named((order.source.name, order.target.name))
+            flow = Flow[Cargo](
+                None, _home_links(source, target), order.size, Priority.RESTORE, self._state.clock.now
+            )
             if not self._admit_in_turn(flow, order):
                 return False
-        self._flows[order.id] = (flow, self._desk.now + LEASE_SECONDS)
+        self._flows[order.id] = (flow, self._state.clock.now + self._state.tuning.lease_seconds)
         self._orders[order.id] = (order, sender)
         return True
 
@@ -38,15 +40,17 @@ class Guests:
         if not order.input_rate:
             return True
         size = sum(bundle.size for bundle in order.spec.bundles())
-        flow = Flow[Cargo](order, self._desk.fleet.path_from_vault(host), size, Worth.RESTORE, self._desk.now)
+        flow = Flow[Cargo](
+            order, self._state.fleet.path_from_vault(host), size, Priority.RESTORE, self._state.clock.now
+        )
         self.dismiss(order.job)
         if admitted := self._rationing.admit(flow, order.input_rate):
-            self._flows[order.job] = (flow, self._desk.now + size / order.input_rate)
+            self._flows[order.job] = (flow, self._state.clock.now + size / order.input_rate)
         return admitted
 
     def _admit_in_turn(self, flow: Flow[Cargo], order: Transfer) -> bool:
-        """Guests do not queue, so room is kept for the job that has been refused longest."""
-        now, refused = self._desk.now, self._refused
+        """RemoteBookings do not queue, so room is kept for the job that has been refused longest."""
+        now, refused = self._state.clock.now, self._refused
         self._transfers.grant()  # room that has just come free goes first to the transfers that queued for it
         is_first = next(iter(refused), None) == order.job
         if is_first:
@@ -55,10 +59,10 @@ class Guests:
             refused.pop(order.job, None)
             return True
         since = refused.get(order.job, (now, now))[0]
-        refused[order.job] = (since, now + LEASE_SECONDS)
-        if is_first and now > since + LEASE_SECONDS:
+        refused[order.job] = (since, now + self._state.tuning.lease_seconds)
+        if is_first and now > since + self._state.tuning.lease_seconds:
             self._rationing.keep_free(flow, order.rate)
-            self._flows[KEPT_ROOM] = (flow, now + LEASE_SECONDS)
+            self._flows[KEPT_ROOM] = (flow, now + self._state.tuning.lease_seconds)
         return False
 
     def dismiss(self, transfer_id: str) -> None:
@@ -71,13 +75,15 @@ class Guests:
         for key, (order, sender) in list(self._orders.items()):
             if sender in (campus, None):
                 self.dismiss(key)
-                for end in self._desk.named((order.source.name, order.target.name)):
+                for end in self._state.named((order.source.name, order.target.name)):
                     if end.local:
-                        self._desk.order(end, Abort(order.job, order.id))
+                        self._state.order(end, Abort(order.job, order.id))
 
     def dismiss_lapsed(self) -> None:
-        self._refused = {job: times for job, times in self._refused.items() if times[1] >= self._desk.now}
-        for transfer_id in [key for key, (_, until) in self._flows.items() if until < self._desk.now]:
+        self._refused = {
+            job: times for job, times in self._refused.items() if times[1] >= self._state.clock.now
+        }
+        for transfer_id in [key for key, (_, until) in self._flows.items() if until < self._state.clock.now]:
             self.dismiss(transfer_id)
 
 

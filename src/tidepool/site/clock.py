@@ -1,0 +1,22 @@
+"""The time, and the next time at which a decision could come out differently."""
+
+from math import inf
+
+
+class Clock:
+    """Decisions compare times through `reached`, so none can wait for a time and forget to set a timer."""
+
+    def __init__(self, now: float) -> None:
+        self.now = now
+        self.wall_offset = 0.0  # the wall clock less `now`
+        self.deadline = inf  # the earliest time that has been asked about and not yet reached
+
+    def reached(self, at: float) -> bool:
+        if self.now >= at:
+            return True
+        if at < self.deadline:
+            self.deadline = at
+        return False
+
+    def again_in(self, seconds: float) -> None:
+        self.reached(self.now + seconds)

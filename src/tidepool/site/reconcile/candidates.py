@@ -1,0 +1,134 @@
+"""Makes a candidate for a job: a host with a slot and a verified directory. Every start takes this path."""
+
+from collections.abc import Callable
+
+from tidepool.model.host_messages import Discard, InstanceReport, Phase
+from tidepool.model.job import Outcome
+from tidepool.model.reasons import Reason
+from tidepool.model.site_messages import Hold
+from tidepool.model.units import counted
+from tidepool.policy.rationing import Priority
+from tidepool.site.fleet import Host
+from tidepool.site.job import Candidate, Job
+from tidepool.site.links.inputs import Inputs
+from tidepool.site.links.transfers import Shipping, Transfers
+from tidepool.site.services.detector import Verdict
+from tidepool.site.services.placement import Placement
+from tidepool.site.state import CampusState
+
+DISCARD_SECONDS = 0.2  # for a host to clear away a stray
+
+
+class Candidates:
+    def __init__(
+        self, state: CampusState, placement: Placement, transfers: Transfers, inputs: Inputs
+    ) -> None:
+        self._state = state
+        self._placement = placement
+        self._transfers = transfers
+        self._inputs = inputs
+
+    def begin(
+        self, job: Job, holders: list[Host], patience: float, no_better: Callable[[Host], bool] | None = None
+    ) -> bool:
+        """Pick a host and book its slot. On another campus, the copy must get there within `patience`."""
+        state, record, runner = self._state, job.record, self._state.runner_of(job)
+        barred = [runner] if runner and job.instance_on(runner) else []
+        if record.faults and state.health.has_untried_host(job):
+            barred += state.named(record.faults)
+        host = self._placement.runner(
+            job, holders, patience, lambda host: host in barred or (no_better is not None and no_better(host))
+        )
+        if host:
+            job.run.candidate = Candidate(host, record.checkpoint)
+            state.book(host, job.id, record.needs)
+            state.watch(job, host)
+        return host is not None
+
+    def advance(self, job: Job, holders: list[Host]) -> tuple[Host, InstanceReport] | None:
+        """Take the next step, and return the candidate once it is ready. One that fails is abandoned."""
+        state, run, candidate = self._state, job.run, job.run.candidate
+        assert candidate is not None
+        host, instance = candidate.host, job.instance_on(candidate.host)
+        if not host.in_touch or candidate.origin != job.record.checkpoint:
+            self.abandon(job)
+        elif candidate.asked_at is None:
+            self._fetch_then_prepare(job, candidate, holders)
+        elif instance and instance.origin == candidate.origin and not instance.epoch:
+            candidate.ticket, run.unanswered = instance.ticket, 0
+            state.unbook(host, job.id)
+            if instance.ending:
+                self.failed(job, host, instance, instance.ending.outcome)
+                self.abandon(job)
+            elif instance.phase is Phase.READY:
+                self._inputs.done(job, host)
+                return host, instance
+        elif candidate.ticket or state.clock.reached(candidate.asked_at + self._answer_seconds(job)):
+            run.unanswered += candidate.ticket is None
+            self._pass_over(job, host)
+        return None
+
+    def abandon(self, job: Job) -> None:
+        """Whatever the host has made of it is then discarded as a stray."""
+        if candidate := job.run.candidate:
+            job.run.candidate = None
+            self._inputs.done(job, None)
+            self._state.unbook(candidate.host, job.id)
+            self._state.mark(job)
+            shipment = self._transfers.of(job).get(candidate.host)
+            if shipment and candidate.host not in job.save.holders:
+                self._transfers.cancel(shipment)
+
+    def discard_strays(self, job: Job) -> None:
+        state, record, candidate = self._state, job.record, job.run.candidate
+        for host in state.present.get(job.id, ()):
+            instance = host.holdings[job.id].instance
+            if instance is None or instance.epoch or not host.in_touch:
+                continue
+            wanted = candidate is not None and candidate.host is host and candidate.asked_at is not None
+            granted = any(p and p.ticket == instance.ticket for p in (record.runner, record.trial))
+            if not (wanted or granted):
+                state.order(host, Discard(job.id, instance.ticket))
+                state.health.back_off(job, host, DISCARD_SECONDS)
+
+    def failed(self, job: Job, host: Host, instance: InstanceReport, outcome: Outcome) -> None:
+        """A candidate or an instance came to nothing on that host. A job that can run nowhere is held."""
+        health = self._state.health
+        health.failed(job, host, instance, outcome)
+        if not self._another_may_run(job, instance) and health.cannot_be_set_up(job):
+            tried = counted(len(health.failed_on(job)), "host")
+            reason = f"It could not be set up on any of {tried}: {outcome.detail}"
+            health.blame(job)
+            self._state.change(job, Hold(reason, Reason.CANNOT_SET_UP))
+
+    def _another_may_run(self, job: Job, failed: InstanceReport) -> bool:
+        placement, runner = job.record.runner, self._state.runner_of(job)
+        if placement is None or runner is None or placement.ticket == failed.ticket:
+            return False
+        if runner.in_touch:
+            return job.instance_on(runner) is not None or not runner.has_told_of(job.id)
+        return self._state.detector.verdict(runner) is not Verdict.DEAD
+
+    def _fetch_then_prepare(self, job: Job, candidate: Candidate, holders: list[Host]) -> None:
+        state, host, now = self._state, candidate.host, self._state.clock.now
+        if state.health.avoids(job, host):
+            self.abandon(job)
+        elif candidate.origin and host not in holders:
+            if not self._transfers.ship(
+                job, Shipping(candidate.origin, job.size, now, Priority.RESTORE), holders, host
+            ):
+                self._pass_over(job, host)
+        elif order := self._inputs.prepare(job, host):
+            candidate.asked_at = now
+            state.invite(job)
+            state.order(host, order)
+            state.clock.again_in(self._answer_seconds(job))
+
+    def _pass_over(self, job: Job, host: Host) -> None:
+        self._state.health.back_off(job, host, self._state.tuning.retry_seconds)
+        self.abandon(job)
+
+    def _answer_seconds(self, job: Job) -> float:
+        """No restore waits on a silent host. But if host after host is late, we ourselves may be behind."""
+        tuning = self._state.tuning
+        return min(tuning.answer_seconds * (1 << min(job.run.unanswered, 20)), tuning.longest_answer_seconds)

@@ -1,0 +1,154 @@
+"""Keeps a job's checkpoints on hosts in different labs: spreads new ones, commits them and repairs losses."""
+
+from msgspec.structs import replace
+
+from tidepool.model.host_messages import Persist
+from tidepool.model.job import Checkpoint, beyond
+from tidepool.model.site_messages import Save, SetHolders
+from tidepool.policy.rationing import Priority
+from tidepool.site.fleet import Host
+from tidepool.site.job import Capture, Job, SavePhase
+from tidepool.site.links.transfers import Shipping, Transfers
+from tidepool.site.reconcile.holders import HOLDERS, Holders
+from tidepool.site.state import CampusState
+
+MOST_HOLDERS = 6  # keeps a job's record small
+
+
+class Copies:
+    def __init__(self, state: CampusState, holders: Holders, transfers: Transfers) -> None:
+        self._state = state
+        self._holders = holders
+        self._transfers = transfers
+
+    def save(self, job: Job, capture: Capture, runner: Host, priority: Priority) -> bool:
+        """Bring the capture nearer to being saved. False if that cannot be done now."""
+        state, checkpoint = self._state, capture.proposal.checkpoint
+        vouched = _counted(job, state.holders(job, checkpoint), runner)
+        if _span_two_labs(vouched):
+            self._commit(job, capture, vouched)
+            return True
+        job.save.phase = SavePhase.REPLICATING
+        if not (sources := state.sources(job, checkpoint)):
+            return False
+        self._holders.choose(job, runner)
+        unserved = [
+            host for host in job.save.holders if host.in_touch and not host.has_copy(job.id, checkpoint)
+        ]
+        # One that has the base goes first, and relays to one that has not.
+        for target in sorted(unserved, key=lambda host: not _has_base(job, capture, host)):
+            if self._send(job, capture, sources, runner, target, priority) and _is_first_hop(sources, runner):
+                break
+        return len(job.save.holders) >= HOLDERS
+
+    def send_draft(self, job: Job, capture: Capture, runner: Host, peer: Host) -> bool:
+        sources = self._state.sources(job, capture.proposal.checkpoint)
+        near = [runner] if runner in sources and _has_base(job, capture, peer) else sources
+        return self._send(job, capture, near, runner, peer, Priority.SAVE, in_memory=peer.streams)
+
+    def repair(self, job: Job, checkpoint: Checkpoint, runner: Host | None) -> None:
+        """Keep the saved checkpoint on enough hosts besides the one that runs the job, or is about to."""
+        state = self._state
+        holders = state.holders(job, checkpoint)
+        if not holders or state.detector.is_in_grace():
+            return
+        self._holders.choose(job, runner)
+        priority = Priority.SPARE if _span_two_labs(_counted(job, holders, runner)) else Priority.REPAIR
+        for target in job.save.holders:
+            if target.in_touch and target not in holders:
+                shipping = Shipping(checkpoint, job.size, state.clock.now, priority)
+                if self._ship(job, shipping, holders, target) and _is_first_hop(holders, runner):
+                    break
+        if not job.changing:
+            self._record_holders(job, checkpoint, holders, runner)
+
+    def _commit(self, job: Job, capture: Capture, vouched: list[Host]) -> None:
+        state, proposal, now = self._state, capture.proposal, self._state.clock.now
+        if proposal.receipts:  # a draft may have been saved since it was captured
+            proposal = replace(proposal, receipts=beyond(job.record.output, proposal.receipts))
+        names = tuple(host.name for host in vouched[:MOST_HOLDERS])
+        sent_at = None if state.leader_offset is None else now + state.leader_offset
+        job.save.phase = SavePhase.COMMITTING
+        state.change(job, Save(proposal, names, max(0.0, now - capture.at), sent_at))
+
+    def _send(
+        self,
+        job: Job,
+        capture: Capture,
+        sources: list[Host],
+        runner: Host,
+        target: Host,
+        priority: Priority,
+        in_memory: bool = False,
+    ) -> bool:
+        """Take the next step towards the target's having the capture. False if there is none."""
+        state, proposal, saved = self._state, capture.proposal, job.record.saved
+        if target in sources:  # as a draft
+            state.order(target, Persist(job.id, proposal.checkpoint))
+            state.clock.again_in(state.tuning.retry_seconds)
+            return True
+        if not _has_base(job, capture, target):
+            sources = [host for host in sources if host is not runner]
+        if (
+            not sources and saved
+        ):  # the runner holds only a delta, so a holder first sends what that builds on
+            base = Shipping(saved.checkpoint, saved.size, capture.at, priority)
+            return self._ship(job, base, state.holders(job, saved.checkpoint), target)
+        size = proposal.delta_size if target.has_copy(job.id, job.record.checkpoint) else proposal.size
+        return self._ship(
+            job, Shipping(proposal.checkpoint, size, capture.at, priority, in_memory), sources, target
+        )
+
+    def _ship(self, job: Job, shipping: Shipping, sources: list[Host], target: Host) -> bool:
+        is_under_way = self._transfers.ship(job, shipping, sources, target)
+        if not is_under_way:
+            self._state.clock.again_in(self._state.tuning.retry_seconds)
+        return is_under_way
+
+    def _record_holders(
+        self, job: Job, checkpoint: Checkpoint, found: list[Host], runner: Host | None
+    ) -> None:
+        record = job.record
+        running = record.runner.host if record.runner else None
+        # A drained host may have been called empty. If its copy is needed, it is still found.
+        found = [host for host in found if not host.drained or host.name in record.holders] or found
+        holders = [host for host in found if host.name != running]
+        staying = [host for host in _counted(job, holders, runner) if not host.drained]
+        if _span_two_labs(staying):
+            holders = [host for host in holders if host in staying or host is runner]
+        if not _span_two_labs([host for host in holders if host is not runner]):
+            listed = self._state.named(record.holders)
+            holders += [h for h in listed if h not in holders and not h.is_known_to_lack(job.id, checkpoint)]
+        if not _span_two_labs(holders):
+            holders += [host for host in found if host not in holders]
+        holders.sort(key=lambda host: host not in job.save.holders)
+        names = tuple(host.name for host in holders[:MOST_HOLDERS])
+        if set(names) != set(record.holders):
+            self._state.change(job, SetHolders(checkpoint, names))
+
+
+def _span_two_labs(hosts: list[Host]) -> bool:
+    return any(host.lab is not hosts[0].lab for host in hosts)
+
+
+def _counted(job: Job, holders: list[Host], runner: Host | None) -> list[Host]:
+    """Neither the runner's copy nor its neighbour's is one of the two (rule 3)."""
+    own_lab = runner.lab if runner else None
+    return [h for h in holders if h.lab is not own_lab or (h in job.save.holders and h is not runner)]
+
+
+def _is_first_hop(sources: list[Host], runner: Host | None) -> bool:
+    """The bytes leave the runner's lab once, and the first holder passes them on."""
+    return runner is not None and all(host.lab is runner.lab for host in sources)
+
+
+def _has_base(job: Job, capture: Capture, host: Host) -> bool:
+    """Whether the runner can serve that host."""
+    base, checkpoint = capture.proposal.base, capture.proposal.checkpoint
+    if base is None:
+        return True
+    holding = host.holdings.get(job.id)
+    kept = (*holding.copies, *holding.in_memory) if holding else ()
+    return any(
+        each == base or (each.epoch == checkpoint.epoch and each.number > base.number) for each in kept
+    )

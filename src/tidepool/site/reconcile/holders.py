@@ -1,0 +1,124 @@
+"""Decides which hosts are to hold a job's checkpoints: the same as last time, while they will do."""
+
+from tidepool.model.fleet import HostState
+from tidepool.model.job import Proposal
+from tidepool.site.fleet import Host
+from tidepool.site.job import Job
+from tidepool.site.links.transfers import Transfers
+from tidepool.site.reconcile.moves import leave_at
+from tidepool.site.services.pacing import Pacer
+from tidepool.site.services.placement import Place, Placement
+from tidepool.site.state import CampusState
+
+HOLDERS = 2
+LOOK_AGAIN_SECONDS = 0.1
+
+
+class Holders:
+    def __init__(self, state: CampusState, placement: Placement, pacer: Pacer, transfers: Transfers) -> None:
+        self._state = state
+        self._placement = placement
+        self._pacer = pacer
+        self._transfers = transfers
+
+    def choose(self, job: Job, runner: Host | None) -> None:
+        state, save = self._state, job.save
+        kept: list[Host] = []
+        for host in save.holders or state.named(job.record.holders):
+            if host is not runner and self._will_stay(job, host) and all(host.lab is not k.lab for k in kept):
+                kept.append(host)
+        del kept[HOLDERS:]
+        while len(kept) < HOLDERS and (chosen := self._next_holder(job, runner, kept)):
+            kept.append(chosen)
+        if len(kept) < HOLDERS:
+            state.clock.again_in(state.tuning.retry_seconds)
+        elif save.capture is None and not self._transfers.of(job):
+            self._improve(job, runner, kept)
+        elif state.detector.is_regathering():
+            self._bring_home(job, runner, kept)
+        elif save.capture and save.is_rescue:
+            self._rescue_to_a_slot(job, save.capture.proposal, runner, kept)
+        if kept != save.holders:
+            self._set(
+                job, sorted(kept, key=lambda host: (not host.local, host.lab.link.outward.pressure)), runner
+            )
+        elif runner and runner is not job.pace.route_from:
+            self._set(job, kept, runner)
+
+    def forget(self, job: Job) -> None:
+        self._set(job, [], None)
+
+    def _next_holder(self, job: Job, runner: Host | None, kept: list[Host]) -> Host | None:
+        wants_slot = len(kept) == HOLDERS - 1 and self._lacks_free_slot(job, kept)
+        free = self._placement.holder_with_slot(job, runner, kept) if wants_slot else None
+        return free or self._placement.holder(job, runner, kept)
+
+    def _improve(self, job: Job, runner: Host | None, kept: list[Host]) -> None:
+        """Swap one holder for a better. It keeps the saved copy meanwhile, so this is done between saves."""
+        state, placement = self._state, self._placement
+        for index, host in enumerate(kept):
+            place = Place.NOWHERE if host.drained else placement.place(host.lab, runner)
+            if place is Place.HOME or (
+                place is Place.CLOSING and state.clock.now < leave_at(job, host, state)
+            ):
+                continue
+            if better := placement.holder(job, runner, kept[:index] + kept[index + 1 :], better_than=place):
+                kept[index] = better
+                return
+        is_steady = job.record.runner is not None and not (job.run.candidate or job.record.trial)
+        has_time = job.size / kept[0].links[0].inward.budget < job.pace.interval / 2
+        if is_steady and has_time and self._lacks_free_slot(job, kept):
+            kept[-1] = placement.holder_with_slot(job, runner, kept[:-1]) or kept[-1]
+
+    def _bring_home(self, job: Job, runner: Host | None, kept: list[Host]) -> None:
+        """A remote holder that was chosen before our labs were back may have lost its controller too."""
+        for index, host in enumerate(kept):
+            if not host.local and not host.has_base(job.id):
+                others = kept[:index] + kept[index + 1 :]
+                kept[index] = self._placement.holder(job, runner, others, better_than=Place.REMOTE) or host
+                self._state.clock.again_in(LOOK_AGAIN_SECONDS)
+
+    def _rescue_to_a_slot(self, job: Job, proposal: Proposal, runner: Host | None, kept: list[Host]) -> None:
+        """If a delta is most of a copy, send the copy to a host that can run it, and spare a third hop."""
+        sources = self._state.sources(job, proposal.checkpoint)
+        unserved = [host for host in kept if host not in sources and host not in self._transfers.of(job)]
+        if (
+            unserved
+            and 2 * proposal.delta_size > proposal.size
+            and self._lacks_free_slot(job, kept + sources)
+        ):
+            others = [host for host in kept if host is not unserved[-1]]
+            if free := self._placement.holder_with_slot(job, runner, others):
+                kept[:] = [*others, free]
+
+    def _lacks_free_slot(self, job: Job, kept: list[Host]) -> bool:
+        """Whether a restore would have to fetch its copy, though there are slots to spare."""
+        if any(host.has_slot_for(job.spec, job.record.needs) for host in kept):
+            return False
+        labs, share = self._state.fleet.home_labs, self._state.tuning.standby_free_share
+        return sum(lab.free_slots for lab in labs) > share * sum(lab.slots for lab in labs)
+
+    def _will_stay(self, job: Job, host: Host) -> bool:
+        state, capture = self._state, job.save.capture
+        if host.in_touch:
+            serving = host.address is not None and (host.state is HostState.READY or host.has_base(job.id))
+            wanted = capture.proposal.checkpoint if capture else job.record.checkpoint
+            return serving and (not state.health.avoids(job, host) or host.has_copy(job.id, wanted))
+        if host.is_known_gone or job.save.is_rescue:
+            return False
+        # Waiting for a silent holder is worth about what a first copy to another would cost.
+        patience = min(2 * job.size / host.links[0].inward.budget, state.tuning.holder_patience_seconds)
+        return state.detector.is_worth_awaiting(host, patience)
+
+    def _set(self, job: Job, holders: list[Host], runner: Host | None) -> None:
+        for host in job.save.holders:
+            if host not in holders:
+                host.holder_of.pop(job.id, None)
+                shipment = self._transfers.of(job).get(host)
+                if shipment and not job.is_prepared_on(host):
+                    self._transfers.cancel(shipment)
+        job.save.holders = holders
+        for host in holders:
+            host.holder_of[job.id] = runner.lab.name if runner else None
+            self._state.watch(job, host)
+        self._pacer.route(job, runner)

@@ -1,0 +1,58 @@
+"""Whether a healthy job should leave its host, and where it would be no better off."""
+
+from collections.abc import Callable
+from math import inf
+from typing import NamedTuple
+
+from tidepool.site.fleet import Host
+from tidepool.site.job import Job
+from tidepool.site.state import CampusState
+
+FRESH_SECONDS = 1.0
+
+
+class Move(NamedTuple):
+    why: str
+    no_better: Callable[[Host], bool]
+    saved_after: float  # it sets out from a checkpoint that was captured no earlier
+    patience: float = 0.0  # how long its copy may take to reach another campus
+
+
+def leave_at(job: Job, host: Host, state: CampusState) -> float:
+    """When the job should quit the host's lab. Each job has its own time, so that the link keeps up."""
+    return host.lab.closes - state.tuning.evacuate_seconds * (0.3 + 0.7 * job.turn)
+
+
+def wanted_move(job: Job, runner: Host, state: CampusState) -> Move | None:
+    clock, run, lab = state.clock, job.run, runner.lab
+    if clock.now < run.stay_until:
+        return None  # it is asked again at its next save
+    since = clock.now if run.move_after is None else run.move_after
+    if runner.drained:
+        return Move(
+            "moved off a drained host", lambda host: False, since, state.tuning.drain_patience_seconds
+        )
+    if clock.reached(leave_at(job, runner, state)):
+        return Move(
+            f"moved before {lab.name} closed", lambda host: host.lab.closes <= lab.closes < inf, since
+        )
+    if not _is_better_remote(job, state):
+        return None
+    # An extra save is what this uplink cannot afford, so the move follows one that was made anyway.
+    if run.move_after is None and clock.now - job.save.saved_at >= FRESH_SECONDS:
+        return None
+    why = "moved to a campus that can save it more often"
+    return Move(why, lambda host: host.local, min(since, job.save.safe_at))
+
+
+def _is_better_remote(job: Job, state: CampusState) -> bool:
+    pace, candidate = job.pace, job.run.candidate
+    if (
+        pace.slowed_by is not state.fleet.uplink.outward
+        or pace.interval <= state.tuning.thin_interval_seconds
+    ):
+        return False
+    is_booked = candidate is not None and not candidate.host.local  # so that slot is no longer free
+    return is_booked or any(
+        h.has_slot_for(job.spec, job.record.needs) for h in job.save.holders if not h.local
+    )

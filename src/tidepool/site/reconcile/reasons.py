@@ -1,0 +1,118 @@
+"""What a job's owner is told: a code from model/reasons.py, and the words."""
+
+from collections.abc import Iterable
+from math import inf
+from typing import TypeAlias
+
+from tidepool.model.fleet import HostState
+from tidepool.model.job import Checkpoint
+from tidepool.model.reasons import Reason
+from tidepool.model.units import counted
+from tidepool.policy.links import Link
+from tidepool.site.fleet import Host
+from tidepool.site.job import Job
+from tidepool.site.state import CampusState
+
+Why: TypeAlias = tuple[str, str]
+
+LATE = 1.2  # times `checkpoint_every`
+CUT_OFF = (Reason.CAMPUS_CUT_OFF, "Its whole campus is out of touch, and keeps its jobs for now.")
+_AT_RISK = "Its latest work is not saved and is at risk"
+
+
+def why_unsaved(job: Job, runner: Host, trouble: str, state: CampusState) -> Why:
+    """For a running job. Nothing, if its saves go as asked."""
+    if trouble:
+        return (
+            Reason.CAPTURE_FAILED,
+            f"Its latest work is at risk, as {runner.name} cannot save it. {trouble[:200]}",
+        )
+    if len(unreachable := state.health.unreachable(job)) > 1:  # one may have only just gone
+        return _firewalled(unreachable)
+    asked, pace = job.spec.checkpoint_every, job.pace
+    if pace.slowed_by and asked and pace.interval > LATE * asked:
+        return Reason.SAVES_SLOWED, f"Saves are later than asked, because {_limit_of(pace.slowed_by, state)}."
+    return Reason.NONE, ""
+
+
+def why_no_holders(job: Job, state: CampusState) -> Why:
+    if unreachable := state.health.unreachable(job):
+        return _firewalled(unreachable)
+    return (
+        Reason.NO_SECOND_LAB,
+        f"{_AT_RISK}: no two hosts in different labs, other than its own host, can hold a copy.",
+    )
+
+
+def why_no_slot(job: Job, state: CampusState) -> Why:
+    health, fleet = state.health, state.fleet
+    last = health.last_failure(job)
+    if last and (job.record.faults or health.retry_at(job) < inf):
+        tried, why = (
+            counted(len(health.failed_on(job)), "host"),
+            last.outcome.detail[:200] or last.outcome.cause,
+        )
+        return (
+            Reason.FAILED_ON_HOSTS,
+            f"It could not run on {tried} ({last.host.name}: {why}). Waiting to try again.",
+        )
+    lack = "a suitable host"
+    for host in fleet.hosts.values():
+        if host.in_touch and host.could_run(job.spec, job.record.needs):
+            if not host.drained:
+                why = f"Waiting for a free slot. On {fleet.campus} it goes before any new job."
+                if fleet.other_labs:
+                    why += " It moves to another campus only if its copy would get there sooner."
+                return Reason.RESTORE_WAITS_FOR_SLOT, why
+            lack = "a suitable host that is not drained"
+    return Reason.RESTORE_WAITS_FOR_HOST, f"Waiting for {lack}."
+
+
+def being_restored(job: Job, host: Host) -> Why:
+    origin = f"checkpoint {job.record.saved.checkpoint.number}" if job.record.saved else "its inputs"
+    return Reason.BEING_RESTORED, f"Being restored on {host.name} from {origin}."
+
+
+def rescuing(runner: Host) -> Why:
+    return Reason.RESCUING, f"Its work since the last save is being rescued from {runner.lab.name}."
+
+
+def on_trial(lost: Host, host: Host) -> Why:
+    return (
+        Reason.ON_TRIAL,
+        f"{lost.name} is silent. Running on trial on {host.name}; the one further ahead keeps it.",
+    )
+
+
+def stranded(checkpoint: Checkpoint, awaited: Iterable[Host]) -> Why:
+    names = ", ".join(sorted(host.name for host in awaited))
+    why = f"No copy of checkpoint {checkpoint.number} is in reach. Waiting for any of: {names}."
+    return Reason.NO_COPY_IN_REACH, why
+
+
+def all_gone(checkpoint: Checkpoint) -> str:
+    return (
+        f"Every copy of checkpoint {checkpoint.number} is gone (corrupt, wiped or revoked), so it "
+        "cannot resume. Submit it again to start afresh."
+    )
+
+
+def fate_of(runner: Host) -> str:
+    fates = {HostState.SILENT: "went silent", HostState.REVOKED: "was revoked"}
+    return f"its host {fates.get(runner.state, 'was lost')}"
+
+
+def _firewalled(unreachable: dict[Host, Host]) -> Why:
+    tries = "; ".join(
+        f"{peer.name} in {peer.lab.name} cannot connect to {host.name} in {host.lab.name} at {host.address}"
+        for host, peer in list(unreachable.items())[:2]
+    )
+    remedy = "If a firewall stands between the labs, open the hosts' TCP ports in it."
+    return Reason.PEERS_UNREACHABLE, f"{_AT_RISK}: {tries}. {remedy}"
+
+
+def _limit_of(link: Link, state: CampusState) -> str:
+    host = state.fleet.hosts.get(link.name)
+    if host and link is host.wear:
+        return f"the owner of {link.name} limits what is written to it"
+    return f"the link of {link.name} is at its budget"

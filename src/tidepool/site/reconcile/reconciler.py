@@ -1,0 +1,97 @@
+"""The one function that decides about a job. It is called whenever anything about the job changes."""
+
+from math import inf
+
+from tidepool.model.host_messages import Ask
+from tidepool.model.job import FINAL_STATES, JobState
+from tidepool.site.fleet import Host
+from tidepool.site.job import Job, RunPhase
+from tidepool.site.links.exports import Exports
+from tidepool.site.links.inputs import Inputs
+from tidepool.site.links.prefetch import Prefetch
+from tidepool.site.links.results import Results
+from tidepool.site.links.transfers import Transfers
+from tidepool.site.reconcile.candidates import Candidates
+from tidepool.site.reconcile.copies import Copies
+from tidepool.site.reconcile.holders import Holders
+from tidepool.site.reconcile.queue import SlotQueue
+from tidepool.site.reconcile.restoring import Restoring
+from tidepool.site.reconcile.running import Running
+from tidepool.site.reconcile.saving import Saving
+from tidepool.site.services.pacing import Pacer
+from tidepool.site.services.placement import Placement
+from tidepool.site.state import CampusState
+
+
+class Reconciler:
+    def __init__(self, state: CampusState, transfers: Transfers, pacer: Pacer) -> None:
+        self._state = state
+        self._transfers = transfers
+        placement, inputs = Placement(state), Inputs(state, transfers)
+        self.queue = SlotQueue(state)
+        self.exports = Exports(state, transfers)
+        self.prefetch = Prefetch(state, transfers, inputs)
+        self._results = Results(state, transfers)
+        self._holders = Holders(state, placement, pacer, transfers)
+        self._copies = Copies(state, self._holders, transfers)
+        self._candidates = Candidates(state, placement, transfers, inputs)
+        self._restoring = Restoring(state, self._candidates, self.queue)
+        saving = Saving(state, placement, pacer, self._copies)
+        self._running = Running(state, pacer, saving, self._candidates, self._restoring)
+
+    def reconcile(self, job: Job) -> float:
+        """Take the next steps. Returns when to be called again, should nothing happen before."""
+        clock = self._state.clock
+        clock.deadline = inf
+        self._transfers.tidy(job)
+        if not job.changing and clock.reached(job.rest_until):  # one change to the record at a time
+            self.exports.tend(job)
+            if not job.changing:
+                self._step(job)
+        return clock.deadline
+
+    def forget(self, job: Job) -> None:
+        self._restoring.enter(job, RunPhase.IDLE)
+        for part in (self._results, self.exports, self._holders, self.prefetch, self._transfers):
+            part.forget(job)
+
+    def _step(self, job: Job) -> None:
+        record, runner = job.record, self._state.runner_of(job)
+        self._candidates.discard_strays(job)
+        self._results.tend(job, runner)
+        if record.runner and runner:
+            self._running.step(job, record.runner, runner)
+        elif record.state is JobState.HELD or record.state in FINAL_STATES:
+            self._restoring.enter(job, RunPhase.IDLE)
+        else:
+            self._restoring.step(job, None, is_dead=True)
+        if record.saved and not job.save.capture:
+            self._copies.repair(job, record.saved.checkpoint, self._next_runner(job, runner))
+        self.prefetch.tend(job, runner)
+        self._ask_remote_hosts(job)
+
+    def _next_runner(self, job: Job, runner: Host | None) -> Host | None:
+        if job.run.candidate:
+            return job.run.candidate.host
+        return self._state.fleet.hosts[job.record.trial.host] if job.record.trial else runner
+
+    def _ask_remote_hosts(self, job: Job) -> None:
+        """Whatever crosses the broker, to or from another campus, may be lost."""
+        state = self._state
+        awaited = [h for h in job.watched if not h.local and h.in_touch and self._awaits(job, h)]
+        if awaited and state.clock.reached(job.asked_remote_at + state.tuning.retry_seconds):
+            job.asked_remote_at = state.clock.now
+            state.clock.again_in(state.tuning.retry_seconds)
+            for host in awaited:
+                state.order(host, Ask(job.id))
+                if job.id in host.bookings:
+                    state.book(host, job.id, job.record.needs)
+
+    def _awaits(self, job: Job, host: Host) -> bool:
+        shipment, record = self._transfers.of(job).get(host), job.record
+        return (
+            (job.id not in host.holdings and host.name in record.possible_holders)
+            or (shipment is not None and shipment.ordered_at is not None)
+            or job.is_prepared_on(host)
+            or (record.trial is not None and record.trial.host == host.name)
+        )

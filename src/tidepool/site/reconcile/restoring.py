@@ -1,0 +1,171 @@
+"""Finds a job a new runner: when it has none, when its runner is lost or silent, or when it should move.
+
+A silent runner may only be paused. Its replacement starts on trial, and takes over once it has run for as
+long as the runner's unsaved work, within limits. So whichever of the two is further ahead keeps the job.
+"""
+
+from math import inf
+
+from tidepool.model.host_messages import InstanceReport, Phase
+from tidepool.model.job import Checkpoint, JobState, Placement
+from tidepool.model.reasons import Reason
+from tidepool.model.site_messages import Claim, HandBack, Hold, Note
+from tidepool.site.fleet import Host
+from tidepool.site.job import Job, RunPhase
+from tidepool.site.reconcile import reasons
+from tidepool.site.reconcile.candidates import Candidates
+from tidepool.site.reconcile.moves import Move
+from tidepool.site.reconcile.queue import SlotQueue
+from tidepool.site.state import CampusState
+
+_KEEP_CANDIDATE = (RunPhase.PREPARING, RunPhase.MOVING, RunPhase.GRACE)
+_KEEP_PLACE_IN_QUEUE = (RunPhase.WAITING, RunPhase.GRACE)
+
+
+class Restoring:
+    def __init__(self, state: CampusState, candidates: Candidates, queue: SlotQueue) -> None:
+        self._state = state
+        self._candidates = candidates
+        self._queue = queue
+
+    def enter(self, job: Job, phase: RunPhase) -> None:
+        """Every change of a run's phase comes through here, and gives back what the new one does not need."""
+        job.run.phase = phase
+        if job.run.candidate and phase not in _KEEP_CANDIDATE:
+            self._candidates.abandon(job)
+        if phase not in _KEEP_PLACE_IN_QUEUE:
+            self._queue.leave(job)
+
+    def step(self, job: Job, lost: Host | None, *, is_dead: bool) -> None:
+        """`lost` is the runner's host, and `is_dead` says that the runner is known to be no more."""
+        record = job.record
+        if record.trial:
+            self.enter(job, RunPhase.SPECULATIVE)
+            self._judge_trial(job, record.trial, lost, is_dead)
+            return
+        holders = self._state.holders(job, record.saved.checkpoint) if record.saved else []
+        if record.saved and not holders:
+            self.enter(job, RunPhase.STRANDED)
+            self._strand(job, record.saved.checkpoint, lost)
+        elif job.run.candidate or self._candidates.begin(job, holders, self._queue.patience(job)):
+            self.enter(job, RunPhase.PREPARING)
+            self._prepare(job, holders, lost, is_dead)
+        else:
+            self.enter(job, RunPhase.WAITING)
+            self._wait(job)
+
+    def move(self, job: Job, checkpoint: Checkpoint, runner: Host, move: Move) -> bool:
+        """Take the job from a healthy runner that has just saved it. False if there is no better place."""
+        holders = self._state.holders(job, checkpoint)
+        if not holders:
+            return False
+        if not (job.run.candidate or self._candidates.begin(job, holders, move.patience, move.no_better)):
+            return False
+        self.enter(job, RunPhase.MOVING)
+        if ready := self._candidates.advance(job, holders):
+            self._claim(job, *ready, runner, why=move.why)
+        return True
+
+    def _prepare(self, job: Job, holders: list[Host], lost: Host | None, is_dead: bool) -> None:
+        ready = self._candidates.advance(job, holders)
+        if ready is None:
+            if job.is_restore and job.run.candidate:
+                self._state.note(job, _shown(job), *reasons.being_restored(job, job.run.candidate.host))
+        elif lost is None or is_dead:
+            self._claim(job, *ready, lost)
+        elif not job.run.trial_failed:
+            self._claim(job, *ready, lost, on_trial=True)
+        elif self._may_take_over(job, lost, ready[0], lost.since):
+            self._claim(job, *ready, lost)
+
+    def _wait(self, job: Job) -> None:
+        state, tuning = self._state, self._state.tuning
+        since, has_failed = self._queue.join(job), state.health.last_failure(job) is not None
+        state.clock.again_in(tuning.recheck_seconds)  # a host may become fit without freeing a slot
+        state.clock.reached(state.health.retry_at(job))
+        stay = tuning.recheck_seconds if has_failed else tuning.hand_back_seconds
+        if not job.is_restore and state.clock.reached(since + stay):
+            state.change(job, HandBack())
+        elif job.is_restore or has_failed:
+            state.note(job, _shown(job), *reasons.why_no_slot(job, state))
+
+    def _strand(self, job: Job, checkpoint: Checkpoint, lost: Host | None) -> None:
+        state = self._state
+        if state.detector.is_in_grace():
+            return
+        remembered = [host for host in state.present.get(job.id, ()) if host.has_copy(job.id, checkpoint)]
+        possible = dict.fromkeys(
+            [*state.named(job.record.possible_holders), *remembered, *([lost] if lost else [])]
+        )
+        awaited = [host for host in possible if not host.is_known_to_lack(job.id, checkpoint)]
+        latest_arrival = max((host.since for host in possible), default=-inf)
+        if any(host.in_touch and not host.has_told_of(job.id) for host in awaited):
+            state.clock.again_in(state.tuning.retry_seconds)  # on another campus, and it has not answered yet
+        elif awaited:
+            state.note(job, JobState.STRANDED, *reasons.stranded(checkpoint, awaited))
+        elif state.clock.reached(latest_arrival + state.tuning.recheck_seconds):
+            # Not sooner, since a host that arrives empty may be a clone, with its twin just behind it.
+            state.change(job, Hold(reasons.all_gone(checkpoint), Reason.ALL_COPIES_GONE))
+
+    def _judge_trial(self, job: Job, trial: Placement, lost: Host | None, is_dead: bool) -> None:
+        state, run = self._state, job.run
+        host = state.fleet.hosts[trial.host]
+        instance = job.instance_of(trial, host)
+        if run.trial_started_at is None:
+            run.trial_started_at = state.clock.now
+        if not host.has_told_of(job.id) if host.in_touch else state.detector.is_in_grace():
+            state.clock.again_in(state.tuning.retry_seconds)
+        elif not host.in_touch or instance is None or instance.ending:
+            if instance and instance.ending:
+                state.health.back_off(job, host, state.tuning.recheck_seconds)
+                run.trial_failed = True
+            reason = f"Its trial start on {host.name} was lost."
+            state.change(job, Note(JobState.RESTORING, reason, void_trial=True, code=Reason.TRIAL_LOST))
+        elif (
+            lost is None
+            or is_dead
+            or (
+                instance.phase is Phase.FINISHING
+                and not state.detector.is_excused(lost, run.started_at, host)
+            )
+            or self._may_take_over(job, lost, host, run.trial_started_at)
+        ):
+            self._claim(job, host, instance, lost)
+        else:
+            state.note(job, JobState.RESTORING, *reasons.on_trial(lost, host))
+
+    def _may_take_over(self, job: Job, lost: Host, successor: Host, counted_from: float) -> bool:
+        state, tuning, unsaved = self._state, self._state.tuning, lost.since - job.save.safe_at
+        # A trial saves and shows nothing, and a host that has been silent for a minute seldom wakes soon.
+        trial = min(unsaved, max(tuning.usual_trial_seconds, unsaved / 10), tuning.longest_trial_seconds)
+        return (
+            state.clock.reached(counted_from + trial)
+            and not state.detector.is_in_grace()
+            and not state.detector.is_excused(lost, job.run.started_at, successor)
+        )
+
+    def _claim(
+        self,
+        job: Job,
+        host: Host,
+        ready: InstanceReport,
+        old: Host | None,
+        *,
+        on_trial: bool = False,
+        why: str = "",
+    ) -> None:
+        """`why` is given if the old runner is healthy."""
+        ran = 0.0
+        if old and job.run.started_at is not None:
+            ran = max(0.0, (self._state.clock.now if why else old.since) - job.run.started_at)
+        if old and not why:
+            why = reasons.fate_of(old)
+        self._state.change(job, Claim(host.name, ready.ticket, ready.origin, on_trial, ran, why))
+
+
+def _shown(job: Job) -> JobState:
+    """Of a job that should be running and is not."""
+    record = job.record
+    if record.saved and record.saved.end:
+        return JobState.FINISHING
+    return JobState.RESTORING if record.saved or record.runner else JobState.QUEUED

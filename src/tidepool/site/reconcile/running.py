@@ -1,0 +1,122 @@
+"""The run of a job that has a runner: healthy, moving, ended, or gone silent."""
+
+from tidepool.model.host_messages import InstanceReport, Phase
+from tidepool.model.job import Cause, Ending, JobState, Outcome, Placement
+from tidepool.model.site_messages import End, Note
+from tidepool.site.fleet import Host
+from tidepool.site.job import Job, RunPhase
+from tidepool.site.reconcile import reasons
+from tidepool.site.reconcile.candidates import Candidates
+from tidepool.site.reconcile.moves import wanted_move
+from tidepool.site.reconcile.restoring import Restoring
+from tidepool.site.reconcile.saving import Saving
+from tidepool.site.services.detector import Verdict
+from tidepool.site.services.pacing import Pacer
+from tidepool.site.state import CampusState
+
+
+class Running:
+    def __init__(
+        self, state: CampusState, pacer: Pacer, saving: Saving, candidates: Candidates, restoring: Restoring
+    ) -> None:
+        self._state = state
+        self._pacer = pacer
+        self._saving = saving
+        self._candidates = candidates
+        self._restoring = restoring
+
+    def step(self, job: Job, placement: Placement, runner: Host) -> None:
+        instance = job.instance_of(placement, runner)
+        ending = instance.ending if instance else None
+        if runner.in_touch and instance and not ending:
+            self._run(job, placement, runner, instance)
+            return
+        job.run.move_after = None
+        if (ending is None or _may_resume(ending.outcome)) and self._saving.rescue(job, runner):
+            self._restoring.enter(job, RunPhase.RESCUING)
+        elif instance and ending:
+            self._end(job, placement, runner, instance, ending)
+        else:
+            self._replace(job, runner)
+
+    def _run(self, job: Job, placement: Placement, runner: Host, instance: InstanceReport) -> None:
+        state, saved = self._state, job.record.saved
+        has_ended = instance.phase is Phase.FINISHING or (saved is not None and saved.end is not None)
+        shown = JobState.FINISHING if has_ended else JobState.RUNNING
+        is_at_work = bool(instance.epoch) and not has_ended
+        if has_ended:
+            self._restoring.enter(job, RunPhase.FINISHING)
+        else:
+            self._restoring.enter(job, RunPhase.RUNNING if job.run.move_after is None else RunPhase.MOVING)
+        if is_at_work:
+            self._prove(job, runner, instance.epoch)
+        if job.record.trial:
+            state.change(job, Note(shown, "", void_trial=True))
+            return
+        if job.run.candidate is None:  # or a save would undo the move, and wait for the links that it booked
+            self._saving.take(job, placement, runner, instance)
+        if job.save.capture:
+            if not self._saving.advance(job, job.save.capture, runner):
+                state.note(job, shown, *reasons.why_no_holders(job, state))
+                return
+        elif is_at_work:
+            self._move_or_order_save(job, placement, runner)
+        state.note(
+            job, shown, *reasons.why_unsaved(job, runner, "" if has_ended else instance.trouble, state)
+        )
+
+    def _prove(self, job: Job, runner: Host, epoch: int) -> None:
+        run, health = job.run, self._state.health
+        if run.proved_epoch == epoch or run.started_at is None:
+            return
+        if self._state.clock.reached(run.started_at + health.proof_seconds(job, runner)):
+            run.proved_epoch = epoch
+            health.ran_well(job, runner)
+
+    def _move_or_order_save(self, job: Job, placement: Placement, runner: Host) -> None:
+        """A move is a save at once, and then a restore from it."""
+        state, run, saved = self._state, job.run, job.record.saved
+        move = wanted_move(job, runner, state) if saved else None
+        run.move_after = move.saved_after if move else None
+        if move and saved and job.save.safe_at >= move.saved_after:
+            if self._restoring.move(job, saved.checkpoint, runner, move):
+                return
+            run.move_after = None
+            run.stay_until = state.clock.now + max(job.pace.interval, state.tuning.stay_seconds)
+        self._restoring.enter(job, RunPhase.RUNNING if run.move_after is None else RunPhase.MOVING)
+        whole = self._saving.lacks_base(job)
+        self._pacer.order_next(
+            job, placement.epoch, runner, at_once=whole or run.move_after is not None, whole=whole
+        )
+
+    def _end(
+        self, job: Job, placement: Placement, runner: Host, instance: InstanceReport, ending: Ending
+    ) -> None:
+        state, health, outcome = self._state, self._state.health, ending.outcome
+        self._restoring.enter(job, RunPhase.FINISHING)
+        if outcome.is_success:
+            health.ran_well(job, runner)
+        else:
+            self._candidates.failed(job, runner, instance, outcome)
+        if not job.changing:
+            last = outcome.cause is Cause.CANNOT_START and health.has_failed_everywhere(job)
+            doubted = health.doubts_end(job, runner, instance, outcome)
+            state.change(job, End(placement.epoch, ending, instance.ran_seconds, last, doubted))
+
+    def _replace(self, job: Job, runner: Host) -> None:
+        state, saved = self._state, job.record.saved
+        verdict = state.detector.verdict(runner)
+        if verdict in (Verdict.ALIVE, Verdict.DEAD):  # if it is alive, it has reported without the instance
+            self._restoring.step(job, runner, is_dead=True)
+        elif verdict is Verdict.UNKNOWN:
+            self._restoring.enter(job, RunPhase.GRACE)
+        elif state.detector.is_cut_off() and not (saved and state.holders(job, saved.checkpoint)):
+            self._restoring.enter(job, RunPhase.GRACE)
+            state.note(job, job.record.state, *reasons.CUT_OFF)
+        else:
+            self._restoring.step(job, runner, is_dead=False)
+
+
+def _may_resume(outcome: Outcome) -> bool:
+    """Whether a checkpoint that is still on its way is worth saving before that end is recorded."""
+    return outcome.cause in (Cause.LOST, Cause.TIME_LIMIT, Cause.EXITED) and not outcome.is_success

@@ -1,0 +1,127 @@
+"""The save of a job: takes each capture and sees it through, even once the runner has gone.
+
+Between saves a capture may go to just one peer, as a draft. No job resumes from a draft. If the runner is
+lost, the draft is first saved like any other checkpoint.
+"""
+
+from tidepool.model import job as ledger
+from tidepool.model.fleet import HostState
+from tidepool.model.host_messages import InstanceReport
+from tidepool.model.site_messages import Draft
+from tidepool.policy.rationing import Priority
+from tidepool.site.fleet import Host
+from tidepool.site.job import Capture, Job, SavePhase
+from tidepool.site.reconcile import reasons
+from tidepool.site.reconcile.copies import Copies
+from tidepool.site.reconcile.holders import HOLDERS
+from tidepool.site.services.pacing import Pacer
+from tidepool.site.services.placement import Placement
+from tidepool.site.state import CampusState
+
+
+class Saving:
+    def __init__(self, state: CampusState, placement: Placement, pacer: Pacer, copies: Copies) -> None:
+        self._state = state
+        self._placement = placement
+        self._pacer = pacer
+        self._copies = copies
+
+    def take(self, job: Job, placement: ledger.Placement, runner: Host, instance: InstanceReport) -> None:
+        """Settle which capture is in hand, and what is to become of it, from a healthy runner's report."""
+        save, record = job.save, job.record
+        save.rescued_since = None
+        if save.draft is None and instance.draft and instance.draft.checkpoint == record.draft:
+            save.draft = job.run.capture_of(instance.draft)  # an earlier controller made it
+        if save.is_of_draft and not self._can_save_draft(job, runner):
+            save.stop()  # or it would hold up every later checkpoint
+        if save.capture is None and (proposal := instance.proposal):
+            checkpoint = proposal.checkpoint
+            if checkpoint.epoch == placement.epoch and checkpoint.number == record.next_number:
+                self._begin(job, job.run.capture_of(proposal), runner)
+        draft = save.capture if save.phase is SavePhase.DRAFTING else None
+        if save.phase is SavePhase.IDLE and self._can_save_draft(job, runner):
+            draft = save.draft
+        # The next safe point may be hours away, and a draft may never reach its peer.
+        if draft and self._state.clock.reached(self._pacer.save_due_at(job)):
+            save.begin(draft, SavePhase.REPLICATING)
+
+    def advance(self, job: Job, capture: Capture, runner: Host) -> bool:
+        """False if it is to be saved, and that cannot be done now."""
+        if capture.proposal.base and not job.save.is_of_draft and not self._can_be_sent(job, capture, runner):
+            if not self._state.detector.is_in_grace():
+                self._state.change(job, Draft(capture.proposal.checkpoint))  # uses up its number
+            return True
+        if job.pace.draft_interval:
+            self._keep_as_draft(job, capture, runner)
+        elif job.save.phase is SavePhase.DRAFTING:
+            job.save.phase = SavePhase.REPLICATING
+        return job.save.phase is SavePhase.DRAFTING or self._copies.save(job, capture, runner, Priority.SAVE)
+
+    def lacks_base(self, job: Job) -> bool:
+        """Whether no holder of the saved checkpoint is in reach, so that a delta would be of no use."""
+        state, saved = self._state, job.record.saved
+        return (
+            saved is not None
+            and not state.holders(job, saved.checkpoint)
+            and not state.detector.is_in_grace()
+        )
+
+    def rescue(self, job: Job, runner: Host) -> bool:
+        """Save what got out before the runner went, while that is quicker than the work. True meanwhile."""
+        state, save = self._state, job.save
+        restore_has_begun = job.run.candidate is not None or job.record.trial is not None
+        if save.draft and not restore_has_begun and self._is_worth_rescuing(job, save.draft):
+            save.begin(save.draft, SavePhase.REPLICATING)
+        if (capture := save.capture) is None:
+            return False
+        if save.rescued_since is None:
+            save.rescued_since = state.clock.now if runner.in_touch else runner.since
+        is_late = restore_has_begun or state.clock.reached(save.rescued_since + capture.at - save.safe_at)
+        if is_late or not self._copies.save(job, capture, runner, Priority.RESTORE):
+            save.stop()  # a runner that returns lists it again
+            return False
+        if save.is_of_draft:
+            state.note(job, ledger.JobState.RESTORING, *reasons.rescuing(runner))
+        return True
+
+    def _begin(self, job: Job, capture: Capture, runner: Host) -> None:
+        is_staying = (
+            runner.state is HostState.READY and job.run.move_after is None and not capture.proposal.end
+        )
+        is_draft = is_staying and not self.lacks_base(job) and self._pacer.may_stay_draft(job, capture)
+        job.save.begin(capture, SavePhase.DRAFTING if is_draft else SavePhase.REPLICATING)
+        self._pacer.captured(job, capture, runner, is_draft=is_draft)
+
+    def _keep_as_draft(self, job: Job, capture: Capture, runner: Host) -> None:
+        """A neighbour gets even a capture that is to be saved, in case the runner is lost before it is."""
+        save, checkpoint = job.save, capture.proposal.checkpoint
+        if job.pace.drafts_leave_lab:
+            if save.phase is not SavePhase.DRAFTING:
+                return
+            peer = next((host for host in save.holders if host.takes_more), None)
+        else:
+            peer = save.neighbour = self._placement.neighbour(job, runner)
+        if peer and peer.can_send(job.id, checkpoint):
+            if save.phase is SavePhase.DRAFTING:
+                self._state.change(job, Draft(checkpoint))
+        elif not (peer and self._copies.send_draft(job, capture, runner, peer)):
+            save.phase = SavePhase.REPLICATING
+
+    def _can_be_sent(self, job: Job, capture: Capture, runner: Host) -> bool:
+        """A runner that holds only a delta needs some host to have what that builds on."""
+        state, proposal = self._state, capture.proposal
+        sources = state.sources(job, proposal.checkpoint)
+        if proposal.base is None or any(host is not runner for host in sources):
+            return bool(sources)
+        return bool(sources) and bool(job.record.saved and state.holders(job, job.record.saved.checkpoint))
+
+    def _can_save_draft(self, job: Job, runner: Host) -> bool:
+        return job.save.draft is not None and self._can_be_sent(job, job.save.draft, runner)
+
+    def _is_worth_rescuing(self, job: Job, draft: Capture) -> bool:
+        """If no newer capture got out, and saving it is quicker than doing its work again."""
+        newer = job.save.capture
+        if newer and self._state.sources(job, newer.proposal.checkpoint):
+            return False
+        thinnest = min((link.budget for link in job.pace.route), default=0)
+        return HOLDERS * draft.proposal.delta_size < thinnest * (draft.at - job.save.safe_at)

@@ -1,0 +1,133 @@
+"""The failure detector: whether a host is alive, suspect or dead.
+
+Silence may be the controller's own fault. After it starts, lags or reconnects there is a grace period, and a
+campus that falls silent all at once is taken to be cut off, not dead. Safety never depends on being right.
+"""
+
+from collections import deque
+from enum import Enum, auto
+from math import inf
+
+from tidepool.model.fleet import HostState
+from tidepool.model.host_messages import BUSY_BEAT_SECONDS, IDLE_BEAT_SECONDS, SILENCE_SECONDS
+from tidepool.policy.liveness import CHECK_SECONDS
+from tidepool.policy.tuning import Tuning
+from tidepool.site.clock import Clock
+from tidepool.site.fleet import Fleet, Host, Lab
+
+# From a runner's last beat until every idle host that was cut off with it has been missed too
+ROLL_CALL_SECONDS = BUSY_BEAT_SECONDS + IDLE_BEAT_SECONDS + SILENCE_SECONDS + 2 * CHECK_SECONDS
+
+
+class Verdict(Enum):
+    ALIVE = auto()
+    UNKNOWN = auto()  # silent within the grace period
+    SUSPECT = auto()  # worth a speculative start, but it may yet speak
+    DEAD = auto()
+
+
+class FailureDetector:
+    def __init__(self, clock: Clock, fleet: Fleet, tuning: Tuning) -> None:
+        self._clock = clock
+        self._fleet = fleet
+        self._tuning = tuning
+        self._grace_from = self._grace_until = clock.now
+        self._restarted_at = -inf
+        self._busy_until = -inf
+        self._cut_off_until = -inf
+        self._back_at = -inf  # when the campus last came back from being wholly out of touch
+        self._silences: deque[float] = deque()
+        self._lab_silenced_at: dict[Lab, float] = {}
+
+    # Events
+
+    def begin_grace(self, *, is_busy: bool = False) -> None:
+        """`is_busy`: the controller has lagged, or a crowd is connecting, so healthy hosts may go unheard."""
+        now, tuning = self._clock.now, self._tuning
+        self._restarted_at = self._grace_from = now
+        self._grace_until = now + tuning.grace_seconds
+        if is_busy:
+            self._busy_until = self._grace_until
+        if not any(lab.in_touch for lab in self._fleet.home_labs):
+            self._cut_off_until = now + tuning.cut_off_seconds
+
+    def host_arrived(self) -> None:
+        """While hosts are still arriving, the rest may be behind them."""
+        now, tuning = self._clock.now, self._tuning
+        if now < self._grace_until:
+            longer = max(self._grace_until, now + tuning.grace_seconds / 2)
+            self._grace_until = min(longer, self._grace_from + tuning.longest_grace_seconds)
+
+    def host_spoke(self) -> bool:
+        """Whether that ends a cut-off. The rest of the campus will follow."""
+        now = self._clock.now
+        if now >= self._cut_off_until:
+            return False
+        self._cut_off_until = self._back_at = self._grace_from = now
+        self._grace_until = max(self._grace_until, now + self._tuning.grace_seconds)
+        return True
+
+    def host_fell_silent(self, host: Host) -> None:
+        now, tuning = self._clock.now, self._tuning
+        self._lab_silenced_at[host.lab] = now
+        some_remain = any(
+            lab.in_touch > tuning.cut_off_share * len(lab.hosts) for lab in self._fleet.home_labs
+        )
+        if self._recent_silences() >= tuning.cut_off_silences and not some_remain:
+            self._cut_off_until = now + tuning.cut_off_seconds
+        self._silences.append(now)
+
+    # Questions
+
+    def verdict(self, host: Host) -> Verdict:
+        if host.in_touch:
+            return Verdict.ALIVE
+        if host.is_known_gone:
+            return Verdict.DEAD
+        return Verdict.SUSPECT if not self.is_in_grace() or self._fell_silent_alone(host) else Verdict.UNKNOWN
+
+    def is_in_grace(self) -> bool:
+        return not self._clock.reached(self._grace_until)
+
+    def is_cut_off(self) -> bool:
+        return not self._clock.reached(self._cut_off_until)
+
+    def is_regathering(self) -> bool:
+        """The campus's first host is back, and some of its labs may have none yet."""
+        return self._clock.now < self._back_at + self._tuning.grace_seconds / 2
+
+    def may_be_off(self, lab: Lab) -> bool:
+        """If it has lost power, its idle hosts are the last to be missed."""
+        return self._clock.now < self._lab_silenced_at.get(lab, -inf) + IDLE_BEAT_SECONDS
+
+    def is_excused(self, runner: Host, started_at: float | None, successor: Host) -> bool:
+        """Whether a silent runner is likely to be at work behind a fault of ours."""
+        until = self._cut_off_until
+        has_found_us = started_at is not None and started_at > self._restarted_at
+        if not has_found_us and runner.since <= self._grace_until:
+            # After a long outage of the servers hosts try only now and then, so some come back late.
+            until = max(until, self._restarted_at + self._tuning.straggler_seconds)
+        if not successor.local:  # one at home has shown that the campus is not cut off
+            until = max(until, runner.since + ROLL_CALL_SECONDS)
+        return not self._clock.reached(until)
+
+    def is_worth_awaiting(self, holder: Host, patience: float) -> bool:
+        """For a silent holder, which would take about `patience` to replace."""
+        grace = self._grace_until
+        if patience < self._tuning.cheap_copy_seconds:
+            grace = min(grace, holder.since + self._tuning.failover_seconds)
+        # After a whole campus restarts, hosts come back as they finish checking their copies.
+        return not self._clock.reached(max(holder.since + patience, self._back_at + 2 * patience, grace))
+
+    def _fell_silent_alone(self, host: Host) -> bool:
+        """It had found us, and the rest are still heard."""
+        is_listening = self._clock.now >= max(self._cut_off_until, self._busy_until)
+        few = int(sum(lab.in_touch for lab in self._fleet.home_labs) * self._tuning.lone_silence_share)
+        return (
+            host.local and host.state is HostState.SILENT and is_listening and self._recent_silences() < few
+        )
+
+    def _recent_silences(self) -> int:
+        while self._silences and self._silences[0] <= self._clock.now - self._tuning.silence_window_seconds:
+            self._silences.popleft()
+        return len(self._silences)

@@ -1,0 +1,294 @@
+"""Chooses the hosts that run a job and hold its checkpoints.
+
+Hard constraints filter the hosts. Of those left, the one wins on which the job is expected to lose the fewest
+seconds. Labs are scored first, with a little noise, and then a few hosts drawn from the best lab that has
+any. So the work does not grow with the pool, and the best hosts are not mobbed.
+"""
+
+from collections.abc import Callable, Iterator, Sequence
+from enum import IntEnum
+from itertools import chain, islice
+from math import inf
+
+from tidepool.policy.cadence import affordable_interval, weight_of
+from tidepool.policy.links import Link
+from tidepool.site.fleet import Host, Lab
+from tidepool.site.job import Job
+from tidepool.site.state import CampusState
+
+LEAST_SIZE = 1 << 20  # so that a job with next to nothing to save still prefers an idle link
+
+
+class Place(IntEnum):
+    """For a copy. A worse kind of place is used only if no better has room."""
+
+    HOME = 0
+    REMOTE = 1
+    CLOSING = 2
+    RUNNERS_LAB = 3
+    NOWHERE = 4
+
+
+class Placement:
+    def __init__(self, state: CampusState) -> None:
+        self._state = state
+
+    # Runners
+
+    def runner(
+        self, job: Job, holders: Sequence[Host], patience: float, barred: Callable[[Host], bool]
+    ) -> Host | None:
+        """A host with a slot. On another campus, a copy from `holders` must get there within `patience`."""
+        state, needs = self._state, job.record.needs
+        failed = state.health.failed_on(job)
+
+        def will_do(host: Host) -> bool:
+            if not host.has_slot_for(job.spec, needs) or barred(host) or state.health.avoids(job, host):
+                return False
+            if not holders or host in holders:
+                return True
+            in_reach = host.address is not None or any(holder.address for holder in holders)
+            return in_reach and (host.has_base(job.id) or host.unbooked.free.disk >= needs.disk + job.size)
+
+        def loss_on(host: Host) -> float:
+            others = len(host.holder_of) - (job.id in host.holder_of)  # each loses a place to be restored
+            spoilt = others * self._fetch_seconds(job, host) / state.tuning.jobs_a_free_slot
+            unfit = state.tuning.failure_loss_seconds * (host in failed)
+            return state.tuning.restore_chance * spoilt + self._throttled(job, host) + unfit
+
+        # A holder needs no fetch, which outweighs whatever else its lab is like, unless that is a hazard.
+        ready = [host for host in holders if will_do(host) and host not in failed]
+        if ready:
+            return min(ready, key=lambda h: self._hazard(job, h.lab, ()) + self._away(h.lab) + loss_on(h))
+        best, least = None, inf
+        for lab_loss, lab in self._labs_to_run(job, holders, patience, failed):
+            if lab_loss >= least:
+                break
+            if drawn := self._draw(list(lab.free), will_do):
+                host = min(drawn, key=loss_on)
+                if (loss := lab_loss + self._throttled(job, host)) < least:
+                    best, least = host, loss
+        return best
+
+    def _labs_to_run(
+        self, job: Job, holders: Sequence[Host], patience: float, failed: Sequence[Host]
+    ) -> list[tuple[float, Lab]]:
+        """Those with a free slot, best first."""
+        fleet, tuning = self._state.fleet, self._state.tuning
+        scored = []
+        for lab in chain(fleet.home_labs, fleet.other_labs if patience else ()):
+            if not lab.free:
+                continue
+            journey = self._journey(job, holders, lab)
+            if lab.campus != fleet.campus and journey >= patience:
+                continue
+            # The lab's jobs share its link, and each one more makes their checkpoints older.
+            age = (lab.slots - lab.free_slots + 1) * tuning.usual_delta / lab.link.outward.budget
+            wait = min(journey, tuning.failure_loss_seconds) + lab.link.inward.backlog_seconds * bool(holders)
+            loss = self._noisy(tuning.restore_chance * age) + wait + self._away(lab)
+            scored.append((loss + self._hazard(job, lab, failed), lab))
+        return sorted(scored, key=lambda each: each[0])
+
+    def _journey(self, job: Job, holders: Sequence[Host], lab: Lab) -> float:
+        """Seconds for a copy to reach that lab's campus. One that cannot set out soon stays where it is."""
+        if not holders or any(lab.uplink is holder.lab.uplink for holder in holders):
+            return 0.0
+        links = (holders[0].lab.uplink.outward, lab.uplink.inward)
+        if any(link.backlog_seconds > self._state.tuning.move_backlog_seconds for link in links):
+            return inf
+        return max((link.owed_bytes + job.size) / link.budget for link in links)
+
+    def _away(self, lab: Lab) -> float:
+        """On another campus a job takes a slot that is promised there, and needs new holders."""
+        return self._state.tuning.remote_loss_seconds * (lab.campus != self._state.fleet.campus)
+
+    def _hazard(self, job: Job, lab: Lab, failed: Sequence[Host]) -> float:
+        """What broke one host may have broken its lab, and what broke two labs their campus."""
+        state, tuning = self._state, self._state.tuning
+        loss = tuning.closing_loss_seconds * self.is_closing(lab)
+        loss += tuning.power_off_loss_seconds * (job.is_restore and state.detector.may_be_off(lab))
+        if failed:
+            labs_there = {host.lab for host in failed if host.lab.campus == lab.campus}
+            loss += tuning.failure_loss_seconds * (
+                2 * sum(h.lab is lab for h in failed) + (len(labs_there) > 1)
+            )
+        return loss
+
+    # Holders
+
+    def is_closing(self, lab: Lab) -> bool:
+        return lab.closes - self._state.clock.now < self._state.tuning.closing_seconds
+
+    def place(self, lab: Lab, runner: Host | None) -> Place:
+        if runner and lab is runner.lab:
+            return Place.RUNNERS_LAB
+        if self.is_closing(lab):
+            return Place.CLOSING
+        return Place.HOME if lab.campus == self._state.fleet.campus else Place.REMOTE
+
+    def holder(
+        self, job: Job, runner: Host | None, beside: Sequence[Host], better_than: Place = Place.NOWHERE
+    ) -> Host | None:
+        """A host for one more copy, in a lab that has none of the others."""
+        tiers = self._tiers(job, runner, {host.lab for host in beside}, better_than)
+        return self._best_holder(job, runner, beside, tiers, lambda host: self._takes_copy(job, host, runner))
+
+    def holder_with_slot(self, job: Job, runner: Host | None, beside: Sequence[Host]) -> Host | None:
+        """One on this campus, on which the job could be restored at once."""
+        taken = {host.lab for host in beside}
+        if not job.save.is_rescue:  # or that host is to run the job, and not to hold its saves
+            taken.update(self._strained_labs(job))
+
+        def will_do(host: Host) -> bool:
+            return self._could_restore(job, host, runner) and self._takes_copy(job, host, runner)
+
+        return self._best_holder(job, runner, beside, self._tiers(job, runner, taken, Place.REMOTE), will_do)
+
+    def neighbour(self, job: Job, runner: Host) -> Host | None:
+        """Another host in the runner's lab, for drafts: the same as last time, if it will do."""
+
+        def will_do(host: Host) -> bool:
+            return host.lab is runner.lab and not host.is_limited and self._takes_copy(job, host, runner)
+
+        if job.save.neighbour and will_do(job.save.neighbour):
+            return job.save.neighbour
+        returned = (host for host in self._state.present.get(job.id, ()) if host.has_base(job.id))
+        if known := next(filter(will_do, returned), None):
+            return known
+        return min(self._draw(runner.lab.hosts, will_do), key=lambda host: len(host.holdings), default=None)
+
+    def _best_holder(
+        self,
+        job: Job,
+        runner: Host | None,
+        beside: Sequence[Host],
+        tiers: Iterator[list[Lab]],
+        will_do: Callable[[Host], bool],
+    ) -> Host | None:
+        def can_resume(host: Host) -> bool:
+            """Whole labs may lack a VM's flavour. They get its copies only if no lab as near has it."""
+            return will_do(host) and host.could_run(job.spec, job.record.needs)
+
+        returned = [host for host in self._state.present.get(job.id, ()) if host.has_base(job.id)]
+        for labs in tiers:
+            for test in (can_resume, will_do) if job.spec.flavour else (will_do,):
+                if known := [
+                    host for host in returned if host.lab in labs and test(host)
+                ]:  # needs only a delta
+                    return max(known, key=lambda host: max(c.number for c in host.holdings[job.id].copies))
+                for lab in sorted(labs, key=lambda lab: self._loss_holding_in(job, lab, beside)):
+                    if drawn := self._draw(lab.hosts, test):
+                        return min(drawn, key=lambda host: self._loss_holding_on(job, host, runner))
+        return None
+
+    def _loss_holding_in(self, job: Job, lab: Lab, beside: Sequence[Host]) -> float:
+        """A restore redoes the work since the saved checkpoint, whose age the lab's links decide."""
+        state, tuning = self._state, self._state.tuning
+        age = (
+            self._age_behind(job, lab.link.inward) + self._age_behind(job, lab.link.outward) / 2
+        )  # one relays
+        loss = tuning.power_off_loss_seconds * state.detector.may_be_off(lab)
+        if lab.campus != state.fleet.campus:
+            age += self._age_behind(job, lab.uplink.inward)
+            if beside and all(lab.uplink is not host.lab.uplink for host in beside):
+                loss += tuning.remote_loss_seconds  # a second copy beside the first would spare both uplinks
+        fetch = 0.0 if lab.free else self._fetch_seconds(job, lab.hosts[0])
+        return loss + self._noisy(tuning.restore_chance * (age + fetch))
+
+    def _age_behind(self, job: Job, link: Link) -> float:
+        """The interval that the link would afford the job, and the wait for its first copy."""
+        weight = max(job.pace.weight, weight_of(LEAST_SIZE))
+        return (
+            weight * (link.weight + weight) / link.budget / self._state.tuning.link_fill
+            + link.backlog_seconds
+        )
+
+    def _loss_holding_on(self, job: Job, host: Host, runner: Host | None) -> float:
+        """A restore must fetch the copy, unless this host has a slot that no other job takes first."""
+        tuning = self._state.tuning
+        fetches = _rivals(host, runner) + len(host.holder_of) / tuning.jobs_a_free_slot
+        fetches += not host.has_slot_for(job.spec, job.record.needs)
+        return tuning.restore_chance * fetches * self._fetch_seconds(job, host) + self._throttled(job, host)
+
+    def _tiers(
+        self, job: Job, runner: Host | None, taken: set[Lab], better_than: Place
+    ) -> Iterator[list[Lab]]:
+        fleet = self._state.fleet
+        places = [place for place in Place if place < better_than]
+        if Place.REMOTE in places and not self._uplink_allows(job):
+            # Saves that wait for a choked uplink lose more than a copy beside the runner risks.
+            places.remove(Place.REMOTE)
+            places += [Place.REMOTE] if better_than is Place.NOWHERE else []
+        for place in places:
+            labs = fleet.home_labs if place is Place.HOME else list(fleet.labs.values())
+            yield [
+                lab for lab in labs if lab.in_touch and lab not in taken and self.place(lab, runner) is place
+            ]
+
+    def _uplink_allows(self, job: Job) -> bool:
+        fleet, tuning = self._state.fleet, self._state.tuning
+        if sum(lab.in_touch > 0 for lab in fleet.home_labs) < 2:
+            return True  # one copy must cross it anyway, and the second is relayed on the far side
+        uplink = fleet.uplink.outward
+        first_copy_seconds = (uplink.owed_bytes + job.size) / uplink.budget
+        interval = affordable_interval(weight_of(job.pace.delta_size), uplink, tuning)
+        return max(first_copy_seconds, interval) <= max(job.pace.interval, tuning.move_backlog_seconds)
+
+    def _strained_labs(self, job: Job) -> list[Lab]:
+        """The free slots may all be behind one link, and are not worth the saves that would queue there."""
+        tuning, labs = self._state.tuning, [lab for lab in self._state.fleet.home_labs if lab.in_touch]
+        usual = sum(lab.link.inward.pressure for lab in labs) / max(1, len(labs))
+        slack = tuning.jobs_a_free_slot * weight_of(job.pace.delta_size or job.size)
+        return [
+            lab
+            for lab in labs
+            if lab.link.inward.weight > tuning.strained_link * usual * lab.link.inward.budget + slack
+            or lab.link.inward.backlog_seconds > tuning.bearable_save_seconds
+        ]
+
+    def _takes_copy(self, job: Job, host: Host, runner: Host | None) -> bool:
+        return (
+            host.takes_more
+            and host.address is not None
+            and host is not runner
+            and (host.has_base(job.id) or min(host.unbooked.free.disk, host.writes_left) >= job.size)
+            and not self._state.health.avoids(job, host)
+        )
+
+    def _could_restore(self, job: Job, host: Host, runner: Host | None) -> bool:
+        """The last free hosts of a busy lab would otherwise get so many copies that no job fitted there."""
+        return (
+            host in host.lab.free
+            and len(host.holder_of) < self._state.tuning.jobs_a_free_slot * host.unbooked.slots
+            and host.has_slot_for(job.spec, job.record.needs)
+            and host.unbooked.free.disk >= job.record.needs.disk + job.size
+            and _rivals(host, runner) < host.unbooked.slots
+        )
+
+    # For both
+
+    def _fetch_seconds(self, job: Job, host: Host) -> float:
+        return max(job.size, LEAST_SIZE) / self._state.fleet.plans.campus(host.lab.campus).host_link
+
+    def _throttled(self, job: Job, host: Host) -> float:
+        """What an owner's limits would cost the job, if that is more than is worth avoiding the host for."""
+        if not host.is_limited:
+            return 0.0
+        link = host.links[0].inward.budget
+        rate = min(link, host.wear.budget if host.wear else inf)
+        inputs = job.spec.inputs.size if job.spec.inputs and not job.record.saved else 0
+        seconds = max((job.pace.delta_size or job.size) / rate, inputs / link)
+        tuning = self._state.tuning
+        return min(seconds, tuning.remote_loss_seconds) if seconds > tuning.bearable_save_seconds else 0.0
+
+    def _draw(self, hosts: list[Host], will_do: Callable[[Host], bool]) -> list[Host]:
+        start = self._state.random.randrange(len(hosts))
+        return list(islice(filter(will_do, chain(hosts[start:], hosts[:start])), self._state.tuning.draws))
+
+    def _noisy(self, value: float) -> float:
+        return value * (1 + self._state.tuning.noise * self._state.random.random())
+
+
+def _rivals(host: Host, runner: Host | None) -> int:
+    """Jobs that fail together need different holders, or their restores queue for one slot."""
+    return sum(lab == runner.lab.name for lab in host.holder_of.values()) if runner else 0

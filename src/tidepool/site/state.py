@@ -1,0 +1,145 @@
+"""What a campus's core knows, the only ways in which it speaks, and its queue of jobs to reconcile."""
+
+import heapq
+from collections.abc import Iterable
+from math import inf
+from random import Random
+
+from tidepool.model.host_messages import Abort, JobOrder, JobReport
+from tidepool.model.ids import CampusName, HostName, JobId
+from tidepool.model.job import Checkpoint, JobState
+from tidepool.model.site_messages import Action, Book, CampusRequest, Change, Heard, Invite, Note, Tell
+from tidepool.model.spec import Resources
+from tidepool.policy.links import Plans
+from tidepool.policy.tuning import Tuning
+from tidepool.site.clock import Clock
+from tidepool.site.fleet import Fleet, Host
+from tidepool.site.job import Job
+from tidepool.site.services.detector import FailureDetector
+from tidepool.site.services.health import Health
+
+
+class CampusState:
+    def __init__(self, campus: CampusName, tuning: Tuning, random: Random, now: float) -> None:
+        self.tuning = tuning
+        self.random = random
+        self.clock = Clock(now)
+        self.leader_offset: float | None = None  # the leader's wall clock less ours, less a message's delay
+        self.fleet = Fleet(campus, Plans(()))
+        self.detector = FailureDetector(self.clock, self.fleet, tuning)
+        self.health = Health(self.clock, self.fleet, tuning)
+        self.jobs: dict[JobId, Job] = {}
+        self.present: dict[JobId, dict[Host, None]] = {}  # the hosts that have a holding of each job
+        self.watchers: dict[Host, dict[Job, None]] = {}
+
+        self.to_hosts: list[tuple[HostName, JobOrder]] = []
+        self.to_broker: list[CampusRequest] = []
+        self.unpublished: dict[Host, None] = {}
+        self.dirty: dict[Job, None] = {}  # to be reconciled before anything is sent
+        self.has_free_slot = False  # one may have come free since waiting jobs were last offered them
+        self._deadlines: list[tuple[float, JobId]] = []
+
+    # What is known
+
+    def named(self, names: Iterable[HostName]) -> list[Host]:
+        return [self.fleet.hosts[name] for name in names]
+
+    def runner_of(self, job: Job) -> Host | None:
+        return self.fleet.hosts[job.record.runner.host] if job.record.runner else None
+
+    def holders(self, job: Job, checkpoint: Checkpoint) -> list[Host]:
+        """The hosts in touch that have vouched for the checkpoint."""
+        return [h for h in self.present.get(job.id, ()) if h.in_touch and h.has_copy(job.id, checkpoint)]
+
+    def sources(self, job: Job, checkpoint: Checkpoint) -> list[Host]:
+        """Those, and the hosts that have it only in memory."""
+        return [h for h in self.present.get(job.id, ()) if h.in_touch and h.can_send(job.id, checkpoint)]
+
+    # What is said
+
+    def order(self, host: Host, order: JobOrder) -> None:
+        if not host.in_touch:
+            if host.local and isinstance(order, Abort):
+                host.missed_aborts.append(order)
+            return
+        if host.local:
+            self.to_hosts.append((host.name, order))
+        else:
+            self.to_broker.append(Tell(host.name, order, self.fleet.campus))
+
+    def invite(self, job: Job) -> None:
+        """Lets the host that was asked for a candidate read the job's inputs and software."""
+        candidate = job.run.candidate
+        if candidate and candidate.asked_at is not None and job.spec.bundles():
+            self.to_broker.append(Invite(candidate.host.name, job.id))
+
+    def forward(self, host: Host, report: JobReport) -> None:
+        """To the campus that looks after the job."""
+        self.to_broker.append(Heard(host.name, report))
+
+    def change(self, job: Job, action: Action) -> None:
+        assert not job.changing, job.id
+        job.changing = True
+        self.to_broker.append(Change(job.id, job.record.version, action))
+
+    def note(self, job: Job, shown: JobState, code: str = "", reason: str = "") -> None:
+        if job.changing or (job.record.state is shown and job.record.reason == reason):
+            return
+        runner, lost_seconds = self.runner_of(job), None
+        if runner and not runner.in_touch and shown is not JobState.RUNNING:  # as behind a cut-off
+            lost_seconds = self.clock.now - runner.since
+        self.change(job, Note(shown, reason, code=code, lost_seconds=lost_seconds))
+
+    # Slots
+
+    def book(self, host: Host, job: JobId, needs: Resources) -> None:
+        if not host.local:
+            self.to_broker.append(Tell(host.name, Book(job, needs)))
+        if job not in host.bookings:
+            host.bookings[job] = needs
+            self.host_changed(host)
+
+    def unbook(self, host: Host, job: JobId) -> None:
+        if host.bookings.pop(job, None):
+            self.host_changed(host)
+
+    def host_changed(self, host: Host) -> None:
+        was_free = host.counted[1]
+        is_free = self.fleet.recount(host)
+        self.has_free_slot |= is_free
+        if was_free and not is_free:  # the jobs that would have been restored on it want another holder
+            self.dirty.update((self.jobs[job], None) for job in host.holder_of)
+        if host.local:
+            if is_free and not was_free:
+                self.fleet.slots_freed_at.append(self.clock.now)
+            self.unpublished[host] = None
+
+    # The work queue
+
+    def mark(self, job: Job) -> None:
+        self.dirty[job] = None
+
+    def watch(self, job: Job, host: Host) -> None:
+        if host not in job.watched:
+            job.watched[host] = None
+            self.watchers.setdefault(host, {})[job] = None
+
+    def mark_watchers(self, host: Host) -> None:
+        self.dirty.update(self.watchers.get(host, {}))
+
+    def wake(self, job: Job, at: float) -> None:
+        if at < job.deadline:
+            job.deadline = at
+            heapq.heappush(self._deadlines, (at, job.id))
+
+    @property
+    def next_deadline(self) -> float:
+        return self._deadlines[0][0] if self._deadlines else inf
+
+    def mark_due(self) -> None:
+        while self._deadlines and self._deadlines[0][0] <= self.clock.now:
+            at, job_id = heapq.heappop(self._deadlines)
+            job = self.jobs.get(job_id)
+            if job and job.deadline == at:
+                job.deadline = inf
+                self.dirty[job] = None
