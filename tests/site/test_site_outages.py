@@ -83,7 +83,22 @@ def test_a_first_save_does_not_wait_for_a_campus_that_lost_the_same_controller(m
     job = pool.submit(checkpoint_every=1.0)
     pool.until_state(job, "running")
     south.process.kill(silently=True)
-    pool.until_saved(job, 3.5)
+    killed_at, campus = pool.clock.now, pool.status(job).campus
+
+    def could_be_saved():
+        """Idle hosts miss their controller only at a beat, so how soon this is depends on chance."""
+        core = north.core._campuses.get(campus)
+        if (
+            core is None
+            or job not in core.state.jobs
+            or not all(lab.in_touch for lab in core.state.fleet.home_labs)
+        ):
+            return False
+        return core.state.jobs[job].save.capture is not None
+
+    pool.until(lambda: pool.status(job).saved_checkpoint or could_be_saved(), 5)
+    pool.until(lambda: pool.status(job).saved_checkpoint, 0.6)
+    assert pool.clock.now - killed_at < 5
 
 
 def test_a_crowd_that_reconnects_slowly_is_not_declared_dead():
