@@ -2,7 +2,7 @@
 
     python -m drills.bench.datapath [--mib 64] [--tools] [--scratch DIR] [PATTERN...]
 
-A runner and a holder share one process and one disk, with a pipe in memory between them. Both restores are
+A runner and a holder share one process and one disk, with a pipe in memory between them. The restore is
 checked against the working directory. It needs disk for six times the state, and rsync, zstd and tar.
 """
 
@@ -131,26 +131,21 @@ def measure_store(steps: Iterator[None], top: Path, repeats: int) -> dict[str, s
     with meter("Push"):
         wire_bytes = asyncio.run(push(runner, holder, checkpoint))
     runner.drop_job(JOB)
-    has_standby = holder.keep_standby(JOB, base)
-    with meter("Fold"):
+    with meter("Drop"):
         holder.drop(JOB, base)
-    if has_standby:
-        with meter("Standby"):
-            holder.keep_standby(JOB, checkpoint)
-    for step in ("From standby", "Restore") if has_standby else ("Restore",):
-        with meter(step):
-            holder.materialise(JOB, checkpoint, top / "restored")
-        if _digest_and_remove(top / "restored") != expected:
-            raise SystemExit("A restore is not the working directory.")
+    with meter("Restore"):
+        holder.materialise(JOB, checkpoint, top / "restored")
+    if _digest_and_remove(top / "restored") != expected:
+        raise SystemExit("A restore is not the working directory.")
     saving = ("Head start", "Pause", "Seal")
     return {
         **{f"{step} ms": meter.milliseconds(step) for step in ("Pause", "Bare pause", "Seal", "Push")},
         "Save CPU s": meter.cpu_seconds(*saving),
-        "Push CPU s": meter.cpu_seconds("Push", "Fold"),
+        "Push CPU s": meter.cpu_seconds("Push", "Drop"),
         "Wire MB": _megabytes(wire_bytes),
         "Runner MB": meter.written(*saving),
-        "Holder MB": meter.written("Push", "Fold"),
-        **{f"{step} ms": meter.milliseconds(step) for step in ("Restore", "Standby", "From standby")},
+        "Holder MB": meter.written("Push", "Drop"),
+        "Restore ms": meter.milliseconds("Restore"),
     }
 
 

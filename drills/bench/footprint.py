@@ -93,10 +93,6 @@ async def measure(top: Path, blocks: int, files: int, per_folder: int, name_byte
         if base:
             with showing("Fold"):
                 await asyncio.to_thread(holder.drop, JOB, base)
-        with showing(f"Standby {number}"):
-            await asyncio.to_thread(holder.keep_standby, JOB, checkpoint)
-        base = checkpoint
-    await asyncio.to_thread(holder.standbys.drop, JOB)
     with showing("Restore"):
         await asyncio.to_thread(holder.materialise, JOB, checkpoint, top / "restored")
     watching.cancel()

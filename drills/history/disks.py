@@ -15,6 +15,8 @@ from typing import Any
 
 import click
 import msgspec
+import numpy as np
+import zstandard
 from blake3 import blake3
 
 from drills.history.testimony import Copy, Heads, Survey
@@ -61,7 +63,9 @@ def _read_copy(folder: Path, name: str, record: bytes) -> Copy:
     try:
         if blake3(record[32:]).digest() != record[:32]:
             raise Damage("its record fails its checksum")
-        manifest, slots, _ = msgspec.msgpack.decode(record[32:])
+        manifest, slots, *homes = msgspec.msgpack.decode(record[32:])
+        if not homes:  # format 2
+            slots = np.frombuffer(zstandard.decompress(slots), "<u4").cumsum(dtype="<u4").tobytes()
         _, job, epoch, own_number, heads, entries, _, names = msgspec.msgpack.decode(manifest)
         if (job, f"{epoch}-{own_number}-{blake3(manifest).hexdigest()}") != (folder.name, name):
             raise Damage("its manifest is not the one that its name promises")

@@ -4,6 +4,7 @@ import random
 import stat
 
 from tidepool.checkpoint import transfer
+from tidepool.checkpoint.exchange import Bounds
 from tidepool.checkpoint.store import CopyStore
 
 JOB = "7"
@@ -114,9 +115,9 @@ def attempt(source, target, checkpoint, bounds=transfer.UNBOUNDED, **faults):
     return asyncio.run(both())
 
 
-def push(source, target, checkpoint):
+def push(source, target, checkpoint, in_memory=False):
     """Returns the bytes that the source sent."""
-    end, *faults = attempt(source, target, checkpoint)
-    assert faults == [None, None]
-    assert checkpoint in target.versions(JOB)
+    end, *faults = attempt(source, target, checkpoint, Bounds(in_memory=in_memory))
+    assert faults == [None, None], faults
+    assert checkpoint in (target.in_memory(JOB) if in_memory else ()) + target.versions(JOB)
     return end.bytes_sent

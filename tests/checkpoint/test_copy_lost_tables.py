@@ -88,7 +88,7 @@ def disk(monkeypatch):
 
 
 def live_through(top, disk, strict):
-    """Two saves, pushes and standbys, a fold, a restart and restores. Whatever succeeds must be exact."""
+    """Two saves, pushes, a drop, a restart and restores. Whatever succeeds must be exact."""
     work, truths, base = top / "work", {}, None
     work.mkdir(parents=True)
     (work / "state").write_bytes(noise(6 * BLOCK + 100))
@@ -112,7 +112,6 @@ def live_through(top, disk, strict):
         with may_fail:
             base = runner.seal(runner.capture(JOB, work, base), 1, number).checkpoint
             attempt(runner, holder, base)
-            holder.keep_standby(JOB, base)
     for checkpoint in holder.versions(JOB)[:-1]:
         with may_fail:
             holder.drop(JOB, checkpoint)

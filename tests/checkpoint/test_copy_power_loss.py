@@ -1,4 +1,4 @@
-"""Power fails at every step of saving, receiving, folding and pruning, and unsynced writes are lost."""
+"""Power fails at every step of saving, receiving, compacting and pruning, and unsynced writes are lost."""
 
 import os
 import random
@@ -9,7 +9,7 @@ import traceback
 import pytest
 
 from tests.checkpoint.copy_helpers import JOB, PAGE, describe, flip, new_store, noise, push, save, write_at
-from tidepool.checkpoint.disk import heap
+from tidepool.checkpoint.disk import compaction, heap
 from tidepool.checkpoint.errors import BadCopy
 from tidepool.checkpoint.tables.manifest import Manifest
 
@@ -105,7 +105,11 @@ def live_through(disk, role, work, tmp_path, patch):
     other = new_store(tmp_path / "other")
     (work / "state").write_bytes(noise(40 * PAGE))
     edits = [(0, 1), (3 * PAGE, 2 * PAGE), (16 * PAGE, 12 * PAGE), (3 * PAGE, 1), (35 * PAGE, PAGE)]
-    drops = {2: [1], 4: [3], 5: [2, 4]}  # a base, a version in the middle, and two in a row
+    edits += [(0, 30 * PAGE), (5 * PAGE, 30 * PAGE), (PAGE, 1)]  # which overwrite zones that have died
+    drops = {2: [1], 4: [3], 5: [2, 4], 6: [5], 7: [6], 8: [7]}  # bases, one in the middle, two in a row
+    patch.setattr(heap, "ZONE_GROUPS", 1)
+    for constant, value in {"START_AT": 1.3, "STOP_AT": 1, "SLACK_BYTES": 0}.items():
+        patch.setattr(compaction, constant, value)
     expected, names = {}, {0: None}
 
     def drop(name):
@@ -116,16 +120,22 @@ def live_through(disk, role, work, tmp_path, patch):
 
     disk.watch(patch)
     store = new_store(disk.top / "store")
+    store.set_memory_limit(2**30)
     for number, (offset, size) in enumerate(edits, 1):
         write_at(work / "state", offset, noise(size, number))
         name = names[number] = save(store if role == "runner" else other, work, number, names[number - 1])
         if role == "holder":
-            push(other, store, name)
+            push(other, store, name, in_memory=number in (3, 7))
+            store.persist(JOB, name)
         expected[name] = disk.promised[name] = describe(work)
         disk.cut()
         for old in drops.get(number, []):
             drop(names[old])
-    drop(names[5])
+        if number == 5:  # it has to give back its dead space
+            store.set_limit(0)
+            store.trim()
+            store.set_limit(2**30)
+    drop(names[8])
     store.drop_job(JOB)
     return expected
 
@@ -160,11 +170,11 @@ def test_every_listed_copy_survives_power_loss_at_every_step(role, work, tmp_pat
     "sync",
     [
         ("commit", "sync"),
-        ("_fold", "sync"),
-        ("commit", "_record", "write_record", "write_file"),
-        ("commit", "_record", "write_record", "write_file", "sync_directory"),
-        ("_fold", "_record", "write_record", "write_file"),
-        ("_fold", "_record", "write_record", "write_file", "sync_directory"),
+        ("_compact", "sync"),
+        ("commit", "_list", "write_record", "write_file"),
+        ("commit", "_list", "write_record", "write_file", "sync_directory"),
+        ("_compact", "_list", "write_record", "write_file"),
+        ("_compact", "_list", "write_record", "write_file", "sync_directory"),
         ("drop", "sync_directory"),
         ("_load", "make_directory", "sync_directory"),
     ],

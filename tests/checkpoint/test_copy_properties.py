@@ -1,4 +1,4 @@
-"""Arbitrary changes to a directory, through capture, codec, transfer, relay, standbys, drops and restarts."""
+"""Arbitrary changes to a directory, through capture, codec, transfer, relay, drafts, drops and restarts."""
 
 import os
 import random
@@ -17,9 +17,8 @@ from tests.checkpoint.copy_helpers import (
     write_at,
 )
 from tidepool.checkpoint.capture import scan
-from tidepool.checkpoint.disk import shelf
-from tidepool.checkpoint.disk.heap import punch_hole
-from tidepool.checkpoint.restore import patching
+from tidepool.checkpoint.disk import compaction, heap
+from tidepool.checkpoint.disk.pages import punch_hole
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.wire import codec
 
@@ -29,7 +28,6 @@ AS_IF_LARGE = [
     (spill, "SPAN_BYTES", 1000),
     (spill, "SPAN_ROWS", 23),
     (scan, "_JOIN_PARTS", 2),
-    (shelf, "_FOLD_ROWS", 3),
     (codec, "_MAX_DICTIONARY_BYTES", 1500),
 ]
 
@@ -104,7 +102,10 @@ def change(rng, top):
 @pytest.mark.parametrize("seed", range(SEEDS))
 def test_every_listed_version_restores_exactly(work, tmp_path, seed, monkeypatch):
     rng = random.Random(seed)
-    monkeypatch.setattr(patching, "LARGE_FILE_BYTES", 2 * PAGE)
+    if seed % 3:  # so that it compacts at nearly every drop
+        monkeypatch.setattr(heap, "ZONE_GROUPS", 2)
+        for name, value in {"START_AT": 1.05, "STOP_AT": 1, "SLACK_BYTES": 0}.items():
+            monkeypatch.setattr(compaction, name, value)
     if seed % 2:  # as for a very large state
         for module, name, value in AS_IF_LARGE:
             monkeypatch.setattr(module, name, value)
@@ -124,9 +125,17 @@ def test_every_listed_version_restores_exactly(work, tmp_path, seed, monkeypatch
             if rng.random() < 0.3:
                 attempt(stores[0], stores[target], checkpoint, budget=rng.randrange(1_500_000))
             if rng.random() < 0.8:
-                sources = [store for store in stores[:target] if checkpoint in store.versions(JOB)]
-                push(sources[-1], stores[target], checkpoint)
+                sources = [s for s in stores[:target] if checkpoint in s.versions(JOB) + s.in_memory(JOB)]
+                stores[target].set_memory_limit(2**40)
+                push(sources[-1], stores[target], checkpoint, in_memory=rng.random() < 0.4)
         for index, store in enumerate(stores):
+            for draft in store.in_memory(JOB):
+                assert describe(restored(store, draft, tmp_path)) == expected[draft]
+                rng.choice([store.persist, store.drop, store.verify])(JOB, draft)
+            if rng.random() < 0.2:  # it gives back its dead space
+                store.set_limit(0)
+                store.trim()
+                store.set_limit(2**40)
             for version in store.versions(JOB):
                 if rng.random() < (0.05 if version == checkpoint else 0.6):
                     store.drop(JOB, version)
@@ -137,17 +146,14 @@ def test_every_listed_version_restores_exactly(work, tmp_path, seed, monkeypatch
                 )
                 stores[index] = store
             for version in rng.sample(store.versions(JOB), len(store.versions(JOB))):
-                assert store.verify(JOB, version)  # a restore from a standby reads only part of the copy
+                assert store.verify(JOB, version)
                 out = restored(store, version, tmp_path)
                 assert describe(out) == expected[version]
                 shutil.rmtree(out)
-            for version in store.versions(JOB)[-2:]:
-                store.keep_standby(JOB, version)
         base = rng.choice([checkpoint] * 4 + [*stores[0].versions(JOB)])
 
     for store in stores:
         store.arrivals.discard_all()
-        store.standbys.drop(JOB)
-        for version in store.versions(JOB):
+        for version in store.versions(JOB) + store.in_memory(JOB):
             store.drop(JOB, version)
-        assert store.used() <= PAGE  # no claim has leaked
+        assert store.used() + store.memory_used() <= PAGE  # no claim has leaked

@@ -46,16 +46,7 @@ def test_versions_can_be_dropped_in_any_order(runner, work, tmp_path, order):
     assert runner.used() <= PAGE
 
 
-def test_folding_leaves_one_sequential_copy(runner, work, tmp_path):
-    *older, newest = history(runner, work, 5)
-    for checkpoint in older:
-        runner.drop(JOB, checkpoint)
-    assert (work / "state").read_bytes() in (tmp_path / "runner/jobs" / JOB / "pages").read_bytes()
-    assert runner.used(JOB) < MIB + 12 * PAGE
-    assert runner.versions(JOB) == (newest,)
-
-
-def test_a_reader_outlasts_drops_and_folds(runner, work):
+def test_a_reader_outlasts_drops(runner, work):
     first, second = history(runner, work, 2)
     with runner.shelf(JOB).open(first) as old, runner.shelf(JOB).open(second) as new:
         runner.drop(JOB, first)
@@ -171,7 +162,7 @@ def test_a_capture_over_the_limit_is_refused_and_the_rest_is_kept(runner, work):
 
 
 @pytest.mark.parametrize("call", ["pwrite", "fsync", "replace"])
-def test_a_disk_that_fills_up_during_a_save_or_a_fold_harms_nothing(
+def test_a_disk_that_fills_up_during_a_save_or_a_drop_harms_nothing(
     runner, work, tmp_path, monkeypatch, call
 ):
     def full(*_):

@@ -1,5 +1,6 @@
 import asyncio
 import errno
+import gc
 import os
 import random
 import struct
@@ -207,7 +208,7 @@ def test_pages_that_will_not_compress_are_not_stored_twice(runner, holder, work,
         write_at(work / "state", page * PAGE, noise(PAGE, page + 1))
     sealed = runner.seal(runner.capture(JOB, work, first), 1, 2)
     assert push(runner, holder, sealed.checkpoint) == pytest.approx(sealed.delta_size, abs=100)
-    assert [delta.stat().st_size < 2 * PAGE for delta in tmp_path.glob("*/jobs/*/*.delta")] == [True, True]
+    assert holder.written() < SIZE + SIZE // 3 + 4 * PAGE
     assert describe(restored(holder, sealed.checkpoint, tmp_path)) == describe(work)
 
 
@@ -215,7 +216,8 @@ def test_a_changed_page_that_rots_on_the_source_is_refused_and_then_found(
     runner, holder, work, tmp_path, first
 ):
     push(runner, holder, first)
-    write_at(work / "state", 0, fresh := noise(PAGE, 9))
+    for page in range(40):  # so many that they are read again as they are sent
+        write_at(work / "state", 2 * page * PAGE, fresh := noise(PAGE, 9 + page))
     second, pages = save(runner, work, 2, first), tmp_path / "runner/jobs" / JOB / "pages"
     flip(pages, pages.read_bytes().index(fresh))
     assert attempt(runner, holder, second)[1:] == (TransferFault.BAD_SOURCE,) * 2
@@ -269,18 +271,8 @@ def test_a_holder_with_a_bad_base_blames_itself_and_recovers(runner, holder, wor
     assert describe(restored(holder, second, tmp_path)) == describe(work)
 
 
-@pytest.mark.parametrize("offset", [0, 30, 50_000, -30, -8, -1])
-def test_a_damaged_stored_delta_only_costs_bytes(runner, holder, work, tmp_path, first, offset):
-    push(runner, holder, first)
-    rewrite_pages(work / "state")
-    second = save(runner, work, 2, first)
-    (delta,) = (tmp_path / "runner/jobs" / JOB).glob("*.delta")
-    flip(delta, offset % delta.stat().st_size)
-    push(runner, holder, second)
-    assert holder.verify(JOB, second)
-
-
 async def test_cancelling_at_any_moment_leaves_nothing_open_or_reserved(runner, holder, first):
+    gc.collect()  # earlier tests' stores
     descriptors = len(os.listdir("/proc/self/fd"))
     for turns in range(12):
         near, far = pipe()

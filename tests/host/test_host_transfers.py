@@ -1,10 +1,9 @@
-"""Whole agents: a push that outgrows its order, and a restore from a standby."""
+"""Whole agents: a push that outgrows its order, and a restore on its holder."""
 
 import pytest
 from msgspec.structs import replace
 
 from tests.host.test_host_agent import QUEUED, pool  # noqa: F401
-from tidepool.host.core import standbys
 from tidepool.model.host_messages import Due, Holding, News, Transfer, TransferFailed, TransferFault
 from tidepool.model.job import Saved, Stamp
 from tidepool.model.spec import GIB, JobSpec
@@ -35,8 +34,7 @@ def order(runner, holder, checkpoint, size):
         end.channel.send(Transfer("7", name, checkpoint, runner.peer, holder.peer, size, GIB, limit=GIB))
 
 
-async def test_a_push_is_held_to_its_order_and_a_standby_becomes_the_job_s_directory(pool, monkeypatch):  # noqa: F811
-    monkeypatch.setattr(standbys, "MIN_BYTES", 1)
+async def test_a_push_is_held_to_its_order_and_its_holder_restores_it(pool):  # noqa: F811
     site = await pool.controller()
     runner, holder = await pool.start("a", site), await pool.start("b", site)
     record = await runner.run(QUEUED, SPEC)
@@ -60,8 +58,6 @@ async def test_a_push_is_held_to_its_order_and_a_standby_becomes_the_job_s_direc
     runner.channel.send(Due("7", 1, 2, 0.0, 10.0))
     second = await proposed(runner, 2)
     record = await save(second.checkpoint, second.delta_size)
-    await holder.says(Holding, lambda held: held.ready == second.checkpoint)
-    (standby,) = (file.stat().st_ino for file in pool.path.glob("b/data/copies/standbys/*/0"))
     await holder.run(record, SPEC)
     (original,), (state,) = (pool.path.glob(f"{host}/data/work/*/state/state") for host in "ab")
-    assert (state.stat().st_ino, state.read_bytes()) == (standby, original.read_bytes())
+    assert state.read_bytes() == original.read_bytes()

@@ -5,20 +5,24 @@ from __future__ import annotations
 import re
 import threading
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 from tidepool import durable
 from tidepool.checkpoint.capture.compare import warm_up
 from tidepool.checkpoint.capture.pause import Capture
 from tidepool.checkpoint.capture.seal import Sealed, seal
-from tidepool.checkpoint.disk.room import Room, full_disk_as_no_room
+from tidepool.checkpoint.disk.room import Room, Rooms, full_disk_as_no_room
 from tidepool.checkpoint.disk.shelf import JobShelf, Standing
 from tidepool.checkpoint.errors import BadCopy, NoCopy
 from tidepool.checkpoint.restore.directory import restore
-from tidepool.checkpoint.restore.standby import Standbys
 from tidepool.checkpoint.tables import spill
-from tidepool.checkpoint.wire.arrival import BrokenArrivals
+from tidepool.checkpoint.tables.manifest import Manifest
+from tidepool.checkpoint.tree import throw_away
+from tidepool.checkpoint.wire.arrival import Arrivals
+from tidepool.checkpoint.wire.serving import Relayed, Stored
+from tidepool.checkpoint.wire.source import Source
 from tidepool.durable import open_versioned_directory
 from tidepool.model.errors import TidepoolError
 from tidepool.model.formats import Format
@@ -30,22 +34,28 @@ __all__ = ["Capture", "CopyStore", "Sealed"]
 
 
 class CopyStore:
-    """Thread-safe. `jobs`, `versions`, `unverified`, `used`, `room` and `set_limit` only touch memory and
-    may be called on the event loop; everything else blocks, the constructor included."""
+    """Thread-safe. The methods up to `lend` only touch memory, and may be called on the event loop.
+    Everything else blocks, the constructor included."""
 
     def __init__(self, root: Path, limit: int, on_damage: Callable[[str], None] = lambda _: None) -> None:
         """Opens or makes the store, which takes at most `limit` bytes. What it finds is unverified."""
         self._on_damage = on_damage
         open_versioned_directory(root, Format.COPY_STORE, on_damage)
+        if durable.read_version(root, Format.COPY_STORE) != Format.COPY_STORE.version:
+            with suppress(OSError):  # a disk that is too full for this takes no record either
+                durable.mark_version(root, Format.COPY_STORE)
         root.chmod(0o700)
+        throw_away(root / "standbys")  # which 0.3.0 kept
         self._jobs_directory = root / "jobs"
         durable.make_directory(self._jobs_directory)
         for directory in (root, self._jobs_directory):  # a run that was killed may have left them unsynced
             durable.sync_directory(directory)
         spill.use_directory(root)
-        self.arrivals = BrokenArrivals()
-        self._room = Room(root, limit, self._give_up_caches)
-        self.standbys = Standbys(root / "standbys", self._room, on_damage)
+        self.arrivals = Arrivals()
+        self._room = Room(root, limit, partial(self._give_up_caches, in_memory=False))
+        self._memory = Room(None, 0, partial(self._give_up_caches, in_memory=True))
+        self._rooms = Rooms(self._room, self._memory)
+        self._lent: dict[JobId, dict[Checkpoint, Source]] = {}
         self._lock = threading.Lock()
         self._shelves: dict[JobId, JobShelf] = {}
         self._warmed: dict[JobId, Capture] = {}
@@ -59,15 +69,25 @@ class CopyStore:
     def jobs(self) -> list[JobId]:
         """Every job that has anything here, a broken transfer's remains included."""
         with self._lock:
-            return sorted(self._shelves)
+            return sorted(self._shelves.keys() | self._lent.keys())
 
     def has(self, job: JobId) -> bool:
-        return job in self._shelves
+        return job in self._shelves or job in self._lent
 
     def versions(self, job: JobId) -> tuple[Checkpoint, ...]:
         """What this run has verified and synced, oldest first: the copies that the host may vouch for."""
         shelf = self._shelves.get(job)
         return shelf.listed(Standing.VERIFIED) if shelf else ()
+
+    def in_memory(self, job: JobId) -> tuple[Checkpoint, ...]:
+        """Drafts, and what has been lent: the versions that can only be sent."""
+        shelf = self._shelves.get(job)
+        return (*(shelf.listed(Standing.IN_MEMORY) if shelf else ()), *self._lent.get(job, {}).copy())
+
+    def sizes(self, job: JobId, checkpoint: Checkpoint) -> tuple[int, int]:
+        """The disk that a version would take alone, and what it added. Dead space is free for the asking."""
+        version = shelf.versions.get(checkpoint) if (shelf := self._shelves.get(job)) else None
+        return (version.size, version.added) if version else (0, 0)
 
     def unverified(self, job: JobId) -> tuple[Checkpoint, ...]:
         """What an earlier run left, until `verify` or `materialise` has read it whole."""
@@ -85,6 +105,41 @@ class CopyStore:
     def set_limit(self, limit: int) -> None:
         """A limit below what is used refuses new copies and deletes nothing."""
         self._room.limit = limit
+
+    def memory_used(self) -> int:
+        """By drafts."""
+        return self._memory.used()
+
+    def set_memory_limit(self, limit: int) -> None:
+        """At first 0. A limit below what is used refuses new drafts, and `trim` then gives some up."""
+        self._memory.limit = limit
+
+    def written(self) -> int:
+        """Bytes of pages and records, since the store was opened."""
+        return self._rooms.written_bytes
+
+    def needs_trim(self) -> bool:
+        if self._memory.used() > self._memory.limit:
+            return True
+        is_over = self._room.used() > self._room.limit
+        return is_over and any(shelf.has_dead_pages for shelf in self._shelves.copy().values())
+
+    def lend(self, job: JobId, source: Source) -> None:
+        """Lets transfers send a version that the store does not keep, until it is dropped."""
+        with self._lock:
+            self._lent.setdefault(job, {})[source.manifest.checkpoint] = source
+
+    def trim(self) -> None:
+        """Gives up what it may, to get under both limits: dead space first, and then drafts."""
+        for room in (self._memory, self._room):
+            steps = self._give_up_caches(in_memory=room is self._memory)
+            while room.used() > room.limit and next(steps, True) is None:
+                pass
+        for shelf in sorted(self._shelves.copy().values(), key=lambda each: -self._memory.used(each.job)):
+            if self._memory.used() > self._memory.limit:
+                for draft in shelf.listed(Standing.IN_MEMORY):
+                    shelf.drop(draft)
+                shelf.sweep(in_memory=True, every_page=True)
 
     def warm(self, job: JobId, base: Checkpoint | None, directory: Path | None = None) -> None:
         """Call when a capture is near, so that the pause loads no library and waits for no disk.
@@ -156,7 +211,6 @@ class CopyStore:
     def materialise(self, job: JobId, checkpoint: Checkpoint, directory: Path) -> bytes:
         """Writes a version into an empty or new directory, verifying it whole, and returns its `extra`.
 
-        The job's standby, if it has one, is brought up to date and used up.
         Raises `NoCopy`, `NoRoom`, or `BadCopy` once the copy has been set aside. After any failure the
         directory is the caller's to remove, as `tree.remove_tree` can.
         """
@@ -165,51 +219,91 @@ class CopyStore:
             full_disk_as_no_room(),
             shelf.open(checkpoint) as reader,
             shelf.guarding(checkpoint),
-            self.standbys.taken(job, reader) as ready,
         ):
-            restore(reader, directory, ready)
+            restore(reader, directory)
             reader.watch.check()
-        if not ready:
-            shelf.credit(checkpoint)
+        shelf.credit(checkpoint)
         return reader.manifest.extra
 
-    def keep_standby(self, job: JobId, checkpoint: Checkpoint) -> bool:
-        """Prepares `materialise` for that version, if there is room to spare. Says whether it has."""
+    def manifest(self, job: JobId, checkpoint: Checkpoint) -> Manifest:
+        with self.existing_shelf(job).open(checkpoint) as reader:
+            return reader.manifest
+
+    def persist(self, job: JobId, checkpoint: Checkpoint) -> None:
+        """Makes a draft one of `versions`. Raises `NoCopy` or `NoRoom`."""
+        shelf = self.existing_shelf(job)
+        if checkpoint not in self.versions(job):
+            with full_disk_as_no_room():
+                shelf.persist(checkpoint)
+
+    def read_ahead(self, job: JobId, checkpoint: Checkpoint) -> None:
+        """Call once a version has arrived, so that the next need not wait for it to be read back."""
         with suppress(NoCopy, BadCopy, OSError):
-            shelf = self.existing_shelf(job)
-            with shelf.open(checkpoint) as reader, shelf.guarding(checkpoint):
-                return self.standbys.keep(job, reader)
-        return False
+            self.existing_shelf(job).read_ahead(checkpoint)
 
     def verify(self, job: JobId, checkpoint: Checkpoint) -> bool:
         """Reads a version whole. A good one is listed from now on, and a bad one is set aside."""
-        self.standbys.verify(job)
+        if checkpoint in self._lent.get(job, ()):
+            return True  # it is checked as it is sent
         shelf = self._shelves.get(job)
         return shelf is not None and shelf.verify(checkpoint)
 
     def drop(self, job: JobId, checkpoint: Checkpoint) -> None:
         """Deletes one version, if it is here. Those who are reading it finish undisturbed."""
+        self._forget_lent(job, checkpoint)
         if shelf := self._shelves.get(job):
             self.cool(job)
             shelf.drop(checkpoint)
+            shelf.compact()
 
     def drop_job(self, job: JobId) -> None:
         """Deletes all of a job. A capture or a transfer that is still arriving fails with `NoCopy`."""
+        with self._lock:
+            self._lent.pop(job, None)
         if shelf := self._shelves.get(job):
             shelf.delete()
             self.cool(job)
             self.arrivals.discard(shelf)
-            self.standbys.drop(job)
             with self._lock:
                 if self._shelves.get(job) is shelf:
                     del self._shelves[job]
+
+    @contextmanager
+    def source(self, job: JobId, checkpoint: Checkpoint, stop: threading.Event) -> Iterator[Source]:
+        """For `transfer`. If the version is `arrivals.expecting`, this waits until it begins, or `stop`."""
+        with ExitStack() as cleanup:
+            source = self._lent.get(job, {}).get(checkpoint)
+            if source is None and checkpoint not in self.versions(job) + self.in_memory(job):
+                arrival = cleanup.enter_context(self.arrivals.following(job, checkpoint, stop))
+                source = Relayed(arrival, self.arrivals, stop) if arrival else None
+            if source is None:
+                shelf = self.existing_shelf(job)
+                reader, version = (
+                    cleanup.enter_context(shelf.open(checkpoint)),
+                    shelf.versions.get(checkpoint),
+                )
+                source = Stored(reader, version.delta if version else None)
+            yield source
+
+    @contextmanager
+    def guarding(self, job: JobId, checkpoint: Checkpoint) -> Iterator[None]:
+        """Stops listing the version if reading it raises `BadCopy`."""
+        try:
+            with spill.Watch().explaining():
+                yield
+        except BadCopy as error:
+            if self._forget_lent(job, checkpoint):
+                self._on_damage(f"checkpoint {checkpoint.number} of job {job}")
+            elif shelf := self._shelves.get(job):
+                shelf.set_aside(checkpoint, error)
+            raise
 
     def shelf(self, job: JobId) -> JobShelf:
         """For `transfer`, like `existing_shelf` and `arrivals`."""
         check_job_id(job)
         with self._lock:
             if job not in self._shelves:
-                self._shelves[job] = JobShelf(job, self._jobs_directory / job, self._room, self._on_damage)
+                self._shelves[job] = JobShelf(job, self._jobs_directory / job, self._rooms, self._on_damage)
             return self._shelves[job]
 
     def existing_shelf(self, job: JobId) -> JobShelf:
@@ -217,10 +311,18 @@ class CopyStore:
             return shelf
         raise NoCopy(f"This host has no copy of job {job[:40]}.")
 
-    def _give_up_caches(self) -> Iterator[None]:
+    def _forget_lent(self, job: JobId, checkpoint: Checkpoint) -> bool:
+        with self._lock:
+            source = self._lent.get(job, {}).pop(checkpoint, None)
+            if not self._lent.get(job, True):
+                del self._lent[job]
+        return source is not None
+
+    def _give_up_caches(self, in_memory: bool) -> Iterator[None]:
         """The cheapest to lose goes first. It pauses after each, in case that was enough."""
-        for job in self.standbys.jobs():
-            self.standbys.drop(job)
+        for every_page in (False, True):
+            for shelf in self._shelves.copy().values():
+                shelf.sweep(in_memory=in_memory, every_page=every_page)
+                yield
+            self.arrivals.discard_all(in_memory)
             yield
-        self.arrivals.discard_all()
-        yield

@@ -13,7 +13,7 @@ from math import inf
 from typing import Protocol, TypeVar, TypeVarTuple
 
 from tidepool.checkpoint.disk.room import full_disk_as_no_room
-from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom, Outgrown, TransferError
+from tidepool.checkpoint.errors import BadCopy, NoBase, NoCopy, NoRoom, Outgrown, TransferError
 from tidepool.checkpoint.exchange import Bounds, Receiver, Sender
 from tidepool.checkpoint.store import CopyStore
 from tidepool.checkpoint.tables import spill
@@ -51,26 +51,40 @@ async def send(
     """Returns the bytes sent, once the other end lists the copy. Raises `TransferError`; may be cancelled."""
     sender = Sender(store, job, checkpoint)
     async with _conversation(pipe, lambda _: sender.close(), source_is_to_blame=NoCopy) as talk:
-        have = await talk.hear()
-        if isinstance(have, Done):
-            return talk.bytes_sent
-        have = _expect(have, Have)
-        if have.takes_short_pieces:
-            talk.rate = rate
-        await talk.say(await talk.work(sender.offer, have))
-        frames = sender.frames(await talk.work(sender.wanted, _expect(await talk.hear(), Want)))
         try:
-            making = talk.begin(_next_frame, frames)
-            while frame := await talk.result(making):
-                making = talk.begin(_next_frame, frames)
-                await talk.say(frame)
-            await talk.say(End())
-        except ConnectionError:
-            async with asyncio.timeout(_PARTING_SECONDS):
-                await talk.hear()  # a refusal may be waiting, which tells more than the closed pipe does
-            raise
-        _expect(await talk.hear(), Done)
+            have = await talk.hear()
+            if not isinstance(have, Done):
+                await _send_version(sender, _expect(have, Have), talk, rate)
+        finally:
+            sender.stop.set()
         return talk.bytes_sent
+
+
+async def _send_version(sender: Sender, have: Have, talk: "_Conversation", rate: Callable[[], float]) -> None:
+    if have.takes_short_pieces:
+        talk.rate = rate
+    talk.knows_no_base = have.takes_raw
+    await talk.say(await talk.work(sender.offer, have))
+    frames = await talk.work(sender.frames, _expect(await talk.hear(), Want))
+    answer = asyncio.ensure_future(talk.hear(is_patient=True))  # it may come early
+    try:
+        making = talk.begin(_next_frame, frames)
+        while not answer.done():
+            frame = await talk.result(making)
+            if frame:
+                making = talk.begin(_next_frame, frames)
+            try:
+                await talk.say(frame or End())
+            except ConnectionError:  # an answer may be waiting, which tells more than the closed pipe does
+                await asyncio.wait([answer], timeout=_PARTING_SECONDS)
+                if not answer.done():
+                    raise
+            if not frame:
+                break
+        _expect(await asyncio.wait_for(answer, IDLE_SECONDS), Done)
+    finally:
+        if not answer.cancel() and not answer.cancelled():
+            answer.exception()  # or asyncio would log it
 
 
 async def receive(
@@ -99,7 +113,8 @@ async def receive(
                 except (TidepoolError, OSError):
                     await talk.result(taking)  # its failure came first, and tells more
                     raise
-                await talk.result(taking)
+                if await talk.result(taking):
+                    break
             await talk.work(receiver.finish)
         with suppress(ConnectionError, TimeoutError):  # the copy is here, whether or not the sender hears
             await talk.say(Done())
@@ -118,6 +133,7 @@ def _expect(message: Message, kind: type[Result]) -> Result:
 class _Conversation:
     def __init__(self, pipe: Pipe) -> None:
         self.bytes_sent = 0
+        self.knows_no_base = True  # the other end does
         self.rate: Callable[[], float] = lambda: inf  # at which the pipe is paced just now
         self.thread = ThreadPoolExecutor(1, "transfer")
         self._pipe = pipe
@@ -143,10 +159,10 @@ class _Conversation:
             if len(content) >= spill.LARGE_BYTES:
                 spill.shed_now_and_then()
 
-    async def hear(self, max_bytes: int = messages.MAX_FRAME_BYTES) -> Message:
+    async def hear(self, max_bytes: int = messages.MAX_FRAME_BYTES, *, is_patient: bool = False) -> Message:
         content = bytearray()
         while True:
-            async with asyncio.timeout(IDLE_SECONDS):
+            async with asyncio.timeout(None if is_patient else IDLE_SECONDS):
                 piece = await self._pipe.receive()
             content += memoryview(piece)[1:]
             if len(content) > max_bytes:
@@ -175,14 +191,16 @@ async def _conversation(
     except (TidepoolError, OSError) as error:  # which include ConnectionError and TimeoutError
         faults: dict[type, TransferFault] = {
             NoRoom: TransferFault.FULL,
+            NoBase: TransferFault.NO_BASE,
             source_is_to_blame: TransferFault.BAD_SOURCE,
         }
         fault = next((its for kind, its in faults.items() if isinstance(error, kind)), TransferFault.BROKEN)
         reason = str(error)[:1000] or "The other end fell silent or went away."
         needs = error.needs if isinstance(error, Outgrown) else 0
+        is_unknown = fault is TransferFault.NO_BASE and not talk.knows_no_base
         with suppress(OSError):
             async with asyncio.timeout(_PARTING_SECONDS):
-                await talk.say(Refuse(fault, reason, needs))
+                await talk.say(Refuse(TransferFault.BROKEN if is_unknown else fault, reason, needs))
         raise TransferError(fault, reason, needs) from error
     finally:
         closed = talk.thread.submit(close, fault)

@@ -85,7 +85,7 @@ class Exports:
             return ExportEnded(order.job, order.id, None, "" if is_ours else str(error), is_hopeless)
 
     async def _upload(self, order: Export, pacer: Pacer) -> Origin:
-        store, size = self._shelf.store, self._shelf.store.used(order.job)
+        store, size = self._shelf.store, self._shelf.store.sizes(order.job, order.checkpoint)[0]
         if size > store.room() - self.disk_bytes or not self._would_write(size):
             raise NoRoom("The host that holds it may not write it out just now.")
         self._count += 1

@@ -6,7 +6,7 @@ A peer is let in only for a transfer that the controller has ordered, and only i
 import asyncio
 import logging
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager, nullcontext, suppress
 from dataclasses import dataclass, field
 
 import aiohttp
@@ -44,6 +44,7 @@ class _Session:
     caller: asyncio.Future[Socket] = field(default_factory=asyncio.Future)
     task: asyncio.Task[None] = field(init=False)
     needs: int = 0  # once it has outgrown its order
+    is_relay: bool = False  # it began before this host had the whole checkpoint
 
     @property
     def peer(self) -> Peer:
@@ -74,6 +75,7 @@ class HostPeers:
 
     def begin(self, order: Transfer, sending: bool) -> None:
         self._sessions[order.job, order.id] = session = _Session(order, sending, Pacer(order.rate))
+        session.is_relay = sending and not self._shelf.will_keep(order.job, order.checkpoint)
         session.task = self._spawn(self._run(session))
         self._ordered.set()
         self._ordered.clear()
@@ -107,26 +109,31 @@ class HostPeers:
         return socket
 
     async def _run(self, session: _Session) -> None:
-        order, store = session.order, self._shelf.store
-        await self._shelf.open_for(order.job)
-        used_before = store.used(order.job)
+        order, arrivals = session.order, self._shelf.store.arrivals
+        with nullcontext() if session.sending else arrivals.expecting(order.job, order.checkpoint):
+            await self._shelf.open_for(order.job)
+            await self._connect_and_move(session)
+
+    async def _connect_and_move(self, session: _Session) -> None:
+        order = session.order
         try:
             async with (
                 self._connect(session) as socket,
                 open_pipe(socket, session.pacer, self._throttle) as pipe,
             ):
                 # The core hears before the socket is closed, which may take a while.
-                self._end(session, await self._move(session, pipe), used_before)
+                self._end(session, await self._move(session, pipe))
         except (OSError, aiohttp.ClientError) as error:
             log.info(
                 "Job %s: no connection with %s: %s", order.job, session.peer.name, str(error) or "timeout"
             )
             refused = isinstance(error, aiohttp.WSServerHandshakeError) or not session.dials
-            self._end(session, TransferFault.BROKEN if refused else TransferFault.UNREACHABLE, used_before)
+            self._end(session, TransferFault.BROKEN if refused else TransferFault.UNREACHABLE)
 
     async def _move(self, session: _Session, pipe: transfer.Pipe) -> TransferFault | None:
         order, store = session.order, self._shelf.store
         bounds = Bounds(order.size, order.limit) if order.limit else transfer.UNBOUNDED
+        bounds = bounds._replace(in_memory=order.in_memory)
         try:
             with self._shelf.noticing_damage(order.job):
                 if session.sending:
@@ -140,18 +147,25 @@ class HostPeers:
             session.needs = error.needs
             return error.fault
         except asyncio.CancelledError:
-            self._end(session, TransferFault.BROKEN, 0)  # the copy may have arrived just in time
+            self._end(session, TransferFault.BROKEN)  # the copy may have arrived just in time
             raise
         return None
 
-    def _end(self, session: _Session, fault: TransferFault | None, used_before: int) -> None:
+    def _end(self, session: _Session, fault: TransferFault | None) -> None:
         order = session.order
         current = self._sessions.get((order.job, order.id)) is session
         if current:
             del self._sessions[order.job, order.id]
-        if not session.sending and self._shelf.will_keep(order.job, order.checkpoint):
-            copy = self._shelf.describe(order.job, order.checkpoint, used_before)
+        copy = self._shelf.describe(order.job, order.checkpoint)
+        has_come = self._shelf.will_keep(order.job, order.checkpoint) and copy.in_memory <= order.in_memory
+        if has_come and not session.sending:
             self._tell(TransferEnded(order.job, order.id, None, copy))
+            if fault is None:
+                self._spawn(self._shelf.read_ahead(order.job, order.checkpoint))
+        elif current and fault is TransferFault.BAD_SOURCE and session.is_relay:
+            self._tell(
+                TransferEnded(order.job, order.id, TransferFault.BROKEN)
+            )  # it never had a copy to blame
         elif current:
             self._tell(TransferEnded(order.job, order.id, fault, needs=session.needs))
 

@@ -22,7 +22,7 @@ async def verify_what_is_left(store: CopyStore) -> list[tuple[JobId, Copy]]:
         for checkpoint in store.unverified(job):
             await in_thread(_is_good, store, job, checkpoint)
     return [
-        (job, Copy(checkpoint, store.used(job), 0))
+        (job, Copy(checkpoint, *store.sizes(job, checkpoint)))
         for job in store.jobs()
         for checkpoint in store.versions(job)
     ]
@@ -37,21 +37,21 @@ class HostShelf:
         self._clearing: dict[JobId, asyncio.Task[None]] = {}
 
     def will_keep(self, job: JobId, checkpoint: Checkpoint) -> bool:
-        return job not in self._clearing and checkpoint in self.store.versions(job)
+        return job not in self._clearing and checkpoint in self._listed(job)
 
-    def describe(self, job: JobId, checkpoint: Checkpoint, used_before: int) -> Copy:
-        used = self.store.used(job)
-        return Copy(checkpoint, used, max(used - used_before, 0))
+    def describe(self, job: JobId, checkpoint: Checkpoint, used_before: int = 0) -> Copy:
+        in_memory = checkpoint not in self.store.versions(job)
+        return Copy(checkpoint, *self.store.sizes(job, checkpoint), in_memory)
 
     @contextmanager
     def noticing_damage(self, job: JobId) -> Iterator[None]:
         """Any reader may find a copy rotten, and the store then stops listing it."""
-        before = self.store.versions(job)
+        before = self._listed(job)
         try:
             yield
         finally:
             for checkpoint in before:
-                if checkpoint not in self.store.versions(job):
+                if checkpoint not in self._listed(job):
                     self._tell(CopyDamaged(job, checkpoint))  # means nothing if the core has dropped it
 
     async def verify(self, job: JobId, checkpoint: Checkpoint) -> None:
@@ -59,17 +59,18 @@ class HostShelf:
             self._tell(CopyDamaged(job, checkpoint))
 
     async def keep_standby(self, job: JobId, checkpoint: Checkpoint) -> None:
-        with self.noticing_damage(job):
-            kept = await in_thread(self.store.keep_standby, job, checkpoint)
-        self._tell(StandbyKept(job, checkpoint if kept else None))
+        self._tell(StandbyKept(job, None))
 
     def drop_standby(self, job: JobId) -> None:
-        """An update that is under way stops."""
-        self._spawn(_delete(job, lambda: self.store.standbys.drop(job)))
+        pass
+
+    async def read_ahead(self, job: JobId, checkpoint: Checkpoint) -> None:
+        with self.noticing_damage(job):
+            await in_thread(self.store.read_ahead, job, checkpoint)
 
     def drop(self, job: JobId, checkpoint: Checkpoint) -> None:
         if self._is_held(job):
-            self._spawn(_delete(job, lambda: self.store.drop(job, checkpoint)))
+            self._spawn(self._drop(job, checkpoint))
         else:
             self._clear(job)
 
@@ -83,6 +84,10 @@ class HostShelf:
         if clearing := self._clearing.get(job):
             await asyncio.wait([clearing])
 
+    async def _drop(self, job: JobId, checkpoint: Checkpoint) -> None:
+        with self.noticing_damage(job):  # it may go on to compact the rest
+            await _delete(job, lambda: self.store.drop(job, checkpoint))
+
     async def keep_swept(self) -> None:
         """Deletes remains that the host does not vouch for, once no transfer has come to resume them."""
         idle: set[JobId] = set()
@@ -91,6 +96,9 @@ class HostShelf:
             was_idle, idle = idle, {job for job in self.store.jobs() if not self._is_held(job)}
             for job in idle & was_idle:
                 self._clear(job)
+
+    def _listed(self, job: JobId) -> tuple[Checkpoint, ...]:
+        return self.store.in_memory(job) + self.store.versions(job)  # in the order in which one may move
 
     def _clear(self, job: JobId) -> None:
         if job not in self._clearing:

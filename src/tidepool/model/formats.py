@@ -9,7 +9,8 @@ class Format(Enum):
     LEDGER = ("ledger", 1)
     VAULT = ("vault", 2, 1)
     BUNDLE = ("bundle", 1)
-    COPY_STORE = ("copy store", 1)
+    COPY_STORE = ("copy store", 2, 1)
+    MANIFEST = ("checkpoint manifest", 1)
     BACKUP = ("backup", 1)
     WIRE = ("wire", 1)
 

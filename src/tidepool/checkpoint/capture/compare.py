@@ -16,7 +16,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from functools import reduce
 
-from tidepool.checkpoint.disk.version import Draft, Reader, Table, gets_new_home
+from tidepool.checkpoint.disk.version import Draft, Reader, Table
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tables.arrays import (
     BLOCK,
@@ -144,7 +144,7 @@ class Comparer:
     def update_from_file(self, blocks: Blocks, descriptor: int, size: int, places: Array) -> None:
         """Makes inherited blocks describe those at `places` in a file."""
         for span in spill.spans(len(places)):
-            table = Table(blocks.table.slots[span], blocks.table.homes[span])
+            table = Table(blocks.table.slots[span])
             part = Blocks(blocks.owners[span], blocks.positions[span], blocks.sources[span], table)
             self._update_part(part, descriptor, size, places[span])
 
@@ -162,12 +162,10 @@ class Comparer:
         counts = differs.sum(axis=1, dtype=np.int8)
         changed = np.flatnonzero(counts)
         for rows in batches(changed, counts[changed], CHUNK_PAGES - BLOCK_PAGES, CHUNK_PAGES):
-            table, flags = blocks.table.take(rows), differs[rows]
-            present = flags | (table.slots != 0)
-            given = flags | present & gets_new_home(table.homes, present.sum(axis=1), counts[rows])[:, None]
+            table, given = blocks.table.take(rows), differs[rows]
             wanted = block_pages(places[rows].astype(np.int64))[given]
             pages = _read_runs(descriptor, size, wanted, PAGE, self._buffer("new", len(wanted)))
-            self._keep(table, pages, given, flags[given])
+            self._keep(table, pages, given, given[given])
             blocks.table.put(rows, table)
 
     def _compare(self, slots: Array, pages: Array, differs: Array) -> None:

@@ -60,7 +60,7 @@ class HeadStart:
     def resolve(self, blocks: Blocks, tags: Array, copied: Array) -> None:
         """Makes inherited blocks describe the content with those tags. `copied` has their files' numbers."""
         known, known_order = self._known, spill.kept(np.argsort(self._known.sources))
-        is_changed, is_used = np.ones(len(tags), bool), np.zeros(len(self._lengths), bool)
+        is_changed = np.ones(len(tags), bool)
         for span in spill.spans(len(tags)):
             sources = blocks.sources[span]
             rows = find(self._early_places, place_keys(copied[span], blocks.positions[span]))
@@ -71,9 +71,8 @@ class HeadStart:
             self._check_early(rows := rows[same])
             blocks.table.put(np.flatnonzero(same) + span.start, known.table.take(rows))
             sources[same] = known.sources[rows]
-            is_changed[span], is_used[rows] = ~same, True
+            is_changed[span] = ~same
         self._compare(blocks, spill.kept(np.flatnonzero(is_changed)), tags)
-        self._discard(np.flatnonzero(~is_used[: len(self._early_places)]))
 
     def _copy(self, directory: Path, paths: list[Names]) -> Blocks:
         parts, room, base = [], MAX_BLOCKS, self._comparer.base
@@ -184,14 +183,6 @@ class HeadStart:
 
         chunks = batches(np.arange(len(changed)), page_counts, CHUNK_PAGES - BLOCK_PAGES, CHUNK_PAGES)
         in_parallel(compare_chunk, list(chunks), _THREADS)
-
-    def _discard(self, unused: Array) -> None:
-        """Spares the disk what was copied early in vain."""
-        homes, base = self._known.table.homes[unused], self._comparer.base
-        inherited = base.reader.table.take(self._known.sources[unused]).homes if base else 0
-        own = homes[homes != inherited]
-        self._comparer.draft.watch.check()  # or some might be the base's
-        self._comparer.draft.file.discard(own)
 
 
 def _homes_of(tags: Array, rows: Array, among: Array) -> Array:

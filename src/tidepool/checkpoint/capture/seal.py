@@ -2,16 +2,16 @@
 
 from __future__ import annotations
 
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
+from math import inf
 
 import msgspec
 
 from tidepool.checkpoint.capture.compare import Blocks
 from tidepool.checkpoint.capture.scan import Scan
 from tidepool.checkpoint.disk.shelf import JobShelf
-from tidepool.checkpoint.disk.version import READ_PAGES, Draft, Reader, gets_new_home
+from tidepool.checkpoint.disk.version import READ_PAGES, Draft, Reader
 from tidepool.checkpoint.errors import BadCopy, TooLarge
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tables.arrays import (
@@ -21,7 +21,6 @@ from tidepool.checkpoint.tables.arrays import (
     batches,
     in_parallel,
     np,
-    to_flags,
     to_masks,
 )
 from tidepool.checkpoint.tables.entries import require_fits
@@ -36,7 +35,8 @@ from tidepool.checkpoint.tables.manifest import (
     place_keys,
 )
 from tidepool.checkpoint.wire import codec
-from tidepool.checkpoint.wire.delta_file import DeltaWriter
+from tidepool.checkpoint.wire.delta import Delta
+from tidepool.checkpoint.wire.messages import encode
 from tidepool.model.formats import Format
 from tidepool.model.ids import JobId
 from tidepool.model.job import Checkpoint
@@ -55,8 +55,7 @@ class Sealed:
 def seal(shelf: JobShelf, scan: Scan, epoch: int, number: int, extra: bytes) -> Sealed:
     if len(extra) > MAX_EXTRA_BYTES:
         raise TooLarge(f"A checkpoint's extra may have at most {MAX_EXTRA_BYTES:,} bytes.")
-    with scan.draft.watch.explaining(), ThreadPoolExecutor(1, "write-behind") as helper:
-        helper.submit(scan.draft.file.start_writing)  # the disk works while we hash
+    with scan.draft.watch.explaining():
         return _seal(shelf, scan, epoch, number, extra)
 
 
@@ -66,24 +65,25 @@ def _seal(shelf: JobShelf, scan: Scan, epoch: int, number: int, extra: bytes) ->
     encoded = _encode(shelf.job, epoch, number, extra, scan, blocks)
     manifest = Manifest(encoded, shelf.job, Checkpoint(epoch, number, digest_of(spill.pieces(encoded)).hex()))
 
-    with Reader(draft.heap, shelf.measure, draft.watch, manifest, blocks.table) as new:
+    with Reader(draft.heaps, shelf.measure, draft.watch, manifest, blocks.table) as new:
         size = delta_size = _estimate_size(new)
+        delta = None
         if base:
             try:
-                delta_size = _write_delta(shelf, draft, new, base, blocks.sources)
+                delta, delta_size = _encode_delta(new, base, blocks.sources)
             except BadCopy as error:
                 # The capture compared content, so the new version is exact even though its base is not.
                 shelf.set_aside(base.manifest.checkpoint, error)
                 new.verify()
         # Closing the reader measures the shelf, which would count the draft's pages twice.
-        shelf.commit(draft, manifest, blocks.table)
+        shelf.commit(draft, manifest, blocks.table, None, delta)
     return Sealed(manifest.checkpoint, size, delta_size)
 
 
 def _encode(job: JobId, epoch: int, number: int, extra: bytes, scan: Scan, blocks: Blocks) -> memoryview:
     entries = scan.entries.finish(iter(np.bincount(blocks.owners, minlength=len(scan.entries)).tolist()))
     names = _name_blocks(scan.draft, scan.base.reader if scan.base else None, blocks)
-    fields = (Format.COPY_STORE.version, job, epoch, number, extra)
+    fields = (Format.MANIFEST.version, job, epoch, number, extra)
     head = _packed((*fields, None, None, None))[:-3]  # a `Document` up to its last three fields
     positions, hashes = (spill.as_msgpack(column.view(np.uint8).data) for column in (blocks.positions, names))
     encoded = spill.joined([head, *entries, *positions, *hashes]).data
@@ -141,15 +141,13 @@ def _estimate_size(new: Reader) -> int:
     return size
 
 
-def _write_delta(shelf: JobShelf, draft: Draft, new: Reader, base: Reader, sources: Array) -> int:
-    """Returns its size on the wire."""
-    writer = DeltaWriter(draft, shelf.delta_path(new.manifest.checkpoint))
+def _encode_delta(new: Reader, base: Reader, sources: Array) -> tuple[Delta, int]:
+    """With its size on the wire."""
+    delta = Delta(codec.offer_of(new.manifest, base.manifest), kept_bytes=inf)
     wire_bytes = disk_bytes = 0
     for frame in codec.DeltaEncoder(new, base, sources).frames():
-        present, sent = new.manifest.page_counts[frame.rows], to_flags(np.array(frame.sent)).sum(axis=1)
-        rehomed = gets_new_home(base.table.take(np.array(frame.sources)).homes, present, sent)
         wire_bytes += codec.wire_bytes(frame)
-        disk_bytes += int(np.where(rehomed, present, sent).sum()) * PAGE + writer.add(frame)
-    offer = codec.offer_of(new.manifest, base.manifest)
-    offer = msgspec.structs.replace(offer, disk_bytes=disk_bytes + len(offer.manifest) + PAGE)
-    return wire_bytes + writer.finish(offer)
+        disk_bytes += sum(mask.bit_count() for mask in frame.sent) * PAGE
+        delta.add(frame)
+    delta.offer = msgspec.structs.replace(delta.offer, disk_bytes=disk_bytes)
+    return delta, wire_bytes + len(encode(delta.offer))

@@ -1,240 +1,176 @@
-"""One job's pages, in one sparse file of 4 KiB *slots* that all of its versions share.
+"""Which of a job's slots are in use, on the disk and in memory. All of its versions share them.
 
 One rule makes it safe: a slot is never written or freed while a claim covers it. Every record on disk,
-every reader and every writer has a claim. Slots come in *groups* of sixteen. Slot 0 stands for zeros.
+every reader and every writer has a claim. Slots come in *groups* of sixteen, and groups in *zones*. A zone
+is filled from start to end, and is overwritten once nothing in it is claimed. See journal/page-log.md.
 """
 
 from __future__ import annotations
 
-import ctypes
-import errno
-import logging
 import os
 import threading
 from pathlib import Path
+from weakref import finalize
 
-from tidepool.checkpoint.disk.read_back import ReadTimes, open_uncached
-from tidepool.checkpoint.errors import BadCopy
+from tidepool import linux
+from tidepool.checkpoint.disk.pages import IN_MEMORY, PageFile, punch_hole
+from tidepool.checkpoint.disk.read_back import ReadBack
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tables.arrays import (
     BLOCK,
     BLOCK_PAGES,
     PAGE,
     Array,
-    block_pages,
-    consecutive_runs,
     equal_runs,
     np,
     to_flags,
     to_masks,
 )
 
-log = logging.getLogger(__name__)
-
-_PUNCH_HOLE_KEEP_SIZE = 3
-_START_WRITING = 2  # SYNC_FILE_RANGE_WRITE, which neither waits nor takes a failure's report from fsync
-_WRITE_BEHIND_BYTES = 32 * 2**20
-_libc = ctypes.CDLL(None, use_errno=True)
-
-
-def punch_hole(descriptor: int, offset: int, length: int) -> None:
-    if _libc.fallocate64(descriptor, _PUNCH_HOLE_KEEP_SIZE, ctypes.c_int64(offset), ctypes.c_int64(length)):
-        # The slots are used again all the same; the disk only gets their space back later.
-        log.debug("Could not free pages: %s", os.strerror(ctypes.get_errno()))
-
-
-def write_all(descriptor: int, content: memoryview, offset: int) -> None:
-    while content:
-        written = os.pwrite(descriptor, content, offset)
-        content, offset = content[written:], offset + written
-
-
-def write_pages(descriptor: int, size: int, places: Array, pages: Array) -> None:
-    """Into a job's file of that size, at those page numbers."""
-    for start, stop in consecutive_runs(places):
-        offset = int(places[start]) * PAGE
-        write_all(descriptor, pages[start:stop].reshape(-1).data[: size - offset], offset)
-
-
-def start_writing(descriptor: int) -> None:
-    """Has the disk begin on what a sync will wait for. It is only a hint."""
-    _libc.sync_file_range(descriptor, ctypes.c_int64(0), ctypes.c_int64(0), _START_WRITING)
-
-
-class WriteBehind:
-    """Keeps the disk busy while a file is being written, so that little is left for its sync."""
-
-    def __init__(self, descriptor: int) -> None:
-        self._descriptor = descriptor
-        self._waiting_bytes = 0
-
-    def wrote(self, size: int) -> None:
-        self._waiting_bytes += size
-        if self._waiting_bytes >= _WRITE_BEHIND_BYTES:
-            self._waiting_bytes = 0
-            start_writing(self._descriptor)
-
-
-class PageFile:
-    """Each writer opens its own, because Linux reports a failed write-back once to each open file."""
-
-    def __init__(self, path: Path, uncached: bool = False) -> None:
-        self._descriptor = open_uncached(path) if uncached else os.open(path, os.O_RDWR)
-        self.behind = WriteBehind(self._descriptor)
-
-    def uncached(self) -> PageFile:
-        """The same file, even if it has been deleted."""
-        return PageFile(Path(f"/proc/self/fd/{self._descriptor}"), uncached=True)
-
-    def read(self, slots: Array, buffer: Array | None = None) -> Array:
-        pages = np.empty((len(slots), PAGE), np.uint8) if buffer is None else buffer[: len(slots)]
-        spill.shed_now_and_then()
-        stored = slots.nonzero()[0]
-        # One read spans the zero pages between its slots, which are blanked afterwards.
-        for start, stop in equal_runs(slots[stored] - stored):
-            first = stored[start]
-            self._read_into(pages[first : stored[stop - 1] + 1], int(slots[first]))
-        if len(stored) < len(slots):
-            pages[slots == 0] = 0
-        return pages
-
-    def write(self, slots: Array, pages: Array) -> None:
-        spill.shed_now_and_then()
-        for start, stop in consecutive_runs(slots):
-            write_all(self._descriptor, pages[start:stop].reshape(-1).data, int(slots[start]) * PAGE)
-
-    def discard(self, groups: Array) -> None:
-        """Spares the disk some groups that this writer filled, and does not need after all."""
-        for start, stop in consecutive_runs(groups):
-            punch_hole(self._descriptor, int(groups[start]) * BLOCK, (stop - start) * BLOCK)
-
-    def start_writing(self) -> None:
-        start_writing(self._descriptor)
-
-    def sync(self) -> None:
-        os.fsync(self._descriptor)
-
-    def close(self) -> None:
-        os.close(self._descriptor)
-
-    def _read_into(self, pages: Array, slot: int) -> None:
-        try:
-            length = os.preadv(self._descriptor, [pages.data], slot * PAGE)
-        except OSError as error:
-            if error.errno != errno.EIO:
-                raise
-            raise BadCopy("The disk cannot read a copy's pages.") from error
-        if length != pages.nbytes:
-            raise BadCopy("A copy's pages are cut short.")
+ZONE_GROUPS = 16  # 1 MiB
+_ALL = 0xFFFF
 
 
 class Claim:
-    """A set of slots, as one mask for each group."""
-
-    def __init__(self) -> None:
-        self.masks: Array = np.zeros(0, "<u2")
-
-    def add(self, masks: Array) -> None:
-        longer, shorter = (masks, self.masks) if len(masks) > len(self.masks) else (self.masks, masks)
-        merged = longer.copy()
-        merged[: len(shorter)] |= shorter
-        self.masks = merged
-
-    def covers(self, slots: Array) -> Array:
-        masks = np.append(self.masks, np.uint16(0))
-        covered: Array = masks[np.minimum(slots // BLOCK_PAGES, len(masks) - 1)] >> (slots % BLOCK_PAGES) & 1
-        return covered.astype(bool)
-
-
-def highest(slots: Array) -> int:
-    return max((int(slots[span].max()) for span in spill.spans(len(slots))), default=0)
-
-
-def _masks_of(slots: Array) -> Array:
-    flags = spill.zeros((highest(slots) // BLOCK_PAGES + 1, BLOCK_PAGES), bool)
-    for span in spill.spans(len(slots)):
-        flags.reshape(-1)[slots[span]] = True
-    return np.concatenate([to_masks(flags[span]) for span in spill.spans(len(flags))])
+    """Stands for a set of slots."""
 
 
 class Heap:
-    def __init__(self, path: Path) -> None:
-        self._path = path
+    """The slots of one file. A set of them is one mask for each group."""
+
+    def __init__(self, path: Path, first_slot: int, zone_groups: int) -> None:
+        self.read_back = ReadBack()
+        self.zone_groups = zone_groups
+        self.may_have_dead_pages = True
+        self._path: Path | None = path
+        self._first_slot = first_slot
         self._lock = threading.Lock()
-        self._claims: set[Claim] = set()
-        self._abandoned = False
-        self.read_times = ReadTimes()
+        self._claims: dict[Claim, Array] = {}
 
-    def open(self) -> PageFile:
-        return PageFile(self._path)
-
-    def hold(self, slots: Array, claim: Claim | None = None) -> Claim:
-        """Adds slots to a claim, or to a new one. The caller makes sure that they are claimed already."""
-        claim = claim or Claim()
-        masks = _masks_of(slots)
+    def hold(self, slots: Array, claim: Claim) -> None:
+        """Those that are this file's. The caller makes sure that they are claimed already."""
+        parts = [self._masks_of(slots[span]) for span in spill.spans(len(slots), 16 * spill.SPAN_ROWS)]
         with self._lock:
-            claim.add(masks)
-            self._claims.add(claim)
-        return claim
+            for masks in parts:
+                self._add(claim, masks)
 
     def allocate(self, claim: Claim, count: int) -> Array:
-        """Adds the lowest `count` free groups to the claim, and returns them."""
+        """Adds the lowest free zones to the claim, and returns their groups: at least `count` of them."""
         with self._lock:
-            taken = np.concatenate([self._taken(), np.zeros(count, "<u2")])
-            groups = np.flatnonzero(taken == 0)[:count]
+            taken = self._taken()
+            taken = _padded(taken, len(taken) + count + self.zone_groups, self.zone_groups)
+            is_free = np.repeat(~taken.reshape(-1, self.zone_groups).any(axis=1), self.zone_groups)
+            is_free[0] = False  # slot 0 stands for zeros
+            groups = np.flatnonzero(is_free)
+            groups = groups[groups // self.zone_groups <= groups[count - 1] // self.zone_groups]
             masks = np.zeros(groups[-1] + 1, "<u2")
-            masks[groups] = 0xFFFF
-            claim.add(masks)
-            self._claims.add(claim)
-        self.read_times.forget(block_pages(groups))
-        return groups
+            masks[groups] = _ALL
+            self._add(claim, masks)
+            self.read_back.forget(groups)
+        return np.asarray(groups + self._first_slot // BLOCK_PAGES)
 
-    def take_over(self, claim: Claim, slots: Array) -> Array:
-        """Adds to the claim those of `slots` that no other claim covers, and says which they were."""
+    def release(self, claim: Claim, *, sweep: bool) -> None:
         with self._lock:
-            others = self._taken(highest(slots) // BLOCK_PAGES + 1, but=claim)
-            free: Array = others[slots // BLOCK_PAGES] >> (slots % BLOCK_PAGES) & 1 == 0
-            claim.add(_masks_of(slots[free]))
-            self._claims.add(claim)
-        self.read_times.forget(slots[free])
-        return free
+            if (masks := self._claims.pop(claim, None)) is not None:
+                freed = masks & ~_padded(self._taken(), len(masks))[: len(masks)]
+                if sweep:
+                    self._punch(freed)
+                self.may_have_dead_pages |= bool(freed.any())
 
-    def release(self, claim: Claim) -> None:
+    def claimed_pages(self, claim: Claim | None = None) -> Array:
+        """In each zone: of that claim, or of any."""
         with self._lock:
-            self._claims.discard(claim)
-            self._free(claim.masks)
+            masks = self._claims.get(claim, np.zeros(0, "<u2")) if claim else self._taken()
+        counts = np.concatenate(
+            [[], *(to_flags(masks[span]).sum(axis=1) for span in spill.spans(len(masks)))]
+        )
+        pages: Array = _padded(counts.astype(np.int64), 0, self.zone_groups).reshape(-1, self.zone_groups)
+        return pages.sum(axis=1)  # type: ignore[no-any-return]
 
-    def sweep(self) -> None:
-        """Frees whatever a crash left unclaimed."""
+    def stored_bytes(self) -> int:
+        try:
+            return self._path.stat().st_blocks * 512 if self._path else 0
+        except FileNotFoundError:
+            return 0
+
+    def sweep(self, *, every_page: bool) -> None:
+        """Gives back the space of free zones, or of every page that is not claimed. The second is slow."""
         with self._lock:
-            groups = self._path.stat().st_size // (PAGE * BLOCK_PAGES) + 1
-            self._free(np.full(groups, 0xFFFF, "<u2"))
+            if not (self._path and self.may_have_dead_pages and self._path.exists()):
+                return
+            taken = _padded(self._taken(), self._path.stat().st_size // BLOCK + 1, self.zone_groups)
+            zones = taken.reshape(-1, self.zone_groups)
+            if not every_page:
+                zones[zones.any(axis=1)] = _ALL
+            self._punch(~taken)
+            self.may_have_dead_pages = not every_page
 
     def abandon(self) -> None:
         """The file is about to be deleted, and its name may then be another heap's."""
         with self._lock:
-            self._abandoned = True
+            self._path = None
 
-    def _taken(self, at_least: int = 1, but: Claim | None = None) -> Array:
-        taken = np.zeros(max([at_least, 1, *(len(claim.masks) for claim in self._claims)]), "<u2")
-        taken[0] = 0xFFFF
-        for claim in self._claims - {but}:
-            taken[: len(claim.masks)] |= claim.masks
+    def _masks_of(self, slots: Array) -> Array:
+        own = slots[(slots > self._first_slot) & (slots < self._first_slot + IN_MEMORY)] - self._first_slot
+        flags = np.zeros((int(own.max()) // BLOCK_PAGES + 1 if len(own) else 0) * BLOCK_PAGES, bool)
+        flags[own] = True
+        return to_masks(flags)
+
+    def _add(self, claim: Claim, masks: Array) -> None:
+        if len(masks):
+            merged = self._claims[claim] = _padded(self._claims.get(claim, masks), len(masks))
+            merged[: len(masks)] |= masks
+
+    def _taken(self) -> Array:
+        taken = np.zeros(max(map(len, self._claims.values()), default=0), "<u2")
+        for masks in self._claims.values():
+            taken[: len(masks)] |= masks
         return taken
 
-    def _free(self, masks: Array) -> None:
-        unclaimed = masks & ~self._taken(len(masks))[: len(masks)]
-        if self._abandoned or not unclaimed.any():
+    def _punch(self, masks: Array) -> None:
+        if not (self._path and masks.any() and self._path.exists()):
             return
-        try:
-            descriptor = os.open(self._path, os.O_WRONLY)
-        except FileNotFoundError:
-            return
-        try:
-            for span in spill.spans(len(unclaimed)):
-                flags = to_flags(unclaimed[span]).reshape(-1)
+        self.read_back.forget_sums(np.flatnonzero(masks))
+        with self._path.open("r+b", buffering=0) as file:
+            for span in spill.spans(len(masks)):
+                flags = to_flags(masks[span]).reshape(-1)
                 for start, stop in equal_runs(flags):
                     if flags[start]:
-                        punch_hole(descriptor, span.start * BLOCK + start * PAGE, (stop - start) * PAGE)
-        finally:
-            os.close(descriptor)
+                        punch_hole(file.fileno(), span.start * BLOCK + start * PAGE, (stop - start) * PAGE)
+
+
+class Heaps:
+    """A job's two: one on the disk, and one in memory for the pages of its drafts."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._memory = linux.memfd_create("drafts")
+        self._close_memory = finalize(self, os.close, self._memory)
+        self.disk = Heap(path, 0, ZONE_GROUPS)
+        self.memory = Heap(Path(f"/proc/self/fd/{self._memory}"), IN_MEMORY, 1)
+
+    def open(self) -> PageFile:
+        return PageFile(os.open(self._path, os.O_RDWR), os.dup(self._memory))
+
+    def hold(self, slots: Array, claim: Claim | None = None) -> Claim:
+        claim = claim or Claim()
+        for heap in (self.disk, self.memory):
+            heap.hold(slots.reshape(-1), claim)
+        return claim
+
+    def release(self, claim: Claim, *, sweep: bool = False) -> None:
+        """Its space is kept for the next save to overwrite, unless it is swept."""
+        for heap in (self.disk, self.memory):
+            heap.release(claim, sweep=sweep)
+
+    def abandon(self) -> None:
+        for heap in (self.disk, self.memory):
+            heap.abandon()
+        self._close_memory()
+
+
+def _padded(values: Array, at_least: int, multiple: int = 1) -> Array:
+    """A copy, with zeros after it."""
+    padded = np.zeros(-(-max(len(values), at_least) // multiple) * multiple, values.dtype)
+    padded[: len(values)] = values
+    return padded

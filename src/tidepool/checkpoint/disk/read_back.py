@@ -1,21 +1,25 @@
-"""Reading from the disk itself, and remembering when (rule 4). The page cache would hide rot."""
+"""When each slot was last read back from the disk and found right (rule 4).
+
+A block's pages may lie far apart, so checking it against its name takes many small reads. But each group that
+this run has written has a *sum* of its own, and those can be checked in the disk's order.
+"""
 
 from __future__ import annotations
 
-import errno
-import mmap
-import os
 import threading
 import time
-from pathlib import Path
 
+from tidepool.checkpoint.disk.pages import PageFile, aligned_pages
+from tidepool.checkpoint.errors import BadCopy
 from tidepool.checkpoint.tables import spill
-from tidepool.checkpoint.tables.arrays import PAGE, Array, np
+from tidepool.checkpoint.tables.arrays import BLOCK_PAGES, Array, block_pages, np
+from tidepool.checkpoint.tables.manifest import hash_blocks
 
 SMALL_COPY_BYTES = 128 * 2**20
 # Rule 4 allows a minute and half an hour. The rest is for the save to be committed in.
 SMALL_COPY_SECONDS = 30.0
-ANY_COPY_SECONDS = 25 * 60.0
+ANY_COPY_SECONDS = 27 * 60.0
+_READ_GROUPS = 48  # at a time
 
 
 def trusted_seconds(copy_bytes: int) -> float:
@@ -27,50 +31,68 @@ def now() -> float:
     return time.clock_gettime(time.CLOCK_BOOTTIME)
 
 
-def open_uncached(path: Path) -> int:
-    """Read it only into `aligned_pages`."""
-    try:
-        return os.open(path, os.O_RDONLY | os.O_DIRECT)
-    except OSError as error:
-        if error.errno != errno.EINVAL:
-            raise
-    evict(path)
-    return os.open(path, os.O_RDONLY)
+def sums_of(digests: list[bytes]) -> Array:
+    return np.frombuffer(b"".join(digest[:8] for digest in digests), np.uint64)
 
 
-def evict(path: Path) -> None:
-    """Makes the next read of a synced file go to the disk."""
-    with path.open("rb") as file:
-        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-
-
-def aligned_pages(count: int) -> Array:
-    memory = mmap.mmap(-1, max(count, 1) * PAGE, mmap.MAP_PRIVATE)
-    return np.frombuffer(memory, np.uint8).reshape(-1, PAGE)[:count]
-
-
-class ReadTimes:
-    """When each slot was last read back from the disk and found right."""
-
+class ReadBack:
     def __init__(self) -> None:
         self._lock = threading.Lock()
-        self._seconds: Array = np.zeros(0, np.uint32)  # 0 for never
+        # For each group:
+        self._seconds: Array = np.zeros((0, BLOCK_PAGES), np.uint32)  # of each slot; 0 for never
+        self._sums: Array = np.zeros(0, np.uint64)
+        self._summed_pages: Array = np.zeros(0, np.uint8)  # 0 if it has no sum
+
+    def wrote(self, groups: Array, sums: Array, pages: Array | int) -> None:
+        with self._lock:
+            self._reach(groups)
+            self._sums[groups], self._summed_pages[groups] = sums, pages
 
     def note(self, slots: Array, moment: float) -> None:
         with self._lock:
-            if len(slots) and (needed := int(slots.max()) + 1) > len(self._seconds):
-                longer = spill.zeros(needed + needed // 4, np.uint32)
-                longer[: len(self._seconds)] = self._seconds
-                self._seconds = longer
-            self._seconds[slots] = int(moment)
+            self._reach(slots // BLOCK_PAGES)
+            self._seconds.reshape(-1)[slots] = int(moment)
 
-    def forget(self, slots: Array) -> None:
+    def forget(self, groups: Array) -> None:
         with self._lock:
-            self._seconds[slots[slots < len(self._seconds)]] = 0
+            groups = groups[groups < len(self._sums)]
+            self._seconds[groups] = self._summed_pages[groups] = 0
+
+    def forget_sums(self, groups: Array) -> None:
+        with self._lock:
+            self._summed_pages[groups[groups < len(self._sums)]] = 0
 
     def are_since(self, slots: Array, moment: float) -> Array:
         with self._lock:
-            known = slots < len(self._seconds)
+            known = slots < self._seconds.size
             fresh = np.zeros(slots.shape, bool)
-            fresh[known] = self._seconds[slots[known]] >= max(moment, 1)
+            fresh[known] = self._seconds.reshape(-1)[slots[known]] >= max(moment, 1)
             return fresh
+
+    def check_sums(self, disk: PageFile, groups: Array) -> Array:
+        """Reads those groups, which the caller has claims in. Returns the ones that it found right.
+
+        One that is wrong proves nothing, as the page that has rotted may be one that nobody needs.
+        """
+        with self._lock:
+            groups = groups[groups < len(self._sums)]
+            groups = groups[self._summed_pages[groups] > 0]
+            sums, counts = self._sums[groups], self._summed_pages[groups]
+        is_right, buffer = np.zeros(len(groups), bool), aligned_pages(_READ_GROUPS * BLOCK_PAGES)
+        for start in range(0, len(groups), _READ_GROUPS):
+            some, moment = slice(start, start + _READ_GROUPS), now()
+            slots, summed = block_pages(groups[some]), np.arange(BLOCK_PAGES) < counts[some, None]
+            try:
+                found = sums_of(hash_blocks(disk.read(slots[summed], buffer), counts[some]))
+            except BadCopy:
+                continue
+            is_right[some] = found == sums[some]
+            self.note(slots[summed & is_right[some, None]], moment)
+        return groups[is_right]
+
+    def _reach(self, groups: Array) -> None:
+        if len(groups) and (needed := int(groups.max()) + 1) > len(self._sums):
+            self._seconds, self._sums, self._summed_pages = (
+                spill.joined([column, np.zeros((2 * needed - len(column), *column.shape[1:]), column.dtype)])
+                for column in (self._seconds, self._sums, self._summed_pages)
+            )

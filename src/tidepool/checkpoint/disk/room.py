@@ -1,10 +1,11 @@
-"""Accounts for the disk that the owner lent."""
+"""Accounts for the disk and the memory that the owner lent."""
 
 import errno
 import os
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from dataclasses import dataclass
 from pathlib import Path
 
 from tidepool.checkpoint.errors import NoRoom
@@ -31,8 +32,11 @@ class Reservation:
 
 
 class Room:
-    def __init__(self, root: Path, limit: int, reclaim: Callable[[], Iterator[None]]) -> None:
-        """`reclaim` frees, step by step, whatever is kept only to save time. It runs before any refusal."""
+    def __init__(self, root: Path | None, limit: int, reclaim: Callable[[], Iterator[None]]) -> None:
+        """`reclaim` frees, step by step, whatever is kept only to save time. It runs before any refusal.
+
+        Memory has no `root`.
+        """
         self.limit = limit
         self._root = root
         self._reclaim = reclaim
@@ -46,8 +50,9 @@ class Room:
 
     def set_stored(self, job: JobId, size: int) -> None:
         with self._lock:
-            self._stored[job] = size
-            if not size:
+            writing = sum(held.spent for held in self._reservations if held.job == job)
+            self._stored[job] = max(size - writing, 0)
+            if not self._stored[job]:
                 del self._stored[job]
 
     def reserve(self, reservation: Reservation, size: int) -> None:
@@ -57,18 +62,6 @@ class Room:
     def spend(self, reservation: Reservation, size: int) -> None:
         """Call before writing `size` bytes. It reserves them if need be."""
         self._require(reservation, size, spend=True)
-
-    def reserve_spare(self, reservation: Reservation, size: int) -> None:
-        """For a cache: makes it `size` in all, if as much again stays free. Nothing makes way for it."""
-        held = reservation.spent
-        self._grant(reservation, 2 * size - held, spend=False)
-        with self._lock:
-            reservation.granted = max(size, held)
-
-    def settle(self, reservation: Reservation, size: int) -> None:
-        """Says what a cache really takes, now that it is written."""
-        with self._lock:
-            reservation.granted = reservation.spent = size
 
     def release(self, reservation: Reservation) -> None:
         with self._lock:
@@ -84,14 +77,14 @@ class Room:
         return self._grant(reservation, size, spend)
 
     def _grant(self, reservation: Reservation, size: int, spend: bool) -> None:
-        disk = os.statvfs(self._root)
+        disk = os.statvfs(self._root) if self._root else None
         with self._lock:
             more = reservation.spent + size - reservation.granted
             if more > 0:
                 if self._used(None) + more > self.limit:
                     raise NoRoom(f"The copy does not fit in the {self.limit:,} bytes that this host lends.")
                 promised = sum(other.granted - other.spent for other in self._reservations)
-                if promised + more + SPARE_BYTES > disk.f_bavail * disk.f_frsize:
+                if disk and promised + more + SPARE_BYTES > disk.f_bavail * disk.f_frsize:
                     raise NoRoom("The disk is full. Free some space on it.")
                 reservation.granted += more
                 self._reservations.add(reservation)
@@ -101,3 +94,10 @@ class Room:
     def _used(self, job: JobId | None) -> int:
         stored = sum(self._stored.values()) if job is None else self._stored.get(job, 0)
         return stored + sum(held.granted for held in self._reservations if job in (None, held.job))
+
+
+@dataclass
+class Rooms:
+    disk: Room
+    memory: Room
+    written_bytes: int = 0  # to the disk, for the versions that this run has listed

@@ -1,7 +1,7 @@
 """All that the store has of one job, and the order of the writes that change it.
 
-A version exists once its record does, and a record is written only after the pages that it names are
-synced. Its slots are released only once its removal or replacement is synced.
+A version is on the disk once its record is, and a record is written only after the pages that it names are
+synced. Its slots are released only once its removal or replacement is synced. A draft has no record.
 """
 
 from __future__ import annotations
@@ -11,78 +11,82 @@ import re
 import shutil
 import threading
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, closing, contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
+from dataclasses import dataclass, field
 from enum import Enum
 from pathlib import Path
 
 from tidepool import durable
-from tidepool.checkpoint.disk import read_back
-from tidepool.checkpoint.disk.heap import Claim, Heap, PageFile, highest
-from tidepool.checkpoint.disk.room import Reservation, Room
-from tidepool.checkpoint.disk.version import (
-    READ_PAGES,
-    Draft,
-    Reader,
-    Table,
-    read_record,
-    record_bytes,
-    write_record,
-)
-from tidepool.checkpoint.errors import BadCopy, NoCopy
+from tidepool.checkpoint.disk import compaction, pages, read_back
+from tidepool.checkpoint.disk.heap import Claim, Heaps
+from tidepool.checkpoint.disk.pages import IN_MEMORY
+from tidepool.checkpoint.disk.record import Table, read_record, record_bytes, write_record
+from tidepool.checkpoint.disk.room import Reservation, Rooms
+from tidepool.checkpoint.disk.version import Draft, Reader
+from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom
 from tidepool.checkpoint.tables import spill
-from tidepool.checkpoint.tables.arrays import BLOCK_PAGES, PAGE, Array, block_pages, np
+from tidepool.checkpoint.tables.arrays import BLOCK_PAGES, PAGE, np
 from tidepool.checkpoint.tables.manifest import Manifest
+from tidepool.checkpoint.wire.delta import Delta
 from tidepool.model.ids import JobId
 from tidepool.model.job import Checkpoint
 
 log = logging.getLogger(__name__)
 
 _PAGES = "pages"
-_FOLD_ROWS = 4096  # at a time
 _RECORD = re.compile(r"([0-9]+)-([0-9]+)-([0-9a-f]{64})\.version")
 
 
 class Standing(Enum):
     VERIFIED = "verified"
+    IN_MEMORY = "in memory"  # verified too
     UNVERIFIED = "unverified"
     SET_ASIDE = "set aside"
 
 
+GOOD = (Standing.VERIFIED, Standing.IN_MEMORY)
+
+
+@dataclass
+class Version:
+    standing: Standing
+    claim: Claim = field(default_factory=Claim)
+    size: int = 0  # on the disk, if it were the only one
+    added: int = 0  # to the disk, when it was written
+    delta: Delta | None = None
+    held: tuple[Manifest, Table, spill.Watch] | None = None  # in place of a record
+
+
 class JobShelf:
-    def __init__(self, job: JobId, directory: Path, room: Room, on_damage: Callable[[str], None]) -> None:
+    def __init__(self, job: JobId, directory: Path, rooms: Rooms, on_damage: Callable[[str], None]) -> None:
         self.job = job
-        self._on_damage = on_damage
         self.directory = directory
         self.alarms = 0  # how often a bad copy has been found
         self.may_defer = True  # until work left for after a pause fails, which loses that capture
-        self._room = room
-        self._lock = threading.RLock()  # held across syncs, so listing does without it
-        self._standings: dict[Checkpoint, Standing] = {}
-        self._claims: dict[Checkpoint, Claim] = {}
-        self._heap: Heap | None = None
-        self._measuring = threading.Lock()
         self.deleted = False
+        self.versions: dict[Checkpoint, Version] = {}
+        self._on_damage = on_damage
+        self._rooms = rooms
+        self._lock = threading.RLock()  # held across syncs, so listing does without it
+        self._heaps: Heaps | None = None
+        self._measuring = threading.Lock()
+        self._compacting = threading.Lock()
 
     def recover(self) -> None:
-        """Takes stock of what an earlier run left."""
+        """Takes stock of what an earlier run left. Format 1 kept deltas too."""
         for path in self.directory.iterdir():
             if match := _RECORD.fullmatch(path.name):
-                self._standings[Checkpoint(int(match[1]), int(match[2]), match[3])] = Standing.UNVERIFIED
-            elif path.name.startswith(durable.TEMPORARY_PREFIX) or (
-                path.suffix == ".delta" and not path.with_suffix(".version").exists()
-            ):
+                self.versions[Checkpoint(int(match[1]), int(match[2]), match[3])] = Version(
+                    Standing.UNVERIFIED
+                )
+            elif path.name.startswith(durable.TEMPORARY_PREFIX) or path.suffix == ".delta":
                 path.unlink()
-        if not self._standings:
-            (self.directory / _PAGES).unlink(missing_ok=True)
         durable.sync_directory(self.directory)  # a run that was killed may have left a rename unsynced
         self.measure()
 
-    def listed(self, standing: Standing) -> tuple[Checkpoint, ...]:
-        found = (checkpoint for checkpoint, its in self._standings.copy().items() if its is standing)
+    def listed(self, *standings: Standing) -> tuple[Checkpoint, ...]:
+        found = (checkpoint for checkpoint, its in self.versions.copy().items() if its.standing in standings)
         return tuple(sorted(found, key=lambda name: (name.number, name.epoch, name.root)))
-
-    def delta_path(self, checkpoint: Checkpoint) -> Path:
-        return self._record_path(checkpoint).with_suffix(".delta")
 
     def measure(self) -> None:
         with self._measuring:
@@ -92,61 +96,73 @@ class JobShelf:
             for path in self.directory.glob("*"):
                 with suppress(FileNotFoundError):
                     size += path.stat().st_blocks * 512
-            self._room.set_stored(self.job, size)
+            self._rooms.disk.set_stored(self.job, size)
+            self._rooms.memory.set_stored(self.job, self._heaps.memory.stored_bytes() if self._heaps else 0)
 
     def open(self, checkpoint: Checkpoint) -> Reader:
         with self._lock, self.guarding(checkpoint):
-            if self._standings.get(checkpoint, Standing.SET_ASIDE) is Standing.SET_ASIDE:
+            if checkpoint not in self.listed(*GOOD, Standing.UNVERIFIED):
                 raise NoCopy(
                     f"This host has no good copy of checkpoint {checkpoint.number} of job {self.job}."
                 )
-            heap, watch = self._load(), spill.Watch()
+            heaps, watch = self._load(), spill.Watch()
+            if held := self.versions[checkpoint].held:
+                if not held[2].is_clear():
+                    self.drop(checkpoint)
+                    raise NoCopy("The table of a draft may have lost a page.")
+                return Reader(heaps, self.measure, held[2], *held[:2])
             encoded, table = read_record(self._record_path(checkpoint))
-            return Reader(heap, self.measure, watch, Manifest(encoded, self.job, checkpoint), table)
+            return Reader(heaps, self.measure, watch, Manifest(encoded, self.job, checkpoint), table)
 
     def open_if_verified(self, checkpoint: Checkpoint | None) -> Reader | None:
-        if checkpoint is not None and self._standings.get(checkpoint) is Standing.VERIFIED:
+        if checkpoint is not None and checkpoint in self.listed(*GOOD):
             with suppress(NoCopy, BadCopy):
                 return self.open(checkpoint)
         return None
 
-    def draft(self, watch: spill.Watch) -> Draft:
+    def draft(self, watch: spill.Watch, in_memory: bool = False) -> Draft:
+        room = self._rooms.memory if in_memory else self._rooms.disk
         with self._lock:
-            return Draft(self._load(), self.measure, watch, self._room, Reservation(self.job))
+            return Draft(self._load(), self.measure, watch, room, Reservation(self.job), in_memory)
 
-    def commit(self, draft: Draft, manifest: Manifest, table: Table, alarms: int | None = None) -> None:
-        """Lists a version. If it rests on pages that were not read back, pass `alarms` from before."""
+    def commit(
+        self, draft: Draft, manifest: Manifest, table: Table, alarms: int | None, delta: Delta | None = None
+    ) -> None:
+        """Lists a version. If it rests on pages of others, pass `alarms` from before it took them."""
         checkpoint = manifest.checkpoint
-        draft.spend(record_bytes(manifest))
-        draft.file.sync()
-        self._read_back_shared(draft, manifest, table)
+        if not draft.in_memory:
+            self._secure(draft, manifest, table)
+            draft.spend(record_bytes(manifest))
+            draft.file.sync()
         with self._lock:
-            heap = self._load()
+            self._load()
             if alarms not in (None, self.alarms):
                 raise NoCopy(f"A copy of job {self.job} that the new one builds on has gone bad.")
-            if self._standings.get(checkpoint) is Standing.VERIFIED:
+            if checkpoint in self.listed(*GOOD if draft.in_memory else [Standing.VERIFIED]):
                 return
-            self._record(heap, checkpoint, manifest.encoded, table, draft.watch)
-            self._standings[checkpoint] = Standing.VERIFIED
+            if draft.in_memory:
+                self.drop(checkpoint)  # one that was set aside
+                version = Version(Standing.IN_MEMORY, delta=delta, held=(manifest, table, draft.watch))
+            else:
+                version = Version(Standing.VERIFIED, added=draft.written_bytes, delta=delta)
+            self._list(version, draft, manifest, table)
             for bad in self.listed(Standing.SET_ASIDE):
-                if bad.number <= checkpoint.number:
+                if bad.number <= checkpoint.number and not draft.in_memory:
                     self.drop(bad)
 
-    def _read_back_shared(self, draft: Draft, manifest: Manifest, table: Table) -> None:
-        since = read_back.now() - read_back.trusted_seconds(int(manifest.page_counts.sum()) * PAGE)
-        try:
-            with Reader(draft.heap, lambda: None, draft.watch, manifest, table) as new:
-                new.verify(since, draft.new)
-        except BadCopy:
-            draft.watch.check()
-            for older in self.listed(Standing.VERIFIED):
-                self.verify(older)
-            raise NoCopy(f"A copy of job {self.job} that the new one builds on has gone bad.") from None
+    def persist(self, checkpoint: Checkpoint) -> None:
+        """Writes a draft to the disk: only the pages that it still has, however many came before them."""
+        alarms, version = self.alarms, self.versions.get(checkpoint)
+        with self.open(checkpoint) as reader, self.draft(reader.watch) as draft:
+            if version and version.held:
+                draft.reserve(int(reader.heaps.memory.claimed_pages(reader.claim).sum()) * PAGE)
+                self.commit(draft, reader.manifest, Table.join([reader.table]), alarms, version.delta)
+        self._sweep_if_worth_it()
 
     def verify(self, checkpoint: Checkpoint) -> bool:
         """Reads a version whole, from the disk itself."""
         with suppress(OSError):  # `open` will say
-            read_back.evict(self._record_path(checkpoint))
+            pages.evict(self._record_path(checkpoint))
         try:
             with self.open(checkpoint) as reader, self.guarding(checkpoint):
                 reader.verify()
@@ -154,12 +170,28 @@ class JobShelf:
             return False
         return self.credit(checkpoint)
 
+    def recheck(self, reader: Reader, rows: list[int]) -> bool:
+        """Whether those blocks of a version are right, as a reader sees them. Row -1 is none."""
+        with suppress(BadCopy), self.guarding(reader.manifest.checkpoint):
+            reader.read(np.array([row for row in rows if row >= 0], np.int64))
+            return True
+        return False
+
+    def read_ahead(self, checkpoint: Checkpoint) -> None:
+        """Does now the reading back that the next save would wait for, if that is likely to share much."""
+        version = self.versions.get(checkpoint)
+        if version and version.size > read_back.SMALL_COPY_BYTES and not version.held:
+            is_first = len(self.versions) == 1
+            if is_first or version.added < version.size * 3 // 4:
+                with self.open(checkpoint) as reader, self.guarding(checkpoint):
+                    reader.read_back(reader.manifest, reader.table, reader.is_stale(reader.manifest))
+
     def credit(self, checkpoint: Checkpoint) -> bool:
         """Call once a version has been read whole. Says whether it is listed."""
         with self._lock:
-            if self._standings.get(checkpoint) is Standing.UNVERIFIED:
-                self._standings[checkpoint] = Standing.VERIFIED
-            return self._standings.get(checkpoint) is Standing.VERIFIED
+            if checkpoint in self.listed(Standing.UNVERIFIED):
+                self.versions[checkpoint].standing = Standing.VERIFIED
+            return checkpoint in self.listed(*GOOD)
 
     @contextmanager
     def guarding(self, checkpoint: Checkpoint) -> Iterator[None]:
@@ -172,142 +204,156 @@ class JobShelf:
             raise
 
     def set_aside(self, checkpoint: Checkpoint, reason: BadCopy) -> None:
-        log.warning("Setting aside checkpoint %d of job %s: %s", checkpoint.number, self.job, reason)
-        self._on_damage(f"checkpoint {checkpoint.number} of job {self.job}")
         with self._lock:
+            self._condemn(checkpoint, reason)
             self.alarms += 1
-            if checkpoint in self._standings:
-                self._standings[checkpoint] = Standing.SET_ASIDE
-            for delta in self.directory.glob("*.delta"):  # one may have been made from the bad page
-                with suppress(OSError):
-                    delta.unlink()
-        for other in self.listed(Standing.VERIFIED):  # they may share the bad page
-            self.verify(other)
+            for version in self.versions.values():
+                version.delta = None  # one may have been made from the bad page
+        self._verify_all()  # they may share it
 
     def drop(self, checkpoint: Checkpoint) -> None:
         with self._lock:
-            if checkpoint not in self._standings:
+            if checkpoint not in self.versions:
                 return
-            heap = self._load()
-            del self._standings[checkpoint]
-            self._record_path(checkpoint).unlink(missing_ok=True)
-            self.delta_path(checkpoint).unlink(missing_ok=True)
-            durable.sync_directory(self.directory)
-            vacated = self._claims.pop(checkpoint, None) or Claim()
-            try:
-                self._fold(heap, vacated)
-            except (OSError, BadCopy) as error:
-                log.warning("Could not fold the copies of job %s, which are unharmed: %s", self.job, error)
-            heap.release(vacated)
+            heaps, version = self._load(), self.versions.pop(checkpoint)
+            if not version.held:
+                self._record_path(checkpoint).unlink(missing_ok=True)
+                durable.sync_directory(self.directory)
+            heaps.release(version.claim)
+        self._sweep_if_worth_it()
+
+    def compact(self) -> None:
+        """Moves the newest version's pages out of zones that are mostly dead, if there are many of those."""
+        if not self._compacting.acquire(blocking=False):
+            return
+        try:
+            for checkpoint in self.listed(Standing.VERIFIED)[-1:]:
+                self._compact(checkpoint)
+        except (OSError, NoRoom, NoCopy, BadCopy) as error:
+            log.info("Job %s: its copy was not compacted: %s", self.job, error)
+        finally:
+            self._compacting.release()
+
+    @property
+    def has_dead_pages(self) -> bool:
+        return self._heaps is not None and self._heaps.disk.may_have_dead_pages
+
+    def sweep(self, *, in_memory: bool, every_page: bool) -> None:
+        """Gives back the space that was kept for later saves to overwrite."""
+        if heaps := self._heaps:
+            (heaps.memory if in_memory else heaps.disk).sweep(every_page=every_page)
             self.measure()
 
     def delete(self) -> None:
         with self._lock:
             with self._measuring:
                 self.deleted = True
-            self._standings.clear()
-            if self._heap:
-                self._heap.abandon()
+            self.versions.clear()
+            if self._heaps:
+                self._heaps.abandon()
+            self._rooms.memory.set_stored(self.job, 0)
             with suppress(FileNotFoundError):
                 for record in self.directory.glob("*.version"):  # first, so that none outlasts its pages
                     record.unlink()
                 durable.sync_directory(self.directory)
                 shutil.rmtree(self.directory)
             durable.sync_directory(self.directory.parent)
-            self._room.set_stored(self.job, 0)
+            self._rooms.disk.set_stored(self.job, 0)
 
     def _record_path(self, checkpoint: Checkpoint) -> Path:
         return self.directory / f"{checkpoint.epoch}-{checkpoint.number}-{checkpoint.root}.version"
 
-    def _load(self) -> Heap:
+    def _load(self) -> Heaps:
         if self.deleted:
             raise NoCopy(f"Job {self.job} has been dropped from this host.")
         if not (self.directory / _PAGES).exists():
             durable.make_directory(self.directory)
             (self.directory / _PAGES).touch(0o600)
             durable.sync_directory(self.directory)
-        if self._heap is None:
-            heap, watch = Heap(self.directory / _PAGES), spill.Watch()
-            for checkpoint in self._standings:
+        if self._heaps is None:
+            heaps, watch = Heaps(self.directory / _PAGES), spill.Watch()
+            for checkpoint, version in self.versions.items():
                 try:
-                    self._claims[checkpoint] = heap.hold(read_record(self._record_path(checkpoint))[1].slots)
+                    self._hold(version, heaps, *read_record(self._record_path(checkpoint)))
                 except BadCopy as error:
-                    log.warning("Setting aside a copy of job %s: %s", self.job, error)
-                    self._on_damage(f"checkpoint {checkpoint.number} of job {self.job}")
-                    self._standings[checkpoint] = Standing.SET_ASIDE
+                    self._condemn(checkpoint, error)
             watch.check()
-            heap.sweep()
-            self._heap = heap
-        return self._heap
+            heaps.disk.sweep(every_page=False)
+            self._heaps = heaps
+        return self._heaps
 
-    def _record(
-        self,
-        heap: Heap,
-        checkpoint: Checkpoint,
-        manifest: bytes | memoryview,
-        table: Table,
-        watch: spill.Watch,
-    ) -> None:
+    def _secure(self, draft: Draft, manifest: Manifest, table: Table) -> None:
+        """Brings to the disk what a new version shares with drafts, and reads back the rest (rule 4)."""
+        is_stale = draft.is_stale(manifest)
+        try:
+            draft.rewrite(manifest, table, lambda slots: slots >= IN_MEMORY)
+            draft.read_back(manifest, table, lambda slots: is_stale(slots) & ~draft.has_written(slots))
+        except BadCopy:
+            draft.watch.check()
+            self._verify_all()
+            self.alarms += 1  # even if only this one had those pages left
+            raise NoCopy(f"A copy of job {self.job} that the new one builds on has gone bad.") from None
+
+    def _list(self, version: Version, draft: Draft, manifest: Manifest, table: Table) -> None:
         """Writes or replaces a version's record, and its claim."""
-        claim = heap.hold(table.slots)  # first, so that the record's check covers it
+        former = self.versions.get(manifest.checkpoint)
+        self._hold(version, draft.heaps, manifest.encoded, table)  # first, so that the watch covers it
         with ExitStack() as on_failure:
-            on_failure.callback(heap.release, claim)
-            write_record(self._record_path(checkpoint), manifest, table, watch)
+            on_failure.callback(draft.heaps.release, version.claim)
+            if version.held:
+                draft.watch.check()
+            else:
+                if former and not former.held:  # if the write fails, either record may stay
+                    draft.heaps.hold(table.slots, former.claim)
+                path = self._record_path(manifest.checkpoint)
+                size = write_record(path, manifest.encoded, table, draft.watch)
+                self._rooms.written_bytes += draft.written_bytes + size
             on_failure.pop_all()
-        former, self._claims[checkpoint] = self._claims.get(checkpoint), claim
+        self.versions[manifest.checkpoint], draft.is_listed = version, True
         if former:
-            heap.release(former)
+            draft.heaps.release(former.claim)
 
-    def _fold(self, heap: Heap, vacated: Claim) -> None:
-        """Copies loose pages into the homes that a dropped version left, so that reads stay sequential."""
-        survivors = self.listed(Standing.VERIFIED)
-        if not survivors:
+    def _hold(self, version: Version, heaps: Heaps, manifest: bytes | memoryview, table: Table) -> None:
+        heaps.hold(table.slots, version.claim)
+        version.size = int(heaps.disk.claimed_pages(version.claim).sum()) * PAGE + len(manifest)
+
+    def _compact(self, checkpoint: Checkpoint) -> None:
+        with self._lock:
+            disk, version = self._load().disk, self.versions.get(checkpoint)
+        if not version:
             return
-        watch = spill.Watch()
-        table = read_record(self._record_path(survivors[0]))[1]
-        places = spill.zeros(max(highest(table.slots), (highest(table.homes) + 1) * BLOCK_PAGES) + 1, "<u4")
-        with closing(heap.open()) as file:
-            parts = (
-                Table(table.slots[span], table.homes[span])
-                for span in spill.spans(len(table.homes), _FOLD_ROWS)
-            )
-            if not sum(_copy_home(part, places, heap, vacated, file) for part in parts):
-                return
-            file.sync()
-        for checkpoint in survivors:
-            manifest, moved = read_record(self._record_path(checkpoint))
-            _follow(moved.slots, places)
-            heap.hold(moved.slots, self._claims[checkpoint])  # if the write fails, either record may stay
-            self._record(heap, checkpoint, manifest, moved, watch)
+        zone_pages = disk.zone_groups * BLOCK_PAGES
+        zones = compaction.zones_to_empty(disk.claimed_pages(version.claim), zone_pages)
+        if not len(zones):
+            return
+        with self.open(checkpoint) as reader, self.draft(reader.watch) as draft:
+            with self.guarding(checkpoint):
+                draft.rewrite(
+                    reader.manifest, reader.table, lambda slots: np.isin(slots // zone_pages, zones)
+                )
+            draft.spend(record_bytes(reader.manifest))
+            draft.file.sync()
+            with self._lock:
+                if self.versions.get(checkpoint) is version and version.standing is Standing.VERIFIED:
+                    moved = Version(Standing.VERIFIED, added=version.added, delta=version.delta)
+                    self._list(moved, draft, reader.manifest, reader.table)
+        self._sweep_if_worth_it()
 
+    def _sweep_if_worth_it(self) -> None:
+        if heaps := self._heaps:
+            for heap in (heaps.disk, heaps.memory):
+                if compaction.is_worth_sweeping(heap.stored_bytes(), heap.claimed_pages()):
+                    heap.sweep(every_page=heap is heaps.memory)
+        self.measure()
 
-def _copy_home(table: Table, places: Array, heap: Heap, vacated: Claim, file: PageFile) -> int:
-    """Returns how many pages it copied. `places` has the new slot of each that has moved, or else 0."""
-    sources, targets = _moves(table)
-    unused = (places[sources] == 0) & (places[targets] == 0)
-    if not unused.any():
-        return 0
-    sources, targets = sources[unused], targets[unused]
-    free = heap.take_over(vacated, targets)
-    sources, targets = sources[free], targets[free]
-    for start in range(0, len(sources), READ_PAGES):
-        part = slice(start, start + READ_PAGES)
-        file.write(targets[part], file.read(sources[part]))
-    places[sources] = places[targets] = targets  # the second keeps another row from taking the same home
-    return len(sources)
+    def _condemn(self, checkpoint: Checkpoint, reason: BadCopy) -> None:
+        log.warning("Setting aside checkpoint %d of job %s: %s", checkpoint.number, self.job, reason)
+        self._on_damage(f"checkpoint {checkpoint.number} of job {self.job}")
+        if version := self.versions.get(checkpoint):
+            version.standing = Standing.SET_ASIDE
+            if version.held:
+                self.drop(checkpoint)
 
-
-def _moves(table: Table) -> tuple[Array, Array]:
-    """The slots that are away from home, in order, and a distinct home slot for each."""
-    homes = block_pages(table.homes)
-    away = (table.slots != homes) & (table.slots != 0) & (table.homes != 0)[:, None]
-    targets, first = np.unique(homes[away], return_index=True)
-    sources, first = np.unique(table.slots[away][first], return_index=True)
-    return sources, targets[first]
-
-
-def _follow(slots: Array, places: Array) -> None:
-    for span in spill.spans(len(slots)):
-        part = slots[span]
-        moved = places[np.where(part < len(places), part, 0)]
-        part[moved != 0] = moved[moved != 0]
+    def _verify_all(self) -> None:
+        for checkpoint in self.listed(*GOOD):
+            self.verify(checkpoint)

@@ -1,121 +1,44 @@
-"""One version on this host's disk: its record, a reader of it, and the draft that it begins as."""
+"""One version on this host: a reader of it, and the writer that it begins as."""
 
 from __future__ import annotations
 
-import errno
-import os
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing
-from dataclasses import dataclass
-from io import BufferedReader
-from itertools import chain
-from pathlib import Path
 from typing import Self
 
-import msgspec
+from blake3 import blake3
 
-from tidepool import durable
 from tidepool.checkpoint.disk import read_back
-from tidepool.checkpoint.disk.heap import Claim, Heap
+from tidepool.checkpoint.disk.heap import Claim, Heaps
+from tidepool.checkpoint.disk.pages import IN_MEMORY, aligned_pages
+from tidepool.checkpoint.disk.record import Table
 from tidepool.checkpoint.disk.room import Reservation, Room
-from tidepool.checkpoint.errors import BadCopy
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tables.arrays import BLOCK_PAGES, PAGE, Array, batches, block_pages, np
-from tidepool.checkpoint.tables.manifest import DIGEST_BYTES, Manifest, digest_of
+from tidepool.checkpoint.tables.manifest import Manifest, hash_blocks
 
-READ_PAGES = 256  # at a time, by one thread
-_REWRITE_PAGES = BLOCK_PAGES // 2  # from here on, writing a block anew is no dearer than folding it later
-_ALLOCATE_GROUPS = 1024  # at a time; it costs no disk
-_ARRAY_OF_THREE = b"\x93"  # msgpack's. A record is written piece by piece, which its encoder cannot do.
+__all__ = ["READ_PAGES", "Draft", "Reader", "Table"]
 
-
-@dataclass
-class Table:
-    """Where each row's pages are. Unlike the manifest, this differs from host to host."""
-
-    slots: Array  # sixteen for each row
-    homes: Array  # for each row, the group that folding gathers its pages in; 0 for none
-
-    @classmethod
-    def blank(cls, rows: int) -> Table:
-        return cls(spill.zeros((rows, BLOCK_PAGES), "<u4"), spill.zeros(rows, "<u4"))
-
-    @classmethod
-    def join(cls, tables: list[Table]) -> Table:
-        return cls(spill.joined([t.slots for t in tables]), spill.joined([t.homes for t in tables]))
-
-    def take(self, rows: Array) -> Table:
-        """A copy of those rows, in which row -1 is blank."""
-        taken = Table.blank(len(rows))
-        for span in spill.spans(len(rows) if len(self.homes) else 0):
-            some, slots, homes = rows[span], taken.slots[span], taken.homes[span]
-            slots[:], homes[:] = self.slots[some], self.homes[some]
-            slots[some < 0] = homes[some < 0] = 0
-        return taken
-
-    def put(self, rows: Array, other: Table) -> None:
-        for span in spill.spans(len(rows)):
-            self.slots[rows[span]] = other.slots[span]
-            self.homes[rows[span]] = other.homes[span]
+READ_PAGES = 512  # at a time, by one thread
+_MOST_GROUPS_AHEAD = 1024  # that a writer claims; it costs no disk
 
 
-def record_bytes(manifest: Manifest) -> int:
-    return len(manifest.encoded) + 4 * (BLOCK_PAGES + 1) * len(manifest) + 2 * PAGE
-
-
-def write_record(path: Path, manifest: bytes | memoryview, table: Table, watch: spill.Watch) -> None:
-    def body() -> Iterator[memoryview]:
-        yield memoryview(_ARRAY_OF_THREE)
-        for part in (
-            manifest,
-            *(column.reshape(-1).view(np.uint8).data for column in (table.slots, table.homes)),
-        ):
-            yield memoryview(spill.LONG_BYTES_MARK + len(part).to_bytes(4))
-            yield from spill.pieces(part)
-        watch.check()  # before the file gets its name
-
-    durable.write_file(path, chain([memoryview(digest_of(body()))], body()))
-
-
-def read_record(path: Path) -> tuple[memoryview, Table]:
-    try:
-        content = read_whole(path)
-    except OSError as error:
-        if error.errno not in (errno.EIO, errno.ENOENT):
-            raise
-        raise BadCopy(f"The record {path.name} cannot be read: {error.strerror}.") from error
-    if digest_of(spill.pieces(content[DIGEST_BYTES:])) != content[:DIGEST_BYTES]:
-        raise BadCopy(f"The record {path.name} does not match its checksum.")
-    parts = msgspec.msgpack.decode(content[DIGEST_BYTES:], type=tuple[memoryview, memoryview, memoryview])
-    manifest, slots, homes = map(spill.copied, parts)  # which aligns them
-    return manifest, Table(np.frombuffer(slots, "<u4").reshape(-1, BLOCK_PAGES), np.frombuffer(homes, "<u4"))
-
-
-def read_whole(path: Path) -> memoryview:
-    with path.open("rb") as file:
-        return read_next(file, os.fstat(file.fileno()).st_size)
-
-
-def read_next(file: BufferedReader, length: int) -> memoryview:
-    """What the file lacks of that length is zeros."""
-    content = spill.zeros(length, np.uint8).data
-    for piece in spill.pieces(content):
-        file.readinto(piece)
-    return content
+def batches_of(manifest: Manifest, rows: Array) -> list[Array]:
+    return list(batches(rows, manifest.page_counts[rows], READ_PAGES, READ_PAGES))
 
 
 class Lease:
-    """A claim on the heap and a way to reach its pages. Closing it twice is harmless."""
+    """A claim on a job's slots and a way to reach them. Closing it twice is harmless."""
 
-    def __init__(self, heap: Heap, closed: Callable[[], None], watch: spill.Watch) -> None:
-        self.heap = heap
+    def __init__(self, heaps: Heaps, closed: Callable[[], None], watch: spill.Watch) -> None:
+        self.heaps = heaps
         self.watch = watch  # over every table that it rests on
-        self.file = heap.open()
+        self.file = heaps.open()
         self.claim = Claim()
         self.cleanup = ExitStack()
         self.cleanup.callback(closed)
-        self.cleanup.callback(heap.release, self.claim)
+        self.cleanup.callback(heaps.release, self.claim)
         self.cleanup.callback(self.file.close)
 
     def close(self) -> None:
@@ -127,58 +50,82 @@ class Lease:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-
-class Reader(Lease):
-    """Pins a version: it stays readable, whatever is dropped or folded meanwhile."""
-
-    def __init__(
-        self, heap: Heap, closed: Callable[[], None], watch: spill.Watch, manifest: Manifest, table: Table
-    ) -> None:
-        super().__init__(heap, closed, watch)
-        self.manifest = manifest
-        self.table = table
-        heap.hold(table.slots, self.claim)
-
-    def read(self, rows: Array) -> Array:
+    def read_rows(self, manifest: Manifest, table: Table, rows: Array) -> Array:
         """The non-zero pages of those rows, verified."""
-        pages = self.file.read(self.table.slots[rows][self.manifest.present(rows)])
-        self.manifest.check(rows, pages)
+        pages = self.file.read(table.slots[rows][manifest.present(rows)])
+        manifest.check(rows, pages)
         return pages
 
-    def batches(self, rows: Array) -> list[Array]:
-        return list(batches(rows, self.manifest.page_counts[rows], READ_PAGES, READ_PAGES))
-
-    def verify(self, since: float | None = None, new: Claim | None = None) -> None:
-        """Reads back from the disk all of it, or each block with a page that is not `new` nor read since."""
-        times, buffer = self.heap.read_times, read_back.aligned_pages(READ_PAGES + BLOCK_PAGES)
+    def read_back(self, manifest: Manifest, table: Table, is_wanted: Callable[[Array], Array]) -> None:
+        """Reads the wanted slots from the disk itself, and raises `BadCopy` unless they are right."""
+        ledger, buffer = self.heaps.disk.read_back, aligned_pages(READ_PAGES + BLOCK_PAGES)
+        spans = [(span, (table.slots[span] != 0) & is_wanted(table.slots[span])) for span in _spans(table)]
+        groups = [np.unique(table.slots[span][wanted] // BLOCK_PAGES) for span, wanted in spans]
+        if not sum(map(len, groups)):
+            return
         with closing(self.file.uncached()) as disk:
-            for span in spill.spans(len(self.manifest)):
-                slots = self.table.slots[span]
-                unread = slots != 0
-                if since is not None:
-                    unread &= ~times.are_since(slots, since)
-                if new is not None:
-                    unread &= ~new.covers(slots)
-                for rows in self.batches(np.flatnonzero(unread.any(axis=1)) + span.start):
-                    present, moment = self.table.slots[rows][self.manifest.present(rows)], read_back.now()
-                    self.manifest.check(rows, disk.read(present, buffer))
-                    times.note(present, moment)
+            sound = ledger.check_sums(disk, np.unique(np.concatenate(groups)))
+            for span, wanted in spans:
+                wanted[wanted] = ~np.isin(table.slots[span][wanted] // BLOCK_PAGES, sound)
+                for rows in batches_of(manifest, np.flatnonzero(wanted.any(axis=1)) + span.start):
+                    slots, moment = table.slots[rows][manifest.present(rows)], read_back.now()
+                    manifest.check(rows, disk.read(slots, buffer))
+                    ledger.note(slots[slots < IN_MEMORY], moment)
+
+    def is_stale(self, manifest: Manifest) -> Callable[[Array], Array]:
+        """Flags the slots on the disk that must be read back before a new version may share them."""
+        since = read_back.now() - read_back.trusted_seconds(manifest.page_bytes)
+        return lambda slots: (slots < IN_MEMORY) & ~self.heaps.disk.read_back.are_since(slots, since)
+
+
+class Reader(Lease):
+    """Pins a version: it stays readable, whatever is dropped or compacted meanwhile."""
+
+    def __init__(
+        self, heaps: Heaps, closed: Callable[[], None], watch: spill.Watch, manifest: Manifest, table: Table
+    ) -> None:
+        super().__init__(heaps, closed, watch)
+        self.manifest = manifest
+        self.table = table
+        heaps.hold(table.slots, self.claim)
+
+    def read(self, rows: Array) -> Array:
+        return self.read_rows(self.manifest, self.table, rows)
+
+    def batches(self, rows: Array) -> list[Array]:
+        return batches_of(self.manifest, rows)
+
+    def verify(self) -> None:
+        self.read_back(self.manifest, self.table, lambda slots: slots != 0)
 
 
 class Draft(Lease):
-    """Writes the pages of a version that has no record yet. Several threads may `store` at once."""
+    """Appends the pages of a version that is not listed yet, to the disk or to memory."""
 
     def __init__(
-        self, heap: Heap, closed: Callable[[], None], watch: spill.Watch, room: Room, reservation: Reservation
+        self,
+        heaps: Heaps,
+        closed: Callable[[], None],
+        watch: spill.Watch,
+        room: Room,
+        reservation: Reservation,
+        in_memory: bool,
     ) -> None:
-        super().__init__(heap, closed, watch)
+        super().__init__(heaps, closed, watch)
+        self.in_memory = in_memory
+        self.is_listed = False
+        self.written_bytes = 0
+        self._heap = heaps.memory if in_memory else heaps.disk
         self._room = room
         self._reservation = reservation
         self._lock = threading.Lock()
-        self._groups: Array = np.zeros(0, np.int64)
-        self._loose_slots: Array = np.zeros(0, np.int64)
-        self.new = Claim()  # the slots that it shares with no older version
+        self._own = Claim()
+        self._taken: list[Array] = [np.zeros(0, np.int64)]
+        self._free_groups = self._taken[0]
+        # Pages of blocks that are not wholly new are packed into one group after another.
+        self._open_group, self._open_pages, self._open_sum = 0, BLOCK_PAGES, blake3()
         self.cleanup.callback(self.release_room)
+        self.cleanup.callback(self._let_go)
 
     def reserve(self, size: int) -> None:
         self._room.reserve(self._reservation, size)
@@ -189,46 +136,83 @@ class Draft(Lease):
     def release_room(self) -> None:
         self._room.release(self._reservation)
 
-    def store(self, table: Table, pages: Array, given: Array, changed: Array) -> None:
+    def has_written(self, slots: Array) -> Array:
+        return np.isin(slots // BLOCK_PAGES, np.concatenate(self._taken))
+
+    def store(
+        self, table: Table, pages: Array, given: Array, changed: Array, names: Array | None = None
+    ) -> None:
         """Writes the changed pages of some rows, and updates `table` to match.
 
-        `given` flags the pages that `pages` consists of, `changed` those of them that are new and not zeros,
-        and `table` has the slots of the rest. A block that is mostly new gets a home of its own. Other
-        changes go to loose slots, one after another, to be folded into their block's home later.
+        `given` flags the pages that `pages` consists of, and `changed` those of them that are new and not
+        zeros. If the rows' `names` are known, a block that is wholly new need not be hashed again.
         """
-        present = changed | (table.slots != 0)
-        rehomed = gets_new_home(table.homes, present.sum(axis=1), changed.sum(axis=1))
-        at_home, loose = present & rehomed[:, None], changed & ~rehomed[:, None]
-        written = at_home | loose
-        self.spend(int(written.sum()) * PAGE)
+        is_whole = np.asarray(changed.all(axis=1))
+        whole, loose = changed & is_whole[:, None], changed & ~is_whole[:, None]
+        self.spend(size := int(changed.sum()) * PAGE)
         with self._lock:
-            groups = self._take_groups(int(rehomed.sum()))
-            table.slots[loose] = self._take_loose_slots(int(loose.sum()))
-        if len(groups):
-            table.homes[rehomed] = groups
-            table.slots[at_home] = block_pages(groups)[present[rehomed]]
-        chosen = written[given]
-        self.file.write(table.slots[written], pages if chosen.all() else pages[chosen])
+            self.written_bytes += size
+            if is_whole.any():
+                content = pages if is_whole.all() else pages[whole[given]]
+                table.slots[is_whole] = self._append_blocks(
+                    content, None if names is None else names[is_whole]
+                )
+            if loose.any():
+                table.slots[loose] = self._append_pages(pages[loose[given]])
 
-    def _take_groups(self, count: int) -> Array:
-        if len(self._groups) < count:
-            more = self.heap.allocate(self.claim, max(count, _ALLOCATE_GROUPS))
-            self._groups = np.concatenate([self._groups, more])
-            masks = np.zeros(more[-1] + 1, "<u2")
-            masks[more] = 0xFFFF
-            self.new.add(masks)
-        groups, self._groups = self._groups[:count], self._groups[count:]
-        return groups
+    def rewrite(self, manifest: Manifest, table: Table, is_moving: Callable[[Array], Array]) -> None:
+        """Appends some of a version's pages anew. Their blocks are verified, or rot would get a sound sum."""
+        for span in _spans(table):
+            moving = (table.slots[span] != 0) & is_moving(table.slots[span])
+            for rows in batches_of(manifest, np.flatnonzero(moving.any(axis=1)) + span.start):
+                part, pages = table.take(rows), self.read_rows(manifest, table, rows)
+                self.store(
+                    part, pages, manifest.present(rows), moving[rows - span.start], manifest.names[rows]
+                )
+                table.put(rows, part)
 
-    def _take_loose_slots(self, count: int) -> Array:
-        if len(self._loose_slots) < count:
-            more = block_pages(self._take_groups(max(count // BLOCK_PAGES + 1, 64)))
-            self._loose_slots = np.concatenate([self._loose_slots, more.reshape(-1)])
-        slots, self._loose_slots = self._loose_slots[:count], self._loose_slots[count:]
+    def _append_blocks(self, pages: Array, names: Array | None) -> Array:
+        groups = self._take_groups(len(pages) // BLOCK_PAGES)
+        slots = block_pages(groups)
+        self.file.write(slots.reshape(-1), pages)
+        if not self.in_memory:
+            counts = np.full(len(groups), BLOCK_PAGES)
+            digests = (
+                hash_blocks(pages, counts) if names is None else [name.tobytes() for name in names[:, None]]
+            )
+            self._heap.read_back.wrote(groups, read_back.sums_of(digests), BLOCK_PAGES)
         return slots
 
+    def _append_pages(self, pages: Array) -> Array:
+        used, count = self._open_pages, len(pages)
+        groups = np.append(self._open_group, self._take_groups((used + count - 1) // BLOCK_PAGES))
+        slots: Array = block_pages(groups).reshape(-1)[used : used + count]
+        self._open_pages = BLOCK_PAGES  # in case the write fails
+        self.file.write(slots, pages)
+        self._open_group, self._open_pages = int(groups[-1]), (used + count - 1) % BLOCK_PAGES + 1
+        if not self.in_memory:
+            self._open_sum.update(pages[: BLOCK_PAGES - used].reshape(-1).data)
+            digests = [self._open_sum.digest()]
+            for start in range(BLOCK_PAGES - used, count, BLOCK_PAGES):
+                self._open_sum = blake3(pages[start : start + BLOCK_PAGES].reshape(-1).data)
+                digests.append(self._open_sum.digest())
+            counts = np.append(np.full(len(groups) - 1, BLOCK_PAGES), self._open_pages)
+            touched = slice(int(used == BLOCK_PAGES), None)
+            self._heap.read_back.wrote(groups[touched], read_back.sums_of(digests)[touched], counts[touched])
+        return slots
 
-def gets_new_home(homes: Array, present_pages: Array, changed_pages: Array) -> Array:
-    outgrown = (homes == 0) & (present_pages >= _REWRITE_PAGES) & (changed_pages > 0)
-    rehomed: Array = (changed_pages >= _REWRITE_PAGES) | outgrown
-    return rehomed
+    def _take_groups(self, count: int) -> Array:
+        if (lacking := count - len(self._free_groups)) > 0:
+            ahead = min(sum(map(len, self._taken)), _MOST_GROUPS_AHEAD)
+            self._taken.append(self._heap.allocate(self._own, max(lacking, ahead)))
+            self._free_groups = np.concatenate([self._free_groups, self._taken[-1]])
+        groups, self._free_groups = self._free_groups[:count], self._free_groups[count:]
+        return groups
+
+    def _let_go(self) -> None:
+        self.heaps.release(self.claim)
+        self.heaps.release(self._own, sweep=not self.is_listed)
+
+
+def _spans(table: Table) -> Iterator[slice]:
+    return spill.spans(len(table.slots))

@@ -5,13 +5,12 @@ from __future__ import annotations
 import os
 import secrets
 import stat
-from collections.abc import Mapping
 from contextlib import ExitStack
 from functools import partial
 from itertools import islice
 from pathlib import Path
 
-from tidepool.checkpoint.disk.heap import write_all, write_pages
+from tidepool.checkpoint.disk.pages import write_all, write_pages
 from tidepool.checkpoint.disk.version import READ_PAGES, Reader
 from tidepool.checkpoint.tables.arrays import PAGE, Array, in_parallel, np
 from tidepool.checkpoint.tables.entries import Entry, Kind
@@ -23,18 +22,16 @@ _THREADS = 2  # one hashes while the other writes; the kernel lets only one writ
 _CREATE = os.O_WRONLY | os.O_CREAT | os.O_EXCL | os.O_NOFOLLOW
 
 
-def restore(reader: Reader, directory: Path, ready: Mapping[int, Path] | None = None) -> None:
-    """`ready` has files, by entry, that are verified already and only need moving in."""
+def restore(reader: Reader, directory: Path) -> None:
     directory.mkdir(0o700, parents=True, exist_ok=True)
     if any(directory.iterdir()):
         raise TidepoolError(Code.CONFLICT, f"{directory} is not empty. Restore into a new directory.")
     with Cursor(directory, stat.S_IRWXU) as cursor:
-        _Builder(reader, cursor, ready or {}).build(directory)
+        _Builder(reader, cursor).build(directory)
 
 
 class _Builder:
-    def __init__(self, reader: Reader, cursor: Cursor, ready: Mapping[int, Path]) -> None:
-        self._ready = ready
+    def __init__(self, reader: Reader, cursor: Cursor) -> None:
         self._reader = reader
         self._manifest = reader.manifest
         self._cursor = cursor
@@ -58,8 +55,7 @@ class _Builder:
                     self._cursor.enter(entry.name)
                     open_directories.append(entry)
                 elif entry.kind is Kind.FILE:
-                    if not (index in self._ready and self._move_file(parent, entry, self._ready[index])):
-                        self._make_file(parent, entry)
+                    self._make_file(parent, entry)
                 else:
                     self._make_special(parent, entry)
                 if index in linked:
@@ -81,20 +77,6 @@ class _Builder:
             os.mkfifo(entry.name, 0o600, dir_fd=parent)
             os.chmod(entry.name, entry.mode, dir_fd=parent)
         os.utime(entry.name, ns=(entry.mtime_ns, entry.mtime_ns), dir_fd=parent, follow_symlinks=False)
-
-    def _move_file(self, parent: int, entry: Entry, source: Path) -> bool:
-        """False if it cannot be renamed there, as onto another file system."""
-        try:
-            os.rename(source, entry.name, dst_dir_fd=parent)
-        except OSError:
-            return False
-        self._next_row += entry.rows
-        descriptor = os.open(entry.name, os.O_RDONLY | os.O_NOFOLLOW, dir_fd=parent)
-        try:
-            self._set_metadata(entry, descriptor)
-        finally:
-            os.close(descriptor)
-        return True
 
     def _make_file(self, parent: int, entry: Entry) -> None:
         first = self._next_row

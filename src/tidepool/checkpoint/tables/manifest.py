@@ -58,7 +58,7 @@ class Manifest:
         _require(digest_of(spill.pieces(encoded)).hex() == checkpoint.root, "does not match the root hash")
         try:
             document = _decoder.decode(encoded)
-            _require(document.format == Format.COPY_STORE.version, "is of an unknown format")
+            _require(document.format == Format.MANIFEST.version, "is of an unknown format")
             self.entries = Entries.within(document.entries)
             stops, self.sizes = _check_tree(self.entries)
         except (ValueError, RecursionError) as error:
@@ -79,6 +79,7 @@ class Manifest:
         self.page_counts = spill.zeros(rows, np.int32)
         self.places = spill.zeros(rows, np.int64)
         self._index_blocks(stops)
+        self.page_bytes = int(self.page_counts.sum()) * PAGE
 
     def __len__(self) -> int:
         return len(self.names)

@@ -1,81 +1,190 @@
-"""Versions that have partly arrived. They are kept in memory, so a transfer resumes until the agent stops."""
+"""Versions on their way in. Two transfers may fill one at once, and others pass it on meanwhile.
+
+What a broken transfer brought is kept until the agent stops, so that the next one resumes.
+"""
 
 from __future__ import annotations
 
 import threading
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 
+from tidepool.checkpoint.disk.record import Table
 from tidepool.checkpoint.disk.shelf import JobShelf
-from tidepool.checkpoint.disk.version import Reader, Table
+from tidepool.checkpoint.disk.version import Reader
+from tidepool.checkpoint.errors import NoCopy
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tables.arrays import PAGE, Array, np
 from tidepool.checkpoint.tables.manifest import Manifest
-from tidepool.checkpoint.wire.delta_file import DeltaWriter
-from tidepool.checkpoint.wire.messages import Offer
+from tidepool.checkpoint.wire.delta import Delta
+from tidepool.checkpoint.wire.messages import Frame
+from tidepool.model.ids import JobId
 from tidepool.model.job import Checkpoint
 
 MAX_BROKEN = 8  # kept at once; the oldest goes first
+_LOOK_SECONDS = 0.1  # at whether a relay that waits has been cancelled
 
 
 class Arrival:
-    def __init__(self, shelf: JobShelf, manifest: Manifest, alarms: int, watch: spill.Watch) -> None:
+    def __init__(
+        self, shelf: JobShelf, manifest: Manifest, alarms: int, watch: spill.Watch, in_memory: bool
+    ) -> None:
         self.shelf = shelf
         self.manifest = manifest
         self.alarms = alarms  # the shelf's, from before any block was adopted
         self.table = Table.blank(len(manifest))
         self.missing: Array = np.ones(len(manifest), bool)
-        self.delta: DeltaWriter | None = None
-        self.offer: Offer | None = None
-        self.draft = shelf.draft(watch)
+        self.missing_rows = len(manifest)
+        self.delta: Delta | None = None  # None until it is under way
+        self.draft = shelf.draft(watch, in_memory)
+        self.lock = threading.Lock()  # of whoever adds to it
+        self.is_over = False  # it has been listed, or has failed
+        self.receivers = self.relays = 0
+        self.forwards = 0  # of the receivers, those whose senders begin with the first row
 
     def adopt(self, donor: Reader) -> None:
         """Shares every missing block that a verified version has, under whatever file name."""
         for span in spill.spans(len(self.manifest)):
             rows = np.flatnonzero(self.missing[span]) + span.start
             found = donor.manifest.rows_named(self.manifest.names[rows])
-            rows, found = rows[found >= 0], found[found >= 0]
-            self.table.put(rows, donor.table.take(found))
-            self.missing[rows] = False
-        self.pin()
+            self.fill(rows[found >= 0], donor.table.take(found[found >= 0]))
+
+    def fill(self, rows: Array, table: Table, frame: Frame | None = None) -> None:
+        """In this order, as relays look on with no lock. They pass on the `frame`."""
+        self.table.put(rows, table)
+        if frame and self.delta is not None:
+            self.delta.add(frame)
+        filled = int(self.missing[rows].sum())
+        self.missing[rows] = False
+        self.missing_rows -= filled
 
     def missing_bytes(self) -> int:
         return int(self.manifest.page_counts.sum(where=self.missing)) * PAGE
 
-    def pin(self) -> None:
-        """Claims the pages that it shares with other versions. Call before their readers close."""
-        self.draft.heap.hold(self.table.slots, self.draft.claim)
+    def share(self, donor: Reader) -> None:
+        """Keeps that version's pages for as long as it may rest on them."""
+        self.draft.heaps.hold(donor.table.slots, self.draft.claim)
+
+    def finish(self) -> None:
+        with self.lock:
+            if not self.is_over:
+                self.is_over = True
+                delta = self.delta.settle() if self.delta is not None else None
+                self.shelf.commit(self.draft, self.manifest, self.table, self.alarms, delta)
+                self.draft.release_room()
+                self.shelf.measure()
+            elif not self.draft.is_listed:
+                raise NoCopy("The copy has failed in another transfer.")
+
+    @property
+    def is_sound(self) -> bool:
+        shelf = self.shelf
+        return (
+            not (self.is_over or shelf.deleted)
+            and self.alarms == shelf.alarms
+            and self.draft.watch.is_clear()
+        )
 
 
-class BrokenArrivals:
+class Arrivals:
     def __init__(self) -> None:
-        self._lock = threading.Lock()
-        self._kept: list[Arrival] = []
+        self._changed = threading.Condition()
+        self._making = threading.Lock()
+        self._all: list[Arrival] = []
+        self._expected: Counter[tuple[JobId, Checkpoint]] = Counter()
 
-    def keep(self, arrival: Arrival) -> None:
-        arrival.draft.release_room()
+    @contextmanager
+    def expecting(self, job: JobId, checkpoint: Checkpoint) -> Iterator[None]:
+        """Meanwhile a relay waits for it to begin. Never blocks."""
+        with self._changed:
+            self._expected[job, checkpoint] += 1
+        try:
+            yield
+        finally:
+            with self._changed:
+                self._expected -= Counter([(job, checkpoint)])
+                self._changed.notify_all()
+
+    def join(
+        self, shelf: JobShelf, checkpoint: Checkpoint, in_memory: bool, new: Callable[[], Arrival]
+    ) -> Arrival:
+        """As a receiver."""
+        self._close_idle(lambda arrival: not arrival.is_sound)
+        with self._making:
+            with self._changed:
+                for arrival in self._of(shelf.job, checkpoint):
+                    if arrival.draft.in_memory == in_memory and arrival.is_sound:
+                        arrival.receivers += 1
+                        return arrival
+            arrival = new()
+            with self._changed:
+                arrival.receivers += 1
+                self._all.append(arrival)
+            return arrival
+
+    def leave(self, arrival: Arrival, resumable: bool) -> None:
+        with self._changed:
+            arrival.receivers -= 1
+            if not arrival.receivers:
+                arrival.is_over |= not resumable
+                arrival.draft.release_room()
+            self._changed.notify_all()
         arrival.shelf.measure()
-        with self._lock:
-            self._kept.append(arrival)
-        self._close(lambda kept: kept.shelf.deleted or kept in self._kept[:-MAX_BROKEN])
+        self._close_idle(
+            lambda each: each.is_over or each.shelf.deleted or each in self._idle()[:-MAX_BROKEN]
+        )
 
-    def resume(self, shelf: JobShelf, checkpoint: Checkpoint) -> Arrival | None:
-        self._close(lambda kept: kept.alarms != kept.shelf.alarms or not kept.draft.watch.is_clear())
-        with self._lock:
-            for kept in self._kept:
-                if kept.shelf is shelf and kept.manifest.checkpoint == checkpoint:
-                    self._kept.remove(kept)
-                    return kept
-        return None
+    def advanced(self) -> None:
+        with self._changed:
+            self._changed.notify_all()
+
+    def wait_for(self, condition: Callable[[], object], stop: threading.Event) -> None:
+        with self._changed:
+            while not self._changed.wait_for(condition, _LOOK_SECONDS):
+                if stop.is_set():
+                    raise ConnectionError("The relay was cancelled.")
+
+    @contextmanager
+    def following(
+        self, job: JobId, checkpoint: Checkpoint, stop: threading.Event
+    ) -> Iterator[Arrival | None]:
+        """As a relay. None if nothing is bringing that version any more."""
+
+        def begun() -> Arrival | None:
+            active = (each for each in self._of(job, checkpoint) if each.receivers and each.delta is not None)
+            return next(active, None)
+
+        with self._changed:
+            self.wait_for(lambda: begun() or not self._expected[job, checkpoint], stop)
+            if arrival := begun():
+                arrival.relays += 1
+        try:
+            yield arrival
+        finally:
+            if arrival:
+                with self._changed:
+                    arrival.relays -= 1
+                self._close_idle(lambda each: each.is_over or each.shelf.deleted)
+
+    def is_expected(self, job: JobId, checkpoint: Checkpoint) -> bool:
+        return self._expected[job, checkpoint] > 0
 
     def discard(self, shelf: JobShelf, up_to_number: float = float("inf")) -> None:
-        self._close(lambda kept: kept.shelf is shelf and kept.manifest.checkpoint.number <= up_to_number)
+        self._close_idle(lambda kept: kept.shelf is shelf and kept.manifest.checkpoint.number <= up_to_number)
 
-    def discard_all(self) -> None:
-        self._close(lambda _: True)
+    def discard_all(self, in_memory: bool = False) -> None:
+        self._close_idle(lambda kept: kept.draft.in_memory or not in_memory)
 
-    def _close(self, unwanted: Callable[[Arrival], bool]) -> None:
-        with self._lock:
-            closing = [kept for kept in self._kept if unwanted(kept)]
-            self._kept = [kept for kept in self._kept if kept not in closing]
-        for kept in closing:
-            kept.draft.close()
+    def _of(self, job: JobId, checkpoint: Checkpoint) -> list[Arrival]:
+        return [each for each in self._all if (each.shelf.job, each.manifest.checkpoint) == (job, checkpoint)]
+
+    def _idle(self) -> list[Arrival]:
+        return [arrival for arrival in self._all if not (arrival.receivers or arrival.relays)]
+
+    def _close_idle(self, unwanted: Callable[[Arrival], bool]) -> None:
+        with self._changed:
+            closing = list(filter(unwanted, self._idle()))
+            self._all = [arrival for arrival in self._all if arrival not in closing]
+        for arrival in closing:
+            arrival.draft.close()

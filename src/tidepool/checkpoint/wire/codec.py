@@ -26,7 +26,6 @@ _SAMPLE_STRIDE = 17  # shares no factor with the strides that arrays tend to hav
 _WORD = 8
 _INCOMPRESSIBLE = 0.98  # a sample that keeps this much of its size
 _MAX_DICTIONARY_BYTES = 12 * 2**20  # zstd holds three times as much
-_ZSTD_HEADER_BYTES, _ZSTD_BLOCK_BYTES, _ZSTD_BLOCK_HEADER_BYTES = 10, 128 * 1024, 3
 _PATCH_TABLE_BITS = 18  # enough for the long matches of moved data, and four times as quick as 20
 _THREADS = 2
 _FRAMES_AT_ONCE = 8
@@ -103,7 +102,7 @@ def _transform(encoding: Encoding, pages: Array, former: Array) -> memoryview:
     return np.ascontiguousarray(pages).reshape(-1).data
 
 
-def _untransform(encoding: Encoding, content: bytes, former: Array, differs: Array) -> Array:
+def _untransform(encoding: Encoding, content: bytes | memoryview, former: Array, differs: Array) -> Array:
     octets = np.frombuffer(content, np.uint8)
     if encoding is Encoding.XOR_SHUFFLE:
         octets = np.stack(list(octets.reshape(_WORD, -1)), axis=1)
@@ -111,28 +110,22 @@ def _untransform(encoding: Encoding, content: bytes, former: Array, differs: Arr
     return pages ^ former[differs] if encoding in (Encoding.XOR, Encoding.XOR_SHUFFLE) else pages
 
 
-def whole_frames(reader: Reader, rows: Array) -> Iterator[Frame]:
-    """Frames that need no base."""
-    for batch in batches(rows, reader.manifest.page_counts[rows], FRAME_PAGES, MAX_FRAME_ROWS):
-        masks = to_masks(reader.manifest.present(batch)).tolist()
-        payload = compress(reader.read(batch).reshape(-1).data)
-        yield Frame(batch.tolist(), [-1] * len(batch), masks, Encoding.PLAIN, [], payload)
-
-
-def frame_from(outline: Outline, reader: Reader) -> Frame:
-    """The pages are not verified, which would mean reading their whole blocks. The receiver does that."""
-    pages = reader.file.read(reader.table.slots[outline.rows][to_flags(np.array(outline.sent))])
-    payload = compress(pages.reshape(-1).data)
-    return Frame(outline.rows, outline.sources, outline.sent, Encoding.PLAIN, [], payload)
+def plain_frame(rows: list[int], sources: list[int], sent: list[int], pages: Array) -> Frame:
+    """It refers to `pages`, and does not copy them, unless a sample shows that they are worth compressing."""
+    content = pages.reshape(-1).data
+    if len(pages) > 2 * _SAMPLE_STRIDE:
+        sample = pages[::_SAMPLE_STRIDE].tobytes()
+        if len(compress(sample)) >= _INCOMPRESSIBLE * len(sample):
+            return Frame(rows, sources, sent, Encoding.RAW, [], content)
+    return Frame(rows, sources, sent, Encoding.PLAIN, [], memoryview(compress(content)))
 
 
 def wire_bytes(frame: Frame | Outline) -> int:
     """An outline is only made for pages that will not compress."""
     if isinstance(frame, Frame):
         return len(encode(frame))
-    size = sum(mask.bit_count() for mask in frame.sent) * PAGE
-    headers = _ZSTD_HEADER_BYTES + -(-size // _ZSTD_BLOCK_BYTES) * _ZSTD_BLOCK_HEADER_BYTES
-    return len(encode(frame)) + size + headers
+    empty = Frame(frame.rows, frame.sources, frame.sent, Encoding.RAW, [], memoryview(b""))
+    return len(encode(empty)) + sum(mask.bit_count() for mask in frame.sent) * PAGE
 
 
 class DeltaEncoder:
@@ -182,7 +175,7 @@ class DeltaEncoder:
         if encoding is Encoding.PLAIN and (sent == present).all():
             sources = np.full(len(rows), -1)
         outline = rows.tolist(), sources.tolist(), to_masks(sent).tolist()
-        return Frame(*outline, encoding, reference, payload) if payload else Outline(*outline)
+        return Frame(*outline, encoding, reference, memoryview(payload)) if payload else Outline(*outline)
 
     def _changes(self, rows: Array, sources: Array) -> tuple[Array, Array, Array]:
         """Flags for the pages that differ, and those pages as they are and as they were, unverified."""
@@ -232,7 +225,7 @@ def store_frame(frame: Frame, manifest: Manifest, base: Reader | None, draft: Dr
     differs = sent[present]
     size = int(differs.sum()) * PAGE
     reference = base.read(np.array(frame.reference)).tobytes() if base and frame.reference else b""
-    content = decompress(frame.payload, size, reference)
+    content = frame.payload if frame.encoding is Encoding.RAW else decompress(frame.payload, size, reference)
     if len(content) != size:
         raise BadCopy("A frame is cut short.")
     table = base.table.take(sources) if base else Table.blank(len(rows))
@@ -240,9 +233,10 @@ def store_frame(frame: Frame, manifest: Manifest, base: Reader | None, draft: Dr
     if frame.stands_alone:
         pages = np.frombuffer(content, np.uint8).reshape(-1, PAGE)
     else:
-        pages = draft.file.read(table.slots[present])  # what is kept of these is verified with the rest
+        is_xor = frame.encoding in (Encoding.XOR, Encoding.XOR_SHUFFLE)
+        slots = table.slots[present]
+        pages = draft.file.read(slots if is_xor else slots * ~differs)  # these are verified with the rest
         pages[differs] = _untransform(frame.encoding, content, pages, differs)
     manifest.check(rows, pages)
-    draft.store(table, pages, present, sent)
-    draft.file.behind.wrote(size)
+    draft.store(table, pages, present, sent, manifest.names[rows])
     return table

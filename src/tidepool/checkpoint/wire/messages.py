@@ -1,8 +1,8 @@
-"""What the two ends of a transfer say, and what a stored delta consists of.
+"""What the two ends of a transfer say.
 
 receiver: Have, or Done     sender: Offer     receiver: Want     sender: Frame..., End     receiver: Done
 
-Either end may say Refuse instead.
+Either end may say Refuse instead. A receiver says Done early if another sender has brought the rest.
 """
 
 from enum import IntEnum
@@ -35,6 +35,7 @@ class Encoding(IntEnum):
     XOR = 1  # with the pages at the same places in the source rows
     XOR_SHUFFLE = 2  # and then byte 0 of every 8-byte word, byte 1 of every word, ...
     PATCH = 3  # compressed with the reference rows as a dictionary, for data that has moved
+    RAW = 4  # plain, and not compressed
 
 
 class _Message(Struct, frozen=True, array_like=True, tag=True):
@@ -45,6 +46,7 @@ class Have(_Message, frozen=True):
     format: int
     versions: Annotated[tuple[Checkpoint, ...], Meta(max_length=MAX_HAVE)]
     takes_short_pieces: bool = False  # before 0.3.0, only a message's last piece could be short
+    takes_raw: bool = False  # and `NO_BASE`; neither before 0.4.0
 
 
 class Offer(_Message, frozen=True):
@@ -56,6 +58,7 @@ class Offer(_Message, frozen=True):
 
 class Want(_Message, frozen=True):
     rows: bytes  # a bit for each, compressed
+    backwards: bool = False  # another sender has begun with the first row
 
 
 class Frame(_Message, frozen=True):
@@ -64,16 +67,17 @@ class Frame(_Message, frozen=True):
     sent: Annotated[list[_Mask], Meta(max_length=MAX_FRAME_ROWS)]  # each row's pages that are in the payload
     encoding: Encoding
     reference: Annotated[list[_Row], Meta(max_length=MAX_REFERENCE_ROWS)]
-    payload: bytes
+    payload: memoryview
 
     @property
     def stands_alone(self) -> bool:
         """Whether it owes nothing to a base, so that any holder of its blocks can make it again."""
-        return self.encoding is Encoding.PLAIN and max(self.sources) < 0 and not self.reference
+        is_plain = self.encoding in (Encoding.PLAIN, Encoding.RAW)
+        return is_plain and max(self.sources) < 0 and not self.reference
 
 
-class Outline(_Message, frozen=True):
-    """In a stored delta only, in place of a plain frame, whose payload can be read from the version."""
+class Outline(Struct, frozen=True, array_like=True):
+    """Never sent. It stands for a plain frame, whose payload can be read from the version."""
 
     rows: list[_Row]
     sources: list[_Source]
@@ -94,7 +98,7 @@ class Refuse(_Message, frozen=True):
     needs: Annotated[int, Meta(ge=0)] = 0  # as in `TransferFailed`
 
 
-Message: TypeAlias = Have | Offer | Want | Frame | Outline | End | Done | Refuse
+Message: TypeAlias = Have | Offer | Want | Frame | End | Done | Refuse
 
 _decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
 

@@ -1,0 +1,46 @@
+"""How a version arrived, kept in memory so that it can be passed on without comparing or encoding again.
+
+Of most frames it keeps only the *outline*: which pages, of which blocks. Those are read again when they are
+sent. A payload is kept for a little while, for a relay; and for good only if it is an XOR or a patch.
+"""
+
+from __future__ import annotations
+
+import msgspec
+
+from tidepool.checkpoint.wire.messages import Encoding, Frame, Offer, Outline
+
+KEPT_BYTES = 16 * 2**20  # of payloads; the oldest go first
+
+_decode = msgspec.msgpack.Decoder(Outline).decode
+
+
+class Delta:
+    """One thread adds to it, while others read."""
+
+    def __init__(self, offer: Offer, kept_bytes: float = KEPT_BYTES) -> None:
+        self.offer = offer
+        self._outlines: list[bytes] = []  # encoded, since objects would take ten times the memory
+        self._frames: dict[int, Frame] = {}
+        self._room = kept_bytes
+
+    def __len__(self) -> int:
+        return len(self._outlines)
+
+    def __getitem__(self, index: int) -> Frame | Outline:
+        return self._frames.get(index) or _decode(self._outlines[index])
+
+    def add(self, frame: Frame | Outline) -> None:
+        if isinstance(frame, Frame) and frame.encoding is not Encoding.RAW:
+            self._frames[len(self)] = frame
+            self._room -= len(frame.payload)
+            while self._room < 0:
+                self._room += len(self._frames.pop(next(iter(self._frames))).payload)
+        self._outlines.append(msgspec.msgpack.encode(Outline(frame.rows, frame.sources, frame.sent)))
+
+    def settle(self) -> Delta | None:
+        """What is worth keeping once the version is whole."""
+        self._frames = {
+            index: each for index, each in self._frames.items() if each.encoding is not Encoding.PLAIN
+        }
+        return self if self.offer.base else None

@@ -1,0 +1,88 @@
+"""A holder as the `Source` of a transfer: with a version that it has, or one that it is still receiving."""
+
+from __future__ import annotations
+
+import threading
+from collections.abc import Callable, Iterator, Sequence
+
+from tidepool.checkpoint.disk.pages import PageFile
+from tidepool.checkpoint.disk.record import Table
+from tidepool.checkpoint.disk.version import Lease, Reader
+from tidepool.checkpoint.tables.arrays import Array, batches, np, to_flags, to_masks
+from tidepool.checkpoint.tables.manifest import Manifest
+from tidepool.checkpoint.wire.arrival import Arrival, Arrivals
+from tidepool.checkpoint.wire.codec import FRAME_PAGES, plain_frame
+from tidepool.checkpoint.wire.delta import Delta
+from tidepool.checkpoint.wire.messages import MAX_FRAME_ROWS, Frame, Offer, Outline
+from tidepool.model.job import Checkpoint
+
+
+class Stored:
+    def __init__(self, reader: Reader, delta: Delta | None) -> None:
+        self.manifest = reader.manifest
+        self._reader = reader
+        self._delta = delta
+
+    def delta(self, have: Sequence[Checkpoint]) -> tuple[Offer, Iterator[Frame]] | None:
+        delta, reader = self._delta, self._reader
+        if delta is None or delta.offer.base not in have:
+            return None
+        return delta.offer, (_filled(delta[index], reader.file, reader.table) for index in range(len(delta)))
+
+    def whole(self, rows: Array) -> Iterator[Frame]:
+        return _whole_frames(self._reader, self.manifest, self._reader.table, rows)
+
+
+class Relayed:
+    """Each block is passed on once it has been verified here, and so before it has been synced."""
+
+    def __init__(self, arrival: Arrival, arrivals: Arrivals, stop: threading.Event) -> None:
+        self.manifest = arrival.manifest
+        self._arrival = arrival
+        self._arrivals = arrivals
+        self._stop = stop
+
+    def delta(self, have: Sequence[Checkpoint]) -> tuple[Offer, Iterator[Frame]] | None:
+        delta = self._arrival.delta
+        assert delta is not None
+        return (delta.offer, self._follow(delta)) if delta.offer.base in (None, *have) else None
+
+    def whole(self, rows: Array) -> Iterator[Frame]:
+        arrival = self._arrival
+        while len(rows):
+            self._wait_for(lambda rows=rows: not arrival.missing[rows].all())  # type: ignore[misc]
+            missing = arrival.missing[rows]
+            yield from _whole_frames(arrival.draft, self.manifest, arrival.table, rows[~missing])
+            rows = rows[missing]
+
+    def _follow(self, delta: Delta) -> Iterator[Frame]:
+        arrival, index = self._arrival, 0
+
+        def has_more() -> bool:
+            return index < len(delta)
+
+        while True:
+            self._wait_for(lambda: has_more() or not arrival.missing_rows)
+            if not has_more():
+                return
+            yield _filled(delta[index], arrival.draft.file, arrival.table)
+            index += 1
+
+    def _wait_for(self, condition: Callable[[], bool]) -> None:
+        self._arrivals.wait_for(lambda: condition() or not self._arrival.receivers, self._stop)
+        if not condition():
+            raise ConnectionError("The transfer that this one passes on has broken.")
+
+
+def _filled(frame: Frame | Outline, file: PageFile, table: Table) -> Frame:
+    """The pages are not verified, which would mean reading their whole blocks. The receiver does that."""
+    if isinstance(frame, Frame):
+        return frame
+    pages = file.read(table.slots[frame.rows][to_flags(np.array(frame.sent))])
+    return plain_frame(frame.rows, frame.sources, frame.sent, pages)
+
+
+def _whole_frames(lease: Lease, manifest: Manifest, table: Table, rows: Array) -> Iterator[Frame]:
+    for batch in batches(rows, manifest.page_counts[rows], FRAME_PAGES, MAX_FRAME_ROWS):
+        masks = to_masks(manifest.present(batch)).tolist()
+        yield plain_frame(batch.tolist(), [-1] * len(batch), masks, lease.read_rows(manifest, table, batch))

@@ -1,0 +1,168 @@
+"""A holder writes each changed page about once, in bounded space, and keeps drafts off its disk."""
+
+import os
+import random
+
+import msgspec
+import pytest
+from blake3 import blake3
+
+from tests.checkpoint.copy_helpers import (
+    JOB,
+    MIB,
+    PAGE,
+    attempt,
+    describe,
+    flip,
+    new_store,
+    noise,
+    push,
+    restored,
+    save,
+    write_at,
+)
+from tidepool.checkpoint.disk import compaction, heap
+from tidepool.checkpoint.disk.record import read_record
+from tidepool.checkpoint.errors import NoCopy
+from tidepool.checkpoint.exchange import Bounds
+from tidepool.model.host_messages import TransferFault
+
+SIZE = 4 * MIB
+
+
+@pytest.fixture
+def saves(runner, holder, work):
+    """`saves(pages)` changes so many pages anywhere, and gives the holder a new version."""
+    rng, names = random.Random(0), []
+    (work / "state").write_bytes(noise(SIZE))
+
+    def next_save(pages, in_memory=False, among=SIZE // PAGE):
+        for page in rng.sample(range(among), pages):
+            write_at(work / "state", page * PAGE, rng.randbytes(PAGE))
+        names.append(save(runner, work, len(names) + 1, names[-1] if names else None))
+        push(runner, holder, names[-1], in_memory)
+        return names[-1]
+
+    holder.set_memory_limit(SIZE)
+    return next_save
+
+
+@pytest.fixture
+def small_zones(monkeypatch):
+    monkeypatch.setattr(heap, "ZONE_GROUPS", 2)
+    monkeypatch.setattr(compaction, "SLACK_BYTES", 0)
+
+
+def counting_writes(monkeypatch, path):
+    sizes, pwrite = [], os.pwrite
+
+    def counted(descriptor, content, offset):
+        if os.readlink(f"/proc/self/fd/{descriptor}") == str(path):
+            sizes.append(len(content))
+        return pwrite(descriptor, content, offset)
+
+    monkeypatch.setattr(os, "pwrite", counted)
+    return sizes
+
+
+def test_changes_that_fall_anywhere_are_written_little_more_than_once_in_bounded_space(
+    small_zones, saves, holder, work, tmp_path, monkeypatch
+):
+    base = saves(0)
+    written = counting_writes(monkeypatch, tmp_path / "holder/jobs" / JOB / "pages")
+    monkeypatch.setattr(heap, "punch_hole", lambda *_: pytest.fail("it punched a hole"))
+    for _ in range(60):
+        former, base = base, saves(128)
+        holder.drop(JOB, former)
+        assert holder.used() < 2.6 * SIZE
+    assert 1 < sum(written) / (60 * 128 * PAGE) < 1.25
+    assert holder.verify(JOB, base)
+    assert describe(restored(holder, base, tmp_path)) == describe(work)
+
+
+def test_compaction_gives_rot_no_clean_sum(small_zones, saves, holder, tmp_path, monkeypatch):
+    first, second = saves(0), saves(1000)
+    (record,) = (tmp_path / "holder").glob("jobs/*/1-2-*")
+    flip(record.with_name("pages"), int(read_record(record)[1].slots.min()) * PAGE)
+    monkeypatch.setattr(compaction, "START_AT", 1)
+    monkeypatch.setattr(compaction, "STOP_AT", 1)
+    holder.drop(JOB, first)
+    assert second not in holder.versions(JOB)
+
+
+def test_rot_in_a_dead_page_withdraws_nothing(saves, holder, work, tmp_path):
+    first, old = saves(0), (work / "state").read_bytes()[:PAGE]
+    second, pages = saves(1, among=1), tmp_path / "holder/jobs" / JOB / "pages"
+    holder.drop(JOB, first)
+    flip(pages, pages.read_bytes().index(old))
+    assert holder.verify(JOB, second)
+
+
+def test_dead_space_makes_way_for_a_copy_and_for_a_lower_limit(saves, holder):
+    first, second = saves(0), saves(512)
+    holder.drop(JOB, first)
+    assert holder.used() > 1.45 * SIZE > 1.05 * SIZE > holder.sizes(JOB, second)[0]
+    holder.set_limit(int(1.6 * SIZE))
+    third = saves(512)
+    holder.drop(JOB, second)
+    holder.set_limit(SIZE)
+    assert holder.needs_trim()
+    holder.trim()
+    assert holder.used() < 1.05 * SIZE
+    assert holder.verify(JOB, third) and not holder.needs_trim()
+
+
+def test_drafts_write_nothing_and_saving_the_last_writes_each_page_once(
+    saves, holder, work, tmp_path, monkeypatch
+):
+    drafts = [saves(0)]
+    written = counting_writes(monkeypatch, tmp_path / "holder/jobs" / JOB / "pages")
+    for _ in range(12):
+        drafts.append(saves(100, in_memory=True, among=200))
+        holder.drop(JOB, drafts[-2])
+    assert (holder.versions(JOB), holder.in_memory(JOB), written) == ((), (drafts[-1],), [])
+    holder.persist(JOB, drafts[-1])
+    assert (holder.versions(JOB), holder.in_memory(JOB), holder.memory_used()) == ((drafts[-1],), (), 0)
+    assert sum(written) <= 200 * PAGE
+    assert describe(restored(new_store(tmp_path / "holder"), drafts[-1], tmp_path)) == describe(work)
+
+
+def test_a_save_that_builds_on_a_draft_is_wholly_on_the_disk(saves, holder, work, tmp_path):
+    saves(0)
+    saves(50, in_memory=True)
+    saved = saves(50)
+    assert describe(restored(new_store(tmp_path / "holder"), saved, tmp_path)) == describe(work)
+
+
+def test_a_transfer_to_the_disk_of_a_draft_that_is_here_sends_nothing(saves, runner, holder):
+    draft = saves(0, in_memory=True)
+    assert push(runner, holder, draft) == 0
+    assert holder.versions(JOB) == (draft,)
+
+
+def test_drafts_keep_to_their_memory_and_give_it_back(saves, runner, holder, work):
+    first, draft = saves(0), saves(512, in_memory=True)
+    (work / "state").write_bytes(noise(SIZE, 1))
+    large = save(runner, work, 3, draft)
+    assert attempt(runner, holder, large, Bounds(in_memory=True))[1:] == (TransferFault.FULL,) * 2
+    assert holder.memory_used() == SIZE // 2
+    holder.set_memory_limit(0)
+    holder.trim()
+    assert (holder.memory_used(), holder.in_memory(JOB), holder.versions(JOB)) == (0, (), (first,))
+    with pytest.raises(NoCopy):
+        holder.persist(JOB, draft)
+
+
+def test_a_copy_of_format_1_opens_and_is_built_on(saves, runner, work, tmp_path):
+    first = saves(0)
+    (record,) = (tmp_path / "holder").glob("jobs/*/*.version")
+    manifest, table = read_record(record)
+    body = msgspec.msgpack.encode([manifest, table.slots.tobytes(), (table.slots[:, 0] // 16).tobytes()])
+    record.write_bytes(blake3(body).digest() + body)
+    (tmp_path / "holder/format").write_text("1\n")
+    (tmp_path / "holder/format.again").unlink()
+    upgraded = new_store(tmp_path / "holder")
+    write_at(work / "state", 5, b"later")
+    assert push(runner, upgraded, second := save(runner, work, 2, first)) < 2 * PAGE
+    assert describe(restored(upgraded, second, tmp_path)) == describe(work)
+    assert (tmp_path / "holder/format").read_text() == "2\n"

@@ -1,0 +1,171 @@
+"""A holder passes a version on while it arrives, and takes one from two senders at once."""
+
+import asyncio
+from math import inf
+
+import msgspec
+import pytest
+
+from tests.checkpoint.copy_helpers import (
+    JOB,
+    MIB,
+    PAGE,
+    describe,
+    new_store,
+    noise,
+    pipe,
+    restored,
+    save,
+    write_at,
+)
+from tidepool.checkpoint import transfer
+from tidepool.checkpoint.errors import NoBase
+from tidepool.checkpoint.wire import messages
+from tidepool.model.host_messages import TransferFault
+
+SIZE = 16 * MIB
+
+
+class Hop:
+    """One transfer, whose sender waits once it has sent `allowed` bytes."""
+
+    def __init__(self, source, target, checkpoint, allowed=inf, **faults):
+        self.near, self.far = pipe(**faults)
+        self.allowed, send = allowed, self.near.send
+
+        async def held_back(message):
+            await until(lambda: self.near.bytes_sent < self.allowed)
+            await send(message)
+
+        self.near.send = held_back
+        self.ends = [
+            asyncio.create_task(self._run(transfer.send, source, checkpoint, self.near)),
+            asyncio.create_task(self._run(transfer.receive, target, checkpoint, self.far)),
+        ]
+
+    async def faults(self):
+        return await asyncio.gather(*self.ends)
+
+    async def _run(self, role, store, checkpoint, end):
+        try:
+            await role(store, JOB, checkpoint, end)
+        except transfer.TransferError as error:
+            return error.fault
+        finally:
+            end.close()
+
+
+async def until(condition):
+    async with asyncio.timeout(30):
+        while not condition():
+            await asyncio.sleep(0.001)
+
+
+@pytest.fixture
+def second(tmp_path):
+    return new_store(tmp_path / "second")
+
+
+@pytest.fixture
+def first(runner, work):
+    (work / "state").write_bytes(noise(SIZE))
+    return save(runner, work, 1)
+
+
+@pytest.mark.parametrize("with_base", ["neither", "the first", "both"])
+async def test_a_relay_passes_on_what_has_arrived_before_the_rest_has(
+    runner, holder, second, work, tmp_path, first, with_base
+):
+    checkpoint = first
+    if with_base != "neither":
+        for target in (holder, second) if with_base == "both" else (holder,):
+            await Hop(runner, target, first).faults()
+        for page in range(0, SIZE // PAGE, 2):
+            write_at(work / "state", page * PAGE, noise(PAGE, page + 1))
+        checkpoint = save(runner, work, 2, first)
+    with holder.arrivals.expecting(JOB, checkpoint):
+        relay = Hop(holder, second, checkpoint)
+        await until(lambda: relay.far.sent)
+        hop = Hop(runner, holder, checkpoint, allowed=5 * MIB)
+        await until(lambda: relay.near.bytes_sent > 3 * MIB)
+        assert checkpoint not in holder.versions(JOB)
+        hop.allowed = inf
+        assert await hop.faults() == await relay.faults() == [None, None]
+    assert relay.near.bytes_sent < 1.01 * (SIZE if with_base == "the first" else hop.near.bytes_sent)
+    assert describe(restored(second, checkpoint, tmp_path)) == describe(work)
+
+
+async def test_a_relay_breaks_with_its_source_and_both_resume(runner, holder, second, first):
+    with holder.arrivals.expecting(JOB, first):
+        hop = Hop(runner, holder, first, allowed=9 * MIB, budget=10 * MIB)
+        relay = Hop(holder, second, first)
+        await until(lambda: relay.near.bytes_sent > 7 * MIB)
+        hop.allowed = inf
+        assert await hop.faults() == await relay.faults() == [TransferFault.BROKEN] * 2
+    for source, target in ((runner, holder), (holder, second)):
+        again = Hop(source, target, first)
+        assert await again.faults() == [None, None]
+        assert again.near.bytes_sent < 10 * MIB and target.verify(JOB, first)
+
+
+async def test_a_relay_that_waits_can_be_cancelled(holder, second, first):
+    with holder.arrivals.expecting(JOB, first):
+        relay = Hop(holder, second, first)
+        await until(lambda: relay.far.sent)
+        await asyncio.sleep(0.01)
+        relay.ends[0].cancel()
+        await until(relay.ends[0].done)
+    assert await relay.ends[1] is TransferFault.BROKEN
+
+
+@pytest.mark.parametrize("slow_bytes", [MIB, 8 * MIB])
+async def test_two_senders_share_the_work_by_their_speeds(
+    runner, holder, second, work, tmp_path, first, slow_bytes
+):
+    await Hop(runner, holder, first).faults()
+    slow = Hop(runner, second, first, allowed=slow_bytes)
+    await until(lambda: slow.near.bytes_sent >= slow_bytes)
+    quick = Hop(holder, second, first, allowed=SIZE - slow_bytes + 4 * MIB)
+    await until(lambda: second.versions(JOB))
+    slow.allowed = quick.allowed = inf
+    assert await slow.faults() == await quick.faults() == [None, None]
+    assert second.written() < SIZE + MIB
+    assert describe(restored(second, first, tmp_path)) == describe(work)
+
+
+async def test_a_receiver_of_0_3_0_gets_no_encoding_that_it_lacks(runner, holder, first):
+    hop = Hop(runner, holder, first)
+
+    def as_before(piece):
+        fields = msgspec.msgpack.decode(piece[1:])
+        return b"." + msgspec.msgpack.encode(fields[:4]) if fields[0] == "Have" else piece
+
+    hop.far.tamper = as_before
+    assert await hop.faults() == [None, None]
+    sent, content = [], b""
+    for piece in hop.near.sent:
+        content += piece[1:]
+        if piece.startswith(b"."):
+            sent.append(messages.decode(content))
+            content = b""
+    assert {frame.encoding for frame in sent[1:-1]} == {messages.Encoding.PLAIN}
+
+
+async def test_a_source_that_holds_only_a_delta_says_so(runner, holder, second, first):
+    class OnlyDelta:
+        manifest = None
+
+        def delta(self, have):
+            return None
+
+        def whole(self, rows):
+            raise NoBase
+
+    await Hop(runner, holder, first).faults()
+    OnlyDelta.manifest = holder.manifest(JOB, first)
+    holder.drop(JOB, first)
+    holder.lend(JOB, OnlyDelta())
+    assert await Hop(holder, second, first).faults() == [TransferFault.NO_BASE] * 2
+    assert holder.in_memory(JOB) == (first,)
+    holder.drop(JOB, first)
+    assert holder.in_memory(JOB) == ()
