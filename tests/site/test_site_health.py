@@ -208,3 +208,16 @@ def test_a_job_that_every_host_refuses_does_not_keep_the_next_from_the_free_slot
     pool = Pool(grid("north", 1, 1))
     pool.submit()
     pool.until_state(pool.submit(), "running", 30)
+
+
+def test_a_job_s_own_failures_elsewhere_are_no_evidence_that_it_cannot_start(endings):
+    pool = Pool(grid("north", 2, 1))
+    endings.update(dict.fromkeys(pool.machines, Outcome(Cause.EXITED, 1)))
+    job = pool.submit(SHORT, retries=1)
+    pool.until(lambda: pool.starts(job))
+    first = pool.starts(job)[0].machine
+    endings.clear()
+    next(each for each in pool.machines.values() if each is not first).trouble = Cause.CANNOT_START
+    for machine in pool.machines.values():
+        machine.has_been_broken = True
+    pool.finish(job)

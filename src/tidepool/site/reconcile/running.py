@@ -99,7 +99,7 @@ class Running:
         else:
             self._candidates.failed(job, runner, instance, outcome)
         if not job.changing:
-            last = outcome.cause is Cause.CANNOT_START and health.has_failed_everywhere(job)
+            last = outcome.cause is Cause.CANNOT_START and health.has_failed_everywhere(job, outcome)
             doubted = health.doubts_end(job, runner, instance, outcome)
             state.change(job, End(placement.epoch, ending, instance.ran_seconds, last, doubted))
 

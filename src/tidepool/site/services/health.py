@@ -146,12 +146,13 @@ class Health:
         return max(known.failures.values(), key=lambda each: each.at, default=None) if known else None
 
     def has_untried_host(self, job: Job) -> bool:
-        return self._has_untried(job, self._eligible(job))
+        tried = self.failed_on(job)
+        return any(host not in tried for host in self._eligible(job))
 
-    def has_failed_everywhere(self, job: Job) -> bool:
-        return not self._has_untried(
-            job, self._eligible(job, self._clock.now - self._tuning.cheap_rerun_seconds)
-        )
+    def has_failed_everywhere(self, job: Job, outcome: Outcome) -> bool:
+        """In that way. A host that has only just left may be back soon."""
+        alike = self._witnesses(job, _kind_of(outcome, started=True))
+        return alike.issuperset(self._eligible(job, self._clock.now - self._tuning.cheap_rerun_seconds))
 
     # Instances
 
@@ -201,13 +202,15 @@ class Health:
         if kind not in (Kind.START, Kind.EXIT) or (record.saved and record.saved.end):
             return False
         assert kind is not None
-        if self.has_failed_everywhere(job):
+        if self.has_failed_everywhere(job, outcome):
             return False
         known = self._hosts.get(host) or _HostHealth()
         if known.convictions:
             return True
         if kind is Kind.START or outcome.cause is Cause.KILLED or record.faults:
-            witnesses = {host, *(self._fleet.hosts[name] for name in record.faults)}
+            witnesses = {
+                each for each in self._witnesses(job, kind) if each is host or each.name in record.faults
+            }
             eligible = self._eligible(job, self._clock.now - self._tuning.cheap_rerun_seconds)
             return not self._are_enough(witnesses, LABS_TO_BLAME[kind], eligible)
         if self._jobs[job.id].exits > 1:
@@ -299,9 +302,9 @@ class Health:
         if in_lab >= REPEATED:
             known.until[host.lab] = self._clock.now + _doubled(first, in_lab, longest)
 
-    def _has_untried(self, job: Job, hosts: Iterable[Host]) -> bool:
-        tried = self.failed_on(job)
-        return any(host not in tried for host in hosts)
+    def _witnesses(self, job: Job, kind: Kind | None) -> set[Host]:
+        others = {each.host for each in self._failures(job) if each.kind is not kind}
+        return set(self.failed_on(job)) - others
 
     def _eligible(self, job: Job, away_since: float = inf) -> Iterator[Host]:
         """The hosts that could run it, counting those that went out of touch after that time."""
