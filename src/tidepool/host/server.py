@@ -21,6 +21,7 @@ from msgspec.structs import replace
 
 from tidepool.checkpoint.store import CopyStore
 from tidepool.checkpoint.tree import remove_tree, throw_away, trash_of
+from tidepool.host import memory_folders
 from tidepool.host.agent import Agent
 from tidepool.host.core import HostCore, events
 from tidepool.host.damage import Damage
@@ -63,11 +64,12 @@ async def run(folder: Folder) -> None:
     meter = WriteMeter(folder.data, offer.daily_writes, damage.found)
     store = await in_thread(CopyStore, folder.data / "copies", offer.total.disk, damage.found)
     await in_thread(_empty, work)
+    await in_thread(memory_folders.sweep)
     # The agent's end does not wait for it. The next run goes on.
     threading.Thread(target=_empty_trash, args=(folder.data, folder.data / "copies"), daemon=True).start()
     offer = await runtime.added_to(offer, work)
     copies = await verify_what_is_left(store)
-    core = HostCore(folder.name, secrets.token_hex(8), offer, time.monotonic(), copies)
+    core = HostCore(folder.name, secrets.token_hex(8), offer, time.monotonic(), copies, memory_folders.size())
     problem = await _probe(runtime, work)
 
     tls = NodeTls(folder)

@@ -18,6 +18,7 @@ import msgspec
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.client.config import ClientConfig
 from tidepool.client.transport import Transport
+from tidepool.host import memory_folders
 from tidepool.local import processes
 from tidepool.local.launcher import LOG_FILE, launch
 from tidepool.local.plan import Node, Plan
@@ -95,6 +96,7 @@ class LocalPool:
 
     def kill(self, *names: str) -> None:
         processes.kill(self._processes(self.select(names)))
+        memory_folders.sweep()  # as a power cut would
 
     def pause(self, *names: str) -> None:
         processes.pause(self._processes(self.select(names)))

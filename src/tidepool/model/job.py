@@ -103,6 +103,7 @@ class Outcome(Struct, frozen=True):
     exit_code: int | None = None
     detail: str = ""
     signal_after: float = 0.0  # for the job's record, if its checkpoint signal cut it short
+    footprint: int = 0  # likewise, if its directory is to move into memory or has outgrown it
 
     @property
     def is_success(self) -> bool:
@@ -206,6 +207,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     # The runner's latest checkpoint that went only to its own lab. It is not saved, but still can be.
     draft: Checkpoint | None = None
     drafted_at: float | None = None  # the draft's safe point, if a peer has it. Wall clock, for people only.
+    footprint: int = 0  # the memory that it needs with its directory, once it is known to rewrite much
     reason_code: str = ""  # see reasons.py
     lost_at: float | None = None  # when `runner` was last heard, if it is lost. Wall clock, for people only.
     export: WantedExport | None = None  # the one field that can change once the job is over, and only to go

@@ -216,7 +216,11 @@ class Changes:
         again = transitions.closed(
             record, transitions.waiting_state(record), reason, end.ran_seconds, code=outcome.cause
         )
-        again = replace(again, signal_after=max(record.signal_after, outcome.signal_after))
+        again = replace(
+            again,
+            signal_after=max(record.signal_after, outcome.signal_after),
+            footprint=max(record.footprint, outcome.footprint),
+        )
         if verdict is Verdict.RETRY:
             return replace(again, failures=record.failures + 1, faults=())
         if verdict is Verdict.BLAME_HOST:

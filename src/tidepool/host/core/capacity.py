@@ -66,8 +66,9 @@ class Capacity:
         for instance in self.instances.values():
             needs = instance.needs
             disk -= instance.disk_bytes
+            memory -= instance.memory_bytes
             if instance.has_slot:
-                slots, memory, cores = slots - 1, memory - needs.memory, cores - needs.cores
+                slots, cores = slots - 1, cores - needs.cores
         return Room(slots, Resources(memory, max(disk, 0), cores))
 
 

@@ -21,6 +21,7 @@ class MakeCandidate(InstanceEffect, frozen=True):
     """Make a private, verified directory from `order.record.saved`, or else from the inputs: `Prepared`."""
 
     order: Prepare
+    memory_room: int = 0  # if set, the directory goes in memory, and may take that much together with the job
 
 
 class Start(InstanceEffect, frozen=True):

@@ -47,6 +47,12 @@ class OutputPiledUp(InstanceEvent, frozen=True):
     """So much output waits for a checkpoint that it threatens the job's disk limit."""
 
 
+class RewritesMuch(InstanceEvent, frozen=True):
+    """Its directory is on the disk, and would be better in memory."""
+
+    footprint: int  # of the job and the directory together
+
+
 class Captured(InstanceEvent, frozen=True):
     """The checkpoint is in the store and its output is in the vault."""
 
@@ -135,7 +141,15 @@ class Wake(Struct, frozen=True):
 
 Order: TypeAlias = News | Prepare | Discard | Due | Transfer | Persist | Abort | Ask
 Progress: TypeAlias = (
-    Prepared | SafePoint | OutputPiledUp | Captured | CaptureFailed | Stopped | EndUploaded | ResultsRefused
+    Prepared
+    | SafePoint
+    | OutputPiledUp
+    | RewritesMuch
+    | Captured
+    | CaptureFailed
+    | Stopped
+    | EndUploaded
+    | ResultsRefused
 )
 JobEvent: TypeAlias = Order | Progress | TransferEnded | CopyDamaged | StandbyKept
 Event: TypeAlias = JobEvent | Damaged | Lending | DiskMeasured | Written | Probed | Shutdown | Revoked | Wake

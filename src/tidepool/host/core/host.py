@@ -12,6 +12,7 @@ from tidepool.host.core.capacity import Capacity, is_worth_telling
 from tidepool.host.core.effects import Effect, MakeCandidate, ReceiveCopy, SendCopy, SetRate
 from tidepool.host.core.events import Copy, Event, JobEvent
 from tidepool.host.core.instance import Instance, can_start
+from tidepool.host.core.residence import footprint_of, memory_room
 from tidepool.host.core.scrubs import Scrubs
 from tidepool.host.core.share import Share
 from tidepool.host.core.standbys import Standbys
@@ -54,11 +55,16 @@ class HostCore:
         offer: Offer,
         now: float,
         copies: Iterable[tuple[JobId, Copy]] = (),
+        shared_memory: int = 0,
     ) -> None:
-        """`copies` are those that an earlier run left and that have been verified again, oldest first."""
+        """`copies` are those that an earlier run left and that have been verified again, oldest first.
+
+        `shared_memory` is the room in the file system that keeps directories in memory.
+        """
         self.name = name
         self.run = run
         self.offer = offer
+        self._shared_memory = shared_memory
         self._effects: list[Effect] = []
         self._shares: dict[JobId, Share] = {}
         self._capacity = Capacity(offer)
@@ -206,6 +212,10 @@ class HostCore:
                 instance.safe_point(record, share.copies.kept, now, event.piles)
             case events.OutputPiledUp():
                 instance.piled_up()
+            case events.RewritesMuch():
+                free = self._capacity.room().free.memory + instance.memory_bytes
+                if not record.footprint and self._memory_room(instance, event.footprint, free):
+                    instance.move_into_memory(event.footprint)
             case events.Captured():
                 instance.captured(event.proposal)
             case events.CaptureFailed():
@@ -236,7 +246,14 @@ class HostCore:
             instance.has_directory = False
             instance.abandon(refusal, now)
         else:
-            self._effects.append(MakeCandidate(order.job, instance.ticket, order))
+            footprint, free = footprint_of(record, order.spec), self._capacity.room().free.memory
+            instance.memory_room = self._memory_room(instance, footprint, free) if instance.has_slot else 0
+            self._effects.append(MakeCandidate(order.job, instance.ticket, order, instance.memory_room))
+
+    def _memory_room(self, instance: Instance, footprint: int, free: int) -> int:
+        taken = sum(each.disk_bytes for each in self._capacity.instances.values() if each.memory_room)
+        fits = taken + instance.disk_bytes <= self._shared_memory  # or it might be refused a write
+        return memory_room(instance.needs, footprint, self.offer, free) if fits else 0
 
     def _refuse(self, share: Share, candidate: Instance) -> Outcome | None:
         if self.reason:
@@ -315,8 +332,9 @@ class HostCore:
         if not self._not_lending:
             return
         for instance in self._capacity.instances.values():
-            # A reclaim signals nothing, so an end from before it is real, and its upload may go on.
-            if instance.phase is not Phase.FINISHING or self._not_lending == SHUTTING_DOWN:
+            # A reclaim signals nothing, so an end from before it is real, and its upload may go on from disk.
+            may_finish = instance.phase is Phase.FINISHING and not instance.memory_room
+            if not may_finish or self._not_lending == SHUTTING_DOWN:
                 instance.abandon(Outcome(Cause.LOST, detail=self._not_lending), now)
 
     def _settle(self, touched: list[Share], now: float) -> None:

@@ -46,6 +46,8 @@ LAST_SAVE_SECONDS = (
     30.0,
 )  # the least and the most ahead of a time limit, for a job that answers at once
 
+MOVING_INTO_MEMORY = "it rewrites its files so fast that they are being moved into memory"
+
 _FINAL_CAUSES = frozenset({Cause.EXITED, Cause.MISSING_RESULT, Cause.TIME_LIMIT})
 _UPLOADED_CAUSES = _FINAL_CAUSES | {Cause.KILLED, Cause.CANNOT_START}
 _SLOT_PHASES = frozenset({Phase.PREPARING, Phase.READY, Phase.RUNNING})
@@ -64,6 +66,9 @@ class Instance:
         self.epoch = 0
         self.is_runner = False
         self.has_directory = True
+        self.memory_room = 0
+        self._move: Outcome | None = None  # how it is to end, once its next checkpoint is safe
+        self._may_move = False
         self.proposal: Proposal | None = None
         self.draft: Proposal | None = None
         self.trouble = ""
@@ -109,6 +114,12 @@ class Instance:
         unpacking = self._inputs_bytes if self.phase is Phase.PREPARING else 0
         return self.needs.disk + self._extra_bytes + unpacking if self.has_directory else 0
 
+    @property
+    def memory_bytes(self) -> int:
+        if self.has_slot:
+            return self.memory_room or self.needs.memory
+        return max(self.memory_room - self.needs.memory, 0) if self.has_directory else 0
+
     def report(self, now: float) -> InstanceReport:
         ending = self._ending if self.phase is Phase.ENDED else None
         return InstanceReport(
@@ -132,6 +143,7 @@ class Instance:
         if self.proposal and self.proposal.checkpoint in (record.checkpoint, record.draft):
             self._saved_end = self.proposal.end
             self.draft, self.proposal = self.proposal, None
+            self._may_move = self._move is not None
         if self.draft and self.draft.checkpoint != record.draft:
             self.draft = None
 
@@ -166,6 +178,9 @@ class Instance:
             self._effects.append(UploadOutput(self.job, self.ticket, self.epoch, record.output))
         else:
             self._effects.append(Continue(self.job, self.ticket))
+
+    def move_into_memory(self, footprint: int) -> None:
+        self._move = Outcome(Cause.LOST, detail=MOVING_INTO_MEMORY, footprint=footprint)
 
     def captured(self, proposal: Proposal) -> None:
         self._capturing = False
@@ -242,6 +257,8 @@ class Instance:
         if limit is not None and self._is_past(self._started_at + limit - record.ran_seconds, now):
             self._effects.append(Kill(self.job, self.ticket))
             self._finish(Outcome(Cause.TIME_LIMIT), now)
+        elif self._move and self._may_move:
+            self.abandon(self._move, now)
         elif not self._due_shown and self._can_capture(now):
             self._due_shown = self._has_come(self._wanted_at(), now)
             if self._due_shown:
@@ -312,7 +329,7 @@ class Instance:
         )
 
     def _wanted_at(self) -> float:
-        if self._is_piled_up:
+        if self._is_piled_up or self._move:
             return -inf
         due = self._due
         ordered = self._due_at if due and due.epoch == self.epoch and due.number > self._number else inf

@@ -13,6 +13,7 @@ from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.core import effects, events
 from tidepool.host.instance.cost import CostMeter
 from tidepool.host.instance.ending import upload_end
+from tidepool.host.instance.residence import unless_outgrown, watch_writes
 from tidepool.host.instance.saving import Save, is_worth_passing, restore
 from tidepool.host.instance.workplace import Workplace
 from tidepool.host.runtime.interface import SafePoint, Sandbox
@@ -52,7 +53,7 @@ class Worker:
     def do(self, effect: effects.InstanceWork) -> None:
         match effect:
             case effects.MakeCandidate():
-                self._begin(self._prepare)
+                self._begin(lambda: self._prepare(effect.memory_room))
             case effects.Start():
                 self._begin(lambda: self._run(effect.epoch))
             case effects.SetDue():
@@ -99,10 +100,10 @@ class Worker:
         )
         self._services.tell(events.Stopped(self.place.job, self.place.ticket, outcome))
 
-    async def _prepare(self) -> None:
+    async def _prepare(self, memory_room: int) -> None:
         place, services = self.place, self._services
         await services.shelf.open_for(place.job)
-        await in_thread(place.directory.mkdir, parents=True)
+        await place.make_directory(memory_room)
         place.mounts = await place.borrowed.enter_async_context(services.inputs.mounts(place.order))
         if origin := place.order.record.checkpoint:
             await restore(place, origin)
@@ -121,12 +122,13 @@ class Worker:
         if first := self.place.order.record.saved is None:  # its first safe point is taken without being due
             self._begin(lambda: in_thread(warm_up))
         self._begin(self._watch_output)
+        self._begin(lambda: watch_writes(self.place))
         while not self._killed:
             event = await sandbox.next_event()
             if self._killed:
                 break
             if isinstance(event, Outcome):
-                self._stop(event)
+                self._stop(unless_outgrown(self.place, event))
                 break
             self._point = event
             if self._saving and self._saving[0].is_dropped:  # for the sake of this safe point

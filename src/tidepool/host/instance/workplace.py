@@ -6,11 +6,13 @@ from contextlib import AsyncExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
+from tidepool.host import memory_folders
 from tidepool.host.inputs import Inputs, Mounts
 from tidepool.host.instance.output import Spool
-from tidepool.host.runtime.interface import Launch, Runtime
+from tidepool.host.runtime.host_disk import Space
+from tidepool.host.runtime.interface import Launch, Runtime, Use
 from tidepool.host.shelf import HostShelf
-from tidepool.host.tasks import Spawn, Tell
+from tidepool.host.tasks import Spawn, Tell, in_thread
 from tidepool.host.vault import VaultClient
 from tidepool.model.host_messages import UNGRANTED_RATE, Prepare
 from tidepool.model.ids import Ticket, task_of
@@ -38,6 +40,8 @@ class Workplace:
         self.order = order
         self.folder = services.work / ticket
         self.directory = self.folder / "state"
+        self.memory_room = 0
+        self.use = Use()
         self.scratch = self.folder / "scratch"
         self.spool = Spool(order.job, self.folder, order.record.output, services.vault, services.on_damage)
         # Whoever reads the directory may briefly change its modes, which another reader must not see.
@@ -45,6 +49,16 @@ class Workplace:
         self.results_pacer = Pacer(UNGRANTED_RATE)
         self.mounts = Mounts(None, {})
         self.borrowed = AsyncExitStack()  # given back when the instance is removed
+
+    async def make_directory(self, memory_room: int) -> None:
+        """In memory if the core has set some aside, and no write there can be refused."""
+        await in_thread(self.folder.mkdir, parents=True)
+        most = self.order.record.needs.disk + self.order.spec.extra_disk
+        if memory_room and Space.of(memory_folders.ROOT).beyond(2) >= most:
+            folder = memory_folders.MemoryFolder()
+            self.borrowed.push_async_callback(in_thread, folder.remove)
+            self.directory, self.memory_room = folder.path / "state", memory_room
+        await in_thread(self.directory.mkdir)
 
     def launch(self, epoch: int) -> Launch:
         record = self.order.record
@@ -62,5 +76,7 @@ class Workplace:
             stderr=self.spool.path(Stream.STDERR),
             software=self.mounts.software,
             data=self.mounts.data,
+            use=self.use,
+            memory_room=self.memory_room,
             signal_after=record.signal_after,
         )

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from tidepool.host import memory_folders
 from tidepool.host.runtime.host_disk import HostDisk
 from tidepool.host.runtime.interface import Launch, Runtime, Sandbox
 from tidepool.host.runtime.process import ProcessRuntime
@@ -21,6 +22,7 @@ class Runtimes:
 
     def __init__(self, vms: Vms, disk: HostDisk) -> None:
         self._disk = disk
+        self._shared_memory = HostDisk(memory_folders.ROOT)
         self._vms = vms
         self._process = ProcessRuntime()
         self._vm = VmRuntime(kvm=vms is Vms.KVM and not os.environ.get("TIDEPOOL_NO_KVM"))
@@ -46,7 +48,8 @@ class Runtimes:
         return self._for(launch.spec).job_files(launch)
 
     async def start(self, launch: Launch) -> Sandbox:
-        return self._disk.guard(await self._for(launch.spec).start(launch), launch)
+        sandbox = self._disk.guard(await self._for(launch.spec).start(launch), launch)
+        return self._shared_memory.guard(sandbox, launch) if launch.memory_room else sandbox
 
     def _for(self, spec: JobSpec) -> Runtime:
         return self._vm if spec.runtime == VM else self._process

@@ -72,7 +72,7 @@ class HostDisk:
         """What jobs and copies could really take in all, and how much more is offered without being free."""
         launches = [each.launch for each in self._guarded]
         spare = Space.of(self._folder).beyond(2)
-        usable = max(spare + stored + sum(launch.disk_used.bytes for launch in launches), 0)
+        usable = max(spare + stored + sum(map(_bytes_on_disk, launches)), 0)
         if spare < 0 or time.monotonic() < self._overcommit_at:
             return usable, DEFAULT_DISK * sum(map(self._is_overcommitted, launches))
         return usable, DEFAULT_DISK * self._overcommitted_slots
@@ -93,6 +93,8 @@ class HostDisk:
     def check(self, guarded: "GuardedSandbox") -> Outcome | None:
         """It blocks. The job's own limit comes first, as passing it may be what filled the disk."""
         launch, free = guarded.launch, self._sample().free
+        if not launch.directory.exists():  # logind empties a user's shared memory at their last logout
+            return Outcome(Cause.LOST, detail="the host removed its directory")
         if not self._is_in_doubt(guarded, free):
             return None
         used = max(usage.disk_used(launch), launch.disk_used.bytes)  # which has deleted files too
@@ -141,6 +143,10 @@ class HostDisk:
                 for each in self._guarded:
                     if self._is_in_doubt(each, space.free):
                         each.alert()
+
+
+def _bytes_on_disk(launch: Launch) -> int:
+    return launch.disk_used.bytes - (launch.use.directory if launch.memory_room else 0)
 
 
 class GuardedSandbox:

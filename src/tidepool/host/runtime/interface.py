@@ -31,6 +31,15 @@ class Gauge:
     bytes: int = 0
 
 
+@dataclass
+class Use:
+    """In bytes, as last measured."""
+
+    memory: int = 0  # without the directory's
+    directory: int = 0
+    written: int = 0  # to the disk, by the processes that run now
+
+
 @dataclass(frozen=True)
 class Launch:
     """One instance. Its paths belong under a folder that only the agent's user may enter."""
@@ -50,6 +59,8 @@ class Launch:
     control_files: dict[str, bytes] = field(default_factory=dict)  # for a runtime that builds on another
     devices: tuple[Path, ...] = ()  # likewise
     disk_used: Gauge = field(default_factory=Gauge)  # as last measured against its limit
+    use: Use = field(default_factory=Use)
+    memory_room: int = 0  # if the directory is in memory, the most that it and the job may take together
     signal_after: float = 0.0  # as in the job's record
 
 

@@ -3,6 +3,8 @@
 import asyncio
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.runtime import bubblewrap, cgroups
 from tidepool.host.runtime.channels import Channels
@@ -117,7 +119,8 @@ class ProcessSandbox:
     def _set_up(self) -> None:
         bubblewrap.prepare(self._launch)
         if jobs := cgroups.claimed():
-            self._cgroup = cgroups.JobCgroup(jobs, self._launch.limits)
+            limits, room = self._launch.limits, self._launch.memory_room
+            self._cgroup = cgroups.JobCgroup(jobs, replace(limits, memory=max(limits.memory, room)))
             self._cgroup.make()
         self._limits = Watch(self._bwrap, self._launch, self._cgroup)
 

@@ -27,18 +27,26 @@ _AS_READER_OF_ALL = (
 )
 _UNMEASURED = "it has a folder that this host may not read, and so cannot measure. Keep folders readable."
 
-Entry = tuple[int, int, str]  # an inode, its 512-byte blocks, and its path if that is known
+Entry = tuple[int, int, int, str]  # a device and inode, its 512-byte blocks, and its path if that is known
 
 
-def check_memory(pids: list[int], limit: int) -> Outcome | None:
-    """Counts resident pages, apart from those of files, which the kernel can take back at any time."""
-    used = _kilobytes(pids, "status", ("RssAnon", "RssShmem")) << 10
-    if used > limit:  # this slower count shares out the pages that forked processes have in common
-        used = _kilobytes(pids, "smaps_rollup", ("Pss_Anon", "Pss_Shmem")) << 10
-    if used <= limit:
-        return None
+def check_memory(pids: list[int], launch: Launch) -> Outcome | None:
+    """Counts resident pages, apart from those of files: the kernel's to take back, or the directory's."""
+    files, limit = launch.use.directory if launch.memory_room else 0, launch.limits.memory
+    if launch.memory_room and pids:
+        limit = min(limit, launch.memory_room - files)
+    # The second count is slower, and shares out the pages that forked processes have in common.
+    for file, names in (("status", ("RssAnon", "RssShmem")), ("smaps_rollup", ("Pss_Anon", "Pss_Shmem"))):
+        private, shared = (kilobytes << 10 for kilobytes in _totals(pids, file, names))
+        used = launch.use.memory = private + max(shared - files, 0)
+        if used <= limit:
+            return None
     detail = f"used {used // MIB} MB of memory, over its limit of {limit // MIB} MB"
     return Outcome(Cause.MEMORY_LIMIT, detail=detail)
+
+
+def written(pids: list[int]) -> int:
+    return _totals(pids, "io", ("write_bytes",))[0]
 
 
 def check_disk(bwrap: str, launch: Launch, pids: list[int]) -> Outcome | None:
@@ -64,13 +72,14 @@ def over_disk_limit(used: int, limit: int) -> Outcome:
     )
 
 
-def _kilobytes(pids: Iterable[int], file: str, names: tuple[str, ...]) -> int:
-    total = 0
+def _totals(pids: Iterable[int], file: str, names: tuple[str, ...]) -> list[int]:
+    totals = [0] * len(names)
     for pid in pids:
         with suppress(PermissionError):  # the sandbox's init hides its memory map
             fields = process_tree.read_fields(f"/proc/{pid}/{file}")
-            total += sum(int(fields[name].split()[0]) for name in names if name in fields)
-    return total
+            for index, name in enumerate(names):
+                totals[index] += int(fields.get(name, "0").split()[0])
+    return totals
 
 
 def _roots(launch: Launch) -> list[Path]:
@@ -80,17 +89,23 @@ def _roots(launch: Launch) -> list[Path]:
 
 def _list(bwrap: str, roots: list[Path]) -> tuple[list[Entry], bool]:
     try:
-        found = ((status.st_ino, status.st_blocks, path) for root in roots for path, status in walk(root))
+        found = (_entry(status, path) for root in roots for path, status in walk(root))
         return list(islice(found, len(roots) + MAX_FILES + 1)), True
     except OSError:
         return _list_locked(bwrap, roots)
 
 
+def _entry(status: os.stat_result, path: str) -> Entry:
+    return status.st_dev, status.st_ino, status.st_blocks, path
+
+
 def _bytes_of(launch: Launch, entries: list[Entry]) -> int:
-    distinct = {entry[0]: entry for entry in entries}.values()
-    used = 512 * sum(blocks for _, blocks, _ in distinct)
-    if used > launch.limits.disk and file_systems.preallocates(launch.directory):
-        used -= sum(_preallocated(*entry) for entry in distinct if entry[1] * 512 > _LEAST_PREALLOCATION)
+    distinct = {entry[:2]: entry for entry in entries}.values()
+    used = 512 * sum(blocks for _, _, blocks, _ in distinct)
+    home = launch.directory.stat().st_dev
+    launch.use.directory = 512 * sum(blocks for device, _, blocks, _ in distinct if device == home)
+    if used > launch.limits.disk and file_systems.preallocates(launch.scratch.parent):
+        used -= sum(_preallocated(*entry[1:]) for entry in distinct if entry[2] * 512 > _LEAST_PREALLOCATION)
     return used
 
 
@@ -113,7 +128,7 @@ def _deleted_but_open(pids: list[int]) -> Iterator[Entry]:
                 with suppress(OSError):
                     status = os.stat(path := f"/proc/{pid}/fd/{descriptor}")
                     if stat.S_ISREG(status.st_mode) and status.st_nlink == 0:
-                        yield status.st_ino, status.st_blocks, path
+                        yield _entry(status, path)
 
 
 def _list_locked(bwrap: str, roots: list[Path]) -> tuple[list[Entry], bool]:
@@ -122,10 +137,13 @@ def _list_locked(bwrap: str, roots: list[Path]) -> tuple[list[Entry], bool]:
     Also says whether it could: Ubuntu's AppArmor profile denies bubblewrap's children every capability.
     """
     paths = [str(root.absolute()) for root in roots]
-    command = ["/usr/bin/find", *paths, "-printf", r"%i %b\n"]
+    command = ["/usr/bin/find", *paths, "-printf", r"%D %i %b\n"]
     if os.geteuid() != 0:  # in a user namespace, a user may read all of their own files
         mounts = (word for path in (*SOFTWARE, *paths) for word in ("--ro-bind-try", path, path))
         command = [bwrap, *_AS_READER_OF_ALL, *mounts, *command]
     done = subprocess.run(command, capture_output=True, check=False, env={"LC_ALL": "C"})
-    entries = [(int(inode), int(blocks), "") for inode, blocks in map(bytes.split, done.stdout.splitlines())]
+    entries = [
+        (int(device), int(inode), int(blocks), "")
+        for device, inode, blocks in map(bytes.split, done.stdout.splitlines())
+    ]
     return entries, not (done.stderr.startswith(b"bwrap:") or b": Permission denied\n" in done.stderr)

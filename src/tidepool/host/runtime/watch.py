@@ -32,7 +32,13 @@ class Watch:
 
     def check(self, pids: list[int]) -> Outcome | None:
         """The job's own limits come first, as passing them may be what exhausted the host."""
-        verdict = usage.check_memory(pids, self._launch.limits.memory) or self._check_disk(pids)
+        launch = self._launch
+        if (verdict := usage.check_memory(pids, launch)) and launch.memory_room:
+            self._next_disk_check = 0.0  # the excess may be a mapped file that has grown
+            verdict = self._check_disk(pids) or usage.check_memory(pids, launch)
+        verdict = verdict or self._check_disk(pids)
+        if not launch.memory_room:
+            launch.use.written = usage.written(pids)
         return verdict or self.check_host() or (self._set_gap() if pids else None)
 
     def check_host(self) -> Outcome | None:

@@ -76,7 +76,7 @@ class Background:
         """Ends the savers if the job is over its limit with them. Returns the processes that still count."""
         with self._memory_lock:
             savers, limit = self._savers() - self._callers, self._launch.limits.memory
-            if not (savers and usage.check_memory(pids, limit)):
+            if not (savers and usage.check_memory(pids, self._launch)):
                 return pids
             self._answer, self._failure = (
                 WAIT,

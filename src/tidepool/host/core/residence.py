@@ -1,0 +1,34 @@
+"""Whether a job's directory lives in memory or on the owner's disk. It need not outlive its host.
+
+In memory, a state that changes fast is never written back, which would stall the job and wear the disk. But a
+directory cannot move while its job runs, so one that outgrows its memory costs the work that is not saved:
+
+- If the job's `memory` and whole `disk` fit its share of the host, it lives in memory, and cannot outgrow it.
+- Otherwise only a job with a footprint does: a VM, or one that has been seen to rewrite much. Both are saved.
+"""
+
+from tidepool.model.fleet import Offer
+from tidepool.model.job import JobRecord
+from tidepool.model.spec import VM, JobSpec, Resources
+
+LEAST_SLACK = 1.1  # times the footprint
+MOST_SLACK = 2
+VM_OVERHEAD_BYTES = 384 << 20  # QEMU itself, and the first writes to the guest's disk
+
+
+def footprint_of(record: JobRecord, spec: JobSpec) -> int:
+    if spec.runtime != VM:
+        return record.footprint
+    given = spec.inputs.size if spec.inputs else 0
+    return max(record.footprint, spec.memory + VM_OVERHEAD_BYTES + 2 * given)
+
+
+def memory_room(needs: Resources, footprint: int, offer: Offer, free_memory: int) -> int:
+    """What to set aside for a job and its directory together, or 0 if the directory goes on the disk."""
+    slots_share = offer.total.memory * min(needs.cores, offer.slots) // offer.slots
+    share = min(max(needs.memory, slots_share), free_memory)
+    if needs.memory + needs.disk <= share:
+        return needs.memory + needs.disk
+    if 0 < footprint * LEAST_SLACK <= share:
+        return min(share, max(needs.memory, MOST_SLACK * footprint))
+    return 0

@@ -1,0 +1,35 @@
+"""Notices that an instance's directory is in the wrong place. `host/core/residence.py` has the rule."""
+
+import asyncio
+import time
+
+from tidepool.host.core import events
+from tidepool.host.instance.workplace import Workplace
+from tidepool.host.runtime.host_memory import OUT_OF_MEMORY
+from tidepool.model.job import Cause, Outcome
+
+# A job that writes more than both, beyond what it keeps, rewrites much. The rate is 86 GB a day.
+LEAST_REWRITTEN_BYTES = 256 << 20
+LEAST_REWRITE_RATE = 1e6
+LOOK_SECONDS = (2.0, 60.0)  # least and most
+LOOK_SHARE_OF_AGE = 1 / 8
+OUTGROWN = "its files outgrew the memory that its host had for them"
+
+
+async def watch_writes(place: Workplace) -> None:
+    began, use, (least, most) = time.monotonic(), place.use, LOOK_SECONDS
+    while not (place.memory_room or place.order.record.footprint):
+        age = time.monotonic() - began
+        if use.written - use.directory > max(LEAST_REWRITTEN_BYTES, LEAST_REWRITE_RATE * age):
+            place.services.tell(events.RewritesMuch(place.job, place.ticket, use.memory + use.directory))
+        await asyncio.sleep(min(max(least, LOOK_SHARE_OF_AGE * age), most))
+
+
+def unless_outgrown(place: Workplace, outcome: Outcome) -> Outcome:
+    """A want of memory is not the job's, if its directory may have caused it."""
+    needs, room = place.order.record.needs, place.memory_room
+    wants_memory = outcome.cause is Cause.MEMORY_LIMIT or outcome == OUT_OF_MEMORY
+    is_large = outcome.cause is Cause.KILLED and place.use.memory + place.use.directory > room
+    if 0 < room < needs.memory + needs.disk and (wants_memory or is_large):
+        return Outcome(Cause.LOST, detail=OUTGROWN, footprint=2 * room)
+    return outcome

@@ -1,0 +1,45 @@
+"""Private folders in shared memory, for jobs' directories. All of it blocks.
+
+Each is locked while its agent lives. So any agent of the same user can free those of one that was killed.
+"""
+
+import fcntl
+import os
+import shutil
+import tempfile
+from contextlib import suppress
+from pathlib import Path
+
+from tidepool.checkpoint.tree import remove_tree
+
+ROOT = Path("/dev/shm")
+_PREFIX = "tidepool-job-"
+
+
+class MemoryFolder:
+    def __init__(self) -> None:
+        unnamed = Path(tempfile.mkdtemp(dir=ROOT))  # out of a sweep's sight until it is locked
+        self._lock = os.open(unnamed, os.O_RDONLY | os.O_DIRECTORY)
+        fcntl.flock(self._lock, fcntl.LOCK_EX)
+        self.path = unnamed.rename(ROOT / f"{_PREFIX}{unnamed.name}")
+
+    def remove(self) -> None:
+        with suppress(OSError):  # then it is left to a sweep
+            remove_tree(self.path)
+        os.close(self._lock)
+
+
+def size() -> int:
+    return shutil.disk_usage(ROOT).total
+
+
+def sweep() -> None:
+    for path in ROOT.glob(f"{_PREFIX}*"):
+        with suppress(OSError):
+            lock = os.open(path, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW)
+            try:
+                if os.fstat(lock).st_uid == os.geteuid():
+                    fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                    remove_tree(path)
+            finally:
+                os.close(lock)

@@ -1,0 +1,77 @@
+"""Where a job's directory lives."""
+
+from pathlib import Path
+
+from tidepool.host import memory_folders
+
+# It prints each step once, with the file system that it ran on.
+PROGRAM = """
+import mmap, os, subprocess, sys, time
+from pathlib import Path
+from tidepool import guest
+
+where = subprocess.check_output(["stat", "-f", "-c", "%T", "."], text=True).strip()
+steps = Path("steps")
+def step(name):
+    done = steps.read_text().split() if steps.exists() else []
+    if name not in done:
+        steps.write_text(" ".join([*done, name]))
+        print(name, "in memory" if where == "tmpfs" else "on disk", flush=True)
+    guest.safe_point()
+    return done
+"""
+REWRITES = """
+done = step("started")
+while where != "tmpfs" and "mapped" not in done:
+    with open("scratch", "wb") as file:
+        file.write(b"x" * (32 << 20))
+        os.fsync(file.fileno())
+    step("started")
+    time.sleep(0.05)
+if "mapped" not in done:
+    with open("state", "w+b") as file:  # more than its memory, which a mapped file may be
+        file.truncate(72 << 20)
+        state = mmap.mmap(file.fileno(), 0)
+    state[::4096] = b"x" * (len(state) // 4096)
+    for _ in range(60):
+        step("mapped")
+        time.sleep(0.1)
+os.posix_fallocate(os.open("large", os.O_CREAT | os.O_WRONLY), 0, 600 << 20)
+while where == "tmpfs":
+    time.sleep(1)
+step("large")
+"""
+
+
+def test_a_job_that_fits_lives_in_memory_and_gives_it_back(up):
+    world = up()
+    program = PROGRAM + "while os.environ['TIDEPOOL_EPOCH'] == '1': step('one'); time.sleep(0.1)\nstep('two')"
+    job = world.submit("--memory=200MB", "--disk=300MB", "--", "python3", "-c", program)
+    host = world.saved(job).host
+    [work] = set(_directories(world, host))
+    assert work.is_dir()
+    world.local("kill", host)
+    assert not work.exists()
+    world.status(job, lambda view: view.is_over)
+    assert world.run("logs", job).stdout.splitlines() == ["one in memory", "two in memory"]
+
+
+def test_a_job_that_rewrites_much_moves_into_memory_and_out_when_it_outgrows_it(up):
+    world = up(labs=['memory = "512MB"'] * 3)
+    flags = ("--memory=64MB", "--checkpoint-every=1s", "--results=steps")
+    job = world.submit(*flags, "--", "python3", "-c", PROGRAM + REWRITES)
+    world.status(job, lambda view: view.is_over)
+    lines = world.run("logs", job).stdout.splitlines()
+    assert lines[:2] == ["started on disk", "mapped in memory"]
+    assert lines[2:] == ["large on disk"]
+    endings = [each.ended for each in world.instances(job)]
+    assert "moved into memory" in endings[0]
+    assert all("outgrew" in each for each in endings[1:-1])
+    assert len(endings) >= 3
+
+
+def _directories(world, host):
+    for pid in world.job_processes(host):
+        for line in Path(f"/proc/{pid}/mountinfo").read_text().splitlines():
+            if (fields := line.split())[4] == "/work":
+                yield memory_folders.ROOT / fields[3].lstrip("/")
