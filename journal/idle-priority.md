@@ -6,17 +6,18 @@ by only 2%, so it was waiting for something.
 
 `python -m experiments.priorities` runs it under each part of the sandbox alone:
 
-| Against the plain pipeline | At a load average of 50, five rounds |
-|---|--:|
-| Nice 19 | -2.4% |
-| Namespaces and mounts | -2.5% |
-| Both | +0.2% |
-| Nice 19 and SCHED_BATCH | +10.6% |
-| Nice 19 and SCHED_IDLE | +9.8% |
-| That, with namespaces and mounts | +10.9% |
+| Against the plain pipeline | At a load average of 50, five rounds | At 22, seven rounds |
+|---|--:|--:|
+| Nice 19 | -2.4% | -2.2% |
+| Namespaces and mounts | -2.5% | -1.5% |
+| Both | +0.2% | -2.4% |
+| Nice 19 and SCHED_BATCH | +10.6% | -1.1% |
+| Nice 19 and SCHED_IDLE | +9.8% | +12.2% |
+| That, with namespaces and mounts | +10.9% | +16.6% |
 
-So it is the policy. Under either, a process that wakes does not preempt the one that woke it, and the kernel also counts a core that runs only SCHED_IDLE
-as free for the next child. We did not separate those two.
+So it is SCHED_IDLE. The kernel counts a core that runs only such processes as free, and so probably puts a pipeline's children on their parent's. We did not trace that.
+Without it, the pipeline in the real sandbox took 0.0% and 0.4% less than outside (two runs of 13 pairs, at a load average of about 20 on 32 cores). With no core free,
+at a load average of 53, the three programs took 16 to 157% longer, as they give way to everything else.
 
 Jobs now run at nice 19 alone. What the owner pays for that was measured against one busy process on the same core, twice each:
 
