@@ -29,6 +29,7 @@ class LabEntry(Struct, frozen=True):
     name: Name
     link: Rate = _LAB.link
     closes: Annotated[int, parsed_by(_time_of_day)] | None = None
+    power: Name | None = None
     # The rest describe the hosts of a local pool. Real hosts say these things for themselves.
     hosts: Annotated[int, Meta(ge=0, le=10_000)] = 2
     labels: tuple[Name, ...] = ()
@@ -50,7 +51,7 @@ class CampusEntry(Struct, frozen=True):
 
     @property
     def plan(self) -> CampusPlan:
-        labs = tuple(LabPlan(lab.name, lab.link, lab.closes) for lab in self.labs)
+        labs = tuple(LabPlan(lab.name, lab.link, lab.closes, lab.power) for lab in self.labs)
         return CampusPlan(self.name, self.uplink, self.host_link, self.share, self.timezone, labs)
 
 

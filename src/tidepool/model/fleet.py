@@ -16,6 +16,7 @@ class LabPlan(Struct, frozen=True):
     name: LabName
     link: int = 5 * GBIT
     closes_at: int | None = None  # seconds after midnight on the campus's clock
+    power: str | None = None  # a campus's labs with the same name here lose power together
 
 
 class CampusPlan(Struct, frozen=True):

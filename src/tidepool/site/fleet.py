@@ -31,6 +31,10 @@ class Lab:
         self.slots = 0  # of its ready hosts
         self.free_slots = 0
         self.closes = inf  # on the controller's clock
+        self.power: str | None = None
+
+    def fails_with(self, other: "Lab") -> bool:
+        return self.power is not None and self.power == other.power and self.campus == other.campus
 
 
 class Host:
@@ -187,6 +191,7 @@ class Fleet:
             uplink.set_budget(plans.uplink_budget(campus))
         for lab in self.labs.values():
             lab.link.set_budget(plans.lab_budget(lab.campus, lab.name))
+            lab.power = plans.lab(lab.name).power
             for host in lab.hosts:
                 self._set_budgets(host)
         changed = [host for host in self.hosts.values() if host.drained != self._is_drained(host)]
@@ -233,5 +238,6 @@ class Fleet:
         if name not in self.labs:
             link = Duplex(name, self.plans.lab_budget(campus, name))
             self.labs[name] = lab = Lab(name, campus, link, self._uplink(campus))
+            lab.power = self.plans.lab(name).power
             (self.home_labs if campus == self.campus else self.other_labs).append(lab)
         return self.labs[name]

@@ -93,6 +93,7 @@ class Save:
         self.saved_at = -inf
         self.rescued_since: float | None = None  # when the runner went, if it has
         self.holders: list[Host] = []  # the hosts that are to hold its checkpoints
+        self.replica: Host | None = None  # on another campus; no save waits for it
         self.neighbour: Host | None = None  # in the runner's lab, for drafts
 
     @property

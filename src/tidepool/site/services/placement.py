@@ -23,10 +23,11 @@ class Place(IntEnum):
     """For a copy. A worse kind of place is used only if no better has room."""
 
     HOME = 0
-    REMOTE = 1
-    CLOSING = 2
-    RUNNERS_LAB = 3
-    NOWHERE = 4
+    RUNNERS_POWER = 1
+    REMOTE = 2
+    CLOSING = 3
+    RUNNERS_LAB = 4
+    NOWHERE = 5
 
 
 class Placement:
@@ -124,7 +125,9 @@ class Placement:
             return Place.RUNNERS_LAB
         if self.is_closing(lab):
             return Place.CLOSING
-        return Place.HOME if lab.campus == self._state.fleet.campus else Place.REMOTE
+        if lab.campus != self._state.fleet.campus:
+            return Place.REMOTE
+        return Place.RUNNERS_POWER if runner and lab.fails_with(runner.lab) else Place.HOME
 
     def holder(
         self, job: Job, runner: Host | None, beside: Sequence[Host], better_than: Place = Place.NOWHERE
@@ -142,7 +145,9 @@ class Placement:
         def will_do(host: Host) -> bool:
             return self._could_restore(job, host, runner) and self._takes_copy(job, host, runner)
 
-        return self._best_holder(job, runner, beside, self._tiers(job, runner, taken, Place.REMOTE), will_do)
+        return self._best_holder(
+            job, runner, beside, self._tiers(job, runner, taken, Place.RUNNERS_POWER), will_do
+        )
 
     def neighbour(self, job: Job, runner: Host) -> Host | None:
         """Another host in the runner's lab, for drafts: the same as last time, if it will do."""
@@ -187,7 +192,8 @@ class Placement:
         age = (
             self._age_behind(job, lab.link.inward) + self._age_behind(job, lab.link.outward) / 2
         )  # one relays
-        loss = tuning.power_off_loss_seconds * state.detector.may_be_off(lab)
+        may_go_too = state.detector.may_be_off(lab) or any(lab.fails_with(host.lab) for host in beside)
+        loss = tuning.power_off_loss_seconds * may_go_too
         if lab.campus != state.fleet.campus:
             age += self._age_behind(job, lab.uplink.inward)
             if beside and all(lab.uplink is not host.lab.uplink for host in beside):
@@ -220,7 +226,7 @@ class Placement:
             places.remove(Place.REMOTE)
             places += [Place.REMOTE] if better_than is Place.NOWHERE else []
         for place in places:
-            labs = fleet.home_labs if place is Place.HOME else list(fleet.labs.values())
+            labs = fleet.home_labs if place < Place.REMOTE else list(fleet.labs.values())
             yield [
                 lab for lab in labs if lab.in_touch and lab not in taken and self.place(lab, runner) is place
             ]
