@@ -58,6 +58,7 @@ class Group(StrEnum):
     HOSTS = "hosts"
     ANY_LAB = "any-lab"
     BIGGEST_LAB = "biggest-lab"
+    ANY_CAMPUS = "any-campus"  # its hosts alone
     BROKERS = "brokers"
     CONTROLLERS = "controllers"
     SERVERS = "servers"
@@ -91,6 +92,7 @@ class ClassChanges(Struct, frozen=True):
     every: Duration
     labs: Share
     hosts: Share
+    spread: Duration = 0.0  # each host leaves up to this much later
 
     def __post_init__(self) -> None:
         if self.every == 0:
@@ -128,6 +130,10 @@ class JobClass(Struct, frozen=True):
     input_size: Size = 0  # shared by an array
     result_size: Size = 4096
     step: Duration = 0.25  # between safe points
+    # What the program itself spends, which only a simulation can impose.
+    save_time: Duration = 0.0  # to write its state, when a checkpoint is due
+    start_time: Duration = 0.0  # to resume
+    exits: bool = False  # with 85 at each checkpoint, and so resumes after each
     # Another program. Paths count from the scenario file's folder.
     command: tuple[str, ...] = ()
     inputs: tuple[str, ...] = ()
@@ -152,6 +158,15 @@ class Load(Struct, frozen=True):
     skew: Annotated[float, Meta(ge=0)] = 0.0  # the nth user submits in proportion to 1 / n ** skew
 
 
+class Hosts(Struct, frozen=True):
+    """What every host lends, in place of what its lab says."""
+
+    slots: Count | None = None
+    memory: Size | None = None
+    disk: Size | None = None
+    cores: Count = 4  # that the machine has, in a simulation
+
+
 class Node(Struct, frozen=True):
     name: str
     role: Literal["broker", "site", "host"]
@@ -168,6 +183,7 @@ class Scenario(Struct, frozen=True):
     caps: bool = True  # whether the fleet's link rates are enforced
     lab_link: Rate | None = None  # replaces every lab's link
     disk_rate: Rate = 200 * MB  # only a simulation can impose it
+    hosts: Hosts = Hosts()
     campuses: tuple[CampusEntry, ...] = field(default=(), name="campus")
     sentinels: Name | None = None  # the only class of jobs that saves often enough to time a stall by
     load: Load = Load()
@@ -206,9 +222,10 @@ class Scenario(Struct, frozen=True):
 
 def read_scenario(path: Path) -> Scenario:
     scenario = _read_with_bases(path.resolve(), ())
-    if scenario.lab_link:
-        campuses = tuple(_with_lab_link(campus, scenario.lab_link) for campus in scenario.campuses)
-        scenario = structs.replace(scenario, campuses=campuses)
+    hosts = scenario.hosts
+    every_lab = {"link": scenario.lab_link, "slots": hosts.slots, "memory": hosts.memory, "disk": hosts.disk}
+    given = {key: value for key, value in every_lab.items() if value}
+    scenario = structs.replace(scenario, campuses=tuple(_with(each, given) for each in scenario.campuses))
     if problem := _problem_with(scenario):
         raise TidepoolError(Code.INVALID, f"{path}: {problem}")
     return scenario
@@ -230,8 +247,8 @@ def _read_with_bases(path: Path, extended_by: tuple[Path, ...]) -> Scenario:
     return structs.replace(base, **given | {"faults": base.faults + own.faults})
 
 
-def _with_lab_link(campus: CampusEntry, link: int) -> CampusEntry:
-    return structs.replace(campus, labs=tuple(structs.replace(lab, link=link) for lab in campus.labs))
+def _with(campus: CampusEntry, every_lab: dict[str, int]) -> CampusEntry:
+    return structs.replace(campus, labs=tuple(structs.replace(lab, **every_lab) for lab in campus.labs))
 
 
 def _problem_with(scenario: Scenario) -> str | None:

@@ -179,6 +179,7 @@ def _class_changes(scenario: Scenario, seed: int) -> Iterator[Outage]:
     if classes is None:
         return
     chance, labs = _stream(seed, "classes"), list(_hosts_by_lab(scenario).values())
+    delays = _stream(seed, "spread")
     bells = int((classes.last - classes.first) / classes.every) + 1
     for day, bell in itertools.product(range(math.ceil(scenario.duration / DAY)), range(bells)):
         at = day * DAY + classes.first + bell * classes.every
@@ -186,8 +187,9 @@ def _class_changes(scenario: Scenario, seed: int) -> Iterator[Outage]:
             continue
         for hosts in chance.sample(labs, _share_of(len(labs), classes.labs, chance)):
             for host in chance.sample(hosts, _share_of(len(hosts), classes.hosts, chance)):
-                until = at + churn.away * chance.expovariate(1)
-                yield Outage(at, until, churn.action, (host,), "class-change")
+                away, left = churn.away * chance.expovariate(1), at + delays.uniform(0, classes.spread)
+                if left < scenario.duration:
+                    yield Outage(left, left + away, churn.action, (host,), "class-change")
 
 
 def _share_of(count: int, share: float, chance: Random) -> int:
@@ -231,6 +233,9 @@ def _targets(scenario: Scenario, target: str, out: set[str], chance: Random) -> 
             most = max(map(len, labs))
             labs = [hosts for hosts in labs if len(hosts) == most]
         return chance.choice([hosts for hosts in labs if not out.issuperset(hosts)] or labs)
+    if target == Group.ANY_CAMPUS:
+        campus = chance.choice(scenario.campuses)
+        return [node.name for node in scenario.nodes() if node.lab and node.campus == campus.name]
     groups = {
         "host": (Group.HOSTS,),
         "site": (Group.CONTROLLERS, Group.SERVERS),

@@ -34,6 +34,7 @@ Settings = TypeVar("Settings", Tuning, Plan, Costs)
 @click.option("--fleet", type=FILE, help="A fleet file to use in place of the scenario's campuses.")
 @click.option("--running", type=int, help="How many jobs to keep in the pool.")
 @click.option("--duration", help="Of submissions and faults, such as 1d.")
+@click.option("--from", "begin", default="0s", help="Hurry to that hour, and count from there. No drain.")
 @click.option("--drain/--no-drain", default=True, help="Whether to go on until the jobs have finished.")
 @click.option("--slices", type=click.IntRange(1), default=1, help="To run side by side, with no drain.")
 @click.option("--tune", multiple=True, metavar="KEY=VALUE", help="Change one of the policy's figures.")
@@ -46,6 +47,7 @@ def main(
     fleet: Path | None,
     running: int | None,
     duration: str | None,
+    begin: str,
     drain: bool,
     slices: int,
     tune: tuple[str, ...],
@@ -53,8 +55,9 @@ def main(
     out: Path | None,
 ) -> None:
     """Simulate a scenario with Tidepool's own cores, or under a baseline, and print its figures."""
-    if slices > 1 and policy in PLANS:
-        raise click.UsageError("A baseline's week takes minutes, and is not cut. Leave out --slices.")
+    is_cut = slices > 1 or begin != "0s"
+    if is_cut and policy in PLANS:
+        raise click.UsageError("A baseline's week takes minutes, and is not cut. Leave out --slices and --from.")
     replace = msgspec.structs.replace
     try:
         scenario = read_scenario(scenario_file)
@@ -68,8 +71,8 @@ def main(
         if policy in PLANS:
             baseline = BaselinePool(scenario, seed, _with(PLANS[policy], tune), costs)
             found = play(baseline, scenario, drain=drain, each_hour=_show_hour)
-        elif slices > 1:
-            found = play_in_slices(scenario, seed, _with(Tuning(), tune), costs, slices, _show_hour)
+        elif is_cut:
+            found = play_in_slices(scenario, seed, _with(Tuning(), tune), costs, slices, _show_hour, parse_duration(begin))
         else:
             pool = Pool(scenario, seed, _with(Tuning(), tune), costs)
             found = play(pool, scenario, drain=drain, each_hour=_show_hour)

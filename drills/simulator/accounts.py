@@ -4,14 +4,21 @@ from dataclasses import dataclass, field
 from enum import StrEnum
 from math import ceil, inf
 
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
 from drills.eligibility import Life, eligible_times
 from drills.trace import Batch, Task
 
 HOUR = 3600.0
+HOURS_A_DAY = 24
 
 
 class Part(StrEnum):
+    OWN = "own saving and start-up"
     PAUSES = "pauses"
+    CPU = "CPU"
+    DISK = "write-back"
     REDONE = "redone work"
     DETECTION = "detection"
     SLOT = "waiting for a slot"
@@ -49,6 +56,7 @@ class Restore:
     down_seconds: float
     redone_seconds: float
     stranded: bool
+    is_over: bool = True  # False if the run ended first
 
 
 @dataclass(slots=True)
@@ -70,9 +78,13 @@ class Accounts:
         self.exposures: list[tuple[str, float, float]] = []  # cause, when, seconds until two labs again
         self.hours: list[Hour] = []
         self.lent: list[tuple[float, int]] = []  # the slots from each time on
-        self.saves = 0
+        self.saves = self.drafts = 0
+        self.written = 0.0  # by all hosts
+        self.most_written_a_day = 0.0  # by one
+        self._totals: dict[float, NDArray[np.float64]] = {}  # what each host had written, by time
         self.opened_at = 0.0
         self.now = 0.0
+        self.seconds = 0.0  # from then to the end of submissions
         self.kept_in_window = 0.0  # job seconds, up to the end of submissions
         self.lent_in_window = 0.0  # slot seconds, likewise
 
@@ -85,9 +97,12 @@ class Accounts:
     def lose(self, part: Part, seconds: float, now: float) -> None:
         self.hour(now).lost[part] += seconds
 
+    def write(self, now: float, totals: ArrayLike) -> None:
+        self._totals[now] = np.array(totals, float)
+
     def open_at(self, now: float) -> None:
         """Count nothing that has happened so far."""
-        self.opened_at, self.saves = now, 0
+        self.opened_at, self.saves, self.drafts = now, 0, 0
         self.restores.clear()
         self.exposures.clear()
         for job in self.jobs:
@@ -97,6 +112,14 @@ class Accounts:
         """Call when submissions end."""
         self.kept_in_window = sum(job.kept_in_books for job in self.jobs)
         self.lent_in_window = sum(sum(hour.lent.values()) for hour in self._own_hours())
+        totals = {at: each for at, each in self._totals.items() if at >= self.opened_at}
+        totals.setdefault(self.opened_at, np.zeros_like(totals[self.now]))
+        self.written = float((totals[self.now] - totals[self.opened_at]).sum())
+        # Over each 24 hours. A shorter run's rate is scaled up, which overstates it.
+        day = HOURS_A_DAY * HOUR
+        spans = [(at, at + day) for at in totals if at + day in totals] or [(self.opened_at, self.now)]
+        self.most_written_a_day = max(float((totals[b] - totals[a]).max()) * day / (b - a) for a, b in spans)
+        self.seconds = self.now - self.opened_at
 
     def close(self) -> None:
         """Find when each job was eligible, and leave out what came before the books were opened."""
@@ -109,6 +132,7 @@ class Accounts:
             job.seen_until = min(_or_never(job.finished_at), self.now)
         self.jobs = [job for job in self.jobs if job.seen_until > self.opened_at]
         self.hours = self._own_hours()
+        self._totals.clear()
 
     @staticmethod
     def joined(parts: list["Accounts"]) -> "Accounts":
@@ -120,6 +144,10 @@ class Accounts:
             whole.exposures += part.exposures
             whole.hours += part.hours
             whole.saves += part.saves
+            whole.drafts += part.drafts
+            whole.written += part.written
+            whole.most_written_a_day = max(whole.most_written_a_day, part.most_written_a_day)
+            whole.seconds += part.seconds
             whole.kept_in_window += part.kept_in_window
             whole.lent_in_window += part.lent_in_window
             whole.now = part.now

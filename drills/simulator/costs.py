@@ -1,66 +1,91 @@
-"""How long a desktop takes over its work. docs/simulator.md says where each figure was measured."""
+"""What a desktop's work costs it. docs/simulator.md says where each figure was measured."""
 
+from typing import TypeVar
+
+import numpy as np
 from msgspec import Struct
+from numpy.typing import NDArray
 
 GB = 1 << 30
+PAGES_A_BLOCK = 16
+Amount = TypeVar("Amount", float, NDArray[np.float64])
 
 
 class Costs(Struct, frozen=True, forbid_unknown_fields=True):
-    """Pauses and seals are fitted to `python -m drills.bench.pause --styles steady`, on four cores."""
+    """CPU seconds, unless a name says otherwise. The rates are those of journal/save-roofline.md."""
 
+    # A capture, on the runner
     pause_floor: float = 0.012
-    pause_per_gb_of_state: float = 0.027
-    pause_per_gb_changed: float = 0.025
-    first_pause_per_gb: float = 1.7  # a capture with no base, of what has had no head start
-    head_start_from_bytes: int = 48 << 20
-    head_start_per_gb: float = 1.4  # for which the job runs on before its first capture
-    seal_floor: float = 0.1  # hashing, encoding, a sync and the output's upload
-    seal_per_gb_of_state: float = 0.35
-    seal_per_gb_changed: float = 1.0  # to encode a delta of scattered, incompressible pages
-    transfer_floor: float = 0.03  # a handshake, and the receiver's sync
-    verify_per_gb_of_state: float = 0.02
+    scan_per_gb: float = 0.16  # of the whole state
+    hash_per_gb: float = 0.26  # of the blocks that have a changed page
+    hold_per_gb: float = 0.08  # of the changed pages
+    new_memory_per_gb: float = 1.12
+    capture_threads: int = 4
+    seal_seconds: float = 0.03  # while the job runs on
+    always_whole_bytes: int = 64 << 20  # a runner holds all of so small a state
+
+    # A transfer, and a holder's work
+    handshake_seconds: float = 0.03
+    talk_per_end: float = 0.015  # a connection, and the reports around it
+    wire_per_gb: float = 1.52  # at each end
+    read_per_gb: float = 0.08
+    write_per_gb: float = 0.23
+    written_per_byte_changed: float = 1.25  # compaction included
+    written_per_byte_of_state: float = 0.0006  # its tables
     write_behind_bytes: int = 32 << 20  # that a receiver may have yet to write when the last frame comes
+    read_back_per_gb: float = 0.24
+    read_back_every_seconds: float = 1500.0
+
+    # A restore
     start_floor: float = 0.08
-    start_from_standby: float = 0.10
-    check_standby_per_gb: float = 0.3  # from the page cache
-    standby_per_gb_of_state: float = 0.3
-    standby_per_gb_changed: float = 1.5
+    restore_per_gb: float = 0.6  # seconds, from the page cache
+    cached_seconds: float = 1500.0  # for which a whole copy that has arrived stays there
     agent_start: float = 1.0
+
+    # Who pays for the agent's CPU
+    watch_share: float = 0.002  # of a core, for each running job
+    spare_core_loss: float = 0.02  # the share of it that jobs lose, though a core is free
+
+    # Bytes written back for each that a job changes in a directory on the disk. Large folios go whole.
+    write_back_amplification: float = 120.0
     talk_a_save: int = 5500  # bytes to and from the broker, the drills' output included
-    # These depend on the program. One that looks at TIDEPOOL_DUE offers no safe point in vain.
+
+    # Added to every program's own. One that looks at TIDEPOOL_DUE offers no safe point in vain.
     program_start: float = 0.0
     unwanted_safe_point: float = 0.0
-    unseen_pause: float = 0.0  # by which a save delays the job, beyond the pause that its agent reports
+    unseen_pause: float = 0.0  # by which a save delays the job, beyond what its agent reports
 
-    def pause(self, state: float, changed: float) -> float:
-        return (
-            self.pause_floor + (self.pause_per_gb_of_state * state + self.pause_per_gb_changed * changed) / GB
+    def capture(self, state: Amount, changed: Amount) -> Amount:
+        work = (
+            self.scan_per_gb * state + self.hash_per_gb * touched(state, changed) + self.hold_per_gb * changed
         )
+        return work / GB
 
-    def first_pause(self, state: float) -> float:
-        return self.pause(state, 0) + self.first_pause_per_gb * min(state, self.head_start_from_bytes) / GB
+    def pause(self, state: Amount, changed: Amount) -> Amount:
+        return self.pause_floor + self.capture(state, changed) / self.capture_threads
 
-    def head_start(self, state: float) -> float:
-        return self.head_start_per_gb * state / GB if state >= self.head_start_from_bytes else 0.0
+    def head_start(self, state: Amount) -> Amount:
+        """The job runs on meanwhile, before a capture that holds everything."""
+        return (self.scan_per_gb + self.hash_per_gb + self.new_memory_per_gb) * state / GB
 
-    def seal(self, state: float, changed: float, disk_rate: float) -> float:
-        encoded = changed if changed < state else 0.0  # a whole copy has no delta
-        work = (self.seal_per_gb_of_state * state + self.seal_per_gb_changed * encoded) / GB
-        return self.seal_floor + max(work, changed / disk_rate)
+    def send(self, size: Amount) -> Amount:
+        return self.talk_per_end + self.wire_per_gb * size / GB
 
-    def verify(self, state: float, sent: float, disk_rate: float) -> float:
-        unwritten = min(sent, self.write_behind_bytes)
-        return self.transfer_floor + self.verify_per_gb_of_state * state / GB + unwritten / disk_rate
+    def receive(self, state: Amount, size: Amount) -> Amount:
+        """It reads the rest of each changed block, to check its hash."""
+        blocks = touched(state, size)
+        return self.send(size) + (self.hash_per_gb * blocks + self.read_per_gb * (blocks - size)) / GB
 
-    def restore(self, state: float, disk_rate: float) -> float:
-        return self.start_floor + state / disk_rate
+    def written(self, state: Amount, changed: Amount) -> Amount:
+        return self.written_per_byte_changed * changed + self.written_per_byte_of_state * state
 
-    def check_standby(self, state: float) -> float:
-        return self.start_from_standby + self.check_standby_per_gb * state / GB
+    def restore(self, state: float) -> float:
+        return self.restore_per_gb * state / GB
 
-    def build_standby(self, state: float, disk_rate: float) -> float:
-        return 2 * state / disk_rate  # read and written
+    def restore_seconds(self, state: float, reading_seconds: float) -> float:
+        return self.start_floor + max(self.restore(state), reading_seconds)
 
-    def update_standby(self, state: float, changed: float, disk_rate: float) -> float:
-        work = (self.standby_per_gb_of_state * state + self.standby_per_gb_changed * changed) / GB
-        return max(work, changed / disk_rate) if changed else 0.0
+
+def touched(state: Amount, changed: Amount) -> Amount:
+    """The bytes of the blocks that so many scattered pages lie in."""
+    return state * (1 - (1 - changed / state) ** PAGES_A_BLOCK)

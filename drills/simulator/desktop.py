@@ -1,60 +1,57 @@
-"""One desktop: the product's host core, with its work imitated.
-
-A checkpoint's root is the seconds of work that it holds, so any host can tell what a delta would weigh.
-"""
+"""One desktop: the product's host core, with its shell's work imitated."""
 
 from collections.abc import Callable
 from math import inf
 from typing import Any, Protocol
 
-from drills.simulator.accounts import Account
+from drills.simulator.accounts import Account, Part
 from drills.simulator.clock import Clock
 from drills.simulator.costs import Costs
+from drills.simulator.hardware import Hardware
 from drills.simulator.runs import Run
-from drills.simulator.streams import Stream
+from drills.simulator.store import Store
+from drills.simulator.streams import Load, Stream
+from drills.simulator.transfers import Arrival, Carriage, Transfers
 from drills.simulator.vaults import Vaults
 from drills.simulator.wires import Wires
 from tidepool.host.core import HostCore, effects, events
+from tidepool.host.instance.residence import (
+    LEAST_REWRITE_RATE,
+    LEAST_REWRITTEN_BYTES,
+    LOOK_SECONDS,
+    LOOK_SHARE_OF_AGE,
+)
 from tidepool.model.fleet import Offer
 from tidepool.model.host_messages import (
     UNGRANTED_RATE,
     Drain,
+    Due,
     Holding,
+    Persist,
     Prepare,
-    Transfer,
     TransferFailed,
     TransferFault,
     Vitals,
 )
-from tidepool.model.job import Cause, Checkpoint, Ending, Outcome, Output, Proposal
+from tidepool.model.job import Cause, Checkpoint, Ending, Outcome, Output, Proposal, SaveCost
 from tidepool.model.spec import Bundle
 
 NO_OUTPUT = Output()
+SHARED_MEMORY_BYTES = 1 << 60  # a host's service has a /dev/shm of its own
 INPUTS_SHARE_OF_DISK = 10  # as in host/agent.py
-
-
-class Carriage:
-    """One transfer, which moves only while both ends want it and are awake."""
-
-    def __init__(self, order: Transfer, now: float) -> None:
-        self.order = order
-        self.ends: list[Desktop] = []
-        self.stream: Stream | None = None
-        self.began_at = now
 
 
 class Surroundings(Protocol):
     clock: Clock
     wires: Wires
     vaults: Vaults
+    transfers: Transfers
     costs: Costs
+    cores: int
     disk_rate: float
     desktops: dict[str, "Desktop"]
     accounts_by_job: dict[str, Account]
     runs: dict[str, Run]  # by ticket
-    carriages: dict[str, Carriage]
-
-    def saved(self, job: str) -> Checkpoint | None: ...
 
     def hear(self, desktop: "Desktop", report: Holding | Vitals | TransferFailed) -> None: ...
 
@@ -68,64 +65,68 @@ class Desktop:
         self.core: HostCore | None = None
         self.connected = False
         self.paused_at: float | None = None
-        self.disk: dict[str, dict[Checkpoint, events.Copy]] = {}
-        self.runs: dict[str, Run] = {}
-        self._around = around
-        self._clock = around.clock
-        self._boots = 0
-        self._wake_at = inf
-        self._deferred: list[tuple[Callable[..., object], tuple[Any, ...]]] = []
-        self._carriages: dict[str, Carriage] = {}
-        self._fetched: dict[
+        self.hardware = Hardware(around.cores, around.disk_rate, around.costs, around.clock)
+        self.store = Store(self.hardware, around.disk_rate, around.costs, around.clock)
+        self.runs = self.hardware.runs
+        self.carriages: dict[str, Carriage] = {}
+        self.arrivals: dict[tuple[str, Checkpoint], Arrival] = {}
+        self.fetched: dict[
             str, tuple[float, float]
         ] = {}  # by job, when its last copy began and ended arriving
         self.inputs: dict[str, int] = {}  # sizes by digest, the least recently used first
-        self._standbys: dict[str, tuple[float, float]] = {}  # by job, the work in it and when it is ready
+        self._around = around
+        self._clock = around.clock
+        self._boots = 0
+        self._persisting: set[tuple[str, Checkpoint]] = set()
+        self._wake_at = inf
+        self._deferred: list[tuple[Callable[..., object], tuple[Any, ...]]] = []
         self._do: dict[type, Callable[[Any], object]] = {
             effects.MakeCandidate: self._make_candidate,
             effects.Start: self._start,
-            effects.SetDue: self._offer_safe_point,
+            effects.SetDue: self._set_due,
             effects.Continue: lambda effect: None,
             effects.Capture: self._capture,
             effects.UploadEnd: self._upload_end,
             effects.Kill: self._remove,
             effects.Remove: self._remove,
-            effects.SendCopy: self._join_transfer,
-            effects.ReceiveCopy: self._join_transfer,
-            effects.SetRate: self._set_rate,
-            effects.CancelTransfer: lambda effect: self._leave_transfer(effect.id),
-            effects.DropCopy: self._drop,
-            effects.KeepStandby: self._keep_standby,
-            effects.DropStandby: lambda effect: self._standbys.pop(effect.job, None),
+            effects.SendCopy: lambda effect: around.transfers.join(self, effect.order),
+            effects.ReceiveCopy: lambda effect: around.transfers.join(self, effect.order),
+            effects.SetRate: lambda effect: around.transfers.set_rate(self, effect.id, effect.rate),
+            effects.CancelTransfer: lambda effect: around.transfers.leave(self, effect.id),
+            effects.DropCopy: lambda effect: self.store.drop(effect.job, effect.checkpoint),
+            effects.KeepStandby: lambda effect: None,
+            effects.DropStandby: lambda effect: None,
             effects.VerifyCopy: lambda effect: None,
         }
 
-    @property
-    def verify_seconds(self) -> float:
-        """How long a starting agent takes to check its copies again."""
-        sizes = (max(copy.size for copy in copies.values()) for copies in self.disk.values())
-        return sum(sizes) / self._around.disk_rate
+    def spare_memory(self) -> int:
+        """What is lent, less what jobs, held pages and drafts take."""
+        taken = sum(run.memory for run in self.runs.values())
+        return self.offer.total.memory - taken - self.store.memory_used
 
     def boot(self) -> None:
         self._boots += 1
-        copies = [(job, copy) for job, kept in self.disk.items() for copy in kept.values()]
-        self.core = HostCore(self.name, f"{self.name}.{self._boots}", self.offer, self._clock.now, copies)
+        copies = [(job, copy) for job, shelf in self.store.shelves.items() for copy in shelf.copies.values()]
+        run = f"{self.name}.{self._boots}"
+        self.core = HostCore(self.name, run, self.offer, self._clock.now, copies, SHARED_MEMORY_BYTES)
 
     def power_off(self, cause: str) -> None:
         self._interrupt(cause)
-        for transfer_id in list(self._carriages):
-            self._leave_transfer(transfer_id)
+        for transfer_id in list(self.carriages):
+            self._around.transfers.leave(self, transfer_id)
         self.core, self.paused_at, self._wake_at = None, None, inf
         self._boots += 1
         self._deferred.clear()
         self.runs.clear()
         self.inputs.clear()
-        self._standbys.clear()
+        self.fetched.clear()
+        self._persisting.clear()
+        self.store.power_off()
 
     def pause(self, cause: str) -> None:
         self._interrupt(cause)
         self.paused_at = self._clock.now
-        for carriage in self._carriages.values():
+        for carriage in self.carriages.values():
             if carriage.stream:
                 carriage.stream.pace(0)
 
@@ -139,16 +140,22 @@ class Desktop:
             if run.stream:
                 run.stream.pace(run.rate)
         self.paused_at = None
-        for carriage in list(self._carriages.values()):
-            self._leave_transfer(carriage.order.id)
+        for carriage in list(self.carriages.values()):
+            self._around.transfers.leave(self, carriage.order.id)
             self.handle(events.TransferEnded(carriage.order.job, carriage.order.id, TransferFault.BROKEN))
         deferred, self._deferred = self._deferred, []
         for action, arguments in deferred:
-            self._later(0.0, action, *arguments)
+            self.later(0.0, action, *arguments)
 
     def handle(self, event: events.Event) -> None:
         core = self.core
         assert core is not None
+        if isinstance(event, Persist):
+            self._persist(event)
+        elif isinstance(event, Due):
+            for run in self.runs.values():
+                if run.job == event.job:
+                    run.holds_everything = event.whole
         for effect in core.handle(event, self._clock.now):
             if work := self._do.get(type(effect)):
                 work(effect)
@@ -157,6 +164,10 @@ class Desktop:
         if (wake_at := core.next_wake) < self._wake_at:
             self._wake_at = wake_at
             self._clock.at(wake_at, self._if_alive, self._boots, self._wake, (wake_at,))
+
+    def tell(self, event: events.Event) -> None:
+        """At once, unless it is paused."""
+        self._if_alive(self._boots, self.handle, (event,))
 
     def drain(self, order: Drain) -> None:
         for run in self.runs.values():
@@ -173,7 +184,7 @@ class Desktop:
             if run.stream:
                 run.stream.pace(0)
 
-    def _later(self, seconds: float, action: Callable[..., object], *arguments: Any) -> None:
+    def later(self, seconds: float, action: Callable[..., object], *arguments: Any) -> None:
         self._clock.after(seconds, self._if_alive, self._boots, action, arguments)
 
     def _if_alive(self, boots: int, action: Callable[..., object], arguments: tuple[Any, ...]) -> None:
@@ -191,39 +202,25 @@ class Desktop:
         around, order, now = self._around, effect.order, self._clock.now
         account, saved = around.accounts_by_job[effect.job], order.record.saved
         origin = float(saved.checkpoint.root) if saved else 0.0
-        began, ended = self._fetched.pop(effect.job, (now, now))
+        began, ended = self.fetched.pop(effect.job, (now, now))
         run = Run(account, effect.job, effect.ticket, origin, now, ended - began if ended == now else 0.0)
-        run.work = origin
+        run.work = run.captured_work = origin
+        run.memory, run.is_in_memory = (
+            effect.memory_room or order.record.needs.memory,
+            bool(effect.memory_room),
+        )
         self.runs[run.ticket] = around.runs[run.ticket] = run
         inputs = order.spec.inputs
-        if run.job in self._standbys:
-            checking = around.costs.check_standby(account.task.state)
-            self._later(checking + self._update_standby(run.job, origin), self._prepared, run)
-            del self._standbys[run.job]
-        elif saved or inputs is None:
-            size = account.task.state if saved else 0
-            self._later(around.costs.restore(size, around.disk_rate), self._prepared, run)
+        if saved and not run.is_in_memory:
+            self.hardware.written += account.task.state
+        if saved:
+            self.later(self.store.restore(run.job, account.task.state), self._prepared, run)
+        elif inputs is None:
+            self.later(around.costs.start_floor, self._prepared, run)
         elif inputs.digest in self.inputs:
             self._unpack(run, inputs)
         else:
             self._fetch_inputs(run, order, inputs)
-
-    def _keep_standby(self, effect: effects.KeepStandby) -> None:
-        seconds = self._update_standby(effect.job, float(effect.checkpoint.root))
-        self._later(seconds, self.handle, events.StandbyKept(effect.job, effect.checkpoint))
-
-    def _update_standby(self, job: str, work: float) -> float:
-        """Returns how soon it will hold that much work, after any update that is under way."""
-        around, now, account = self._around, self._clock.now, self._around.accounts_by_job[job]
-        costs, state = around.costs, account.task.state
-        if job in self._standbys:
-            held, ready_at = self._standbys[job]
-            changed = account.batch.delta(abs(work - held))
-            ready_at = max(ready_at, now) + costs.update_standby(state, changed, around.disk_rate)
-        else:
-            ready_at = now + costs.build_standby(state, around.disk_rate)
-        self._standbys[job] = (work, ready_at)
-        return ready_at - now
 
     def _fetch_inputs(self, run: Run, order: Prepare, inputs: Bundle) -> None:
         around = self._around
@@ -231,76 +228,151 @@ class Desktop:
         sharer = next((peer.name for peer in peers if inputs.digest in peer.inputs), None)
         if sharer:
             wires = around.wires.between(sharer, self.name)
-            run.stream = Stream(self._clock, wires, inputs.size, lambda: self._unpack(run, inputs))
+            run.stream = Stream(Load(self._clock, inputs.size, lambda: self._unpack(run, inputs)), wires)
             run.pace(order.input_rate)
         elif order.from_vault or inputs.size < UNGRANTED_RATE:
             run.stream = around.vaults.download(self.name, inputs.size, lambda: self._unpack(run, inputs))
             run.pace(order.input_rate)
         else:
-            self._later(0.0, self.handle, events.Stopped(run.job, run.ticket, Outcome(Cause.BAD_COPY)))
+            self.later(0.0, self.handle, events.Stopped(run.job, run.ticket, Outcome(Cause.BAD_COPY)))
 
     def _unpack(self, run: Run, inputs: Bundle) -> None:
         cache = self.inputs
-        cache.pop(inputs.digest, None)
+        if cache.pop(inputs.digest, None) is None:
+            self.hardware.written += inputs.size
         while cache and sum(cache.values()) + inputs.size > self.offer.total.disk // INPUTS_SHARE_OF_DISK:
             del cache[next(iter(cache))]
         cache[inputs.digest] = inputs.size
-        self._later(self._around.costs.restore(inputs.size, self._around.disk_rate), self._prepared, run)
+        self.later(self._around.costs.restore_seconds(inputs.size, 0.0), self._prepared, run)
 
     def _prepared(self, run: Run) -> None:
         run.ready_at, run.stream = self._clock.now, None
         self.handle(events.Prepared(run.job, run.ticket))
 
     def _start(self, effect: effects.Start) -> None:
-        run = self.runs[effect.ticket]
-        run.started_at, run.since = self._clock.now, self._clock.now + self._around.costs.program_start
-        run.paused_seconds += self._around.costs.program_start
-        self._offer_safe_point(effect)
+        run, now = self.runs[effect.ticket], self._clock.now
+        run.started_at = run.since = run.captured_at = now
+        kind = run.account.batch.kind
+        # Its first start is a part of its undisturbed run.
+        run.hold_up(
+            Part.OWN, self._around.costs.program_start + (kind.start_time if run.origin else 0.0), now
+        )
+        if not (kind.save_time or run.origin):
+            self._offer_safe_point(run, is_whole=True)
+        if not run.is_in_memory:
+            self.later(LOOK_SECONDS[0], self._write_back, run, LOOK_SECONDS[0])
         self._watch_for_end(run)
 
-    def _offer_safe_point(self, effect: effects.InstanceEffect) -> None:
-        account = self.runs[effect.ticket].account
-        head_start = 0.0 if effect.job in self.disk else self._around.costs.head_start(account.task.state)
-        self._later(
-            head_start + account.batch.kind.step / 2, self.handle, events.SafePoint(effect.job, effect.ticket)
-        )
+    def _write_back(self, run: Run, seconds: float) -> None:
+        """The kernel writes back a directory that is on the disk, and holds up a job that outruns it."""
+        around, kind, now = self._around, run.account.batch.kind, self._clock.now
+        if run.ticket not in self.runs or not run.is_working(now):
+            return
+        wanted = around.costs.write_back_amplification * kind.working_set / kind.change_time
+        rate, age = min(wanted, around.disk_rate), now - run.started_at
+        self.hardware.written += rate * seconds
+        if rate < wanted:
+            run.hold_up(Part.DISK, seconds * (1 - rate / wanted), now)
+        if rate * age > max(LEAST_REWRITTEN_BYTES, LEAST_REWRITE_RATE * age):
+            self.handle(events.RewritesMuch(run.job, run.ticket, run.account.task.state))
+        seconds = min(max(LOOK_SECONDS[0], LOOK_SHARE_OF_AGE * age), LOOK_SECONDS[1])
+        self.later(seconds, self._write_back, run, seconds)
+
+    def _set_due(self, effect: effects.SetDue) -> None:
+        run = self.runs[effect.ticket]
+        self._offer_safe_point(run, is_whole=effect.base is None or run.holds_everything)
+
+    def _offer_safe_point(self, run: Run, *, is_whole: bool) -> None:
+        kind, seconds = run.account.batch.kind, 0.0
+        if is_whole and not run.has_head_start:
+            seconds, run.has_head_start = self._around.costs.head_start(float(run.account.task.state)), True
+            self.hardware.compute(seconds)
+        self.later(seconds + kind.step / 2, self._reach_safe_point, run)
+
+    def _reach_safe_point(self, run: Run) -> None:
+        point = events.SafePoint(run.job, run.ticket)
+        if own := run.account.batch.kind.save_time:
+            run.hold_up(Part.OWN, own, self._clock.now)
+            self.later(own, self.handle, point)
+        else:
+            self.handle(point)
 
     def _watch_for_end(self, run: Run) -> None:
         if run.ticket not in self.runs:
             return
         left = run.account.task.length - run.work_at(self._clock.now)
         if left > 1e-6:
-            self._later(left + max(0.0, run.since - self._clock.now), self._watch_for_end, run)
+            self.later(left + max(0.0, run.since - self._clock.now), self._watch_for_end, run)
         else:
             self.handle(events.Stopped(run.job, run.ticket, Outcome(Cause.EXITED, 0)))
 
     def _capture(self, effect: effects.Capture) -> None:
-        around, now, run = self._around, self._clock.now, self.runs[effect.ticket]
-        state, work = run.account.task.state, run.work_at(now)
-        changed = int(run.account.batch.delta(work - float(effect.base.root))) if effect.base else state
-        pause = around.costs.pause(state, changed) if effect.base else around.costs.first_pause(state)
-        run.captured_at = now
-        if effect.end is None:
-            offers = (work - run.work) / run.account.batch.kind.step
-            held_up = pause + around.costs.unseen_pause + offers * around.costs.unwanted_safe_point
-            run.work, run.since = work, max(now, run.since) + held_up
-            run.paused_seconds += held_up
-        checkpoint = Checkpoint(effect.epoch, effect.number, repr(work))
-        proposal = Proposal(checkpoint, NO_OUTPUT, (), state, changed, pause, effect.ran_seconds, effect.end)
-        captured = events.Captured(run.job, run.ticket, proposal, events.Copy(checkpoint, state, changed))
-        self._later(pause + around.costs.seal(state, changed, around.disk_rate), self._captured, captured)
+        costs, now, run = self._around.costs, self._clock.now, self.runs[effect.ticket]
+        batch, state, work = run.account.batch, run.account.task.state, run.work_at(now)
+        changed = int(batch.delta(work - float(effect.base.root))) if effect.base else state
+        worked, has_head_start = work - run.captured_work, run.has_head_start
+        fresh = batch.delta(min(worked, costs.head_start(float(state))) if has_head_start else worked)
+        pause = costs.pause(float(state), fresh)
+        restart = batch.kind.start_time if batch.kind.exits else 0.0
+        self.hardware.capture(run, costs.capture(float(state), fresh))
+        self.hardware.watch(run, worked)
+        run.hold_up(Part.PAUSES, pause + costs.unseen_pause, now)
+        run.hold_up(Part.OWN, restart + worked / batch.kind.step * costs.unwanted_safe_point, now)
+        is_whole = run.holds_everything or state <= costs.always_whole_bytes
+        base, checkpoint = (
+            None if is_whole else effect.base,
+            Checkpoint(effect.epoch, effect.number, repr(work)),
+        )
+        run.captured_at, run.captured_work, run.has_head_start, run.holds_everything = now, work, False, False
+        proposal = Proposal(
+            checkpoint,
+            NO_OUTPUT,
+            (),
+            state,
+            changed,
+            pause,
+            effect.ran_seconds,
+            effect.end,
+            cost=SaveCost(pause, batch.kind.save_time, restart),
+            base=base,
+            changed=changed,
+        )
+        self.later(pause + costs.seal_seconds, self._captured, run, proposal)
 
-    def _captured(self, captured: events.Captured) -> None:
-        if captured.ticket in self.runs:
-            self.disk.setdefault(captured.job, {})[captured.copy.checkpoint] = captured.copy
-            self.handle(captured)
+    def _captured(self, run: Run, proposal: Proposal) -> None:
+        if run.ticket not in self.runs:
+            return
+        copy, spare = events.Copy(proposal.checkpoint, 0, 0, in_memory=True), self.spare_memory()
+        self.store.hold(run.job, copy, proposal.changed if proposal.base else proposal.size, proposal.base)
+        if (left := self.spare_memory()) < 0:  # held pages beyond its memory go to a file
+            self.hardware.write(min(proposal.changed, max(spare, 0) - left), self._clock.now)
+        self.handle(events.Captured(run.job, run.ticket, proposal, copy))
+
+    def _persist(self, order: Persist) -> None:
+        shelf = self.store.shelves.get(order.job)
+        if shelf and order.checkpoint in shelf.memory:
+            account = self._around.accounts_by_job[order.job]
+            state, changed = (
+                account.task.state,
+                self.store.lacking(order.job, account, order.checkpoint, on_disk=True),
+            )
+            if (order.job, order.checkpoint) not in self._persisting:
+                self._persisting.add((order.job, order.checkpoint))
+                seconds = self.store.write(order.job, state, changed, self._clock.now)
+                self.later(seconds, self._persisted, order.job, events.Copy(order.checkpoint, state, changed))
+
+    def _persisted(self, job: str, copy: events.Copy) -> None:
+        self._persisting.remove((job, copy.checkpoint))
+        if (shelf := self.store.shelves.get(job)) and copy.checkpoint in shelf.copies:
+            self.store.keep(job, copy)
+            self.handle(events.TransferEnded(job, "", None, copy))
 
     def _upload_end(self, effect: effects.UploadEnd) -> None:
         run = self.runs[effect.ticket]
         uploaded = events.EndUploaded(run.job, run.ticket, Ending(effect.outcome, NO_OUTPUT))
         size = run.account.batch.kind.result_size
         run.stream = self._around.vaults.upload(
-            self.name, size, lambda: self._later(0.05, self.handle, uploaded)
+            self.name, size, lambda: self.later(0.05, self.handle, uploaded)
         )
         run.pace(UNGRANTED_RATE)
 
@@ -310,64 +382,3 @@ class Desktop:
             run.stopped_at = min(run.stopped_at, self._clock.now)
             if run.stream:
                 run.stream.pace(0)
-
-    def _drop(self, effect: effects.DropCopy) -> None:
-        copies = self.disk[effect.job]
-        del copies[effect.checkpoint]
-        if not copies:
-            del self.disk[effect.job]
-
-    def _join_transfer(self, effect: effects.SendCopy | effects.ReceiveCopy) -> None:
-        around, order = self._around, effect.order
-        carriage = around.carriages.get(order.id) or Carriage(order, self._clock.now)
-        self._carriages[order.id] = around.carriages[order.id] = carriage
-        carriage.ends.append(self)
-        if len(carriage.ends) < 2:
-            return
-        target = around.desktops[order.target.name]
-        account, work = around.accounts_by_job[order.job], float(order.checkpoint.root)
-        held, saved = target.disk.get(order.job, {}), around.saved(order.job)
-        gaps = [abs(work - float(base.root)) for base in ([saved] if saved and saved in held else list(held))]
-        size = int(account.batch.delta(min(gaps))) if gaps else account.task.state
-        copy = events.Copy(order.checkpoint, account.task.state, size)
-        wires = around.wires.between(order.source.name, target.name)
-        delay = around.costs.verify(copy.size, size, around.disk_rate)
-        carriage.began_at = self._clock.now
-        carriage.stream = Stream(
-            self._clock, wires, size, lambda: target._later(delay, _land, carriage, copy)
-        )
-        carriage.stream.pace(min(order.rate, around.disk_rate))
-
-    def _set_rate(self, effect: effects.SetRate) -> None:
-        carriage = self._carriages.get(effect.id)
-        if (
-            carriage
-            and carriage.stream
-            and carriage.order.source.name == self.name
-            and len(carriage.ends) == 2
-        ):
-            awake = all(end.paused_at is None for end in carriage.ends)
-            carriage.stream.pace(min(effect.rate, self._around.disk_rate) if awake else 0)
-
-    def _leave_transfer(self, transfer_id: str) -> None:
-        if carriage := self._carriages.pop(transfer_id, None):
-            carriage.ends.remove(self)
-            if carriage.stream:
-                carriage.stream.pace(0)
-                carriage.stream = None  # they refer to each other
-            self._around.carriages.pop(transfer_id, None)
-
-    def finish_transfer(self, carriage: Carriage, copy: events.Copy) -> None:
-        order = carriage.order
-        self._leave_transfer(order.id)
-        if order.target.name == self.name:
-            self.disk.setdefault(order.job, {})[copy.checkpoint] = copy
-            self._fetched[order.job] = (carriage.began_at, self._clock.now)
-            self.handle(events.TransferEnded(order.job, order.id, None, copy))
-        else:
-            self._if_alive(self._boots, self.handle, (events.TransferEnded(order.job, order.id),))
-
-
-def _land(carriage: Carriage, copy: events.Copy) -> None:
-    for end in list(carriage.ends):
-        end.finish_transfer(carriage, copy)

@@ -6,7 +6,7 @@ from math import ceil
 from operator import mul
 from typing import Any, Protocol
 
-from drills.scenario import Scenario
+from drills.scenario import DAY, Scenario
 from drills.simulator.accounts import HOUR, Account, Accounts, Part, Restore
 from drills.simulator.wires import Wires
 from tidepool.model.errors import Code, TidepoolError
@@ -26,6 +26,9 @@ class Simulation(Protocol):
     def run(self, until: float) -> None:
         """Carry on to that time, and bring every account's `kept` up to date."""
 
+    def close(self) -> None:
+        """Book what is still going on."""
+
 
 def play(
     simulation: Simulation, scenario: Scenario, *, drain: bool, each_hour: Callable[[float], object]
@@ -36,6 +39,7 @@ def play(
     accounts.close_window()
     while drain and simulation.unfinished and accounts.now < end:
         advance(simulation, min(_next_hour(accounts.now), end), each_hour)
+    simulation.close()
     accounts.close()
     return figures(accounts, scenario, drained=drain)
 
@@ -69,7 +73,7 @@ def figures(accounts: Accounts, scenario: Scenario, *, drained: bool) -> dict[st
         if drained or (job.finished_at and job.is_whole)
     ]
     job_seconds = sum(hour.job_seconds for hour in accounts.hours)
-    window = accounts.hours[: ceil(scenario.duration / HOUR)]
+    window = accounts.hours[: ceil(accounts.seconds / HOUR)]
     kept_hours = sum(job.kept_in_books for job in accounts.jobs) / HOUR
     return {
         "jobs": sum(job.is_whole for job in jobs),
@@ -86,7 +90,15 @@ def figures(accounts: Accounts, scenario: Scenario, *, drained: bool) -> dict[st
         "uplink_mb_per_kept_hour": sum(hour.uplink_bytes for hour in accounts.hours)
         / 1e6
         / max(kept_hours, 1e-9),
+        "written_gb_a_host_a_day": {
+            "mean": accounts.written
+            / 1e9
+            / sum(lab.hosts for lab in scenario.labs)
+            / (accounts.seconds / DAY),
+            "worst": accounts.most_written_a_day / 1e9,
+        },
         "saves": accounts.saves,
+        "drafts": accounts.drafts,
         "saves_by_class": {kind.name: saves_of(jobs, kind.name) for kind in scenario.jobs},
         "restores": {
             cause: restores_after(accounts, cause) for cause in sorted({r.cause for r in accounts.restores})
@@ -142,11 +154,15 @@ def restores_after(accounts: Accounts, cause: str) -> dict[str, Any]:
 
 
 def _waits(restores: list[Restore]) -> dict[str, Any]:
+    in_reach = [restore.down_seconds for restore in restores if not restore.stranded]
     return {
         "count": len(restores),
         "stranded": sum(restore.stranded for restore in restores),
         "down_seconds_p50": percentile((restore.down_seconds for restore in restores), 50),
         "down_seconds_p99": percentile((restore.down_seconds for restore in restores), 99),
+        "with_a_copy_down_seconds_p50": percentile(in_reach, 50),
+        "with_a_copy_down_seconds_p99": percentile(in_reach, 99),
+        "within_5_minutes": sum(each.is_over and each.down_seconds <= 300 for each in restores),
         "redone_seconds_p50": percentile((restore.redone_seconds for restore in restores), 50),
         "redone_seconds_p99": percentile((restore.redone_seconds for restore in restores), 99),
     }
@@ -165,7 +181,7 @@ def _outages(restores: list[Restore], exposed_seconds: list[float]) -> dict[str,
 
 def balance(accounts: Accounts, scenario: Scenario) -> dict[str, dict[str, float]]:
     """For each campus, over the hours after the first: its busy share, and its widest gap from the pool's."""
-    hours = [hour for hour in accounts.hours[1 : int(scenario.duration // HOUR)] if all(hour.lent.values())]
+    hours = [hour for hour in accounts.hours[1 : int(accounts.seconds // HOUR)] if all(hour.lent.values())]
     found = {}
     for campus in scenario.campuses if hours else ():
         own = [100 * hour.busy[campus.name] / hour.lent[campus.name] for hour in hours]

@@ -38,6 +38,8 @@ class Observer:
             self._stranded_seconds[record.id] = self._stranded_seconds.get(record.id, 0.0) + now - since
         if record.saved and old and record.saved != old.saved:
             self._saved(record, now)
+        elif record.draft and old and record.draft != old.draft:
+            self._accounts.drafts += 1
         if record.runner and not (old and old.runner == record.runner):
             self._took_over(record, self._runs[record.runner.ticket], now)
         if record.id in self._exposed and (self._is_safe(record) or record.state is JobState.SUCCEEDED):
@@ -61,6 +63,18 @@ class Observer:
                 run.work_at(now) if is_alive else float(saved.checkpoint.root) if saved else 0.0
             )
             self._book_pauses(run, now)
+
+    def book_waiting(self, now: float) -> None:
+        """At the end of a run: the jobs that are not yet running again count as far as they have waited."""
+        for job, run in self._official.items():
+            record = self.records[job]
+            if run.stopped_at < inf and run.stopped_by[0] != "pause" and not record.trial:
+                is_stranded = job in self._stranded_since or job in self._stranded_seconds
+                down, redone = now - run.stopped_at, run.work_at(now) - run.account.kept
+                self._accounts.restores.append(Restore(*run.stopped_by, down, redone, is_stranded, False))
+                self._accounts.lose(Part.STRANDED if is_stranded else Part.SLOT, down, now)
+                self._accounts.lose(Part.REDONE, redone, now)
+        self._accounts.exposures += [(cause, since, now - since) for cause, since in self._exposed.values()]
 
     def running_on(self) -> Iterator[str]:
         """The campus of each job that is getting on with its work, as the runner or on trial."""
@@ -87,10 +101,13 @@ class Observer:
         self._book_pauses(run, now)
 
     def _book_pauses(self, run: Run, now: float) -> None:
-        self._accounts.lose(Part.PAUSES, run.paused_seconds, now)
-        if run.stalled_seconds:
-            self._accounts.lose(Part.HOST_PAUSED, run.stalled_seconds, now)
-        run.paused_seconds = run.stalled_seconds = 0.0
+        lost = self._accounts.hour(now).lost
+        lost[Part.OWN] += run.own_seconds
+        lost[Part.PAUSES] += run.paused_seconds
+        lost[Part.CPU] += run.cpu_seconds
+        lost[Part.DISK] += run.disk_seconds
+        lost[Part.HOST_PAUSED] += run.stalled_seconds
+        run.own_seconds = run.paused_seconds = run.cpu_seconds = run.disk_seconds = run.stalled_seconds = 0.0
 
     def _took_over(self, record: JobRecord, run: Run, now: float) -> None:
         assert run.origin == (float(record.saved.checkpoint.root) if record.saved else 0.0), record
@@ -129,4 +146,4 @@ class Observer:
 
 
 def _has(desktop: Desktop, record: JobRecord) -> bool:
-    return record.checkpoint in desktop.disk.get(record.id, ())
+    return desktop.store.on_disk(record.id, record.checkpoint)

@@ -16,7 +16,7 @@ from drills.simulator.accounts import Part
 
 HOURS = 24
 BANDS = {  # from the bottom up
-    "pauses to save": ("#0072b2", [Part.PAUSES]),
+    "saving": ("#0072b2", [Part.OWN, Part.PAUSES, Part.CPU, Part.DISK]),
     "host paused, or not yet missed": ("#56b4e9", [Part.HOST_PAUSED, Part.DETECTION]),
     "fetching, preparing, start and end": ("#009e73", [Part.FETCHING, Part.PREPARING, Part.ENDS]),
     "redone work": ("#e69f00", [Part.REDONE]),

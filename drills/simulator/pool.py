@@ -4,15 +4,18 @@ from collections import Counter
 from random import Random
 from typing import cast
 
+from msgspec.structs import replace
+
 from drills.scenario import Action, Group, Scenario
 from drills.simulator.accounts import Account, Accounts
 from drills.simulator.clock import Clock
 from drills.simulator.costs import Costs
-from drills.simulator.desktop import Carriage, Desktop
+from drills.simulator.desktop import Desktop
 from drills.simulator.lending import Lending
 from drills.simulator.observer import Observer
 from drills.simulator.runs import Run
 from drills.simulator.servers import Servers
+from drills.simulator.transfers import Transfers
 from drills.simulator.vaults import Vaults
 from drills.simulator.wires import Wires
 from drills.trace import Arrivals, Outage, Outages, outages, timeline
@@ -47,11 +50,12 @@ class Pool:
         self.clock = Clock()
         self.wires = Wires(scenario)
         self.costs = costs
+        self.cores = scenario.hosts.cores
         self.disk_rate = float(scenario.disk_rate)
         self.accounts = Accounts()
         self.accounts_by_job: dict[str, Account] = {}
         self.runs: dict[str, Run] = {}
-        self.carriages: dict[str, Carriage] = {}
+        self.transfers = Transfers(self.clock, self.wires, costs, self.disk_rate, self.accounts_by_job)
         self._scenario = scenario
         self._random = Random(seed)
         self._arrivals = Arrivals(scenario, seed)
@@ -91,6 +95,10 @@ class Pool:
         self.clock.run(until, self._servers.settle)
         self._observer.book_running(until)
         self._lending.book(until)
+        self.accounts.write(until, [desktop.hardware.written for desktop in self.desktops.values()])
+
+    def close(self) -> None:
+        self._observer.book_waiting(self.clock.now)
 
     def hurry(self, *, on: bool) -> None:
         self._servers.hurry(on=on)
@@ -178,11 +186,14 @@ class Pool:
             if actions - {Action.PAUSE}:
                 desktop.power_off(outage.cause)
                 if Action.WIPE in actions:
-                    desktop.disk.clear()
+                    desktop.store.shelves.clear()
             elif desktop.core is None:
                 self._turns[name] += 1
                 self.clock.after(
-                    self.costs.agent_start + desktop.verify_seconds, self._boot, desktop, self._turns[name]
+                    self.costs.agent_start + desktop.store.verify_seconds,
+                    self._boot,
+                    desktop,
+                    self._turns[name],
                 )
             elif actions and desktop.paused_at is None:
                 desktop.pause("pause")
@@ -218,10 +229,10 @@ class Pool:
     def _connect(self, desktop: Desktop) -> None:
         assert desktop.core
         now, desktop.connected = self.clock.now, True
-        hello = desktop.core.hello(1, 0, None, now)
+        hello = replace(desktop.core.hello(1, 0, None, now), streams=True)
         self._servers.campuses[desktop.campus].host_joined(self._host(desktop), hello, desktop.name, now)
 
 
 def _offer(lab: LabEntry) -> Offer:
-    total = Resources(lab.memory or lab.slots * 2 * GIB, lab.disk or 50 * GIB, lab.cores or lab.slots)
+    total = Resources(lab.memory or lab.slots * 8 * GIB, lab.disk or 50 * GIB, lab.cores or lab.slots)
     return Offer(lab.slots, total, "x86_64", lab.labels)

@@ -18,7 +18,7 @@ from drills.simulator.figures import advance, figures
 from drills.simulator.pool import Pool
 from tidepool.policy.tuning import Tuning
 
-WARM_UP_SECONDS = 3 * HOUR
+WARM_UP_SECONDS = 2 * HOUR
 
 
 def play_in_slices(
@@ -28,10 +28,11 @@ def play_in_slices(
     costs: Costs,
     slices: int,
     each_hour: Callable[[float], object],
+    begin: float = 0.0,
 ) -> dict[str, Any]:
     """There is no drain. A job that outlasts its slice counts in the mean, but not in the worst 1%."""
-    hours = int(scenario.duration // HOUR)
-    cuts = sorted({*(hours * index // slices * HOUR for index in range(slices)), scenario.duration})
+    first, hours = begin // HOUR, (scenario.duration - begin) // HOUR
+    cuts = sorted({*((first + hours * index // slices) * HOUR for index in range(slices)), scenario.duration})
     with ProcessPoolExecutor(slices, initializer=gc.set_threshold, initargs=gc.get_threshold()) as workers:
         parts = list(workers.map(partial(_play, scenario, seed, tuning, costs, each_hour), pairwise(cuts)))
     return {"slices": len(parts), **figures(Accounts.joined(parts), scenario, drained=False)}
@@ -54,5 +55,6 @@ def _play(
     pool.accounts.open_at(begin)
     advance(pool, end, each_hour)
     pool.accounts.close_window()
+    pool.close()
     pool.accounts.close()
     return pool.accounts

@@ -7,7 +7,7 @@ from math import inf
 from typing import TypeAlias
 
 from drills.simulator.clock import Clock
-from drills.simulator.streams import Stream
+from drills.simulator.streams import Load, Stream
 from drills.simulator.wires import Wire, Wires
 from tidepool.broker.core.uplinks import ASK_SECONDS, Shares, Way
 
@@ -91,7 +91,7 @@ class Flow:
         self._vault = vault
         self._arrived = arrived
         self._allowed = 0.0
-        self._stream: Stream | None = Stream(vault.clock, wires, size, self._finish)
+        self._stream: Stream | None = Stream(Load(vault.clock, size, self._finish), wires)
 
     def pace(self, rate: float | None) -> None:
         """As `Stream.pace`."""

@@ -50,7 +50,7 @@ class LevelSlots(Slots):
         due[far] = self._due[far]
         slots = np.flatnonzero(due < end)
         at = np.maximum(due[slots], self._since[slots]).clip(min=start)
-        _, pauses, sealed_at = self._capture(slots, at)
+        _, sealed_at = self._capture(slots, at)
         to_far, to_near = np.isin(slots, far), idle[slots, NEAR]
         for lane, chosen in ((FAR, to_far), (NEAR, to_near)):
             sending, work = slots[chosen], self.captured[slots[chosen]]
@@ -58,7 +58,7 @@ class LevelSlots(Slots):
             network.begins[sending, lane], self._in_flight[sending, lane] = sealed_at[chosen], work
         self._due[slots[to_far]] = at[to_far] + self._interval(slots[to_far])
         self._near_due[slots[to_near]] = at[to_near] + self._plan.near_seconds
-        return pauses
+        return len(slots)
 
     def land(self, slots, lanes):
         self.held[slots, lanes] = self._in_flight[slots, lanes]

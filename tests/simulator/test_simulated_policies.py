@@ -57,10 +57,10 @@ def test_the_parts_add_up_to_the_time_lost_as_seen_from_outside(policy, seed):
 
 
 @every_policy
-def test_without_faults_only_pauses_starts_and_ends_are_lost(policy):
+def test_without_faults_only_saves_starts_and_ends_are_lost(policy):
     accounts, _ = simulate(policy, CALM)
     lost = {part for part, seconds in lost_seconds(accounts).items() if seconds}
-    assert lost == ({Part.ENDS} if policy == "restart" else {Part.ENDS, Part.PAUSES})
+    assert lost == ({Part.ENDS} if policy == "restart" else {Part.ENDS, Part.PAUSES, Part.CPU})
     assert not accounts.restores
 
 
@@ -143,10 +143,10 @@ def test_the_command_writes_what_the_picture_draws(tmp_path):
 
 def test_a_setting_of_another_policy_is_refused():
     result = CliRunner().invoke(
-        command.main, [str(TINY_FILE), "--policy", "server", "--tune", "trials=false"]
+        command.main, [str(TINY_FILE), "--policy", "server", "--tune", "first_save_seconds=5"]
     )
     assert result.exit_code == 1
-    assert "trials" in result.output
+    assert "first_save_seconds" in result.output
 
 
 def test_a_run_in_which_no_job_ran_says_so():

@@ -8,7 +8,7 @@ from statistics import fmean
 import numpy as np
 
 from drills.scenario import DAY, JobClass, Scenario
-from drills.simulator.baselines.network import Floats, Indices
+from drills.simulator.baselines.network import SAVE_LANES, Floats, Indices
 from drills.simulator.baselines.plans import Plan
 from drills.simulator.costs import Costs
 
@@ -48,6 +48,9 @@ def _by_price(kind: JobClass, plan: Plan, costs: Costs, hazard: float) -> tuple[
     choices, state = np.array([plan.interval]) if plan.interval else _CHOICES, fmean(kind.state)
     changed = kind.working_set * -np.expm1(-choices / kind.change_time)
     sizes = save_size(plan, np.full_like(choices, kind.memory), np.full_like(choices, state), changed)
-    pauses = np.array([costs.pause(state, each) for each in changed])
+    states, keepers = np.full_like(choices, state), 1 if plan.keeper == "server" else SAVE_LANES
+    cpu = keepers * (costs.send(sizes) + (0 if plan.keeper == "server" else costs.receive(states, sizes)))
+    pauses = costs.pause(states, changed) + kind.save_time + kind.exits * kind.start_time
+    pauses = pauses + max(plan.cpu_weight, costs.spare_core_loss) * cpu
     best = ((pauses + _PRICES[:, None] * sizes) / choices + hazard * choices / 2).argmin(axis=1)
     return choices[best], (sizes / choices)[best]

@@ -8,6 +8,8 @@ from random import Random
 from drills.scenario import Scenario
 from drills.simulator.baselines.plans import Plan
 
+DRAWS = 12  # free slots that are compared, to leave a core to spare
+
 
 @dataclass(slots=True, eq=False)
 class Campus:
@@ -97,7 +99,7 @@ class Placement:
         if not labs:
             return None
         if self._plan.placement == "load":
-            return self._chance.choice(min(labs, key=load).free)
+            return self._least_busy(min(labs, key=load).free)
         return self._chance.choice(self._chance.choices(labs, [len(lab.free) for lab in labs])[0].free)
 
     def peer_for(self, runner: Host, other: Host | None, weight: float, *, roommate: bool) -> Host | None:
@@ -110,10 +112,16 @@ class Placement:
             lab = min(labs, key=lambda lab: (lab.closes, (lab.received + weight) / lab.budget))
         else:
             (lab,) = self._chance.choices(labs, [len(lab.up) or 1 for lab in labs])
-        for hosts in ([self.host_of[slot] for slot in lab.free], lab.up):
-            if hosts := [host for host in hosts if host is not runner and host is not other]:
-                return self._chance.choice(hosts)
-        return None
+        if free := [slot for slot in lab.free if self.host_of[slot] not in (runner, other)]:
+            return self.host_of[self._least_busy(free)]
+        hosts = [host for host in lab.up if host is not runner and host is not other]
+        return self._chance.choice(hosts) if hosts else None
+
+    def _least_busy(self, free: list[int]) -> int:
+        return min(self._chance.choices(free, k=DRAWS), key=self._jobs_beside)
+
+    def _jobs_beside(self, slot: int) -> int:
+        return sum(each in self._taken for each in self.host_of[slot].slots)
 
     def _list(self, slot: int, *, free: bool) -> None:
         lab = self.host_of[slot].lab

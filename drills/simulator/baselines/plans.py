@@ -21,6 +21,11 @@ class Plan(Struct, frozen=True, forbid_unknown_fields=True):
     headroom: Annotated[float, Meta(ge=0, le=1)] = 0.15  # of a campus, that placing by load fills last
     roommate: bool = False  # one of two campus peers is in the runner's own lab
     patience: Annotated[float, Meta(ge=0)] = 40.0  # after a silence is noticed, in case the host wakes
+    trials: bool = (
+        True  # a silent host's job starts elsewhere at once, and goes on where it was if that wakes
+    )
+    local_copy: bool = True  # the runner writes each save to its own disk too
+    cpu_weight: Annotated[float, Meta(ge=0)] = 0.0  # the share of a save's CPU that intervals take to be lost
     movers: Annotated[int, Meta(ge=0)] = 2  # restores that may be leaving a full campus at once
 
     step: Positive = 5.0  # seconds for which the links' shares are worked out at a time
@@ -28,7 +33,9 @@ class Plan(Struct, frozen=True, forbid_unknown_fields=True):
 
 def _untuned(keeper: Literal["any peers", "campus peers"]) -> Plan:
     """All memory every 15 minutes to two random peers, with no limit on saves and no patience."""
-    return Plan(keeper, "memory", interval=900, queue_seconds=1e9, placement="random", patience=0)
+    return Plan(
+        keeper, "memory", interval=900, queue_seconds=1e9, placement="random", patience=0, trials=False
+    )
 
 
 PLANS = {

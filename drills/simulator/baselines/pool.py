@@ -21,6 +21,7 @@ from tidepool.policy.liveness import CHECK_SECONDS
 
 SUBMIT_SECONDS = 10.0
 PLAN_SECONDS = 120.0
+CHARGE_SECONDS = 30.0
 RESET_SECONDS = 0.03  # to notice a broken connection
 
 
@@ -41,7 +42,7 @@ class BaselinePool:
         self._lending = Lending(scenario, self.accounts)
         self._hosts = self._scheduler.placement.hosts
         self._powered_off: set[Host] = set()
-        self._plan_at = 0.0
+        self._plan_at = self._charged_at = 0.0
         for host in self._hosts.values():
             self._scheduler.switch(host, on=True)
         for at, begins, outage in timeline(outages(scenario, seed)):
@@ -62,6 +63,10 @@ class BaselinePool:
         self._scheduler.book(until)
         self._lending.book(until)
         self._scheduler.network.write_meters()
+        self.accounts.write(until, self._scheduler.slots.written[:-1])
+
+    def close(self) -> None:
+        self._scheduler.book_waiting(self._clock.now)
 
     def _step(self, start: float, end: float) -> None:
         scheduler, slots = self._scheduler, self._scheduler.slots
@@ -75,9 +80,13 @@ class BaselinePool:
         if start >= self._plan_at:
             self._plan_at = start + PLAN_SECONDS
             slots.plan_intervals()
-        pauses = slots.begin_saves(start, end)
-        self.accounts.saves += len(pauses)
-        self.accounts.lose(Part.PAUSES, float(pauses.sum()), start)
+        self.accounts.saves += slots.begin_saves(start, end)
+        if end >= self._charged_at + CHARGE_SECONDS:
+            slots.take_cpu(end, end - self._charged_at)
+            self._charged_at = end
+        for part, seconds in slots.lost.items():
+            self.accounts.lose(part, seconds, start)
+            slots.lost[part] = 0.0
         ended, lanes, times = scheduler.network.advance(start, end)
         fetches = lanes == FETCH_LANE
         slots.land(ended[~fetches], lanes[~fetches])
@@ -130,11 +139,17 @@ class BaselinePool:
         silence = self._chance.uniform(0, BUSY_BEAT_SECONDS) + self._chance.uniform(0, CHECK_SECONDS)
         delay = RESET_SECONDS if reset else silence + SILENCE_SECONDS + self._plan.patience
         self._clock.after(delay, self._notice, host, host.turn)
+        # A trial on a host that was only paused would be thrown away. Its cost is left out, as a favour.
+        if self._plan.trials and cause != "pause" and not reset:
+            self._clock.after(silence + SILENCE_SECONDS, self._give_up, host, host.turn)
+
+    def _give_up(self, host: Host, turn: int) -> None:
+        for job in self._jobs_on(host) if turn == host.turn else ():
+            self._scheduler.give_up(job)
 
     def _notice(self, host: Host, turn: int) -> None:
         if turn == host.turn:
-            for job in self._jobs_on(host):
-                self._scheduler.give_up(job)
+            self._give_up(host, turn)
             self._scheduler.forget(host)
 
     def _come_back(self, host: Host, turn: int) -> None:

@@ -26,6 +26,7 @@ class Job:
     turn: int = 0  # voids what was planned before its last change
     keepers: dict[int, str] = field(default_factory=dict)  # by lane
     copies: dict[str, float] = field(default_factory=dict)  # the work that former keepers hold
+    ran_on: str = ""
     source: str | None = None  # of the fetch under way
     setback: Restore | None = None  # that it has yet to recover from
     silent_since: tuple[str, float] = ("", 0.0)  # the outage's cause and time
@@ -45,7 +46,7 @@ class Scheduler:
         self.accounts = Accounts()
         self.placement = Placement(scenario, plan, chance)
         self.network = Network(scenario, wires, plan.server_rate, len(self.placement.host_of))
-        self.slots = self.slots_class(scenario, plan, costs, self.network, chance)
+        self.slots = self.slots_class(scenario, plan, costs, self.network, self.placement, chance)
         self.seated: dict[int, Job] = {}
         self.queue: deque[Job] = deque()
         self.finished = 0
@@ -76,9 +77,10 @@ class Scheduler:
         now = self._clock.now
         job.turn += 1
         if job.doing is None:
+            job.ran_on = self.placement.host_of[job.slot].name
             job.account.kept, job.silent_since = self.slots.work_at(job.slot, now), (cause, now)
             self.accounts.lose(Part.PAUSES, -self.slots.halt(job.slot, now), now)
-            if (captured := float(self.slots.captured[job.slot])) != NO_COPY:
+            if self._plan.local_copy and (captured := float(self.slots.captured[job.slot])) != NO_COPY:
                 job.copies[self.placement.host_of[job.slot].name] = captured
             self._enter(job, Part.HOST_PAUSED if cause == "pause" else Part.DETECTION, now)
         elif job.doing is not Part.DETECTION:
@@ -130,8 +132,10 @@ class Scheduler:
     def fetched(self, job: Job, at: float) -> None:
         if job.doing is Part.FETCHING:
             self._end_fetch(job)
-            state = job.account.task.state
-            self._prepare(job, at + self._costs.verify(state, state, self._scenario.disk_rate), at)
+            state = float(job.account.task.state)
+            self.slots.compute(job.slot, self._costs.receive(state, state))
+            self.slots.write(job.slot, state * self._plan.local_copy)
+            self._prepare(job, at, is_cached=True)
 
     def finish(self, job: Job, turn: int) -> None:
         """Results cross the links at the full budget, as inputs do: neither waits for a save."""
@@ -153,6 +157,12 @@ class Scheduler:
                 job.account.kept = self.slots.work_at(job.slot, now)
             elif job.doing is not Part.HOST_PAUSED:
                 self._enter(job, job.doing, now)
+
+    def book_waiting(self, now: float) -> None:
+        for job in (*self.seated.values(), *self._homeless):
+            if job.setback:
+                job.setback.down_seconds, job.setback.is_over = now - job.setback.outage_at, False
+                self.accounts.restores.append(job.setback)
 
     def _enter(self, job: Job, doing: Part | None, now: float) -> None:
         if job.doing:
@@ -179,10 +189,11 @@ class Scheduler:
             self._start_afresh(job)
             return True
         sources = [at for at, work in within_reach.items() if work == origin]
+        keepers = [at for at in sources if at != job.ran_on]
         for source in sources:
             if source in hosts and (slot := self.placement.slot_on(hosts[source])) is not None:
                 self._seat(job, slot, origin)
-                self._prepare(job, now, now)
+                self._prepare(job, now, is_cached=source in keepers and self._plan.sends != "delta")
                 return True
         return any(self._fetch(job, source, origin) for source in sources)
 
@@ -221,12 +232,19 @@ class Scheduler:
         self._seat(job, slot, 0.0)
         self._enter(job, Part.PREPARING if job.setback else Part.ENDS, self._clock.now)
         own_link = self._wires.between(None, self.placement.host_of[slot].name)[0]
-        ready = self._clock.now + size / own_link.budget + self._costs.restore(size, self._scenario.disk_rate)
+        ready = self._clock.now + size / own_link.budget + self._costs.restore_seconds(size, 0.0)
+        self.slots.write(slot, size)
         self._clock.at(ready, self._started, job, job.turn, ready)
 
-    def _prepare(self, job: Job, verified_at: float, now: float) -> None:
+    def _prepare(self, job: Job, now: float, *, is_cached: bool) -> None:
         self._enter(job, Part.PREPARING, now)
-        ready = verified_at + self._costs.restore(job.account.task.state, self._scenario.disk_rate)
+        state, start = job.account.task.state, job.account.batch.kind.start_time + self._costs.program_start
+        self.slots.compute(job.slot, self._costs.restore(state))
+        ready = (
+            now
+            + start
+            + self._costs.restore_seconds(state, 0.0 if is_cached else state / self._scenario.disk_rate)
+        )
         self._clock.at(ready, self._started, job, job.turn, ready)
 
     def _started(self, job: Job, turn: int, at: float) -> None:

@@ -6,18 +6,26 @@ from random import Random
 import numpy as np
 
 from drills.scenario import Scenario
-from drills.simulator.accounts import Account
+from drills.simulator.accounts import Account, Part
 from drills.simulator.baselines.intervals import Intervals, save_size
 from drills.simulator.baselines.network import NO_WIRE, SAVE_LANES, Floats, Indices, Network
+from drills.simulator.baselines.placement import Placement
 from drills.simulator.baselines.plans import Plan
-from drills.simulator.costs import Costs
+from drills.simulator.costs import GB, Costs
 
 NO_COPY = -inf
+SERVER = -1  # in place of a host's number
 
 
 class Slots:
     def __init__(
-        self, scenario: Scenario, plan: Plan, costs: Costs, network: Network, chance: Random
+        self,
+        scenario: Scenario,
+        plan: Plan,
+        costs: Costs,
+        network: Network,
+        placement: Placement,
+        chance: Random,
     ) -> None:
         count = len(network.left)
         self._scenario = scenario
@@ -31,6 +39,13 @@ class Slots:
         self._kind: Indices = np.zeros(count, np.intp)
         self._tightest: Indices = np.zeros(count, np.intp)
         self._length, self._memory, self._state, self._working_set, self._change_time = np.zeros((5, count))
+        self._own = np.zeros(count)  # seconds that a save costs the program itself
+        self._numbers = {name: number for number, name in enumerate(placement.hosts)}
+        self._host = np.array([self._numbers[host.name] for host in placement.host_of])
+        self._keeper = np.full((count, SAVE_LANES), SERVER)
+        self._cpu = np.zeros(len(self._numbers) + 1)  # that each host has yet to take from its jobs
+        self.written = np.zeros(len(self._numbers) + 1)  # by host, and then by the servers
+        self.lost = dict.fromkeys((Part.OWN, Part.PAUSES, Part.CPU), 0.0)  # yet to be booked
         self._due = np.full(count, inf)
         self._since = np.full(count, inf)  # when the last pause ended, or will; infinite unless it runs
         self._keeps = np.zeros((count, SAVE_LANES), bool)
@@ -44,15 +59,33 @@ class Slots:
         self._length[slot], self._state[slot] = account.task.length, account.task.state
         self._memory[slot], self.captured[slot] = kind.memory, origin or NO_COPY
         self._working_set[slot], self._change_time[slot] = kind.working_set, kind.change_time
+        self._own[slot] = kind.save_time + kind.exits * kind.start_time
 
     def keep_at(self, slot: int, lane: int, host: str, keeper: str, held: float) -> None:
         self._network.connect(slot, lane, host, keeper)
         self._keeps[slot, lane], self.held[slot, lane] = True, held
+        self._keeper[slot, lane] = self._numbers.get(keeper, SERVER)
         self._find_tightest(np.array([slot]))
 
     def drop_keeper(self, slot: int, lane: int) -> None:
         self._network.routes[slot, lane], self._network.left[slot, lane] = NO_WIRE, 0.0
         self._keeps[slot, lane], self.held[slot, lane] = False, NO_COPY
+
+    def write(self, slot: int, size: float) -> None:
+        self.written[self._host[slot]] += size
+
+    def compute(self, slot: int, seconds: float) -> None:
+        self._cpu[self._host[slot]] += seconds
+
+    def take_cpu(self, now: float, seconds: float) -> None:
+        """Jobs lose what their hosts have spent over so many seconds, as on Tidepool's."""
+        costs, working = self._costs, np.flatnonzero((self.ends < inf) & (self.ends > now + self._plan.step))
+        hosts = self._host[working]
+        jobs = np.bincount(hosts, minlength=len(self._cpu))[hosts]
+        lost = self._cpu[hosts] / jobs + costs.watch_share * seconds
+        lost *= np.where(jobs >= self._scenario.hosts.cores, 1.0, costs.spare_core_loss)
+        self._hold_up(Part.CPU, working, lost, now)
+        self._cpu[:] = 0.0
 
     def go(self, slot: int, work: float, now: float) -> None:
         self._since[slot], self.ends[slot] = now, now + self._length[slot] - work
@@ -69,18 +102,19 @@ class Slots:
         self._since[slot] = self.ends[slot] = self._due[slot] = inf
         return unspent
 
-    def begin_saves(self, start: float, end: float) -> Floats:
-        """Returns the pause of each save that begins in this step."""
+    def begin_saves(self, start: float, end: float) -> int:
+        """Returns how many begin in this step."""
         due = np.flatnonzero(self._due < end)
         slots = self._admitted(due[~self._network.left[due].any(axis=1)])
         if not len(slots):
-            return np.empty(0)
+            return 0
         at = np.maximum(self._due[slots], self._since[slots]).clip(min=start)
-        changed, pauses, sealed_at = self._capture(slots, at)
-        self._network.left[slots, :SAVE_LANES] = self._sizes(slots, changed)
+        changed, sealed_at = self._capture(slots, at)
+        self._network.left[slots, :SAVE_LANES] = sizes = self._sizes(slots, changed)
+        self._charge(slots, sizes)
         self._network.begins[slots, :SAVE_LANES] = sealed_at[:, None]
         self._due[slots] = at + self._interval(slots)
-        return pauses
+        return len(slots)
 
     def land(self, slots: Indices, lanes: Indices) -> None:
         self.held[slots, lanes] = self.captured[slots]
@@ -96,24 +130,48 @@ class Slots:
         self._prices, self._use = self._intervals.prices(flows, self._network.budgets[:shared])
         self._find_tightest(slots)
 
-    def _capture(self, slots: Indices, at: Floats) -> tuple[Floats, Floats, Floats]:
-        """Returns the bytes changed, the pauses, and when each copy is ready to send."""
-        work, costs, disk_rate = (
-            self._length[slots] - (self.ends[slots] - at),
-            self._costs,
-            self._scenario.disk_rate,
-        )
+    def _capture(self, slots: Indices, at: Floats) -> tuple[Floats, Floats]:
+        """Returns the bytes changed, and when each copy is ready to send."""
+        costs, state, hosts = self._costs, self._state[slots], self._host[slots]
+        work, is_first = self._length[slots] - (self.ends[slots] - at), self.captured[slots] == NO_COPY
         changed = self._changed(slots, self.captured[slots], work)
-        pairs = list(zip(self._state[slots].tolist(), changed.tolist(), strict=True))
-        pauses = np.array([costs.pause(whole, part) for whole, part in pairs])
-        for first in np.flatnonzero(self.captured[slots] == NO_COPY):
-            pauses[first] = costs.first_pause(pairs[first][0])
-        seals = np.array([costs.seal(whole, part, disk_rate) for whole, part in pairs])
-        if self._plan.sends != "delta":  # it need not encode one
-            seals = np.minimum(seals, [costs.seal(whole, whole, disk_rate) for whole, _ in pairs])
-        self.captured[slots], self._since[slots] = work, at + pauses
-        self.ends[slots] += pauses
-        return changed, pauses, at + pauses + seals
+        fresh = np.where(is_first, self._changed(slots, work - costs.head_start(state), work), changed)
+        self.captured[slots] = work
+        self._hold_up(Part.OWN, slots, self._own[slots], at)
+        self._hold_up(Part.PAUSES, slots, costs.pause(state, fresh), at)
+        # The capture's other threads take the cores of other jobs, where none is idle.
+        jobs, threads = (
+            np.bincount(self._host[self.ends < inf], minlength=len(self._cpu))[hosts],
+            costs.capture_threads,
+        )
+        taken = (jobs - 1 + threads - self._scenario.hosts.cores).clip(0, jobs - 1)
+        self._hold_up(Part.CPU, slots, costs.capture(state, fresh) / threads * taken, at)
+        np.add.at(self._cpu, hosts, is_first * costs.head_start(state))
+        if self._plan.local_copy:
+            self._write(hosts, state, changed)
+        return changed, at + self._own[slots] + costs.pause(state, fresh) + costs.seal_seconds
+
+    def _charge(self, slots: Indices, sizes: Floats) -> None:
+        for lane in range(SAVE_LANES):
+            sending = self._keeps[slots, lane]
+            keepers, size, state = (
+                self._keeper[slots[sending], lane],
+                sizes[sending, lane],
+                self._state[slots[sending]],
+            )
+            np.add.at(self._cpu, self._host[slots[sending]], self._costs.send(size))
+            np.add.at(self._cpu, keepers, self._costs.receive(state, size))
+            self._write(keepers, state, size)
+
+    def _write(self, hosts: Indices, state: Floats, changed: Floats) -> None:
+        size = np.minimum(self._costs.written(state, changed), state)
+        np.add.at(self.written, hosts, size)
+        np.add.at(self._cpu, hosts, self._costs.write_per_gb * size / GB)
+
+    def _hold_up(self, part: Part, slots: Indices, seconds: Floats, at: Floats | float) -> None:
+        self._since[slots] = np.maximum(self._since[slots], at) + seconds
+        self.ends[slots] += seconds
+        self.lost[part] += float(seconds.sum())
 
     def _admitted(self, due: Indices) -> Indices:
         """Those that have waited longest go first. A save waits before its capture, so that it is fresh."""

@@ -1,0 +1,52 @@
+"""One desktop's cores and disk, which its agent shares with its jobs."""
+
+from drills.simulator.accounts import Part
+from drills.simulator.clock import Clock
+from drills.simulator.costs import GB, Costs
+from drills.simulator.runs import Run
+
+
+class Hardware:
+    def __init__(self, cores: int, disk_rate: float, costs: Costs, clock: Clock) -> None:
+        self.runs: dict[str, Run] = {}  # by ticket
+        self.written = 0.0
+        self._cores = cores
+        self._disk_rate = disk_rate
+        self._costs = costs
+        self._clock = clock
+        self._disk_free_at = 0.0
+
+    def compute(self, seconds: float) -> None:
+        """The agent comes before its jobs, so those that fill every core lose what it takes."""
+        if self.runs:
+            working = self._working()
+            lost = seconds if len(working) >= self._cores else seconds * self._costs.spare_core_loss
+            for run in working:
+                run.hold_up(Part.CPU, lost / len(working), self._clock.now)
+
+    def capture(self, paused: Run, seconds: float) -> None:
+        """Its threads take the paused job's core first, then the idle ones, and then other jobs'."""
+        others = [run for run in self._working() if run is not paused]
+        threads = self._costs.capture_threads
+        taken = min(len(others), len(others) + threads - self._cores)
+        for run in others if taken > 0 else ():
+            run.hold_up(Part.CPU, seconds / threads * taken / len(others), self._clock.now)
+
+    def watch(self, run: Run, seconds: float) -> None:
+        """What it cost to look after that job for so long."""
+        share = 1.0 if len(self._working()) >= self._cores else self._costs.spare_core_loss
+        run.hold_up(Part.CPU, seconds * self._costs.watch_share * share, self._clock.now)
+
+    def write(self, size: float, since: float) -> float:
+        """Returns how soon it will be synced, if the disk could begin at `since`."""
+        self.written += size
+        self.compute(self._costs.write_per_gb * size / GB)
+        return self.use_disk(size, since)
+
+    def use_disk(self, size: float, since: float) -> float:
+        self._disk_free_at = max(self._disk_free_at, since) + size / self._disk_rate
+        return max(0.0, self._disk_free_at - self._clock.now)
+
+    def _working(self) -> list[Run]:
+        now = self._clock.now
+        return [run for run in self.runs.values() if run.is_working(now)]

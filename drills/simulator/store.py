@@ -1,0 +1,118 @@
+"""What one desktop has of checkpoints, on its disk and in memory, and what keeping them costs it.
+
+A checkpoint's root is the seconds of work that it holds, so any host can tell what a delta would weigh.
+"""
+
+from math import inf
+
+from drills.simulator.accounts import Account
+from drills.simulator.clock import Clock
+from drills.simulator.costs import GB, Costs
+from drills.simulator.hardware import Hardware
+from tidepool.host.core.events import Copy
+from tidepool.model.job import Checkpoint
+
+
+class Shelf:
+    """One job's part of a store."""
+
+    def __init__(self) -> None:
+        self.copies: dict[Checkpoint, Copy] = {}
+        self.bases: dict[Checkpoint, Checkpoint] = {}  # of the runner's captures that hold only a delta
+        self.memory: dict[Checkpoint, int] = {}
+        self.read_back_at = -inf
+        self.cached_until = -inf
+
+
+class Store:
+    def __init__(self, hardware: Hardware, disk_rate: float, costs: Costs, clock: Clock) -> None:
+        self.shelves: dict[str, Shelf] = {}
+        self._hardware = hardware
+        self._disk_rate = disk_rate
+        self._costs = costs
+        self._clock = clock
+
+    @property
+    def memory_used(self) -> int:
+        """A job's versions share their pages."""
+        return sum(max(shelf.memory.values()) for shelf in self.shelves.values() if shelf.memory)
+
+    @property
+    def verify_seconds(self) -> float:
+        """How long a starting agent takes to check its copies again."""
+        sizes = (max(copy.size for copy in shelf.copies.values()) for shelf in self.shelves.values())
+        return sum(sizes) / self._disk_rate
+
+    def on_disk(self, job: str, checkpoint: Checkpoint | None) -> bool:
+        shelf = self.shelves.get(job)
+        copy = shelf.copies.get(checkpoint) if shelf and checkpoint else None
+        return copy is not None and not copy.in_memory
+
+    def lacking(self, job: str, account: Account, checkpoint: Checkpoint, *, on_disk: bool) -> int:
+        """The bytes by which it differs from the nearest version here, or on the disk here."""
+        shelf, work, gap = self.shelves.get(job), float(checkpoint.root), inf
+        if shelf:
+            for copy in shelf.copies.values():
+                if not (on_disk and copy.in_memory):
+                    gap = min(gap, abs(work - float(copy.checkpoint.root)))
+        return account.task.state if gap == inf else int(account.batch.delta(gap))
+
+    def can_serve(self, job: str, checkpoint: Checkpoint, target: "Store") -> bool:
+        ours, theirs = self.shelves.get(job), target.shelves.get(job)
+        base = ours.bases.get(checkpoint) if ours else None
+        if base is None:
+            return True
+        return theirs is not None and any(
+            each == base or (each.epoch == checkpoint.epoch and each.number > base.number)
+            for each in theirs.copies
+        )
+
+    def hold(self, job: str, copy: Copy, size: int, base: Checkpoint | None = None) -> None:
+        """In memory: a runner's capture, or a peer's draft."""
+        shelf = self._shelf(job)
+        shelf.copies[copy.checkpoint], shelf.memory[copy.checkpoint] = copy, size
+        if base:
+            shelf.bases[copy.checkpoint] = base
+
+    def write(self, job: str, state: int, changed: int, since: float) -> float:
+        """Returns how soon that much is synced. Old blocks are read back meanwhile, if that is due."""
+        costs, now, shelf = self._costs, self._clock.now, self.shelves.get(job)
+        size = float(state) if changed >= state else costs.written(float(state), float(changed))
+        seconds = self._hardware.write(size, since)
+        if shelf and changed < state and now - shelf.read_back_at > costs.read_back_every_seconds:
+            shelf.read_back_at = now
+            self._hardware.compute(costs.read_back_per_gb * state / GB)
+        return max(seconds, min(changed, costs.write_behind_bytes) / self._disk_rate)
+
+    def keep(self, job: str, copy: Copy) -> None:
+        shelf, now = self._shelf(job), self._clock.now
+        shelf.copies[copy.checkpoint] = copy
+        shelf.memory.pop(copy.checkpoint, None)
+        if copy.added >= copy.size:
+            shelf.read_back_at, shelf.cached_until = now, now + self._costs.cached_seconds
+
+    def restore(self, job: str, state: int) -> float:
+        """Returns how soon the directory is ready."""
+        hardware, now = self._hardware, self._clock.now
+        hardware.compute(self._costs.restore(state))
+        reading = 0.0 if now < self.shelves[job].cached_until else hardware.use_disk(state, now)
+        return self._costs.restore_seconds(state, reading)
+
+    def drop(self, job: str, checkpoint: Checkpoint) -> None:
+        shelf = self.shelves[job]
+        del shelf.copies[checkpoint]
+        shelf.memory.pop(checkpoint, None)
+        shelf.bases.pop(checkpoint, None)
+        if not shelf.copies:
+            del self.shelves[job]
+
+    def power_off(self) -> None:
+        for job, shelf in list(self.shelves.items()):
+            shelf.cached_until = -inf
+            for checkpoint in list(shelf.memory):
+                self.drop(job, checkpoint)
+
+    def _shelf(self, job: str) -> Shelf:
+        if job not in self.shelves:
+            self.shelves[job] = Shelf()
+        return self.shelves[job]

@@ -1,0 +1,205 @@
+"""Checkpoints on their way between desktops.
+
+A transfer moves only while both its ends want it and are awake. Those that bring one checkpoint to one target
+share the work. One whose source is still receiving ends no sooner than that does, and breaks with it.
+"""
+
+from collections.abc import Callable
+from typing import Any, Protocol
+
+from drills.simulator.accounts import Account
+from drills.simulator.clock import Clock
+from drills.simulator.costs import Costs
+from drills.simulator.hardware import Hardware
+from drills.simulator.store import Store
+from drills.simulator.streams import Load, Stream
+from drills.simulator.wires import Wires
+from tidepool.host.core import events
+from tidepool.model.host_messages import Transfer, TransferFault
+from tidepool.model.job import Checkpoint
+
+
+class End(Protocol):
+    name: str
+    hardware: Hardware
+    store: Store
+    carriages: dict[str, "Carriage"]
+    arrivals: dict[tuple[str, Checkpoint], "Arrival"]
+    fetched: dict[str, tuple[float, float]]
+    paused_at: float | None
+
+    def spare_memory(self) -> int: ...
+
+    def later(self, seconds: float, action: Callable[..., object], *arguments: Any) -> None: ...
+
+    def tell(self, event: events.Event) -> None: ...
+
+
+class Carriage:
+    def __init__(self, order: Transfer) -> None:
+        self.order = order
+        self.source: End | None = None
+        self.target: End | None = None
+        self.arrival: Arrival | None = None
+        self.stream: Stream | None = None
+        self.upstream: Arrival | None = None
+
+
+class Arrival:
+    """One checkpoint at one target."""
+
+    def __init__(self, order: Transfer, target: End, account: Account, now: float) -> None:
+        self.job = order.job
+        self.checkpoint = order.checkpoint
+        self.in_memory = order.in_memory
+        self.target = target
+        self.state = account.task.state
+        self.size = target.store.lacking(order.job, account, order.checkpoint, on_disk=False)
+        self.changed = target.store.lacking(order.job, account, order.checkpoint, on_disk=True)
+        self.began_at = now
+        self.load: Load | None = None
+        self.carriages: list[Carriage] = []
+        self.relays: list[Carriage] = []  # that pass it on
+        self.is_complete = False
+
+
+class Transfers:
+    def __init__(
+        self, clock: Clock, wires: Wires, costs: Costs, disk_rate: float, accounts: dict[str, Account]
+    ) -> None:
+        self._clock = clock
+        self._wires = wires
+        self._costs = costs
+        self._disk_rate = disk_rate
+        self._accounts = accounts
+        self._carriages: dict[str, Carriage] = {}
+
+    def join(self, end: End, order: Transfer) -> None:
+        carriage = self._carriages.get(order.id) or Carriage(order)
+        end.carriages[order.id] = self._carriages[order.id] = carriage
+        if end.name == order.source.name:
+            carriage.source = end
+        else:
+            carriage.target = end
+        if carriage.source and carriage.target:
+            self._begin(carriage, carriage.source, carriage.target)
+
+    def set_rate(self, end: End, transfer_id: str, rate: int) -> None:
+        carriage = end.carriages.get(transfer_id)
+        if carriage and carriage.source is end and carriage.target and carriage.stream:
+            is_awake = end.paused_at is None and carriage.target.paused_at is None
+            carriage.stream.pace(min(rate, self._disk_rate) if is_awake else 0)
+
+    def leave(self, end: End, transfer_id: str) -> None:
+        """Its other end hears nothing of it."""
+        if carriage := end.carriages.pop(transfer_id, None):
+            self._carriages.pop(transfer_id, None)
+            if carriage.source is end:
+                carriage.source = None
+            else:
+                carriage.target = None
+            self._stop(carriage)
+
+    def end(self, carriage: Carriage, fault: TransferFault | None, copy: events.Copy | None = None) -> None:
+        order, source, target = carriage.order, carriage.source, carriage.target
+        for end in (source, target):
+            if end:
+                self.leave(end, order.id)
+        if target:
+            target.tell(events.TransferEnded(order.job, order.id, fault, copy))
+        if source:
+            source.tell(events.TransferEnded(order.job, order.id, fault))
+
+    def _begin(self, carriage: Carriage, source: End, target: End) -> None:
+        order = carriage.order
+        key, shelf = (order.job, order.checkpoint), source.store.shelves.get(order.job)
+        arrival = target.arrivals.get(key) or Arrival(
+            order, target, self._accounts[order.job], self._clock.now
+        )
+        if not source.store.can_serve(order.job, order.checkpoint, target.store):
+            target.later(self._costs.handshake_seconds, self.end, carriage, TransferFault.NO_BASE)
+        elif order.in_memory and arrival.changed > target.spare_memory() + _memory_of(target, order.job):
+            target.later(self._costs.handshake_seconds, self.end, carriage, TransferFault.FULL)
+        elif shelf and order.checkpoint in shelf.copies:
+            self._carry(carriage, arrival)
+        else:  # the first hop's orders may come later in this moment
+            source.later(0.0, self._relay, carriage, arrival)
+
+    def _relay(self, carriage: Carriage, arrival: Arrival) -> None:
+        order, source, target = carriage.order, carriage.source, carriage.target
+        if not (source and target) or carriage.arrival:
+            return
+        key, shelf = (order.job, order.checkpoint), source.store.shelves.get(order.job)
+        if upstream := source.arrivals.get(key):
+            carriage.upstream = upstream
+            upstream.relays.append(carriage)
+        elif not (shelf and order.checkpoint in shelf.copies):
+            self.end(carriage, TransferFault.BROKEN)
+            return
+        self._carry(carriage, target.arrivals.get(key) or arrival)
+
+    def _carry(self, carriage: Carriage, arrival: Arrival) -> None:
+        order = carriage.order
+        if arrival.load is None:
+            arrival.load = Load(self._clock, arrival.size, lambda: self._complete(arrival))
+            arrival.target.arrivals[order.job, order.checkpoint] = arrival
+        arrival.carriages.append(carriage)
+        carriage.arrival = arrival
+        carriage.stream = Stream(arrival.load, self._wires.between(order.source.name, order.target.name))
+        carriage.stream.pace(min(order.rate, self._disk_rate))
+
+    def _complete(self, arrival: Arrival) -> None:
+        if arrival.is_complete or not (arrival.load and arrival.load.has_arrived):
+            return
+        if all(each.upstream and not each.upstream.is_complete for each in arrival.carriages):
+            return
+        arrival.is_complete = True
+        costs, target, size = self._costs, arrival.target, float(arrival.size)
+        for carriage in arrival.carriages:
+            if carriage.source:
+                carriage.source.hardware.compute(costs.send(size / len(arrival.carriages)))
+        target.hardware.compute(costs.receive(float(arrival.state), size))
+        seconds = costs.handshake_seconds
+        if not arrival.in_memory:
+            seconds += target.store.write(arrival.job, arrival.state, arrival.changed, arrival.began_at)
+        target.later(seconds, self._land, arrival)
+        for relay in arrival.relays:
+            if relay.arrival:
+                self._complete(relay.arrival)
+
+    def _land(self, arrival: Arrival) -> None:
+        if not arrival.carriages:
+            return
+        target, job = arrival.target, arrival.job
+        if arrival.in_memory:
+            copy = events.Copy(arrival.checkpoint, 0, 0, in_memory=True)
+            target.store.hold(job, copy, arrival.changed)
+        else:
+            copy = events.Copy(arrival.checkpoint, arrival.state, arrival.changed)
+            target.store.keep(job, copy)
+            target.fetched[job] = (arrival.began_at, self._clock.now)
+        first, *others = arrival.carriages
+        for carriage in others:
+            self.end(carriage, None)
+        self.end(first, None, copy)
+
+    def _stop(self, carriage: Carriage) -> None:
+        arrival, stream = carriage.arrival, carriage.stream
+        carriage.arrival = carriage.stream = carriage.upstream = None
+        if not (arrival and stream):
+            return
+        stream.pace(0)
+        arrival.carriages.remove(carriage)
+        if arrival.carriages:
+            return
+        del arrival.target.arrivals[arrival.job, arrival.checkpoint]
+        relays, arrival.relays, arrival.load = arrival.relays, [], None
+        for relay in () if arrival.is_complete else relays:
+            if relay.stream and relay.target:
+                relay.stream.pace(0)
+                relay.target.later(0.0, self.end, relay, TransferFault.BROKEN)
+
+
+def _memory_of(end: End, job: str) -> int:
+    shelf = end.store.shelves.get(job)
+    return max(shelf.memory.values(), default=0) if shelf else 0
