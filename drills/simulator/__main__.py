@@ -57,7 +57,9 @@ def main(
     """Simulate a scenario with Tidepool's own cores, or under a baseline, and print its figures."""
     is_cut = slices > 1 or begin != "0s"
     if is_cut and policy in PLANS:
-        raise click.UsageError("A baseline's week takes minutes, and is not cut. Leave out --slices and --from.")
+        raise click.UsageError(
+            "A baseline's week takes minutes, and is not cut. Leave out --slices and --from."
+        )
     replace = msgspec.structs.replace
     try:
         scenario = read_scenario(scenario_file)
@@ -72,7 +74,9 @@ def main(
             baseline = BaselinePool(scenario, seed, _with(PLANS[policy], tune), costs)
             found = play(baseline, scenario, drain=drain, each_hour=_show_hour)
         elif is_cut:
-            found = play_in_slices(scenario, seed, _with(Tuning(), tune), costs, slices, _show_hour, parse_duration(begin))
+            found = play_in_slices(
+                scenario, seed, _with(Tuning(), tune), costs, slices, _show_hour, parse_duration(begin)
+            )
         else:
             pool = Pool(scenario, seed, _with(Tuning(), tune), costs)
             found = play(pool, scenario, drain=drain, each_hour=_show_hour)
