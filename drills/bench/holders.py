@@ -66,9 +66,9 @@ def measure(name: str, pages: int, saves: int, memory: Path, disk: Path) -> str:
         checkpoint = runner.seal(runner.capture(JOB, work, base), 1, number).checkpoint
         asyncio.run(push(runner, first, checkpoint))
         costs.append(_cost(partial(_hop, first, second, checkpoint, base)))
-        for store in (runner, first) if base else ():
-            assert base is not None
-            store.drop(JOB, base)
+        if base:
+            runner.drop(JOB, base)
+            first.drop(JOB, base)
         base, changing = checkpoint, np.sort(rng.choice(hot, int(pages * changed_share), replace=False))
     for store in (runner, first):
         store.drop_job(JOB)

@@ -82,10 +82,8 @@ class Agent(Shell):
                 self.disk.written.pop((effect.job, effect.checkpoint), None)
             case effects.VerifyCopy():
                 self.process.after(0.1, self.read, (effect.job, effect.checkpoint))
-            case effects.KeepStandby():
-                self.process.after(self.world.random.choice((0.01, 0.5, 5.0)), self._keep_standby, effect)
-            case effects.DropStandby():
-                pass  # a standby is never what a candidate depends on
+            case effects.PersistCopy():
+                raise AssertionError("a host that does not stream was told to persist a draft")
             case _:
                 assert_never(effect)
 
@@ -93,11 +91,6 @@ class Agent(Shell):
         await sleep(self.world.random.choice((0.1, 2.0, order.stock_seconds + 1)))
         self.world.note("software was stocked" if not self.disk.is_full else "stocking failed")
         self.link.send(Stocked(order.job, not self.disk.is_full))
-
-    def _keep_standby(self, effect: effects.KeepStandby) -> None:
-        kept = self.read((effect.job, effect.checkpoint)) and not self.disk.is_full
-        self.world.note("a standby was kept" if kept else "a standby failed", self.machine.node, effect.job)
-        self.tell(events.StandbyKept(effect.job, effect.checkpoint if kept else None))
 
     def _wake(self, moment: float) -> None:
         if moment == self._alarm_at:

@@ -1,10 +1,13 @@
 """Whole agents: a push that outgrows its order, and a restore on its holder."""
 
+import asyncio
+
 import pytest
 from msgspec.structs import replace
 
 from tests.host.test_host_agent import QUEUED, pool  # noqa: F401
-from tidepool.model.host_messages import Due, Holding, News, Transfer, TransferFailed, TransferFault
+from tidepool.host.lending import owner
+from tidepool.model.host_messages import Due, Holding, News, Persist, Transfer, TransferFailed, TransferFault
 from tidepool.model.job import Saved, Stamp
 from tidepool.model.spec import GIB, JobSpec
 
@@ -61,3 +64,37 @@ async def test_a_push_is_held_to_its_order_and_its_holder_restores_it(pool):  # 
     await holder.run(record, SPEC)
     (original,), (state,) = (pool.path.glob(f"{host}/data/work/*/state/state") for host in "ab")
     assert state.read_bytes() == original.read_bytes()
+
+
+async def test_a_draft_is_relayed_as_it_arrives_and_written_only_when_it_is_to_be_saved(pool):  # noqa: F811
+    site = await pool.controller()
+    runner, first, second = [await pool.start(name, site) for name in "abc"]
+    assert first.hello.streams
+    await runner.run(QUEUED, SPEC)
+    checkpoint = (await proposed(runner, 1)).checkpoint
+    for source, target in ((runner, first), (first, second)):
+        hop = Transfer(
+            "7", target.peer.name, checkpoint, source.peer, target.peer, SIZE, GIB, GIB, in_memory=True
+        )
+        for end in (source, target):
+            end.channel.send(hop)
+    for host in (first, second):
+        assert (await host.says(Holding, lambda held: held.in_memory == (checkpoint,))).copies == ()
+    assert not any(path.stat().st_size for path in pool.path.glob("[bc]/data/copies/jobs/7/*"))
+    second.channel.send(Persist("7", checkpoint))
+    assert (await second.says(Holding, lambda held: held.copies == (checkpoint,))).in_memory == ()
+
+
+async def test_a_reclaim_takes_back_the_memory_of_drafts(pool, monkeypatch):  # noqa: F811
+    monkeypatch.setattr("tidepool.host.core.host.SMALL_DRAFTS_BYTES", SIZE // 2)
+    site = await pool.controller()
+    runner, peer = await pool.start("a", site), await pool.start("b", site)
+    await runner.run(QUEUED, SPEC)
+    checkpoint = (await proposed(runner, 1)).checkpoint
+    for end in (runner, peer):
+        end.channel.send(
+            Transfer("7", "t", checkpoint, runner.peer, peer.peer, SIZE, GIB, GIB, in_memory=True)
+        )
+    await peer.says(Holding, lambda held: held.in_memory)
+    await asyncio.to_thread(owner.reclaim, pool.path / "b")
+    await peer.says(Holding, lambda held: not held.in_memory)

@@ -117,6 +117,7 @@ class Agent:
             hello,
             offer=replace(hello.offer, features=offered_features()),
             can_stock=True,
+            streams=True,
             advertise=self.advertise,
         )
 
@@ -188,10 +189,8 @@ class Agent:
                 self._peers.cancel(effect.job, effect.id)
             case effects.DropCopy():
                 self.shelf.drop(effect.job, effect.checkpoint)
-            case effects.KeepStandby():
-                self.spawn(self.shelf.keep_standby(effect.job, effect.checkpoint))
-            case effects.DropStandby():
-                self.shelf.drop_standby(effect.job)
+            case effects.PersistCopy():
+                self.spawn(self.shelf.persist(effect.job, effect.checkpoint))
             case effects.VerifyCopy():
                 self.spawn(self.shelf.verify(effect.job, effect.checkpoint))
             case _:
@@ -200,6 +199,8 @@ class Agent:
     def _divide_disk(self) -> None:
         lent, store = self._core.offer.total.disk, self.shelf.store
         store.set_limit(max(self._core.store_bytes - self._exports.disk_bytes, 0))
+        store.set_memory_limit(self._core.draft_bytes)
+        self.shelf.keep_to_limits()
         self._inputs.trim(lent // INPUTS_SHARE_OF_DISK, store.room() // 2, self._core.has_any_of)
 
     def _set_alarm(self) -> None:

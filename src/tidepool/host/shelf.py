@@ -3,17 +3,19 @@
 import asyncio
 import logging
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 
 from tidepool.checkpoint.store import CopyStore
-from tidepool.host.core.events import Copy, CopyDamaged, StandbyKept
+from tidepool.host.core.events import Copy, CopyDamaged, Persisted
 from tidepool.host.tasks import Spawn, Tell, in_thread
+from tidepool.model.errors import TidepoolError
 from tidepool.model.ids import JobId
 from tidepool.model.job import Checkpoint
 
 log = logging.getLogger(__name__)
 
 SWEEP_EVERY_SECONDS = 600.0
+TRIM_AGAIN_SECONDS = 0.25  # a transfer may still have held what was given up
 
 
 async def verify_what_is_left(store: CopyStore) -> list[tuple[JobId, Copy]]:
@@ -34,6 +36,7 @@ class HostShelf:
         self._spawn = spawn
         self._tell = tell
         self._is_held = is_held
+        self._is_trimming = False
         self._clearing: dict[JobId, asyncio.Task[None]] = {}
 
     def will_keep(self, job: JobId, checkpoint: Checkpoint) -> bool:
@@ -58,11 +61,20 @@ class HostShelf:
         if not await in_thread(_is_good, self.store, job, checkpoint):
             self._tell(CopyDamaged(job, checkpoint))
 
-    async def keep_standby(self, job: JobId, checkpoint: Checkpoint) -> None:
-        self._tell(StandbyKept(job, None))
+    async def persist(self, job: JobId, checkpoint: Checkpoint) -> None:
+        try:
+            with self.noticing_damage(job):
+                await in_thread(self.store.persist, job, checkpoint)
+        except (TidepoolError, OSError) as error:
+            log.warning("Job %s: cannot write checkpoint %d: %s", job, checkpoint.number, error)
+        is_kept = self.will_keep(job, checkpoint) and checkpoint in self.store.versions(job)
+        self._tell(Persisted(job, checkpoint, self.describe(job, checkpoint) if is_kept else None))
+        await self.read_ahead(job, checkpoint)
 
-    def drop_standby(self, job: JobId) -> None:
-        pass
+    def keep_to_limits(self) -> None:
+        if not self._is_trimming and self.store.needs_trim():
+            self._is_trimming = True
+            self._spawn(self._trim())
 
     async def read_ahead(self, job: JobId, checkpoint: Checkpoint) -> None:
         with self.noticing_damage(job):
@@ -87,6 +99,18 @@ class HostShelf:
     async def _drop(self, job: JobId, checkpoint: Checkpoint) -> None:
         with self.noticing_damage(job):  # it may go on to compact the rest
             await _delete(job, lambda: self.store.drop(job, checkpoint))
+
+    async def _trim(self) -> None:
+        try:
+            while self.store.needs_trim():
+                with ExitStack() as noticing:
+                    for job in self.store.jobs():
+                        noticing.enter_context(self.noticing_damage(job))
+                    await in_thread(self.store.trim)
+                await asyncio.sleep(TRIM_AGAIN_SECONDS)
+        except (TidepoolError, OSError) as error:
+            log.warning("Cannot give back the store's space: %s", error)
+        self._is_trimming = False
 
     async def keep_swept(self) -> None:
         """Deletes remains that the host does not vouch for, once no transfer has come to resume them."""

@@ -7,7 +7,7 @@ while the saved checkpoint is missing here, and its space counts as free.
 from dataclasses import dataclass
 from math import inf
 
-from tidepool.host.core.effects import CancelTransfer, DropCopy, Effect, VerifyCopy
+from tidepool.host.core.effects import CancelTransfer, DropCopy, Effect, PersistCopy, VerifyCopy
 from tidepool.host.core.events import Copy
 from tidepool.model.host_messages import Transfer
 from tidepool.model.ids import HostName, JobId
@@ -28,8 +28,7 @@ class Copies:
         self.verified_at = inf  # of the copy that was verified longest ago, or earlier
         self.added_at = -inf
         self.base: Checkpoint | None = None
-        self.ready: Checkpoint | None = None  # what its standby is up to date with
-        self.tried: Checkpoint | None = None  # the last that a standby was ordered for
+        self._persisting: set[Checkpoint] = set()
         self.host = host
         self._job = job
         self._effects = effects
@@ -39,6 +38,29 @@ class Copies:
 
     def is_on_disk(self, checkpoint: Checkpoint) -> bool:
         return checkpoint in self.kept and not self.kept[checkpoint].in_memory
+
+    def has_as_ordered(self, order: Transfer) -> bool:
+        return order.checkpoint in self.kept if order.in_memory else self.is_on_disk(order.checkpoint)
+
+    def can_send(self, checkpoint: Checkpoint) -> bool:
+        """One that is still arriving is passed on as it comes."""
+        return checkpoint in self.kept or any(each.checkpoint == checkpoint for each in self._arrivals())
+
+    def persist(self, checkpoint: Checkpoint, may_write: bool) -> bool:
+        """False if there is nothing to wait for."""
+        if checkpoint not in self.kept or self.is_on_disk(checkpoint):
+            return False
+        if not may_write:
+            self.drop(checkpoint)
+        elif checkpoint not in self._persisting:
+            self._persisting.add(checkpoint)
+            self._effects.append(PersistCopy(self._job, checkpoint))
+        return may_write
+
+    def persisted(self, checkpoint: Checkpoint, succeeded: bool) -> None:
+        self._persisting.discard(checkpoint)
+        if not succeeded and checkpoint in self.kept and not self.is_on_disk(checkpoint):
+            self.drop(checkpoint)
 
     def add(self, copy: Copy, now: float) -> None:
         self.kept[copy.checkpoint] = copy
@@ -86,12 +108,15 @@ class Copies:
 
     def disk(self) -> DiskUse:
         stored = 0
-        for index, copy in enumerate(self.kept.values()):
-            stored += copy.added if index else copy.size
-        arriving = sum(order.size for order in self.transfers.values() if order.target.name == self.host)
+        for copy in self.kept.values():
+            stored += copy.added if stored else copy.size
+        arriving = sum(order.size for order in self._arrivals() if not order.in_memory)
         if self.base and len(self.kept) == 1 and not self.transfers:
             return DiskUse(evictable=stored)
         return DiskUse(kept=stored, arriving=arriving)
+
+    def _arrivals(self) -> list[Transfer]:
+        return [order for order in self.transfers.values() if order.target.name == self.host]
 
 
 def _age(checkpoint: Checkpoint) -> tuple[int, int]:

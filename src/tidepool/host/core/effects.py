@@ -109,6 +109,13 @@ class VerifyCopy(Struct, frozen=True):
     checkpoint: Checkpoint
 
 
+class PersistCopy(Struct, frozen=True):
+    """Write that draft to the disk: `Persisted`."""
+
+    job: JobId
+    checkpoint: Checkpoint
+
+
 class KeepStandby(Struct, frozen=True):
     """Write that copy out ahead of a restore, or only what has changed since the last: `StandbyKept`."""
 
@@ -125,4 +132,4 @@ InstanceWork: TypeAlias = (
     MakeCandidate | Start | SetDue | Continue | UploadOutput | Capture | UploadEnd | Kill | Remove
 )
 CopyWork: TypeAlias = SendCopy | ReceiveCopy | SetRate | CancelTransfer | DropCopy | VerifyCopy
-Effect: TypeAlias = Report | InstanceWork | CopyWork | KeepStandby | DropStandby
+Effect: TypeAlias = Report | InstanceWork | CopyWork | PersistCopy

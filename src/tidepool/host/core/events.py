@@ -90,13 +90,19 @@ class TransferEnded(Struct, frozen=True):
     needs: int = 0  # as in `TransferFailed`
 
 
+class Persisted(Struct, frozen=True):
+    job: JobId
+    checkpoint: Checkpoint
+    copy: Copy | None  # None if it could not be written
+
+
 class StandbyKept(Struct, frozen=True):
     job: JobId
     checkpoint: Checkpoint | None  # None if there is no standby after all
 
 
 class CopyDamaged(Struct, frozen=True):
-    """It failed verification and has been set aside."""
+    """It failed verification and has been set aside, or was a draft that had to give up its memory."""
 
     job: JobId
     checkpoint: Checkpoint
@@ -151,5 +157,5 @@ Progress: TypeAlias = (
     | EndUploaded
     | ResultsRefused
 )
-JobEvent: TypeAlias = Order | Progress | TransferEnded | CopyDamaged | StandbyKept
+JobEvent: TypeAlias = Order | Progress | TransferEnded | CopyDamaged | Persisted
 Event: TypeAlias = JobEvent | Damaged | Lending | DiskMeasured | Written | Probed | Shutdown | Revoked | Wake

@@ -15,7 +15,6 @@ from tidepool.host.core.instance import Instance, can_start
 from tidepool.host.core.residence import footprint_of, memory_room
 from tidepool.host.core.scrubs import Scrubs
 from tidepool.host.core.share import Share
-from tidepool.host.core.standbys import Standbys
 from tidepool.host.core.wear import Wear
 from tidepool.model.fleet import Offer, Room
 from tidepool.model.host_messages import (
@@ -39,6 +38,7 @@ from tidepool.model.job import Cause, Checkpoint, Outcome, Stamp
 
 RECLAIMED = "its owner has reclaimed the host"
 SHUTTING_DOWN = "the host's agent is shutting down"
+SMALL_DRAFTS_BYTES = 64 * 2**20  # which a host keeps even with no memory to spare, or after a reclaim
 
 
 class HostCore:
@@ -68,7 +68,6 @@ class HostCore:
         self._effects: list[Effect] = []
         self._shares: dict[JobId, Share] = {}
         self._capacity = Capacity(offer)
-        self._standbys = Standbys(self._shares, self._capacity, self._effects)
         self._scrubs = Scrubs(self._shares)
         self._wear = Wear(offer.daily_writes)
         self._sequence = self._tickets = self._damaged = 0
@@ -101,6 +100,11 @@ class HostCore:
     @property
     def store_bytes(self) -> int:
         return self._capacity.store_bytes
+
+    @property
+    def draft_bytes(self) -> int:
+        """The memory that drafts may take: what is lent, and that no instance needs."""
+        return max(0 if self._not_lending else self._capacity.room().free.memory, SMALL_DRAFTS_BYTES)
 
     @property
     def instances(self) -> int:
@@ -192,10 +196,15 @@ class HostCore:
                 share.must_report = True
             case Abort():
                 share.copies.cancel(event.id)
-            case Ask() | Persist():
+            case Ask():
                 share.must_report = True
-            case events.StandbyKept():
-                self._standbys.kept(share, event)
+            case Persist():
+                share.must_report |= not share.copies.persist(event.checkpoint, self.would_write(0))
+            case events.Persisted():
+                share.must_report = True
+                share.copies.persisted(event.checkpoint, succeeded=event.copy is not None)
+                if event.copy:
+                    self._keep(share, event.copy, now)
             case events.CopyDamaged():
                 self._lose_copy(share, event.checkpoint, now)
             case _:
@@ -277,7 +286,7 @@ class HostCore:
             if running.rate != order.rate:
                 copies.transfers[order.id] = order
                 self._effects.append(SetRate(order.job, order.id, order.rate))
-        elif not sending and copies.is_on_disk(order.checkpoint):
+        elif not sending and copies.has_as_ordered(order):
             share.must_report = True
         elif fault := self._transfer_fault(share, order, sending):
             self._effects.append(TransferFailed(order.job, order.id, fault))
@@ -290,7 +299,9 @@ class HostCore:
         if share.record and share.record.has_outlived(order.checkpoint):
             return TransferFault.BROKEN
         if sending:
-            return None if order.checkpoint in share.copies.kept else TransferFault.BAD_SOURCE
+            return None if share.copies.can_send(order.checkpoint) else TransferFault.BAD_SOURCE
+        if order.in_memory:
+            return TransferFault.FULL if self._not_lending or order.size > self.draft_bytes else None
         # Beside another copy it may need far less than `size`. The store knows, and refuses before the bytes.
         fits = bool(share.copies.kept) or order.size <= self._capacity.spare_bytes
         return None if fits and self.would_write(order.size) else TransferFault.FULL
@@ -314,8 +325,10 @@ class HostCore:
     def _lose_copy(self, share: Share, checkpoint: Checkpoint, now: float) -> None:
         if checkpoint not in share.copies.kept:
             return
+        was_on_disk = share.copies.is_on_disk(checkpoint)
         share.copies.forget(checkpoint)
-        share.copies.verify(now)  # the others may be built on the same blocks
+        if was_on_disk:
+            share.copies.verify(now)  # the others may be built on the same blocks
         share.must_report = True
         instance = share.instance
         if instance and instance.proposal and instance.proposal.checkpoint == checkpoint:
@@ -331,6 +344,8 @@ class HostCore:
                     share.copies.cancel_all()
         if not self._not_lending:
             return
+        for share in self._shares.values():
+            share.refuse_arrivals(only_drafts=True)
         for instance in self._capacity.instances.values():
             # A reclaim signals nothing, so an end from before it is real, and its upload may go on from disk.
             may_finish = instance.phase is Phase.FINISHING and not instance.memory_room
@@ -343,9 +358,6 @@ class HostCore:
             self._wear.wind_down(share, now)
             share.advance(now)
             self._capacity.count(share)
-        # A standby is one more write of every save, which a limited disk is better spent without.
-        may_stand_by = not self.reason and self.offer.daily_writes is None
-        touched += self._standbys.settle(touched, takes_jobs=may_stand_by)
         if self._capacity.must_evict:
             self._evict()
         room = self._capacity.room()
@@ -395,7 +407,7 @@ class HostCore:
         self._sequence += 1
         report = share.instance.report(now) if share.instance else None
         on_disk, in_memory = (share.copies.listed(in_memory=each) for each in (False, True))
-        return Holding(share.job, self.run, self._sequence, report, on_disk, share.copies.ready, in_memory)
+        return Holding(share.job, self.run, self._sequence, report, on_disk, in_memory=in_memory)
 
     def _share(self, job: JobId) -> Share:
         if job not in self._shares:

@@ -38,9 +38,9 @@ class Share:
             self.instance.remove()
             self.instance = None
 
-    def refuse_arrivals(self) -> None:
+    def refuse_arrivals(self, only_drafts: bool = False) -> None:
         for order in list(self.copies.transfers.values()):
-            if order.target.name == self._host:
+            if order.target.name == self._host and order.in_memory >= only_drafts:
                 self.copies.cancel(order.id)
                 self._effects.append(TransferFailed(self.job, order.id, TransferFault.FULL))
 
