@@ -94,8 +94,7 @@ class Desktop:
             effects.SetRate: lambda effect: around.transfers.set_rate(self, effect.id, effect.rate),
             effects.CancelTransfer: lambda effect: around.transfers.leave(self, effect.id),
             effects.DropCopy: lambda effect: self.store.drop(effect.job, effect.checkpoint),
-            effects.KeepStandby: lambda effect: None,
-            effects.DropStandby: lambda effect: None,
+            effects.PersistCopy: lambda effect: None,
             effects.VerifyCopy: lambda effect: None,
         }
 

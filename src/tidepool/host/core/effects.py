@@ -116,17 +116,6 @@ class PersistCopy(Struct, frozen=True):
     checkpoint: Checkpoint
 
 
-class KeepStandby(Struct, frozen=True):
-    """Write that copy out ahead of a restore, or only what has changed since the last: `StandbyKept`."""
-
-    job: JobId
-    checkpoint: Checkpoint
-
-
-class DropStandby(Struct, frozen=True):
-    job: JobId
-
-
 Report: TypeAlias = Holding | Vitals | TransferFailed  # for the controller; dropped while there is none
 InstanceWork: TypeAlias = (
     MakeCandidate | Start | SetDue | Continue | UploadOutput | Capture | UploadEnd | Kill | Remove

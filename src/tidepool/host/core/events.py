@@ -96,11 +96,6 @@ class Persisted(Struct, frozen=True):
     copy: Copy | None  # None if it could not be written
 
 
-class StandbyKept(Struct, frozen=True):
-    job: JobId
-    checkpoint: Checkpoint | None  # None if there is no standby after all
-
-
 class CopyDamaged(Struct, frozen=True):
     """It failed verification and has been set aside, or was a draft that had to give up its memory."""
 

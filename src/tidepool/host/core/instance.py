@@ -314,7 +314,8 @@ class Instance:
         if self._due_shown and self._outcome is None:
             self._answer_seconds = max(self._answer_seconds, now - self._shown_at)
         self._owes_capture = self._due_shown = self._is_piled_up = False
-        base = record.checkpoint if record.checkpoint in copies else None
+        is_whole = self._due is not None and self._due.whole and self._due.number >= self._number
+        base = record.checkpoint if record.checkpoint in copies and not is_whole else None
         self._effects.append(
             Capture(
                 self.job,
