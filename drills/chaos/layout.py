@@ -1,6 +1,7 @@
 """A small pool: its machines, links and tuning."""
 
 from dataclasses import dataclass, field
+from math import inf
 from random import Random
 
 from msgspec.structs import replace
@@ -72,7 +73,7 @@ def random_layout(random: Random, *, may_move_jobs: bool) -> Layout:
         evacuate_seconds=random.choice((20.0, 60.0)),
         thin_interval_seconds=random.choice((8.0, 600.0)) if may_move_jobs else 1e9,
         # These small pools would otherwise seldom make drafts.
-        draft_ratio=random.choice((0.0, 2.0)),
+        least_draft_gain=random.choice((-inf, 0.0002)),
         earliest_save=3.0,
     )
     settings = Settings(max_queued=random.choice((3, 1000, 1000)), volume_jobs=random.choice((2, 1000)))

@@ -67,6 +67,7 @@ def a_runner_with_much_unsaved_work_is_paused():
     pool = Pool()
     job = pool.saved_job(checkpoint_every=1000.0)
     pool.run(300)
+    pool.until(lambda: pool.status(job).at_risk_seconds > 20)  # wherever in its interval that was
     runner = pool.runner(job)
     runner.pause()
     pool.until(lambda: len(pool.starts(job)) > 1)

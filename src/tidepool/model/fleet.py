@@ -82,6 +82,10 @@ class HostState(StrEnum):
     REVOKED = "revoked"
 
     @property
+    def is_lent(self) -> bool:
+        return self in (HostState.READY, HostState.BENCHED)
+
+    @property
     def in_touch(self) -> bool:
         return self in (HostState.READY, HostState.RECLAIMED, HostState.BENCHED)
 

@@ -18,6 +18,7 @@ IDLE_BEAT_SECONDS = 4.0
 SILENCE_SECONDS = 2.0  # how late a beat, or the answer to one, may be
 DEPUTY_SPREAD_SECONDS = 60.0  # over which the hosts of a campus connect to its deputy
 UNGRANTED_RATE = 1 << 20
+SHUTTING_DOWN = "the host's agent is shutting down"  # the reason in its last vitals
 MAX_TAIL_BYTES = 64 * 1024
 
 

@@ -4,6 +4,7 @@ Alone, a job loses least at the interval sqrt(2 x cost / hazard). Jobs that shar
 when each one's interval is proportional to the root of its delta, so each link keeps the sum of those roots
 (its `weight`), and the interval that just fills it follows in closed form. A job that saves less often
 than that counts only for the part of its allowance that it uses, which leaves the rest to the others.
+A disk's budget for writes is shared in the same way.
 """
 
 from math import sqrt
@@ -19,9 +20,14 @@ def weight_of(delta_bytes: int) -> float:
     return sqrt(delta_bytes)
 
 
-def wanted_interval(pause_seconds: float, hazard: float, asked: float | None, tuning: Tuning) -> float:
-    best = sqrt(2 * (pause_seconds + tuning.save_cost_seconds) / hazard)
+def wanted_interval(cost: float, hazard: float, asked: float | None, tuning: Tuning) -> float:
+    best = sqrt(2 * cost / hazard)
     return min(best, asked or best, tuning.longest_interval_seconds)
+
+
+def share_lost(interval: float, cost: float, hazard: float) -> float:
+    """To the checkpoints themselves, and to the work that is done again."""
+    return cost / interval + hazard * interval / 2
 
 
 def use_of_allowance(affordable: float, interval: float) -> float:

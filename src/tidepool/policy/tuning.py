@@ -6,14 +6,30 @@ from msgspec import Struct
 class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     # Pacing
     link_fill: float = 0.7  # of a link's budget that saves are planned to use; the rest is for repair
-    save_cost_seconds: float = 0.02  # what a save is taken to cost beyond its pause
+    save_cost_seconds: float = 0.01  # what a save is taken to cost beyond what its host measures
+    # Where no core is spare, a job also pays for the CPU that sends, relays, checks and writes its delta.
+    cpu_seconds_a_save: float = 0.05
+    cpu_seconds_a_gigabyte: float = 8.0
+    daily_save_bytes: float = 230e9  # of changes, to each host's disk. Its log's upkeep adds a quarter.
     first_save_seconds: float = 20.0
     longest_interval_seconds: float = 1800.0  # unless the links demand more
-    draft_ratio: float = 2.0  # a job gets drafts once its links make its interval this much too long
+    least_draft_gain: float = 0.0002  # of a job's time, which drafts must be expected to save
     draft_link_share: float = 0.25  # of the runner's own link, at most
     earliest_save: float = 0.7  # of such a job's interval; sooner than that, every capture is a draft
     save_delay_per_delta: float = 0.1  # of the interval more, for each delta's worth that a link owes others
     longest_save_delay: float = 0.8  # of the interval
+
+    # The hazard: how often a host stops being lent
+    prior_hazard: float = 0.07 / 3600
+    prior_host_seconds: float = 20_000.0  # small, so that a far less steady pool is recognised within minutes
+    prior_host_losses: float = 6.0  # a newcomer counts as average until it has a record of about this size
+    least_hazard: float = 0.02 / 3600
+    hazard_memory_seconds: float = 2 * 24 * 3600.0
+    burst_seconds: float = 60.0
+    burst_share: float = 0.06  # of the hosts: no more losses than that count in one burst
+    restart_seconds: float = (
+        600.0  # an agent that was stopped and is back within this long was only restarted
+    )
 
     # Placement: what each thing is expected to cost a job
     restore_chance: float = 0.5  # that a placement ends in a restore, and not with the job's end

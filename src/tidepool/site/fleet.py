@@ -54,6 +54,7 @@ class Host:
         self.offer: Offer | None = None
         self.streams = False  # see `Hello.streams`. Only this campus's own hosts say so.
         self.wear: Link | None = None  # its owner's limit on writes, which stretches intervals as a link does
+        self.disk = Link(name, 0.0)  # likewise, the pool's own budget for writes. Pacing sets it.
         self.writes_left = inf
         self.damaged, self.damage = 0, ""
         self.room = NO_ROOM  # as it reported it, without the bookings

@@ -128,8 +128,9 @@ class Pace:
     """How often the job is captured and saved, and why. Only services/pacing.py writes it."""
 
     def __init__(self) -> None:
-        self.pause_seconds: float | None = None
+        self.cost_seconds: float | None = None  # of a checkpoint, as its hosts measured it
         self.delta_size = 0
+        self.changed_size = 0  # what a holder writes for that delta
         self.captured_at = -inf
         self.interval = 0.0
         self.draft_interval = 0.0  # 0 unless its saves are rare enough for drafts to pay
@@ -140,6 +141,8 @@ class Pace:
         self.route: list[Link] = []
         self.route_from: Host | None = None  # the runner for which that was worked out
         self.weight = 0.0
+        self.disks: list[Link] = []  # its holders'
+        self.disk_weight = 0.0
 
 
 class Job:

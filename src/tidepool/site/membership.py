@@ -3,7 +3,7 @@
 from math import inf
 
 from tidepool.model.fleet import HostInfo, HostState
-from tidepool.model.host_messages import Hello, Holding, Vitals
+from tidepool.model.host_messages import SHUTTING_DOWN, Hello, Holding, Vitals
 from tidepool.model.ids import Address, JobId
 from tidepool.model.job import Cause
 from tidepool.site.fleet import NO_ROOM, Host
@@ -145,6 +145,8 @@ class Membership:
             state.mark_watchers(host)
         if new.in_touch != host.in_touch:
             self._count(host, new.in_touch)
+        if new.is_lent != host.state.is_lent:
+            self._pacer.lending_changed(host, new.is_lent, was_stopped=reason == SHUTTING_DOWN)
         host.state, host.reason = new, reason
         state.host_changed(host)
 
@@ -152,7 +154,3 @@ class Membership:
         state = self._state
         host.in_touch, host.since = in_touch, state.clock.now
         host.lab.in_touch += 1 if in_touch else -1
-        if in_touch:
-            self._pacer.host_arrived(host)
-        else:
-            self._pacer.host_left(host)

@@ -103,7 +103,7 @@ class Saving:
             peer = save.neighbour = self._placement.neighbour(job, runner)
         if peer and peer.can_send(job.id, checkpoint):
             if save.phase is SavePhase.DRAFTING:
-                self._state.change(job, Draft(checkpoint))
+                self._state.change(job, Draft(checkpoint, max(0.0, self._state.clock.now - capture.at)))
         elif not (peer and self._copies.send_draft(job, capture, runner, peer)):
             save.phase = SavePhase.REPLICATING
 

@@ -1,0 +1,51 @@
+"""A job's interval goes with the root of the hazard."""
+
+from math import sqrt
+
+import pytest
+
+from tidepool.policy.reliability import Reliability
+from tidepool.policy.tuning import Tuning
+
+HOUR = 3600.0
+
+
+def pool_of(count):
+    reliability, hosts = Reliability(0.0, Tuning()), [f"host{number}" for number in range(count)]
+    for host in hosts:
+        reliability.arrived(host, 0.0)
+    return reliability, hosts
+
+
+def times_as_often(count, at, gap, away, **how):
+    (restarted, hosts), (calm, _) = pool_of(count), pool_of(count)
+    events = [(at + gap * index, False, host) for index, host in enumerate(hosts)]
+    for moment, is_back, host in sorted(events + [(moment + away, True, host) for moment, _, host in events]):
+        if is_back:
+            restarted.arrived(host, moment)
+        else:
+            restarted.left(host, moment, its_own_doing=True, **how)
+    return sqrt(restarted.hazard("host0", moment) / calm.hazard("host0", moment))
+
+
+@pytest.mark.parametrize("count", [4, 400])
+def test_a_rolling_restart_is_no_hazard(count):
+    assert times_as_often(count, 300, gap=2, away=60, was_stopped=True) < 1.1
+
+
+def test_one_power_cut_of_a_young_pool_does_not_double_the_saves():
+    assert times_as_often(4, 300, gap=0, away=60) < 2
+
+
+def test_hosts_that_are_stopped_for_long_count():
+    assert times_as_often(40, 300, gap=120, away=HOUR, was_stopped=True) > 2
+
+
+@pytest.mark.parametrize("hourly", [0.07, 1.0])
+def test_steady_losses_are_learnt(hourly):
+    reliability, hosts = pool_of(200)
+    for loss in range(1000):
+        now, host = loss * HOUR / hourly / len(hosts), hosts[loss % len(hosts)]
+        reliability.left(host, now, its_own_doing=True)
+        reliability.arrived(host, now)
+    assert reliability.hazard("host0", now) * HOUR == pytest.approx(hourly, rel=0.15)
