@@ -3,6 +3,7 @@
 from math import inf
 from typing import assert_never
 
+from drills.chaos.disk import Key
 from drills.chaos.exports import Exports
 from drills.chaos.hardware import Hardware
 from drills.chaos.link import Link
@@ -10,6 +11,7 @@ from drills.chaos.peers import Peers
 from drills.chaos.process import sleep
 from drills.chaos.servers import Servers
 from drills.chaos.shell import Shell
+from drills.chaos.verdict import require
 from drills.chaos.worker import Worker
 from tidepool.host.core import effects, events
 from tidepool.host.memory import WRITE_EVERY_SECONDS
@@ -57,6 +59,8 @@ class Agent(Shell):
     def tell(self, event: events.Event) -> None:
         for effect in self.core.handle(event, self.process.now):
             self._do(effect)
+        if isinstance(event, events.Lending) and not event.lending and self.in_memory:
+            self.process.after(0.1, self._give_up_drafts)
         if (moment := self.core.next_wake) < self._alarm_at:
             self._alarm_at = moment
             self.process.after(max(moment - self.process.now, 0.001), self._wake, moment)
@@ -78,12 +82,14 @@ class Agent(Shell):
             case effects.CancelTransfer():
                 self.peers.cancel(effect.id)
             case effects.DropCopy():
-                self.world.oracle.dropping(self.machine, (effect.job, effect.checkpoint))
-                self.disk.written.pop((effect.job, effect.checkpoint), None)
+                key = (effect.job, effect.checkpoint)
+                if not self.in_memory.pop(key, None) or key in self.disk.written:  # else it was no vouch
+                    self.world.oracle.dropping(self.machine, key)
+                self.disk.written.pop(key, None)
             case effects.VerifyCopy():
                 self.process.after(0.1, self.read, (effect.job, effect.checkpoint))
             case effects.PersistCopy():
-                raise AssertionError("a host that does not stream was told to persist a draft")
+                self.process.spawn(self._persist, (effect.job, effect.checkpoint))
             case _:
                 assert_never(effect)
 
@@ -91,6 +97,21 @@ class Agent(Shell):
         await sleep(self.world.random.choice((0.1, 2.0, order.stock_seconds + 1)))
         self.world.note("software was stocked" if not self.disk.is_full else "stocking failed")
         self.link.send(Stocked(order.job, not self.disk.is_full))
+
+    async def _persist(self, key: Key) -> None:
+        require(self.streams and key not in self.bases, "P1", f"{self.machine.node} cannot persist {key}")
+        await sleep(self.world.random.choice((0.01, 0.5, 5.0)))
+        state = self.in_memory.get(key)
+        copy = await self.keep(key, state) if state and self.has_room_for(key[0], state.size) else None
+        self.world.note("a draft was persisted" if copy else "a draft could not be persisted")
+        self.tell(events.Persisted(*key, copy))
+
+    def _give_up_drafts(self) -> None:
+        """As if they were large."""
+        for key in [key for key in self.in_memory if key not in self.bases]:
+            del self.in_memory[key]
+            self.world.note("a reclaim took a draft's memory")
+            self.tell(events.CopyDamaged(*key))
 
     def _wake(self, moment: float) -> None:
         if moment == self._alarm_at:

@@ -6,7 +6,7 @@ from drills.chaos import disk
 from drills.chaos.process import sleep
 from drills.chaos.program import State
 from drills.chaos.shell import Shell
-from tidepool.host.core.events import TransferEnded
+from tidepool.host.core.events import Copy, TransferEnded
 from tidepool.host.peers import DIAL_SECONDS
 from tidepool.host.pipe import STALL_SECONDS
 from tidepool.model.host_messages import Transfer, TransferFault
@@ -27,6 +27,9 @@ class Session:
     @property
     def is_current(self) -> bool:
         return self.agent.process.alive and self.peers.sessions.get(self.order.id) is self
+
+    def brings(self, key: disk.Key) -> bool:
+        return not self.is_sending and (self.order.job, self.order.checkpoint) == key
 
     def end(self, fault: TransferFault | None) -> None:
         if self.is_current:
@@ -93,19 +96,37 @@ class Peers:
             if not session.is_current or (fault := self._look(session)):
                 return TransferFault.BROKEN
             left -= seconds * source.rate if self._can_talk(source.agent) else 0
-        state = source.agent.disk.written.get(key)
-        fault = self._fault_of(order, state)
+        is_relay = False
+        while not (state := source.agent.disk.written.get(key) or source.agent.in_memory.get(key)):
+            if not any(each.brings(key) for each in source.peers.sessions.values()):
+                break
+            is_relay = True
+            await sleep(0.05)
+            if not session.is_current or self._look(session):
+                return TransferFault.BROKEN
+        fault = TransferFault.BROKEN if is_relay and not state else self._fault_of(order, state)
+        if not (fault or source.agent.can_serve(key, agent)):
+            self._world.note("a runner could not serve a host with no base")
+            fault = TransferFault.NO_BASE
         source.agent.process.after(0.0, source.end, fault)
-        if state and not fault and (copy := await agent.keep(key, state)):
+        if state and not fault and (copy := await self._keep(order, state)):
+            if is_relay:
+                self._world.note("a copy was relayed as it arrived")
             if session.is_current:
                 del self.sessions[order.id]
             agent.tell(TransferEnded(order.job, order.id, None, copy))
         return fault or TransferFault.BROKEN
 
+    async def _keep(self, order: Transfer, state: State) -> Copy | None:
+        agent, key = self._agent, (order.job, order.checkpoint)
+        return agent.hold(key, state) if order.in_memory else await agent.keep(key, state)
+
     def _fault_of(self, order: Transfer, state: State | None) -> TransferFault | None:
         if state is None or not disk.is_intact(order.checkpoint, state):
             return TransferFault.BAD_SOURCE
-        return None if self._agent.has_room_for(order.job, state.size) else TransferFault.FULL
+        return (
+            None if order.in_memory or self._agent.has_room_for(order.job, state.size) else TransferFault.FULL
+        )
 
     def _look(self, session: Session) -> TransferFault | None:
         other, now = session.other, self._agent.process.now

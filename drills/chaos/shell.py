@@ -14,7 +14,7 @@ from drills.chaos.servers import Servers
 from tidepool.checkpoint.disk import read_back
 from tidepool.host.core import HostCore, events
 from tidepool.model.host_messages import JobOrder
-from tidepool.model.job import Stamp
+from tidepool.model.job import Checkpoint, Stamp
 
 
 class Shell(ABC):
@@ -25,6 +25,9 @@ class Shell(ABC):
         self.known = disk.known
         self.process = world.new_process(machine.node)
         self.jobs = world.new_process(machine.node)  # which a pause of the agent may leave running
+        self.streams = world.streaming_share > 0 and world.random.random() < world.streaming_share
+        self.in_memory: dict[Key, State] = {}
+        self.bases: dict[Key, Checkpoint] = {}  # of the captures that it holds only a delta of
         self._read_back_at: dict[str, float] = {}  # by job
         left = [(key, state) for key in list(disk.written) if (state := disk.verify(key))]
         disk.sync()
@@ -56,6 +59,17 @@ class Shell(ABC):
             self.tell(events.CopyDamaged(*key))
         return state
 
+    def can_serve(self, key: Key, target: "Shell") -> bool:
+        base = self.bases.get(key) if key not in self.disk.written else None
+        has = [each for job, each in (*target.disk.written, *target.in_memory) if job == key[0]]
+        return base is None or any(
+            each == base or (each.epoch == key[1].epoch and each.number > base.number) for each in has
+        )
+
+    def hold(self, key: Key, state: State) -> events.Copy:
+        self.in_memory[key] = state
+        return events.Copy(key[1], 0, 0, in_memory=True)
+
     def has_room_for(self, job: str, size: int, counts: Callable[[Key], bool] = lambda key: True) -> bool:
         """As the store judges it. Each copy of a job after its first shares most of its blocks."""
         used, jobs = 0, set()
@@ -78,6 +92,7 @@ class Shell(ABC):
             self.disk.corrupt(key)
         await sleep(self.world.random.uniform(0.001, 0.2))
         self.disk.sync()
+        self.in_memory.pop(key, None)
         return events.Copy(key[1], state.size, state.size // SHARING) if key in self.disk.written else None
 
     def _read_back_if_due(self, job: str, older: list[Key], size: int) -> bool:

@@ -36,17 +36,24 @@ class Result:
 
 
 def run_seed(
-    seed: int, trace: Callable[[str], None] | None = None, *, upkeep: bool = False, damage: bool = False
+    seed: int,
+    trace: Callable[[str], None] | None = None,
+    *,
+    upkeep: bool = False,
+    damage: bool = False,
+    streams: bool = False,
 ) -> Result:
     """Of every ten seeds, two fail only servers, and one brings back an old ledger.
 
-    With `damage`, three have a broken lab instead of that one.
+    With `damage`, three have a broken lab instead of that one. With `streams`, hosts keep captures and drafts
+    in memory and relay what is arriving. In one seed of three, only half of them do.
     """
     random = Random(f"chaos {seed}")
     only_servers = seed % 10 in (0, 5)
     layout = random_layout(random, may_move_jobs=not only_servers)
     world = World(with_a_large_lab(layout) if damage and seed % 10 > 6 else layout, seed, trace)
     world.oracle.hosts_are_sound = only_servers
+    world.streaming_share = (1.0 if seed % 3 else 0.5) if streams else 0.0
     world.log(world.layout)
     promise = how = ""
     try:

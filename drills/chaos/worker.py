@@ -144,13 +144,24 @@ class Worker:
         self._world.oracle.captured(run, checkpoint, state)
         delta_size = run.program.delta_size if order.base else state.size
         proposal = Proposal(
-            checkpoint, output, receipts, state.size, delta_size, PAUSE_SECONDS, order.ran_seconds, order.end
+            checkpoint,
+            output,
+            receipts,
+            state.size,
+            delta_size,
+            PAUSE_SECONDS,
+            order.ran_seconds,
+            order.end,
+            base=order.base if agent.streams else None,
         )
         agent.process.spawn(self._seal, proposal, state)  # which a removal does not interrupt
         return None
 
     async def _seal(self, proposal: Proposal, state: State) -> None:
-        copy = await self._agent.keep((self.run.job, proposal.checkpoint), state)
+        agent, key = self._agent, (self.run.job, proposal.checkpoint)
+        if proposal.base:
+            agent.bases[key] = proposal.base
+        copy = agent.hold(key, state) if agent.streams else await agent.keep(key, state)
         names = self._names
         self._agent.tell(events.Captured(*names, proposal, copy) if copy else events.CaptureFailed(*names))
 

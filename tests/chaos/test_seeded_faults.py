@@ -47,6 +47,12 @@ def test_nor_with_a_broken_lab_full_disks_rot_and_cold_starts(seed):
     assert not result.promise, result.how
 
 
+@pytest.mark.parametrize("seed", range(12))
+def test_nor_with_captures_and_drafts_in_memory(seed):
+    result = run_seed(seed, upkeep=seed % 4 == 1, damage=seed % 4 == 2, streams=True)
+    assert not result.promise, result.how
+
+
 def test_a_controller_that_loops_within_one_instant_fails_its_seed(monkeypatch):
     def loop_for_ever(*_):
         while True:
