@@ -65,7 +65,7 @@ class Servers(Stage):
     def _overhear(self, sender: str, receiver: str, message: object) -> None:
         for item in message.items if isinstance(message, FromCampus | ToCampus) else (message,):
             self.log(sender, "->", receiver, item)
-            self.traffic.overhear(sender, item)
+            self.traffic.overhear(sender, receiver, item)
             self.oracle.overhear(receiver, item)
             if isinstance(item, Change):
                 self.on_change(item)

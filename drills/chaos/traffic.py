@@ -27,11 +27,12 @@ class Traffic:
         self._counts[subject] += 1
         require(self._counts[subject] <= MOST_IN_A_WINDOW, "spin", f"a loop spins around {subject}")
 
-    def overhear(self, sender: str, item: object) -> None:
+    def overhear(self, sender: str, receiver: str, item: object) -> None:
         self.messages += 1
         inner = item.order if isinstance(item, Tell) else item.report if isinstance(item, Heard) else item
         job = inner.record.id if isinstance(inner, JobNews) else getattr(inner, "job", None)
-        self.count(f"job {job}" if job else f"{sender}'s {type(item).__name__}")
+        whom = f" to {receiver}" if isinstance(item, TurnAway) else ""  # there may be hundreds of clones
+        self.count(f"job {job}" if job else f"{sender}'s {type(item).__name__}{whom}")
         if rarity := _rarity(item):
             self._note(rarity)
 
