@@ -39,6 +39,9 @@ Once any process could offer, the natural program had each worker save its own f
 others' files. So offers are gathered. A wrong guess: that workers which have not offered yet can be known by the same command line.
 `multiprocessing`'s spawned workers differ in an argument, and the test caught two torn files at the first checkpoint. They are known by the program's name.
 
+Killing hosts under three workers that offered only when a checkpoint was due gave a wrong answer. The host removed `TIDEPOOL_DUE` as soon as
+the first had offered, so the others never came, and the first passed for the only one. The path now stays until the job is answered.
+
 ## The path
 
 | Way | Why not |

@@ -135,3 +135,19 @@ async def test_an_offer_that_was_not_waited_for_is_declined(start):
         await asyncio.sleep(0.01)
     with pytest.raises(Declined, match="did not wait"):
         await job.sandbox.freeze()
+
+
+async def test_workers_that_offer_only_when_a_checkpoint_is_due_all_come_to_it(start, tmp_path):
+    (work := tmp_path / "inputs").mkdir()
+    source = WORKERS.replace("0.01 * int", "0.2 * int").replace(
+        "guest.safe_point()", "(guest.due() and guest.safe_point())"
+    )
+    (work / "workers.py").write_text(source)
+    job = await start(["python3", "workers.py", "fork", "guest"], work=work)
+    for _ in range(3):
+        job.sandbox.set_due(True)
+        assert await job.sandbox.next_event() == SafePoint()
+        job.sandbox.set_due(False)  # as a host does, once it has decided to capture
+        assert await job.sandbox.freeze()
+        assert [(work / name).read_text() for name in "012"] == ["whole"] * 3
+        await job.sandbox.resume()

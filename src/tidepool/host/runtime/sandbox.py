@@ -31,6 +31,7 @@ class ProcessSandbox:
         self._run: Run | None = None
         self._channels: Channels | None = None
         self._gate: Gate | None = None
+        self._is_gathering = False  # other workers must then see that a checkpoint is due
         self._background = Background(launch)
         self._due = self._wanted = self._signalled = False
         self._safe_point: SafePoint | None = None
@@ -76,6 +77,8 @@ class ProcessSandbox:
         if not (self._safe_point and run and channels and gate and (init := self._init())):
             return None
         if not self._freezer:
+            self._is_gathering = True
+            self._show_due()
             await asyncio.to_thread(gate.settle, channels.drain)
         if self._init() != init:
             return None
@@ -101,6 +104,9 @@ class ProcessSandbox:
         if self._given is not self._safe_point:
             return  # it went on to exit 85, which is a safe point of its own
         point, self._safe_point = self._safe_point, None
+        if self._is_gathering:
+            self._is_gathering = False
+            self._show_due()
         if point and point.exited:
             self._go_on.set()
         elif point and self._gate and self._init():
@@ -224,7 +230,7 @@ class ProcessSandbox:
         path = bubblewrap.due_path(self._launch)
         if self._channels:
             with suppress(OSError):  # a full disk, which the watch reports
-                if self._due:
+                if self._due or self._is_gathering:
                     path.touch()
                 else:
                     path.unlink(missing_ok=True)

@@ -119,7 +119,7 @@ def _look(
     workers = {pid for pid in job.keys() - offerers - ancestors if pid in history.counts}
     found = filters.downstream(job, offerers, twins, family | twins | workers)
     strangers = job.keys() - family - found.keys() - filters.upstream(job, offerers)[1]
-    awaited = workers | _likely_workers(job, offerers, strangers, history, wary)
+    awaited = workers | _likely_workers(job, offerers, workers, strangers, history, wary)
     busy = [job[pid] for pid in awaited if not _is_idle(job[pid])]
     parents = [job[pid] for pid in ancestors - offerers if pid in history.themselves]
     if busy := busy + [parent for parent in parents if any(map(is_at_work, parent.threads()))]:
@@ -138,11 +138,14 @@ def _look(
 
 
 def _likely_workers(
-    job: Job, offerers: set[int], strangers: set[int], history: Offerers, wary: Wariness
+    job: Job, offerers: set[int], workers: set[int], strangers: set[int], history: Offerers, wary: Wariness
 ) -> set[int]:
     """Those that have never offered, but run the same program, and may be on their way to a first offer."""
     now, lineage = time.monotonic(), offerers | job.ancestors(offerers)
-    for pid in lineage:
+    shared = job.ancestors(workers) | {
+        pid for pid in lineage - offerers if len(offerers & job.descendants([pid])) > 1
+    }
+    for pid in lineage - shared:  # whose counts are of one worker's offers
         if history.counts.get(pid, 0) > 1 and now - history.first_at.get(pid, now) >= LONE_SECONDS:
             return set()
     names = {job[pid].name for pid in offerers if wary.of_programs} - filters.SHELLS
