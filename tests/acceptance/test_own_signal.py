@@ -4,7 +4,7 @@ import pytest
 
 STEPS = 150
 TRAINER = f"""
-import os, pathlib, signal, sys, time
+import os, pathlib, signal, sys, time, tidepool.guest as guest
 number, told, state = signal.Signals[sys.argv[1]], [], pathlib.Path("state")
 time.sleep(float(sys.argv[3]))  # loading
 signal.signal(number, lambda *_: told.append(1))
@@ -17,6 +17,7 @@ state.write_text("{STEPS}")
 CASES = {
     "saves and exits with 0": ("SIGTERM", "sys.exit(0)", "0"),
     "saves and dies of it": ("SIGTERM", "signal.signal(number, 0); os.kill(os.getpid(), number)", "0"),
+    "saves, offers and exits with 0": ("SIGUSR1", "guest.safe_point(); sys.exit(0)", "0"),
     "is still loading": ("SIGINT", "sys.exit(85)", "2"),
 }
 

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from tidepool.host.runtime import signaller
 from tidepool.host.runtime.interface import SafePoint
 from tidepool.model.job import Cause, Outcome
 
@@ -33,6 +34,13 @@ async def next_step(job):
         await asyncio.sleep(0.01)
 
 
+@pytest.fixture
+def quick_to_leave(monkeypatch):
+    """So that any second offer shows that a job outlives the signal."""
+    monkeypatch.setattr(signaller, "LEAVING_SECONDS", 0.0)
+
+
+@pytest.mark.usefixtures("quick_to_leave")
 @pytest.mark.parametrize(
     ("name", "answer"),
     [
@@ -67,6 +75,9 @@ async def test_a_trainer_that_saves_when_told_is_checkpointed_and_goes_on_to_its
         ("SIGTERM", "save(); guest.safe_point(); sys.exit(0)"),
         ("SIGUSR1", "save(); sys.exit(0)"),
         ("SIGUSR1", "save(); guest.safe_point(); die()"),
+        ("SIGUSR1", "save(); guest.safe_point(); sys.exit(0)"),
+        ("SIGUSR1", "save(); guest.safe_point(); sys.exit(3)"),
+        ("SIGUSR2", "save(); guest.safe_point(); guest.safe_point(); sys.exit(0)"),
     ],
 )
 async def test_any_other_end_in_answer_goes_back_to_the_saved_checkpoint(start, name, answer):
@@ -75,6 +86,27 @@ async def test_any_other_end_in_answer_goes_back_to_the_saved_checkpoint(start, 
     job.sandbox.set_due(True)
     outcome = await job.finish()
     assert outcome.cause is Cause.LOST and "checkpoint_signal" in outcome.detail
+
+
+@pytest.mark.parametrize("name", ["SIGTERM", "SIGUSR1"])
+async def test_a_job_that_is_signalled_again_on_its_way_out_has_not_outlived_the_signal(start, name):
+    leave = "save(); guest.safe_point(); [time.sleep(0.01) for _ in iter(lambda: told, [1])]; sys.exit(0)"
+    job = await trainer(start, name, leave)
+    job.sandbox.set_due(True)
+    assert isinstance(await job.sandbox.next_event(), SafePoint)
+    job.sandbox.set_due(False)
+    await job.sandbox.resume()
+    job.sandbox.set_due(True)
+    assert (await job.finish()).cause is Cause.LOST
+
+
+async def test_offers_from_before_the_signal_do_not_show_that_a_job_outlives_it(start):
+    script = "trap 'exit 0' USR1; cat $TIDEPOOL_SAFE_POINT; while :; do sleep 0.01; done"
+    job = await start(script, checkpoint_signal="SIGUSR1")
+    await job.reach_safe_point()
+    await job.sandbox.resume()
+    job.sandbox.set_due(True)
+    assert (await job.finish()).cause is Cause.LOST
 
 
 async def test_pythons_own_handler_of_sigint_fails_no_job_that_is_still_loading(start):
@@ -92,8 +124,9 @@ async def test_a_wrapper_that_takes_the_signal_late_is_not_run_again_on_its_fini
     assert outcome == SUCCESS or (outcome.cause is Cause.LOST and outcome.signal_after >= 4)
 
 
+@pytest.mark.usefixtures("quick_to_leave")
 async def test_a_job_that_has_outlived_the_signal_may_fail_by_itself(start):
-    job = await trainer(start, "SIGUSR1", "save(); guest.safe_point(); sys.exit(3)")
+    job = await trainer(start, "SIGUSR1", "save(); guest.safe_point(); guest.safe_point(); sys.exit(3)")
     job.sandbox.set_due(True)
     assert await job.finish() == Outcome(Cause.EXITED, 3)
 

@@ -4,6 +4,7 @@ import ctypes
 import signal
 import time
 from contextlib import suppress
+from math import inf
 
 from tidepool import process_tree
 from tidepool.host.runtime.freezer import calls
@@ -13,9 +14,8 @@ from tidepool.model.spec import CHECKPOINT_EXIT_CODE
 
 RESTART = Outcome(Cause.EXITED, CHECKPOINT_EXIT_CODE)
 BLOCKED_LOOKS = 8  # in a row: a shell blocks every signal for a moment as it forks, and would die of it
-LEAVING_SECONDS = 60.0  # for which a job that was told to stop may still be on its way out
+LEAVING_SECONDS = 1800.0  # for which a job that stops on the signal may go on offering on its way out
 PATIENCE_FACTOR = 4
-_ASKING_TO_STOP = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT)
 _libc = ctypes.CDLL(None)
 
 
@@ -23,20 +23,19 @@ class Signaller:
     def __init__(self, launch: Launch, name: str) -> None:
         self._launch = launch
         self._number = signal.Signals[name]
-        self._asks_to_stop = self._number in _ASKING_TO_STOP
-        # Whether the job has shown that it outlives the signal. One that has been saved before has offered.
-        self._goes_on = not self._asks_to_stop and launch.checkpoint > 0
         self.began()
 
     def began(self) -> None:
         """At each start of the command."""
         self._began_at = self._offered_at = time.monotonic()
         self._sent_at: float | None = None
+        self._first_answered_at = inf
         self._blocked_looks = 0
 
     def offered(self) -> None:
         self._offered_at = time.monotonic()
-        self._goes_on |= not self._asks_to_stop
+        if self._sent_at is not None:
+            self._first_answered_at = min(self._first_answered_at, self._offered_at)
 
     def is_awaited(self, main: int) -> bool:
         """Whether the process has a handler, or means to ask for the signal. It would otherwise die of it."""
@@ -51,7 +50,6 @@ class Signaller:
 
     def send(self, main: int) -> None:
         """To a frozen job. The first thread is named if it will do, as the kernel passes over a held one."""
-        self._goes_on |= self._is_answered()
         self._sent_at = time.monotonic()
         first = process_tree.read_fields(f"/proc/{main}/status")
         if first and first["State"][0] != "Z" and not self._blocks(main, first):
@@ -65,27 +63,21 @@ class Signaller:
         Nothing tells a job that saved and left from one that did not save, or had just finished. So it goes
         back to its saved checkpoint, and gets further the next time before it is signalled.
         """
-        if self._sent_at is None or outcome.cause not in (Cause.EXITED, Cause.KILLED):
+        if self._sent_at is None or outcome == RESTART or outcome.cause not in (Cause.EXITED, Cause.KILLED):
             return outcome
-        if outcome == RESTART:
-            self._goes_on = True
+        is_answered = self._offered_at > self._sent_at
+        goes_on = self._offered_at - self._first_answered_at > LEAVING_SECONDS  # so it outlives the signal
+        is_its_own = outcome.cause is Cause.KILLED or (goes_on and (is_answered or outcome.exit_code == 0))
+        if is_its_own and outcome.exit_code != 128 + self._number:
             return outcome
-        if outcome.exit_code != 128 + self._number:
-            has_stayed = self._is_answered() and time.monotonic() - self._offered_at > LEAVING_SECONDS
-            # A runtime's own handler, as while the job loads, makes an error of the signal.
-            is_its_own = self._goes_on and (self._is_answered() or outcome.exit_code == 0)
-            if is_its_own or has_stayed or outcome.cause is Cause.KILLED:
-                return outcome
-        ran = time.monotonic() - (self._offered_at if self._goes_on else self._began_at)
+        ran = time.monotonic() - (self._offered_at if goes_on else self._began_at)
         wait = PATIENCE_FACTOR * max(ran, self._launch.signal_after, 0.25)
+        advice = "If it had not finished, have it" if is_answered else "Have it save, then offer and"
         detail = (
             f"it ended with code {outcome.exit_code} after its checkpoint_signal, {self._number.name}, which "
-            f"will now wait for {wait:.0f} s after each start. Have it save, then offer or exit with 85."
+            f"will now wait for {wait:.0f} s after each start. {advice} go on, or exit with 85."
         )
         return Outcome(Cause.LOST, detail=detail, signal_after=wait)
-
-    def _is_answered(self) -> bool:
-        return self._sent_at is not None and self._offered_at > self._sent_at
 
     def _blocks(self, pid: int, thread: dict[str, str]) -> bool:
         """While a thread is in `sigwait`, procfs shows what it waits for as not blocked."""
