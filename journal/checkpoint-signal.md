@@ -20,6 +20,13 @@ as the command had run, which the broker keeps in the job's record. We considere
 that had only lost its hosts, and an agent's memory does not follow a job to its next host. A job that is slow to load loses an instance or two. One that never learns
 to offer finishes without checkpoints, having lost at most 4/3 of its run, and its history says what to change.
 
-**Which ends stand.** A job that has outlived the signal is believed: it has offered after SIGUSR1, or exited with 85, or lived to get a second
-SIGTERM, or lived for a minute after its offer. Even then a death by that signal goes back, as does an error while a signal is unanswered. The price is
-that a job whose first signal comes in its last moments does its last stretch twice.
+**Which ends stand.** At first a job was believed once it had offered at all, if its signal was not one that asks to stop, or had lived for a minute
+after its offer, or to a second SIGTERM. That was another wrong guess: programs written for batch systems stop on SIGUSR1 too. On a local pool, three trainers
+with SIGUSR1 succeeded at steps 34, 35 and 38 of 250. One offered before it left, one finished a restart file, and one had offered earlier in its run.
+
+Now there is one rule for every signal, and nothing carries over from one start of the command to the next. A signalled start is believed only if it
+was still offering half an hour after it first answered. Even then a death by that signal goes back, as does an error while a signal is unanswered.
+The price is that a job which ends within half an hour of a start's first signal does its last stretch twice.
+
+Believing no signalled start at all would close the last gap, a program that takes longer than that to leave and offers as it goes. We did not choose it, since
+every job with a signal would then repeat its last stretch, which may be hours of analysis with no safe point.
