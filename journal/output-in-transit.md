@@ -53,7 +53,12 @@ the first had offered, so the others never came, and the first passed for the on
 These were ruled out by reasoning, not built. The path is a FIFO that is swapped at each open. That renames a file on the owner's disk, so
 `tidepool.guest` uses a socket instead. Of 547 shell scripts on a Debian machine, 34 use descriptor 3, 7 each use 4 and 5, 1 each 6 and 7, and 2 each 8 and 9. Hence 7.
 
-## What the pool cannot mend
+## Logs that a restore would empty
 
-`job | tee log` empties `log` when the command starts again. Joining the pieces for the user would be wrong for a program that prints its
-table again on resuming. `check` finds a file that grew by appending and began again, even in a job too long to compare results.
+`job >log` and `job | tee log` empty `log` when the command starts again. This was first left to `check` and the manual. Then
+`python3 count.py >log; cat log` succeeded on a pool with 70 of 250 lines, after one kill.
+
+Joining the pieces would be wrong for a program that prints its table again on resuming, so `>` is declined. But `tee` copies a stream
+that the pool itself continues, so continuing its file is right, and it is too common to leave unsaved. The job's `tee` is a short script
+around the real one. Any other `tee` that does not append is declined. A log that the program opens itself cannot be told from its
+state; `check` finds one that grew by appending and began again, even in a job too long to compare results.

@@ -21,7 +21,7 @@ def test_every_line_is_printed_once_and_a_declined_safe_point_is_explained(up, t
     (tmp_path / "count.py").write_text(COUNTER)
     passed_on, kept_back = (
         world.submit("-i", tmp_path / "count.py", "--checkpoint-every", "1s", "--", "bash", "-c", script)
-        for script in (f"exec > >({SLOW} | tee -a log); python3 count.py", "python3 count.py | grep .")
+        for script in (f"exec > >({SLOW} | tee log); python3 count.py", "python3 count.py | grep .")
     )
     declined = world.status(kept_back, lambda view: "through grep, which may keep some back" in view.reason)
     assert not declined.saved_checkpoint
@@ -33,4 +33,5 @@ def test_every_line_is_printed_once_and_a_declined_safe_point_is_explained(up, t
         assert numbers == list(range(1, max(len(numbers), 20) + 1))
     assert world.instances(passed_on)[-1].resumed_from > 1
     world.run("fetch", passed_on, tmp_path / "results")
+    assert sorted(path.name for path in (tmp_path / "results").iterdir()) == ["log", "n"]
     assert (tmp_path / "results/log").read_text() == world.run("logs", passed_on).stdout

@@ -40,6 +40,7 @@ JOBS = {
     "cannot restart": (counting("echo $n", start=f"mkdir out || exit 3; {LOAD}"), 1, "fails after a restore"),
     "a filter that buffers": (f"({counting('echo $n')}) | sed s/a/b/", 1, "sed, which may keep some back"),
     "a log that it appends to": (f"({counting('echo $n')}) | tee -a log", 0, "resumes properly"),
+    "a log that tee keeps": (f"({counting('echo $n')}) | tee log", 0, "2 results match"),
     "a lock": (counting("echo $n", start=f"mkdir run.lock || exit 3; {LOAD}"), 1, "brings back 'run.lock'"),
     "no safe point": ("echo done", 1, "offered no safe point before it ended"),
     "fails anyway": ("echo oops >&2; exit 2", 1, "left alone: it exits with code 2.\n  oops"),
@@ -74,8 +75,11 @@ def test_a_long_job_is_checked_as_far_as_it_gets_with_its_software(check, tmp_pa
 
 LONG = counting("echo $n; sleep 0.02", until=10**9)
 SLIPS = {
-    "tee": (f"({LONG}) | tee log", "it begins 'log' again"),
-    "a redirection": (f"({LONG}) >out.txt", "it begins 'out.txt' again"),
+    "a redirection": (f"({LONG}) >out.txt", "'out.txt', which the command would empty"),
+    "a log of its own": (
+        ": >log; " + LONG.replace("echo $n;", "echo $n; echo $n >>log;"),
+        "it begins 'log' again",
+    ),
     "a pid file": (f"[ -e run.pid ] && exit; echo $$ >run.pid; ({LONG}) >>out", "brings back 'run.pid'"),
 }
 
@@ -133,3 +137,9 @@ def test_restart_files_and_background_saves_are_tried(check, job):
     script, glob, code, words = OWN_SAVES[job]
     exit_code, said = check(script, more=f'restart_files = ["{glob}"]' if glob else "")
     assert (exit_code, words in said) == (code, True), said
+
+
+def test_a_job_that_ends_on_its_checkpoint_signal_is_broken(check):
+    script = counting("echo $n; sleep 0.2", start=f"trap 'exit 3' USR1; {LOAD}", offer=":")
+    exit_code, said = check(script, more='checkpoint_signal = "SIGUSR1"')
+    assert (exit_code, "after its checkpoint_signal" in said) == (1, True), said

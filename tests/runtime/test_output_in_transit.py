@@ -106,6 +106,37 @@ async def test_a_filter_that_is_stuck_costs_the_job_one_long_wait(bash):
         await job.sandbox.resume()
 
 
+@pytest.mark.parametrize(
+    "script",
+    ["exec ./count >log", "./count >log; cat log", "./count | cat >log", "./count | /usr/bin/tee log"],
+)
+async def test_a_safe_point_is_declined_if_a_restore_would_empty_the_file_with_the_output(bash, script):
+    job = await bash(script)
+    await job.reach_safe_point()
+    with pytest.raises(Declined, match="'log', which the command would empty"):
+        await job.sandbox.freeze()
+
+
+async def test_output_that_is_appended_to_a_file_is_saved(bash):
+    job = await bash("./count >>log 2>errors")
+    await job.reach_safe_point()
+    assert await job.sandbox.freeze()
+
+
+async def test_within_one_instance_tee_does_what_the_real_one_does(bash):
+    steps = (
+        "mkdir d; echo old >a; echo 1 | $T a d/'b c' /dev/stderr >(cat >/dev/null); echo 2 | $T -a a; "
+        "echo 3 | $T -i d/'b c'; echo 4 | $T no/x d e; echo $?; yes | $T /dev/null | head -1; "
+        "echo ${PIPESTATUS[1]}; cat a d/* e; ls -A . d; rm -r a d e"
+    )
+    said = []
+    for tee in ("tee", "/usr/bin/tee"):
+        job = await bash(f"T={tee}; {steps}")
+        assert await job.finish() == SUCCESS
+        said.append((job.stdout, job.launch.stderr.read_text()))
+    assert said[0] == said[1]
+
+
 LATE = {
     "a slow loop": f"exec > >({SLOW}); seq 40",
     "a filter that writes only at the end": f"exec > >(sort -n | {SLOW}); seq 40",

@@ -62,7 +62,7 @@ def due_path(launch: Launch) -> Path:
 def environment(launch: Launch) -> dict[str, str]:
     """Reaches the job alone: bubblewrap and the sandbox's init never have it in their own."""
     defaults = {
-        "PATH": f"{OWN_SOFTWARE}/bin:{SYSTEM_PATH}" if launch.software else SYSTEM_PATH,
+        "PATH": f"{OWN_SOFTWARE}/bin:" * bool(launch.software) + f"{CONTROL}/bin:{SYSTEM_PATH}",
         "HOME": TMP,
         "USER": "job",
         "LANG": "C.UTF-8",
@@ -116,6 +116,7 @@ def prepare(launch: Launch) -> None:
     )
     contents = {
         "order": marshal.dumps(order, 4),  # a format that every Python 3 reads without an import
+        "bin/tee": (files("tidepool.host.runtime") / "safe_points/tee.sh").read_bytes(),
         f"{package}/__init__.py": b"",
         f"{package}/guest.py": (files("tidepool") / "guest.py").read_bytes(),
     } | {name: text.encode() for name, text in _ETC.items()}
@@ -127,6 +128,7 @@ def prepare(launch: Launch) -> None:
         path = launch.scratch / "control" / name
         path.parent.mkdir(parents=True, exist_ok=True)
         path.write_bytes(content)
+    (launch.scratch / "control/bin/tee").chmod(0o755)
     give_to_jobs(launch.scratch)
     give_to_jobs(launch.directory)
 

@@ -41,7 +41,7 @@ def failure_of(run: Run, when: str) -> Verdict | None:
     if outcome is None or outcome == SUCCESS:
         return None
     why = outcome.detail or f"it exits with code {outcome.exit_code}"
-    if outcome.cause in (Cause.LOST, Cause.HOST_FAULT):
+    if outcome.cause in (Cause.LOST, Cause.HOST_FAULT) and not outcome.signal_after:
         return Verdict(Answer.UNKNOWN, [f"This machine could not run the job: {why}."])
     with run.stderr.open("rb") as file:
         file.seek(max(os.fstat(file.fileno()).st_size - STDERR_TAIL_BYTES, 0))

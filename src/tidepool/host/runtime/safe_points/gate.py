@@ -26,7 +26,9 @@ class Gate:
         on_error: Callable[[OSError], object],
     ) -> None:
         self._background, self._pids, self._on_offer = background, pids, on_offer
-        self._settling = Settling()
+        self._settling = Settling(
+            lambda path: bool(self._restart_files and self._restart_files.matches(path))
+        )
         self._restart_files: RestartFiles | None = None
         self.offers = Offers(launch.scratch / "control", pids, self._offered, on_error)
         self.job_ends = [self.offers.job_end]

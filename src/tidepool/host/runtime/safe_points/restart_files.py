@@ -185,9 +185,9 @@ class RestartFiles:
         """The restart files that the job can still write, through a descriptor or a mapping."""
         for pid in self._pids()[1:]:
             with suppress(OSError):
-                yield from filter(self._matches, _writable_by(pid, closing))
+                yield from filter(self.matches, _writable_by(pid, closing))
 
-    def _matches(self, path: bytes) -> bool:
+    def matches(self, path: bytes) -> bool:
         return any(pattern.fullmatch(path) for pattern in self._patterns)
 
 

@@ -49,7 +49,8 @@ class Wariness(NamedTuple):
 class Settling:
     """`settle` blocks until `stop` at the latest."""
 
-    def __init__(self) -> None:
+    def __init__(self, is_restart_file: Callable[[bytes], bool]) -> None:
+        self._is_restart_file = is_restart_file
         self._patience = FIRST_PATIENCE_SECONDS
         self._impatient_until = 0.0
         self._stopped = threading.Event()
@@ -77,12 +78,14 @@ class Settling:
         while not self._stopped.is_set():
             offerers = waiting()
             if len(alive := pids()) <= 2:
-                return "" if offerers or len(alive) < 2 else _LEFT.reason
+                writers = dict.fromkeys(offerers, "")
+                return self._lost_log(writers) if offerers or len(alive) < 2 else _LEFT.reason
             is_early = time.monotonic() - began < min(BRIEF_SECONDS, patience / 2)
             wary = Wariness(of_programs=is_early or not is_provisional, of_shells=is_early)
-            obstacle, stillness = _look(Job(alive), offerers, history, drain, wary)
+            obstacle, stillness = _look(job := Job(alive), offerers, history, drain, wary)
             if not obstacle and (not stillness or stillness == earlier):
-                return ""
+                lineage = (offerers | job.ancestors(offerers & job.keys()) | stillness.keys()) & job.keys()
+                return self._lost_log({pid: job[pid].name for pid in lineage})
             if obstacle and obstacle.is_lasting:
                 return obstacle.reason
             earlier, now = stillness, time.monotonic()
@@ -96,6 +99,15 @@ class Settling:
             if obstacle:
                 self._stopped.wait(gap)
                 gap = min(1.5 * gap, LONGEST_GAP_SECONDS)
+        return ""
+
+    def _lost_log(self, writers: dict[int, str]) -> str:
+        for pid, name in writers.items():
+            if log := filters.doomed_log(pid, name == "tee", self._is_restart_file):
+                return (
+                    f"Its output goes to {log[-60:]!r}, which the command would empty after a restore. "
+                    "Append to it, with `>>` or `tee -a`."
+                )
         return ""
 
 
