@@ -73,8 +73,34 @@ broker. That also lets it hit a shelf that is already damaged, which the old one
 | A job with no retry left fails on one host that can start nothing | A wrong failure | 1 seed |
 | A broker with a flipped bit in its certificate starts, and does not say so | Time | `flips` |
 | A leader and a controller that lose power together hold up a save for 6 s | Time | `machines` |
+| After one failure on a sound host, a job is tried only in a broken lab, with doubling waits | Minutes | 2 seeds in 1,000 |
+| A job stays stranded for holders that are back, after their clones came and went | Time | 1 seed in 1,000 |
 
-The first four are fixed.
+The first four are fixed. The seeds of the wrong failure (730158, `--upkeep`) and of the stranded job (3102573, `--damage`) pass on later trees, where they may just take another course.
+
+## Runs
+
+On a shared 32-core VM at loads of 20 to 55, two at a time, while the product changed.
+
+| Scenario | Seed | Product | Verdict |
+|---|--:|---|---|
+| mayhem | 81101 | 149c395 | **Work at risk** |
+| resume | 81103 | 1923e24 | **Usage**, before the new accounts. All 32 cancelled jobs resumed rightly. |
+| flips | 81104, 81114 | 751e7bc, b5a8b46 | **Format markers** |
+| flips | 81115 | 63a700a | **The certificate** |
+| machines | 81110, 81123 | 266930d, a762f8b | **Saves of 5.3 to 6.0 s,** after 4 of 10 power cuts |
+| stale | 81102, 81125 | 6a21ce0, 927e8cf | Held |
+| cold; full; broken-lab | 81108; 81107; 81109 | 941e62e; c1255f7; 480b1ec | Held |
+| signals; hosts | 81105; 81106 | e54357f | Held |
+| rot; paced | 6001; 81118 | bde9087; e78b6d3 | Held |
+| mayhem; decay | 81121; 81117 | 9bc4c81; cebe7e5 | Held |
+
+A run of `decay` and one of `cut-off` gave no verdict, because the reader of disks was older than the store's format.
+
+| The simulation | Plain | `--upkeep` | `--damage` |
+|---|---|---|---|
+| 480b1ec, from seed 3000000 | 1 of 1,000 failed, and the check of usage crashed in 2 | 0 of 700 | 0 of 800 |
+| b1e2a45, with the new controller, from seed 3100000 | 0 of 1,000 | 1 of 1,000 | 3 of 1,000, and hundreds of clones passed for a loop in 1 |
 
 ## Left open
 

@@ -503,7 +503,7 @@ Upgrades from 4dd07d3 passed twice at 97700cb, and at d512c8f and 12b6cce. In th
     granted for those results filled the uplink, and gave way to nothing. Since 12b6cce they give way to an overdue save.
 42. In simulation seed 986112 with `--upkeep`, a host kept its copy of another campus's finished job. The news of the end came while it was paused. Its controller forgot the copy,
     and then dropped the news as the host was silent. Fixed in f636911.
-43. Open: a job was held, saying rightly that no broker had an intact copy of an input. In the second of its submission the witness rotted an older upload of that user's on two brokers,
+43. Since [traced](checks-that-can-fail.md#the-input-that-rotted-on-three-brokers): a job was held, saying rightly that no broker had an intact copy of an input. In the second of its submission the witness rotted an older upload of that user's on two brokers,
     and 6 s earlier another on two. The likely cause is that of finding 39: the part is linked between uploads, so all its copies were hit. That was not traced. If so, the witness should
     compare every shelf that shares a file before it rots one. Mending one shelf also leaves the others' links rotten until each is scrubbed.
 
