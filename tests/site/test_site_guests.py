@@ -5,9 +5,10 @@ from random import Random
 from drills.chaos.layout import MIB, SLOT, grid
 from drills.chaos.program import Program
 from tidepool.model.fleet import CampusPlan, HostInfo, HostState, Peer, Room
-from tidepool.model.host_messages import Abort, Hello, Holding, Transfer, Vitals
+from tidepool.model.host_messages import ANY_RATE, Abort, Hello, Holding, Transfer, TransferFailed, Vitals
 from tidepool.model.job import Checkpoint, JobRecord, JobState, Saved, Stamp
-from tidepool.model.site_messages import Assign, Book, JobNews, Tell
+from tidepool.model.site_messages import Assign, Book, Heard, JobNews, Tell
+from tidepool.policy.bandwidth import Priority
 from tidepool.policy.tuning import Tuning
 from tidepool.site.campus import CampusCore
 
@@ -35,7 +36,9 @@ class Campus:
         """Returns the transfers that are then ordered of north-a1, by id."""
         self.now += seconds
         self.core.from_broker(items, STAMP, self.now)
-        orders = self.core.drain(self.now, self.now).to_hosts
+        orders, said = self.core.drain(self.now, self.now)
+        reports = (each.report for each in said if isinstance(each, Heard))
+        self.allowed = {each.id: each.allowed for each in reports if isinstance(each, TransferFailed)}
         return {each.id: each for host, each in orders if host == SOURCE and isinstance(each, Transfer)}
 
     def adopt_held_job(self):
@@ -44,27 +47,42 @@ class Campus:
         return self.hear(JobNews(record, Program().spec()))
 
 
-def guest(job, transfer_id):
+def guest(job, transfer_id, rate=8 * MIB, **place):
     ends = Peer(SOURCE, SOURCE), Peer(ABROAD, ABROAD)
-    return Tell(SOURCE, Transfer(job, transfer_id, CHECKPOINT, *ends, 64 * MIB, 8 * MIB))
+    return Tell(SOURCE, Transfer(job, transfer_id, CHECKPOINT, *ends, 64 * MIB, rate, **place), "south")
 
 
-def test_a_queued_transfer_goes_before_a_guest_that_follows_on_from_another():
+def test_a_transfer_of_our_own_starts_beside_a_guest_and_goes_before_the_next():
     campus = Campus()
     assert list(campus.hear(guest("2", "first"))) == ["first"]
-    assert not campus.adopt_held_job()
-    ordered = campus.hear(Tell(SOURCE, Abort("2", "first")), guest("2", "second"))
-    assert "1" in [each.job for each in ordered.values()]
+    assert "1" in [each.job for each in campus.adopt_held_job().values()]
+    ordered = campus.hear(Tell(SOURCE, Abort("2", "first")), guest("2", "second", priority=Priority.REPAIR))
+    assert [(each.job, each.rate) for each in ordered.values()] == [("1", 8 * MIB)]
 
 
-def test_a_guest_that_is_refused_again_and_again_gets_its_turn():
+def test_a_guest_that_is_refused_gets_its_turn_once_it_is_the_older():
     campus = Campus()
     campus.hear(guest("2", "hog0"))
-    for turn in range(1, 30):
-        campus.hear(Tell(SOURCE, Abort("2", f"hog{turn - 1}")), guest("2", f"hog{turn}"), seconds=0.5)
-        if campus.hear(guest("3", f"try{turn}"), seconds=0.5):
-            return
-    raise AssertionError("it was never let in")
+    assert not campus.hear(guest("3", "try0"), seconds=0.5) and campus.allowed == {"try0": 0}
+    campus.hear(Tell(SOURCE, Abort("2", "hog0")), guest("2", "hog1"), seconds=0.5)
+    assert campus.hear(guest("3", "try1", age=1.0), seconds=0.5)["try1"].rate > 7 * MIB
+
+
+def test_a_guest_s_rate_follows_both_campuses_and_its_controller_is_told():
+    campus = Campus()
+    assert campus.hear(guest("2", "save", 4 * MIB, priority=Priority.SAVE))["save"].rate == 4 * MIB
+    assert campus.hear(guest("2", "save", 8 * MIB, priority=Priority.SAVE))["save"].rate == 8 * MIB
+    assert not campus.allowed
+    assert campus.hear(guest("3", "restore"))["save"].rate == campus.allowed["save"] == 8 * MIB // 10
+    assert campus.hear(Tell(SOURCE, Abort("3", "restore")))["save"].rate == 8 * MIB
+    assert campus.allowed == {"save": ANY_RATE}
+
+
+def test_a_guest_s_booking_ends_with_its_controller():
+    campus = Campus()
+    campus.hear(guest("2", "orphan"))
+    campus.core.controller_replaced("south", campus.now)
+    assert campus.hear(guest("3", "next"), seconds=0.1)["next"].rate == 8 * MIB
 
 
 def test_a_guest_s_booking_lapses_even_if_its_job_has_since_come_to_this_campus():

@@ -19,6 +19,7 @@ SILENCE_SECONDS = 2.0  # how late a beat, or the answer to one, may be
 DEPUTY_SPREAD_SECONDS = 60.0  # over which the hosts of a campus connect to its deputy
 UNGRANTED_RATE = 1 << 20
 SHUTTING_DOWN = "the host's agent is shutting down"  # the reason in its last vitals
+ANY_RATE = 1 << 60
 MAX_TAIL_BYTES = 64 * 1024
 
 
@@ -117,6 +118,7 @@ class TransferFailed(Message, frozen=True):
     id: str
     fault: TransferFault
     needs: int = 0  # if it broke only by outgrowing its order: a size that is enough for the rest
+    allowed: int = 0  # with BUSY: it goes on, but no faster than this. ANY_RATE lifts that.
 
 
 class Welcome(Message, frozen=True):
@@ -241,6 +243,8 @@ class Transfer(Message, frozen=True):
     # push that outgrows `size`. A controller that would not order the rest leaves it 0, and neither is done.
     limit: int = 0
     in_memory: bool = False  # the target keeps it as a draft, and writes nothing
+    priority: int = 0  # this and its age in seconds place it in the queues of another campus's links
+    age: float = 0.0
 
 
 class Persist(Message, frozen=True):

@@ -31,6 +31,28 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
         600.0  # an agent that was stopped and is back within this long was only restarted
     )
 
+    # The link scheduler. A transfer's band is its bytes over its weight; a save's weight is 1.
+    restore_weight: float = 256.0
+    repair_weight: float = 64.0
+    first_save_weight: float = 16.0
+    band_ratio: float = 4.0  # from one band to the next
+    least_band_bytes: int = 16 << 10
+    floor_share: float = 0.1  # of a link, for each band; a rate rises by half of that or not at all
+    spare_share: float = 0.5  # of a link, at most, for all that nothing waits for
+    least_fixed_share: float = 0.2  # of its path, to start a transfer whose rate cannot rise later
+    trickle_rate: int = 8 << 10  # what one keeps that makes way, so that neither end thinks it stalled
+    shortest_transfer_seconds: float = 0.1  # a small one takes this long at any rate, so it gets no more
+    least_top_rate: int = 1 << 20
+    relays: bool = True  # a holder passes a checkpoint on while it arrives
+    fetches_from_two: bool = True
+    repeat_transfer_seconds: float = 30.0
+    quick_retry_seconds: float = 0.4  # for an order to another campus, while it is new
+    unpaced_results_seconds: float = 0.3  # most results are small, and have arrived by then
+    usual_results: int = 16 << 20
+    crowding_seconds: float = 0.5  # small inputs are shared, if one for each job fills the uplink this long
+    least_shared_bytes: int = 16 << 10  # less costs no more than the messages about it
+    longest_export_backoff_seconds: float = 6 * 3600.0  # each try writes the whole checkpoint out
+
     # Placement: what each thing is expected to cost a job
     restore_chance: float = 0.5  # that a placement ends in a restore, and not with the job's end
     power_off_loss_seconds: float = 200.0  # a lab that has just lost a host, and so may have lost power

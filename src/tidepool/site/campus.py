@@ -21,7 +21,6 @@ from tidepool.model.host_messages import (
     Tail,
     Transfer,
     TransferFailed,
-    TransferFault,
     Vitals,
 )
 from tidepool.model.ids import Address, CampusName, HostName, JobId
@@ -67,8 +66,8 @@ class CampusCore:
     def __init__(self, name: CampusName, tuning: Tuning, random: Random, now: float) -> None:
         self.state = state = CampusState(name, tuning, random, now)
         self._transfers = Transfers(state)
-        self._remote = RemoteBookings(state, self._transfers)
-        self._gauge = UplinkGauge(state.fleet.uplink, self._transfers)
+        self._remote = RemoteBookings(state)
+        self._gauge = UplinkGauge(state.fleet.uplink, state.links)
         self._pacer = Pacer(state)
         self._membership = Membership(state, self._pacer)
         self._reconciler = Reconciler(state, self._transfers, self._pacer)
@@ -187,7 +186,7 @@ class CampusCore:
         while True:
             self._membership.review_quarantines()
             if not (state.dirty or state.has_free_slot):
-                self._transfers.grant()
+                state.links.grant()
                 if not state.dirty:
                     return
             if state.has_free_slot:
@@ -218,7 +217,7 @@ class CampusCore:
         if isinstance(report, Holding):
             self._records.heard(job, host, report, greeting=greeting)
         elif isinstance(report, TransferFailed):
-            self._transfers.failed(job, report)
+            self._transfers.failed(job, host, report)
         elif isinstance(report, ExportEnded):
             self._reconciler.exports.heard(job, host, report)
 
@@ -253,11 +252,12 @@ class CampusCore:
                 self._remote_slots[host, order.job] = state.clock.now + self.state.tuning.lease_seconds
                 state.book(host, order.job, order.needs)
             return
-        if isinstance(order, Transfer) and not self._remote.admit(order, sender):
-            state.forward(host, TransferFailed(order.job, order.id, TransferFault.BUSY))
+        if isinstance(order, Transfer):
+            self._remote.admit(order, host, sender)
             return
-        if isinstance(order, Prepare) and not self._remote.admit_inputs(order, host):
-            return  # its controller hears nothing, and tries another host
+        if isinstance(order, Prepare):
+            self._remote.admit_inputs(order, host, sender)
+            return
         if isinstance(order, Abort):
             self._remote.dismiss(order.id)
         over = isinstance(order, News) and (order.record is None or order.record.is_settled)
@@ -269,6 +269,7 @@ class CampusCore:
         for host in self.state.fleet.replan(links.Plans(plans)):
             self.state.host_changed(host)
             self.state.mark_watchers(host)
+        self.state.links.refit()
         self._chores_at = -inf
 
     def _assigned(self, assign: Assign) -> None:

@@ -10,6 +10,7 @@ from tidepool.model.ids import CampusName, HostName, JobId
 from tidepool.model.job import Checkpoint, JobState
 from tidepool.model.site_messages import Action, Book, CampusRequest, Change, Heard, Invite, Note, Tell
 from tidepool.model.spec import Resources
+from tidepool.policy.bandwidth import LinkScheduler
 from tidepool.policy.links import Plans
 from tidepool.policy.tuning import Tuning
 from tidepool.site.clock import Clock
@@ -28,6 +29,7 @@ class CampusState:
         self.fleet = Fleet(campus, Plans(()))
         self.detector = FailureDetector(self.clock, self.fleet, tuning)
         self.health = Health(self.clock, self.fleet, tuning)
+        self.links = LinkScheduler(tuning)
         self.jobs: dict[JobId, Job] = {}
         self.present: dict[JobId, dict[Host, None]] = {}  # the hosts that have a holding of each job
         self.watchers: dict[Host, dict[Job, None]] = {}

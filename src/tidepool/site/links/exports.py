@@ -1,6 +1,7 @@
 """Has one host that holds a job's saved checkpoint upload it to the vault, if the record wants that."""
 
 from dataclasses import dataclass
+from functools import partial
 from math import inf
 
 from tidepool.model.fleet import HostState
@@ -8,20 +9,16 @@ from tidepool.model.host_messages import Export, ExportEnded
 from tidepool.model.job import Checkpoint, JobRecord, WantedExport
 from tidepool.model.site_messages import Exported, Invite
 from tidepool.model.spec import RESUME
-from tidepool.policy.rationing import Flow, Priority
+from tidepool.policy.bandwidth import Flow, Priority
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
-from tidepool.site.links.transfers import Cargo, Transfers
 from tidepool.site.state import CampusState
-
-FIRST_REST_SECONDS = 1.0  # after a failure. It doubles, since each try writes the whole checkpoint out.
-LONGEST_REST_SECONDS = 6 * 3600.0
 
 
 @dataclass
 class _Upload:
     host: Host
-    flow: Flow[Cargo]
+    flow: Flow
     order: Export | None = None  # once it has a rate
     repeat_at: float = -inf
 
@@ -36,9 +33,8 @@ class _Effort:
 
 
 class Exports:
-    def __init__(self, state: CampusState, transfers: Transfers) -> None:
+    def __init__(self, state: CampusState) -> None:
         self._state = state
-        self._rationing = transfers.rationing
         self._efforts: dict[Job, _Effort] = {}
 
     def tend(self, job: Job) -> None:
@@ -58,8 +54,9 @@ class Exports:
         self._stop(effort)
         effort.ended = ended
         effort.failures += 1  # if it was none, the record will soon want no more
-        rest = FIRST_REST_SECONDS * 2 ** min(effort.failures - 1, 20)
-        effort.rest_until = self._state.clock.now + min(rest, LONGEST_REST_SECONDS)
+        tuning = self._state.tuning
+        rest = tuning.backoff_seconds * 2 ** min(effort.failures - 1, 20)
+        effort.rest_until = self._state.clock.now + min(rest, tuning.longest_export_backoff_seconds)
 
     def forget(self, job: Job) -> None:
         if effort := self._efforts.pop(job, None):
@@ -71,9 +68,8 @@ class Exports:
             effort.asked, effort.failures, effort.rest_until = wanted.asked, 0, -inf
             if not (effort.ended and effort.ended.origin):
                 effort.ended = None
-            if (upload := effort.upload) and upload.flow.rank[0] is Priority.SPARE:
-                self._rationing.close(upload.flow)
-                upload.flow = self._request(job, upload.host, wanted)
+            if upload := effort.upload:
+                state.links.rerank(upload.flow, _priority(wanted), job.size)
         if (upload := effort.upload) and not _can_go_on(upload, wanted):
             self._stop(effort)
         if (ended := effort.ended) and (ended.origin is None or ended.origin.number >= wanted.number):
@@ -124,16 +120,10 @@ class Exports:
             and (host.has_copy(job.id, checkpoint) or (host in named and not host.has_told_of(job.id)))
         ]
 
-    def _request(self, job: Job, host: Host, wanted: WantedExport) -> Flow[Cargo]:
-        """As for results, if someone waits for it. Otherwise it takes what saves leave over."""
-        priority = Priority.RESTORE if wanted.asked else Priority.SPARE
-        flow = Flow[Cargo](
-            job, [duplex.outward for duplex in host.links], job.size, priority, self._state.clock.now
-        )
-        flow.top_rate /= 2
-        flow.is_endless = True
-        self._rationing.request(flow)
-        return flow
+    def _request(self, job: Job, host: Host, wanted: WantedExport) -> Flow:
+        state, links = self._state, [duplex.outward for duplex in host.links]
+        flow = Flow(links, job.size, _priority(wanted), state.clock.now, partial(state.mark, job))
+        return state.links.request(flow)
 
     def _order(self, job: Job, upload: _Upload, wanted: WantedExport) -> None:
         """The host goes on only while the order is repeated."""
@@ -155,8 +145,13 @@ class Exports:
 
     def _stop(self, effort: _Effort) -> None:
         if effort.upload:
-            self._rationing.close(effort.upload.flow)
+            self._state.links.close(effort.upload.flow)
             effort.upload = None
+
+
+def _priority(wanted: WantedExport) -> Priority:
+    """As for results, if someone waits for it."""
+    return Priority.RESTORE if wanted.asked else Priority.SPARE
 
 
 def _can_go_on(upload: _Upload, wanted: WantedExport) -> bool:

@@ -2,17 +2,17 @@
 
 from math import ceil, inf
 
+from tidepool.policy.bandwidth import LinkScheduler
 from tidepool.policy.links import Duplex, Link
-from tidepool.site.links.transfers import Transfers
 
 STEPS = 10  # of the budget, so that few changes are worth a message
 HOLD_SECONDS = 0.25  # a rise shows at once, and a fall only this long after the last change
 
 
 class UplinkGauge:
-    def __init__(self, uplink: Duplex, transfers: Transfers) -> None:
+    def __init__(self, uplink: Duplex, links: LinkScheduler) -> None:
         self._uplink = uplink
-        self._transfers = transfers
+        self._links = links
         self._changed_at = -inf
         self.granted = (0, 0)  # bytes a second, out and in
         self.next_wake = inf
@@ -29,4 +29,5 @@ class UplinkGauge:
     def _read(self, link: Link) -> int:
         if not link.granted:
             return 0
-        return int(ceil(self._transfers.checkpoints_rate(link) / link.budget * STEPS) * link.budget / STEPS)
+        rate = sum(flow.rate for flow in self._links.moving(link) if flow.is_checkpoint)
+        return int(ceil(rate / link.budget * STEPS) * link.budget / STEPS)

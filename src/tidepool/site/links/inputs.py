@@ -8,28 +8,26 @@ uplink is booked, and an attempt that fails ends the belief that it rested on.
 """
 
 from collections import OrderedDict
+from functools import partial
 from itertools import islice, product
 
-from tidepool.model.host_messages import Prepare, ShareInputs
+from tidepool.model.host_messages import UNGRANTED_RATE, Prepare, ShareInputs
 from tidepool.model.ids import Digest, RunId
 from tidepool.model.spec import Bundle
+from tidepool.policy.bandwidth import Flow, Priority
 from tidepool.policy.links import path
-from tidepool.policy.rationing import LEAST_RATE
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
-from tidepool.site.links.transfers import Transfers
 from tidepool.site.state import CampusState
 
 HOSTS_REMEMBERED = 64
 BUNDLES_REMEMBERED = 1000
-CROWDING_SECONDS = 0.5  # small inputs are shared too, if a copy for each job would fill the uplink this long
-LEAST_SHARED_BYTES = 16 << 10  # less costs no more than the messages about it
 
 
 class Inputs:
-    def __init__(self, state: CampusState, transfers: Transfers) -> None:
+    def __init__(self, state: CampusState) -> None:
         self._state = state
-        self._transfers = transfers
+        self._flows: dict[Job, Flow] = {}
         self._cached_on: OrderedDict[Digest, dict[Host, RunId]] = OrderedDict()  # lost at a restart
         self._relied_on: dict[Job, list[Host]] = {}
         self._fetchers: dict[Digest, Job] = {}
@@ -58,8 +56,11 @@ class Inputs:
                 self._relied_on[job] = [host, sharer]
             else:
                 links += [link for link in self._state.fleet.path_from_vault(host) if link not in links]
-            self._transfers.reserve(job, links, sum(each.size for each in lacking))
-        rate, sharer = self._transfers.reserved_rate(job), self._sharers[job]
+            state, size = self._state, sum(each.size for each in lacking)
+            flow = Flow(links, size, Priority.RESTORE, state.clock.now, partial(state.mark, job))
+            flow.is_fixed = True
+            self._flows[job] = state.links.request(flow)
+        rate, sharer = self._flows[job].rate, self._sharers[job]
         if not rate:
             return None
         if sharer:
@@ -77,7 +78,8 @@ class Inputs:
         if not (lacking := self._lacking.pop(job, None)):
             return
         digest = lacking[0].digest
-        self._transfers.release(job)
+        if flow := self._flows.pop(job, None):
+            self._state.links.close(flow)
         self._sharers.pop(job, None)
         if self._fetchers.get(digest) is job:
             del self._fetchers[digest]
@@ -87,11 +89,11 @@ class Inputs:
                 self.remember(bundle.digest, arrived_on)
 
     def _lacked_by(self, host: Host, job: Job) -> list[Bundle]:
-        """Those that are large enough to ration."""
-        least, fleet = LEAST_RATE, self._state.fleet
+        """Those that are large enough to schedule."""
+        least, fleet, tuning = UNGRANTED_RATE, self._state.fleet, self._state.tuning
         if not fleet.has_broker:
-            crowding = int(fleet.uplink.inward.budget * CROWDING_SECONDS / (job.spec.array or 1))
-            least = min(least, max(crowding, LEAST_SHARED_BYTES))
+            crowding = int(fleet.uplink.inward.budget * tuning.crowding_seconds / (job.spec.array or 1))
+            least = min(least, max(crowding, tuning.least_shared_bytes))
         large = (each for each in job.spec.bundles(job.record.saved is not None) if each.size >= least)
         lacking = (each for each in large if not self.has(host, each.digest))
         return sorted(lacking, key=lambda bundle: -bundle.size)

@@ -1,18 +1,16 @@
 """Has a job's holders fetch its software, image and data from its runner, so that no restore waits."""
 
 from dataclasses import dataclass
+from functools import partial
 
-from tidepool.model.host_messages import Prepare, ShareInputs, Stocked
+from tidepool.model.host_messages import UNGRANTED_RATE, Prepare, ShareInputs, Stocked
 from tidepool.model.spec import Bundle
+from tidepool.policy.bandwidth import Flow, Priority
 from tidepool.policy.links import path
-from tidepool.policy.rationing import LEAST_RATE, Flow, Priority
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
 from tidepool.site.links.inputs import Inputs
-from tidepool.site.links.transfers import Cargo, Transfers
 from tidepool.site.state import CampusState
-
-REST_SECONDS = 300.0  # after a failure
 
 
 @dataclass
@@ -20,16 +18,15 @@ class _Delivery:
     runner: Host
     holder: Host
     bundles: list[Bundle]
-    flow: Flow[Cargo]
+    flow: Flow
     give_up_at: float | None = None  # once it has been ordered
 
 
 class Prefetch:
     """A job has one delivery at a time, which waits behind every checkpoint for its turn on the links."""
 
-    def __init__(self, state: CampusState, transfers: Transfers, inputs: Inputs) -> None:
+    def __init__(self, state: CampusState, inputs: Inputs) -> None:
         self._state = state
-        self._rationing = transfers.rationing
         self._inputs = inputs
         self._deliveries: dict[Job, _Delivery] = {}
         self._rest_until: dict[Job, float] = {}
@@ -60,10 +57,10 @@ class Prefetch:
     def forget(self, job: Job) -> None:
         self._rest_until.pop(job, None)
         if delivery := self._deliveries.pop(job, None):
-            self._rationing.close(delivery.flow)
+            self._state.links.close(delivery.flow)
 
     def _begin(self, job: Job, runner: Host) -> None:
-        saved, large = job.record.saved, [each for each in job.spec.mounted if each.size >= LEAST_RATE]
+        saved, large = job.record.saved, [each for each in job.spec.mounted if each.size >= UNGRANTED_RATE]
         if not (saved and large and runner.local and runner.in_touch and runner.address):
             return
         for holder in self._state.holders(job, saved.checkpoint):
@@ -71,9 +68,10 @@ class Prefetch:
             lacking = [each for each in large if not self._inputs.has(holder, each.digest)]
             if holder.local and could_resume and lacking:
                 size = sum(each.size for each in lacking)
-                flow = Flow[Cargo](job, path(runner, holder), size, Priority.SPARE, self._state.clock.now)
-                flow.fixed = True
-                self._rationing.request(flow)  # the grant marks the job
+                now, granted = self._state.clock.now, partial(self._state.mark, job)
+                flow = Flow(path(runner, holder), size, Priority.SPARE, now, granted)
+                flow.is_fixed = True
+                self._state.links.request(flow)
                 self._deliveries[job] = _Delivery(runner, holder, lacking, flow)
                 return
 
@@ -97,4 +95,4 @@ class Prefetch:
                 self._inputs.remember(bundle.digest, delivery.holder)
             self._state.mark(job)
         else:
-            self._rest_until[job] = self._state.clock.now + REST_SECONDS
+            self._rest_until[job] = self._state.clock.now + self._state.tuning.longest_backoff_seconds

@@ -1,92 +1,127 @@
-"""Finds room on this campus's links for the transfers that other campuses' controllers order."""
+"""Books this campus's links for what other campuses' controllers order of its hosts.
 
-from tidepool.model.host_messages import Abort, Prepare, Transfer
-from tidepool.model.ids import CampusName, JobId
+Such a transfer is scheduled like any other, at no more than the rate that its own controller has given it. If
+it gets less here, that controller is told. If it gets nothing it is refused, since one that waited here would
+hold links there. A booking is a lease, and also ends with its controller's generation.
+"""
+
+from dataclasses import dataclass, field
+from functools import partial
+
+from msgspec.structs import replace
+
+from tidepool.model.host_messages import ANY_RATE, Abort, Prepare, Transfer, TransferFailed, TransferFault
+from tidepool.model.ids import CampusName
+from tidepool.policy.bandwidth import Flow, Priority
 from tidepool.policy.links import Link, path
-from tidepool.policy.rationing import Flow, Priority
 from tidepool.site.fleet import Host
-from tidepool.site.links.transfers import Cargo, Transfers
 from tidepool.site.state import CampusState
 
-KEPT_ROOM = ""  # stands among the guests' ids
+
+@dataclass(eq=False)
+class _Booking:
+    order: Transfer | Prepare
+    sender: CampusName | None
+    lapses_at: float
+    flow: Flow = field(init=False)
+    was_slowed: bool = False
 
 
 class RemoteBookings:
-    def __init__(self, state: CampusState, transfers: Transfers) -> None:
+    def __init__(self, state: CampusState) -> None:
         self._state = state
-        self._transfers = transfers
-        self._rationing = transfers.rationing
-        self._flows: dict[str, tuple[Flow[Cargo], float]] = {}  # and when each lapses
-        self._orders: dict[str, tuple[Transfer, CampusName | None]] = {}  # and whose each is
-        self._refused: dict[JobId, tuple[float, float]] = {}  # since when, and when that lapses
+        self._bookings: dict[str, _Booking] = {}  # by a transfer's id, or for inputs by the job's
 
-    def admit(self, order: Transfer, sender: CampusName | None) -> bool:
-        guest = self._flows.get(order.id)
-        if guest:
-            flow = guest[0]
+    def admit(self, order: Transfer, host: Host, sender: CampusName | None) -> None:
+        """Pass the order on to that end, at the rate that there is room for."""
+        state, priority = self._state, Priority(min(order.priority, Priority.SPARE))
+        lapses_at = state.clock.now + state.tuning.lease_seconds
+        if booking := self._bookings.get(order.id):
+            booking.order, booking.lapses_at = order, lapses_at
+            state.links.limit(booking.flow, order.rate)
+            if priority is not booking.flow.priority:
+                state.links.rerank(booking.flow, priority, order.size)
         else:
-            source, target = self._state.named((order.source.name, order.target.name))
-            flow = Flow[Cargo](
-                None, _home_links(source, target), order.size, Priority.RESTORE, self._state.clock.now
-            )
-            if not self._admit_in_turn(flow, order):
-                return False
-        self._flows[order.id] = (flow, self._state.clock.now + self._state.tuning.lease_seconds)
-        self._orders[order.id] = (order, sender)
-        return True
+            self._bookings[order.id] = booking = _Booking(order, sender, lapses_at)
+            links = _home_links(*state.named((order.source.name, order.target.name)))
+            changed = partial(self._changed, booking, host)
+            booking.flow = flow = Flow(links, order.size, priority, state.clock.now - order.age, changed)
+            flow.ceiling, flow.is_checkpoint, flow.is_small = order.rate, True, False
+            state.links.request(flow)
+        before = booking.flow.told
+        state.links.grant()
+        if not booking.flow.rate:
+            self.dismiss(order.id)
+            state.forward(host, TransferFailed(order.job, order.id, TransferFault.BUSY))
+            return
+        if booking.flow.rate == before:
+            self._answer(booking, order, host)
+        if booking.flow.rate == before or host.name != order.source.name:
+            state.order(host, replace(order, rate=booking.flow.rate))
 
-    def admit_inputs(self, order: Prepare, host: Host) -> bool:
-        """Room is kept for about as long as they will take."""
+    def admit_inputs(self, order: Prepare, host: Host, sender: CampusName | None) -> None:
+        """Room is kept for about as long as they will take. With none, its controller tries another host."""
+        state = self._state
         if not order.input_rate:
-            return True
-        size = sum(bundle.size for bundle in order.spec.bundles())
-        flow = Flow[Cargo](
-            order, self._state.fleet.path_from_vault(host), size, Priority.RESTORE, self._state.clock.now
-        )
+            state.order(host, order)
+            return
         self.dismiss(order.job)
-        if admitted := self._rationing.admit(flow, order.input_rate):
-            self._flows[order.job] = (flow, self._state.clock.now + size / order.input_rate)
-        return admitted
+        size, now = sum(bundle.size for bundle in order.spec.bundles()), state.clock.now
+        self._bookings[order.job] = booking = _Booking(order, sender, now)
+        booking.flow = flow = Flow(state.fleet.path_from_vault(host), size, Priority.RESTORE, now, _nothing)
+        flow.ceiling, flow.is_fixed = order.input_rate, True
+        state.links.request(flow)
+        state.links.grant()
+        if flow.rate:
+            booking.lapses_at += size / flow.rate
+            state.order(host, replace(order, input_rate=flow.rate))
+        else:
+            self.dismiss(order.job)
 
-    def _admit_in_turn(self, flow: Flow[Cargo], order: Transfer) -> bool:
-        """RemoteBookings do not queue, so room is kept for the job that has been refused longest."""
-        now, refused = self._state.clock.now, self._refused
-        self._transfers.grant()  # room that has just come free goes first to the transfers that queued for it
-        is_first = next(iter(refused), None) == order.job
-        if is_first:
-            self.dismiss(KEPT_ROOM)
-        if self._rationing.admit(flow, order.rate):
-            refused.pop(order.job, None)
-            return True
-        since = refused.get(order.job, (now, now))[0]
-        refused[order.job] = (since, now + self._state.tuning.lease_seconds)
-        if is_first and now > since + self._state.tuning.lease_seconds:
-            self._rationing.keep_free(flow, order.rate)
-            self._flows[KEPT_ROOM] = (flow, now + self._state.tuning.lease_seconds)
-        return False
-
-    def dismiss(self, transfer_id: str) -> None:
-        self._orders.pop(transfer_id, None)
-        if guest := self._flows.pop(transfer_id, None):
-            self._rationing.close(guest[0])
+    def dismiss(self, key: str) -> None:
+        if booking := self._bookings.pop(key, None):
+            self._state.links.close(booking.flow)
 
     def dismiss_all_of(self, campus: CampusName) -> None:
         """A controller of 0.3.0 does not sign its orders, so those go whenever any controller does."""
-        for key, (order, sender) in list(self._orders.items()):
-            if sender in (campus, None):
-                self.dismiss(key)
-                for end in self._state.named((order.source.name, order.target.name)):
-                    if end.local:
-                        self._state.order(end, Abort(order.job, order.id))
+        for key, booking in list(self._bookings.items()):
+            if booking.sender in (campus, None) and isinstance(booking.order, Transfer):
+                self._stop(key)
 
     def dismiss_lapsed(self) -> None:
-        self._refused = {
-            job: times for job, times in self._refused.items() if times[1] >= self._state.clock.now
-        }
-        for transfer_id in [key for key, (_, until) in self._flows.items() if until < self._state.clock.now]:
-            self.dismiss(transfer_id)
+        now = self._state.clock.now
+        for key in [key for key, booking in self._bookings.items() if booking.lapses_at < now]:
+            self._stop(key)
+
+    def _stop(self, key: str) -> None:
+        order = self._bookings[key].order
+        self.dismiss(key)
+        if isinstance(order, Transfer):
+            for end in self._state.named((order.source.name, order.target.name)):
+                if end.local:
+                    self._state.order(end, Abort(order.job, order.id))
+
+    def _changed(self, booking: _Booking, host: Host) -> None:
+        order = booking.order
+        assert isinstance(order, Transfer)
+        if (source := self._state.fleet.hosts[order.source.name]).local:
+            self._state.order(source, replace(order, rate=booking.flow.rate))
+        self._answer(booking, order, host)
+
+    def _answer(self, booking: _Booking, order: Transfer, host: Host) -> None:
+        rate = booking.flow.rate
+        booking.was_slowed |= rate < order.rate
+        if booking.was_slowed:
+            allowed = rate if rate < order.rate else ANY_RATE
+            self._state.forward(
+                host, TransferFailed(order.job, order.id, TransferFault.BUSY, allowed=allowed)
+            )
 
 
 def _home_links(source: Host, target: Host) -> list[Link]:
     crossed = path(source, target)
     return (crossed[0::2] if source.local else []) + (crossed[1::2] if target.local else [])
+
+
+def _nothing() -> None:
+    pass

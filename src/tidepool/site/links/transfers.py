@@ -1,26 +1,23 @@
-"""Carries checkpoints between hosts: at most one transfer of a job to each target, at rationed rates."""
+"""Carries checkpoints between hosts, at the rates that the link scheduler gives.
+
+A job has at most one shipment to each target. That has one leg, or two if a restore fetches from two holders.
+A leg's source may itself still be receiving the checkpoint, and then it relays.
+"""
 
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import count
 from math import inf
-from typing import NamedTuple, TypeAlias
+from typing import NamedTuple
 
-from tidepool.model.host_messages import Abort, Prepare, Transfer, TransferFailed, TransferFault
-from tidepool.model.ids import JobId
+from tidepool.model.host_messages import Abort, Transfer, TransferFailed, TransferFault
+from tidepool.model.ids import CampusName, JobId
 from tidepool.model.job import Checkpoint
+from tidepool.policy.bandwidth import Flow, Priority
 from tidepool.policy.links import Link, path
-from tidepool.policy.rationing import Flow, Priority, Rationing
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
 from tidepool.site.state import CampusState
-
-OVERDUE_SECONDS = 1.0
-REPEAT_SECONDS = 30.0
-# Orders are dropped while the other campus finds a new leader, or its hosts a new controller.
-FAILOVER_RETRY_SECONDS = 0.4
-FAILOVER_SECONDS = 6.0
-SECOND_BID_SECONDS = 15.0
-CRAWL_SECONDS = 4 * SECOND_BID_SECONDS  # a shorter transfer would gain little by a second bid
 
 
 class Shipping(NamedTuple):
@@ -34,95 +31,122 @@ class Shipping(NamedTuple):
 
 
 @dataclass(slots=True, eq=False)
-class Shipment:
+class Leg:
     id: str
+    source: Host
+    is_relay: bool
+    flow: Flow = field(init=False)
+    started_at: float = inf
+    ordered_at: float = inf  # when both ends were last told
+    is_repeated: bool = False
+    asked: dict[CampusName, int] = field(default_factory=dict)  # of the other campuses that it crosses
+    allowed: dict[CampusName, int] = field(default_factory=dict)  # by those that gave less
+
+
+@dataclass(slots=True, eq=False)
+class Shipment:
     job: Job
     checkpoint: Checkpoint
-    source: Host
     target: Host
     in_memory: bool
-    ordered_at: float | None = None
-    first_ordered_at: float = inf
-    flow: Flow["Cargo"] = field(init=False)
+    requested_at: float
+    legs: list[Leg] = field(default_factory=list)
+    may_relay: bool = True  # its target may pass it on meanwhile
+
+    @property
+    def rate(self) -> int:
+        """0 until it starts."""
+        return sum(leg.flow.rate for leg in self.legs)
+
+    @property
+    def bottleneck(self) -> Link | None:
+        return self.legs[0].flow.bottleneck
 
 
-# A checkpoint; a job's inputs or results; the inputs of another campus's job; or another campus's checkpoint.
-Cargo: TypeAlias = Shipment | Job | Prepare | None
+class _Refusal(NamedTuple):
+    """By another campus, whose links were taken by older transfers."""
+
+    times: int
+    retry_at: float
+    since: float
 
 
 class Transfers:
     def __init__(self, state: CampusState) -> None:
         self._state = state
-        self.rationing: Rationing[Cargo] = Rationing()
         self._shipments: dict[JobId, dict[Host, Shipment]] = {}
         self._needs: dict[JobId, int] = {}  # the size to order, after a push that outgrew its order
-        self._busy: dict[JobId, tuple[int, float]] = {}  # refusals by another campus, and when to ask again
-        self._bid_again: set[JobId] = set()
-        self._reserved: dict[Job, Flow[Cargo]] = {}
+        self._refusals: dict[JobId, _Refusal] = {}
         self._id_prefix = f"{state.random.getrandbits(48):x}"
         self._numbers = count()
 
     def of(self, job: Job) -> dict[Host, Shipment]:
         return self._shipments.get(job.id) or {}
 
+    def relays(self, job: Job, checkpoint: Checkpoint) -> list[Host]:
+        """The hosts that are receiving it, and can be sources meanwhile."""
+        return [
+            host
+            for host, each in self.of(job).items()
+            if each.checkpoint == checkpoint and each.may_relay and each.rate
+        ]
+
     def ship(self, job: Job, shipping: Shipping, sources: list[Host], target: Host) -> bool:
         """See that a transfer to the target is under way. False if none of the sources can reach it."""
-        priority = shipping.priority
         state = self._state
         if under_way := self.of(job).get(target):
-            is_promoted = under_way.flow.rank[0] > priority
-            if is_promoted and under_way.ordered_at is not None and priority is Priority.RESTORE:
-                self.rationing.promote(under_way.flow)
-            if under_way.ordered_at is not None or not is_promoted:
-                return True
-            self.cancel(under_way)
-        sources = [source for source in sources if source.address or target.address]
+            for leg in under_way.legs:
+                if shipping.priority < leg.flow.priority:
+                    state.links.rerank(leg.flow, shipping.priority, leg.flow.size)
+            return True
+        sources = [each for each in sources if each is not target and (each.address or target.address)]
         if not sources:
             return False
-        if job.id in self._busy and state.clock.now < self._busy[job.id][1]:
-            state.wake(job, self._busy[job.id][1])
-            return True
-        source = sources[0] if len(sources) == 1 else min(sources, key=lambda s: self._cost(job, s, target))
-        size = max(shipping.size, self._needs.get(job.id, 0))
-        name = f"{self._id_prefix}-{next(self._numbers)}"
-        shipment = Shipment(name, job, shipping.checkpoint, source, target, shipping.in_memory)
-        shipment.flow = Flow(shipment, path(source, target), size, priority, shipping.since)
-        if not (source.local and target.local):
-            shipment.flow.fixed = True
-            shipment.flow.top_rate /= 2 ** min(self._busy.get(job.id, (0, 0.0))[0], 3)
-        self.rationing.request(shipment.flow)
+        size, since = max(shipping.size, self._needs.get(job.id, 0)), shipping.since
+        if refusal := self._refusals.get(job.id):
+            if not state.clock.reached(refusal.retry_at):
+                return True
+            since = min(since, refusal.since)
+        shipment = Shipment(job, shipping.checkpoint, target, shipping.in_memory, state.clock.now)
+        shipment.may_relay = target.streams and state.tuning.relays
         self._shipments.setdefault(job.id, {})[target] = shipment
-        state.wake(job, max(shipment.flow.overdue_at, state.clock.now + OVERDUE_SECONDS))
-        state.watch(job, source)
+        chosen = self._choose(job, shipping, sources, target)
+        for source in chosen:
+            is_relay = not source.can_send(job.id, shipping.checkpoint)
+            leg = Leg(f"{self._id_prefix}-{next(self._numbers)}", source, is_relay)
+            granted = partial(self._granted, shipment, leg)
+            leg.flow = flow = Flow(path(source, target), size, shipping.priority, since, granted)
+            flow.is_checkpoint, flow.owed, flow.ceiling = True, size // len(chosen), self._ceiling(job, leg)
+            state.links.request(flow)
+            shipment.legs.append(leg)
+            state.watch(job, source)
         state.watch(job, target)
         return True
 
     def tidy(self, job: Job) -> None:
-        """Close the job's transfers that have arrived or never will, and nudge those that are slow."""
-        for shipment in list(self.of(job).values()):
-            source, target = shipment.source, shipment.target
-            if target.can_send(job.id, shipment.checkpoint):
+        """Close the job's transfers that have arrived or never will, and repeat the orders of the rest."""
+        shipments = self.of(job)
+        for shipment in list(shipments.values()):
+            target = shipment.target
+            if target.can_send(job.id, shipment.checkpoint) and target in shipments:
                 self._forgive(job)
                 self._state.health.transfer_arrived(job, target)
-                self._close(shipment, tell=not (source.local and target.local))
-            elif not (source.in_touch and target.in_touch) or job.record.has_outlived(shipment.checkpoint):
+                self._close(shipment, list(shipment.legs), has_arrived=True)
+            elif not target.in_touch or job.record.has_outlived(shipment.checkpoint):
                 self.cancel(shipment)
-            elif self._is_worth_a_second_bid(shipment):
-                self._bid_again.add(job.id)
-                del self._busy[job.id]
-                self.cancel(shipment)
-            else:
-                self._hasten(shipment)
-                if shipment.ordered_at is not None:
-                    self._nudge(shipment, shipment.ordered_at)
+            elif lost := [leg for leg in shipment.legs if not leg.source.in_touch]:
+                self._close(shipment, lost)
+        for shipment in shipments.values():
+            for leg in shipment.legs:
+                if leg.flow.rate:
+                    self._repeat(shipment, leg)
 
     def cancel(self, shipment: Shipment) -> None:
-        self._close(shipment, tell=True)
+        self._close(shipment, list(shipment.legs))
 
     def cancel_with(self, job: Job, host: Host) -> None:
         for shipment in list(self.of(job).values()):
-            if host in (shipment.source, shipment.target):
-                self.cancel(shipment)
+            self._close(shipment, [leg for leg in shipment.legs if host in (leg.source, shipment.target)])
 
     def forget(self, job: Job) -> None:
         for shipment in list(self.of(job).values()):
@@ -130,121 +154,149 @@ class Transfers:
         self._shipments.pop(job.id, None)
         self._forgive(job)
 
-    def failed(self, job: Job, failure: TransferFailed) -> None:
+    def failed(self, job: Job, reporter: Host, failure: TransferFailed) -> None:
+        state, fault = self._state, failure.fault
         if failure.needs:  # the source's plain word of the break may have closed the shipment already
             self._needs[job.id] = min(failure.needs, _limit(job))
-        shipment = next((s for s in self.of(job).values() if s.id == failure.id), None)
-        if shipment is None:
+        legs = ((each, leg) for each in self.of(job).values() for leg in each.legs if leg.id == failure.id)
+        if (found := next(legs, None)) is None:
             return
-        self.cancel(shipment)
-        now, fault = self._state.clock.now, failure.fault
+        shipment, leg = found
+        if fault is TransferFault.BUSY and failure.allowed:
+            leg.allowed[reporter.lab.campus] = failure.allowed
+            state.links.limit(leg.flow, self._ceiling(job, leg))
+            return
+        self._close(shipment, [leg])
         if fault is TransferFault.BUSY:
-            refusals = self._busy.get(job.id, (0, 0.0))[0] + 1
-            self._busy[job.id] = (refusals, now + self._state.random.uniform(0.1, 0.5) * min(refusals, 10))
-            return
-        self._state.health.transfer_failed(job, shipment.source, shipment.target, fault)
+            times = self._refusals[job.id].times + 1 if job.id in self._refusals else 1
+            rest = min(times * state.tuning.quick_retry_seconds, state.tuning.retry_seconds)
+            retry_at = state.clock.now + state.random.uniform(0.25, 1) * rest
+            self._refusals[job.id] = _Refusal(times, retry_at, leg.flow.since)
+        elif leg.is_relay and fault in _OF_ITS_FEED and (feed := self.of(job).get(leg.source)):
+            feed.may_relay = False  # the fault may be its feed's, so nobody is blamed
+        else:
+            state.health.transfer_failed(job, leg.source, shipment.target, fault)
 
-    def reserve(self, job: Job, links: list[Link], size: int) -> None:
-        """Ask for a rate at which the job's host may fetch something itself. The grant marks the job."""
-        flow: Flow[Cargo] = Flow(job, links, size, Priority.RESTORE, self._state.clock.now)
-        flow.fixed = True
-        self._reserved[job] = flow
-        self.rationing.request(flow)
-
-    def reserved_rate(self, job: Job) -> int:
-        return self._reserved[job].rate
-
-    def release(self, job: Job) -> None:
-        if flow := self._reserved.pop(job, None):
-            self.rationing.close(flow)
-
-    def checkpoints_rate(self, link: Link) -> int:
-        flows = self.rationing.moving(link)
-        return sum(flow.rate for flow in flows if not isinstance(flow.cargo, (Job, Prepare)))
-
-    def grant(self) -> None:
-        for flow in self.rationing.grant():
-            cargo = flow.cargo
-            if isinstance(cargo, Job):
-                self._state.mark(cargo)
-            elif isinstance(cargo, Shipment) and cargo.ordered_at is None:
-                self._order(cargo)
-            elif isinstance(cargo, Shipment):
-                self._state.order(cargo.source, _as_order(cargo))  # the sender alone keeps the pace
-
-    def _forgive(self, job: Job) -> None:
-        self._needs.pop(job.id, None)
-        self._busy.pop(job.id, None)
-        self._bid_again.discard(job.id)
-
-    def _is_worth_a_second_bid(self, shipment: Shipment) -> bool:
-        """Refusals lowered its rate, which cannot change, though the other campus may have room by now."""
-        flow, job = shipment.flow, shipment.job.id
-        is_lowered = flow.fixed and job in self._busy and job not in self._bid_again
-        is_due = self._state.clock.now >= shipment.first_ordered_at + SECOND_BID_SECONDS
-        return is_lowered and is_due and flow.size > flow.rate * CRAWL_SECONDS
+    def _choose(self, job: Job, shipping: Shipping, sources: list[Host], target: Host) -> list[Host]:
+        """A restore asks two holders. The second starts only if the first leaves room on the way in."""
+        if len(sources) == 1:
+            return sources
+        first, second = sorted(sources, key=lambda source: self._cost(job, source, target))[:2]
+        is_as_near = len(path(second, target)) <= max(len(path(first, target)), _LINKS_ON_A_CAMPUS)
+        if (
+            shipping.priority is Priority.RESTORE
+            and self._state.tuning.fetches_from_two
+            and target.streams
+            and is_as_near
+            and all(each.has_copy(job.id, shipping.checkpoint) for each in (first, second))
+            and not self._state.health.avoids(job, second)
+        ):
+            return [first, second]
+        return [first]
 
     def _cost(self, job: Job, source: Host, target: Host) -> tuple[bool, float]:
         seconds = max((link.owed_bytes + job.size) / link.budget for link in path(source, target))
         runs_it = job.record.runner is not None and job.record.runner.host == source.name
         return self._state.health.avoids(job, source), seconds * (2 if runs_it else 1)
 
-    def _order(self, shipment: Shipment) -> None:
-        state, order = self._state, _as_order(shipment)
-        state.order(shipment.target, order)
-        state.order(shipment.source, order)
-        shipment.ordered_at = state.clock.now
-        shipment.first_ordered_at = min(shipment.first_ordered_at, state.clock.now)
-        state.wake(shipment.job, self._nudge_at(shipment, state.clock.now))
+    def _ceiling(self, job: Job, leg: Leg) -> float:
+        """A relay can go no faster than its feed."""
+        feed = self.of(job).get(leg.source) if leg.is_relay else None
+        return min([feed.rate if feed else inf, *leg.allowed.values()])
 
-    def _hasten(self, shipment: Shipment) -> None:
-        flow, now = shipment.flow, self._state.clock.now
-        if now >= flow.overdue_at and flow.rank[0] is not Priority.SPARE:
-            flow.overdue_at = now + REPEAT_SECONDS / 3
-            self.rationing.hasten(flow)
-        self._state.wake(shipment.job, max(flow.overdue_at, now + OVERDUE_SECONDS))
+    def _granted(self, shipment: Shipment, leg: Leg) -> None:
+        state, is_start = self._state, leg.started_at == inf
+        if is_start:
+            leg.started_at = state.clock.now
+            state.mark(shipment.job)  # its relay can now be ordered
+        self._order(shipment, leg, both_ends=is_start)
+        for _, relay in self._fed_by(shipment):
+            state.links.limit(relay.flow, self._ceiling(shipment.job, relay))
 
-    def _nudge_at(self, shipment: Shipment, ordered_at: float) -> float:
-        flow = shipment.flow
-        if flow.fixed:
-            is_young = ordered_at < shipment.first_ordered_at + FAILOVER_SECONDS
-            return ordered_at + (
-                FAILOVER_RETRY_SECONDS
-                if is_young or self._state.detector.is_in_grace()
-                else self._state.tuning.retry_seconds
-            )
-        throttled = flow.top_rate < min(link.budget for link in flow.links)
-        return ordered_at + (OVERDUE_SECONDS if throttled else REPEAT_SECONDS)
+    def _repeat(self, shipment: Shipment, leg: Leg) -> None:
+        """Another campus's booking is a lease, and orders to it are dropped while it fails over."""
+        state, tuning = self._state, self._state.tuning
+        if leg.flow.is_small and state.clock.reached(leg.started_at + 10 * tuning.shortest_transfer_seconds):
+            state.links.unthrottle(leg.flow)
+        if not leg.asked:
+            seconds = tuning.repeat_transfer_seconds
+        elif leg.ordered_at < leg.started_at + tuning.grace_seconds or state.detector.is_in_grace():
+            seconds = tuning.quick_retry_seconds
+        else:
+            seconds = tuning.retry_seconds
+        if state.clock.reached(leg.ordered_at + seconds):
+            self._order(shipment, leg, both_ends=True)
+            state.clock.again_in(seconds)
 
-    def _nudge(self, shipment: Shipment, ordered_at: float) -> None:
-        if self._state.clock.now < (at := self._nudge_at(shipment, ordered_at)):
-            self._state.wake(shipment.job, at)
+    def _order(self, shipment: Shipment, leg: Leg, *, both_ends: bool) -> None:
+        """The source alone keeps the pace. A campus that is the bottleneck is still asked for more."""
+        state, flow = self._state, leg.flow
+        leg.is_repeated = leg.ordered_at < inf
+        if both_ends:
+            leg.ordered_at = state.clock.now
+        for end in (shipment.target, leg.source):
+            campus, rate = end.lab.campus, flow.rate
+            if end.local:
+                is_news = end is leg.source
+            elif is_news := leg.allowed.get(campus) != rate:
+                leg.asked[campus] = rate
+            else:
+                rate = leg.asked[campus]
+            if both_ends or is_news:
+                state.order(end, _as_order(shipment, leg, rate, state.clock.now))
+
+    def _fed_by(self, feed: Shipment) -> list[tuple[Shipment, Leg]]:
+        return [
+            (each, leg)
+            for each in self.of(feed.job).values()
+            for leg in each.legs
+            if leg.is_relay and leg.source is feed.target and each.checkpoint == feed.checkpoint
+        ]
+
+    def _close(self, shipment: Shipment, legs: list[Leg], *, has_arrived: bool = False) -> None:
+        state, job, target = self._state, shipment.job, shipment.target
+        if not legs:
             return
-        if not shipment.flow.fixed:
-            self.rationing.unthrottle(shipment.flow)
-        self._order(shipment)
+        is_shared = sum(leg.flow.rate > 0 for leg in shipment.legs) > 1
+        for leg in legs:
+            shipment.legs.remove(leg)
+            state.links.close(leg.flow)
+            for end in (leg.source, target) if leg.flow.rate else ():
+                # A repeated order may have crossed with the end of the transfer, and begun it again.
+                if not has_arrived or is_shared or not end.local or (leg.is_repeated and end is leg.source):
+                    state.order(end, Abort(job.id, leg.id))
+        if not shipment.legs:
+            del self._shipments[job.id][target]
+        for onward, relay in self._fed_by(shipment):
+            if shipment.legs or has_arrived:
+                relay.is_relay = not has_arrived
+                state.links.limit(relay.flow, self._ceiling(job, relay))
+            else:
+                self._close(onward, [relay])
 
-    def _close(self, shipment: Shipment, *, tell: bool) -> None:
-        del self._shipments[shipment.job.id][shipment.target]
-        self.rationing.close(shipment.flow)
-        shipment.flow.cargo = None  # or the two would wait for the garbage collector
-        if tell and shipment.ordered_at is not None:
-            for end in (shipment.source, shipment.target):
-                self._state.order(end, Abort(shipment.job.id, shipment.id))
+    def _forgive(self, job: Job) -> None:
+        self._needs.pop(job.id, None)
+        self._refusals.pop(job.id, None)
 
 
-def _as_order(shipment: Shipment) -> Transfer:
-    job, flow, source, target = shipment.job, shipment.flow, shipment.source.peer, shipment.target.peer
+_OF_ITS_FEED = (TransferFault.BROKEN, TransferFault.BAD_SOURCE)
+_LINKS_ON_A_CAMPUS = 4  # two hosts' and two labs'
+
+
+def _as_order(shipment: Shipment, leg: Leg, rate: int, now: float) -> Transfer:
+    job, flow = shipment.job, leg.flow
     return Transfer(
         job.id,
-        shipment.id,
+        leg.id,
         shipment.checkpoint,
-        source,
-        target,
+        leg.source.peer,
+        shipment.target.peer,
         flow.size,
-        flow.rate,
+        rate,
         _limit(job),
         shipment.in_memory,
+        int(flow.priority),
+        now - flow.since,
     )
 
 

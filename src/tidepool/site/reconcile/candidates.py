@@ -7,7 +7,7 @@ from tidepool.model.job import Outcome
 from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import Hold
 from tidepool.model.units import counted
-from tidepool.policy.rationing import Priority
+from tidepool.policy.bandwidth import Priority
 from tidepool.site.fleet import Host
 from tidepool.site.job import Candidate, Job
 from tidepool.site.links.inputs import Inputs

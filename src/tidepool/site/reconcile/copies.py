@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from tidepool.model.host_messages import Persist
 from tidepool.model.job import Checkpoint, beyond
 from tidepool.model.site_messages import Save, SetHolders
-from tidepool.policy.rationing import Priority
+from tidepool.policy.bandwidth import Priority
 from tidepool.site.fleet import Host
 from tidepool.site.job import Capture, Job, SavePhase
 from tidepool.site.links.transfers import Shipping, Transfers
@@ -36,6 +36,8 @@ class Copies:
             host for host in job.save.holders if host.in_touch and not host.has_copy(job.id, checkpoint)
         ]
         # One that has the base goes first, and relays to one that has not.
+        sources += self._transfers.relays(job, checkpoint)
+        priority = min(priority, self._urgency(job, runner))
         for target in sorted(unserved, key=lambda host: not _has_base(job, capture, host)):
             if self._send(job, capture, sources, runner, target, priority) and _is_first_hop(sources, runner):
                 break
@@ -54,13 +56,21 @@ class Copies:
             return
         self._holders.choose(job, runner)
         priority = Priority.SPARE if _span_two_labs(_counted(job, holders, runner)) else Priority.REPAIR
+        sources = holders + self._transfers.relays(job, checkpoint)
         for target in job.save.holders:
             if target.in_touch and target not in holders:
-                shipping = Shipping(checkpoint, job.size, state.clock.now, priority)
-                if self._ship(job, shipping, holders, target) and _is_first_hop(holders, runner):
+                shipping = Shipping(checkpoint, job.size, job.save.safe_at, priority)
+                if self._ship(job, shipping, sources, target) and _is_first_hop(sources, runner):
                     break
         if not job.changing:
             self._record_holders(job, checkpoint, holders, runner)
+
+    def _urgency(self, job: Job, runner: Host) -> Priority:
+        """A save is also the repair of the checkpoint before it."""
+        if job.record.saved is None:
+            return Priority.FIRST_SAVE
+        holders = self._state.holders(job, job.record.saved.checkpoint)
+        return Priority.SAVE if _span_two_labs([h for h in holders if h is not runner]) else Priority.REPAIR
 
     def _commit(self, job: Job, capture: Capture, vouched: list[Host]) -> None:
         state, proposal, now = self._state, capture.proposal, self._state.clock.now
@@ -83,20 +93,20 @@ class Copies:
     ) -> bool:
         """Take the next step towards the target's having the capture. False if there is none."""
         state, proposal, saved = self._state, capture.proposal, job.record.saved
-        if target in sources:  # as a draft
+        since = job.save.safe_at  # so a newer capture has the same place in the queue
+        if target.can_send(job.id, proposal.checkpoint):  # as a draft
             state.order(target, Persist(job.id, proposal.checkpoint))
             state.clock.again_in(state.tuning.retry_seconds)
             return True
         if not _has_base(job, capture, target):
             sources = [host for host in sources if host is not runner]
-        if (
-            not sources and saved
-        ):  # the runner holds only a delta, so a holder first sends what that builds on
-            base = Shipping(saved.checkpoint, saved.size, capture.at, priority)
+        if saved and all(host is target for host in sources):
+            # The runner holds only a delta, so a holder first sends what that builds on.
+            base = Shipping(saved.checkpoint, saved.size, since, priority)
             return self._ship(job, base, state.holders(job, saved.checkpoint), target)
         size = proposal.delta_size if target.has_copy(job.id, job.record.checkpoint) else proposal.size
         return self._ship(
-            job, Shipping(proposal.checkpoint, size, capture.at, priority, in_memory), sources, target
+            job, Shipping(proposal.checkpoint, size, since, priority, in_memory), sources, target
         )
 
     def _ship(self, job: Job, shipping: Shipping, sources: list[Host], target: Host) -> bool:

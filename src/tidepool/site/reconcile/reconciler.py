@@ -27,11 +27,11 @@ class Reconciler:
     def __init__(self, state: CampusState, transfers: Transfers, pacer: Pacer) -> None:
         self._state = state
         self._transfers = transfers
-        placement, inputs = Placement(state), Inputs(state, transfers)
+        placement, inputs = Placement(state), Inputs(state)
         self.queue = SlotQueue(state)
-        self.exports = Exports(state, transfers)
-        self.prefetch = Prefetch(state, transfers, inputs)
-        self._results = Results(state, transfers)
+        self.exports = Exports(state)
+        self.prefetch = Prefetch(state, inputs)
+        self._results = Results(state)
         self._holders = Holders(state, placement, pacer, transfers)
         self._copies = Copies(state, self._holders, transfers)
         self._candidates = Candidates(state, placement, transfers, inputs)
@@ -91,7 +91,7 @@ class Reconciler:
         shipment, record = self._transfers.of(job).get(host), job.record
         return (
             (job.id not in host.holdings and host.name in record.possible_holders)
-            or (shipment is not None and shipment.ordered_at is not None)
+            or (shipment is not None and shipment.rate > 0)
             or job.is_prepared_on(host)
             or (record.trial is not None and record.trial.host == host.name)
         )

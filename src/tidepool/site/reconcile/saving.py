@@ -8,7 +8,7 @@ from tidepool.model import job as ledger
 from tidepool.model.fleet import HostState
 from tidepool.model.host_messages import InstanceReport
 from tidepool.model.site_messages import Draft
-from tidepool.policy.rationing import Priority
+from tidepool.policy.bandwidth import Priority
 from tidepool.site.fleet import Host
 from tidepool.site.job import Capture, Job, SavePhase
 from tidepool.site.reconcile import reasons
