@@ -103,10 +103,11 @@ class FailureDetector:
     def is_excused(self, runner: Host, started_at: float | None, successor: Host) -> bool:
         """Whether a silent runner is likely to be at work behind a fault of ours."""
         until = self._cut_off_until
-        has_found_us = started_at is not None and started_at > self._restarted_at
+        outage_ended = max(self._restarted_at, self._back_at)
+        has_found_us = started_at is not None and started_at > outage_ended
         if not has_found_us and runner.since <= self._grace_until:
-            # After a long outage of the servers hosts try only now and then, so some come back late.
-            until = max(until, self._restarted_at + self._tuning.straggler_seconds)
+            # In a long outage or cut-off hosts try only now and then, so some come back late.
+            until = max(until, outage_ended + self._tuning.straggler_seconds)
         if not successor.local:  # one at home has shown that the campus is not cut off
             until = max(until, runner.since + ROLL_CALL_SECONDS)
         return not self._clock.reached(until)
