@@ -18,6 +18,7 @@ from tidepool.host.core.share import Share
 from tidepool.host.core.wear import Wear
 from tidepool.model.fleet import Offer, Room
 from tidepool.model.host_messages import (
+    SHUTTING_DOWN,
     Abort,
     Ask,
     Discard,
@@ -37,7 +38,6 @@ from tidepool.model.ids import HostName, JobId, RunId, Ticket
 from tidepool.model.job import Cause, Checkpoint, Outcome, Stamp
 
 RECLAIMED = "its owner has reclaimed the host"
-SHUTTING_DOWN = "the host's agent is shutting down"
 SMALL_DRAFTS_BYTES = 64 * 2**20  # which a host keeps even with no memory to spare, or after a reclaim
 
 

@@ -12,6 +12,7 @@ from math import inf
 
 from tidepool.policy.cadence import affordable_interval, weight_of
 from tidepool.policy.links import Link
+from tidepool.policy.timetable import DAY
 from tidepool.site.fleet import Host, Lab
 from tidepool.site.job import Job
 from tidepool.site.state import CampusState
@@ -214,7 +215,9 @@ class Placement:
         tuning = self._state.tuning
         fetches = _rivals(host, runner) + len(host.holder_of) / tuning.jobs_a_free_slot
         fetches += not host.has_slot_for(job.spec, job.record.needs)
-        return tuning.restore_chance * fetches * self._fetch_seconds(job, host) + self._throttled(job, host)
+        wait = fetches * self._fetch_seconds(job, host)
+        worn = weight_of(job.pace.changed_size or job.size) * host.disk.weight * DAY / tuning.daily_save_bytes
+        return tuning.restore_chance * (wait + tuning.wear_weight * worn) + self._throttled(job, host)
 
     def _tiers(
         self, job: Job, runner: Host | None, taken: set[Lab], better_than: Place
