@@ -102,9 +102,10 @@ def _entry(status: os.stat_result, path: str) -> Entry:
 def _bytes_of(launch: Launch, entries: list[Entry]) -> int:
     distinct = {entry[:2]: entry for entry in entries}.values()
     used = 512 * sum(blocks for _, _, blocks, _ in distinct)
-    home = launch.directory.stat().st_dev
+    home = entries[0][0] if entries else None  # the directory is listed first
     launch.use.directory = 512 * sum(blocks for device, _, blocks, _ in distinct if device == home)
-    if used > launch.limits.disk and file_systems.preallocates(launch.scratch.parent):
+    on_disk = launch.scratch if launch.memory_room else launch.directory
+    if used > launch.limits.disk and file_systems.preallocates(on_disk):
         used -= sum(_preallocated(*entry[1:]) for entry in distinct if entry[2] * 512 > _LEAST_PREALLOCATION)
     return used
 
