@@ -54,7 +54,7 @@ class Run:
             "mean_age": fmean(self.ages),
             "checkpoints": len(pauses),
             "mean_pause": fmean(pauses) if pauses else None,
-            "reported": self.status.get("costs"),
+            "reported": self.status.get("save_cost"),
             "first_save": self.first_saved_at and first_due and self.first_saved_at - first_due,
             "restored": self.restored,
         }
