@@ -65,6 +65,7 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     jobs_a_free_slot: int = 4  # that may count on it for their restores
     strained_link: float = 1.2  # times the usual load of a campus's lab links
     standby_free_share: float = 0.2  # of a campus's slots; with fewer free, a busy holder is not replaced
+    wear_weight: float = 0.1  # of the time by which a shared disk delays saves, as drafts make up the rest
     draws: int = 12  # hosts of a lab that are compared
     noise: float = 0.15
     uplink_backlog_seconds: float = 300.0  # a campus that saves across its uplink takes no more first copies
