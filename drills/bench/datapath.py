@@ -27,11 +27,12 @@ from blake3 import blake3
 from drills.bench.patterns import MIB, PATTERNS
 from tidepool import process_tree
 from tidepool.checkpoint import transfer
+from tidepool.checkpoint.capture.tracker import Capture, Tracker
 from tidepool.checkpoint.store import CopyStore
 from tidepool.host.lending import footprint
 from tidepool.model.job import Checkpoint
 
-__all__ = ["JOB", "MIB", "push"]
+__all__ = ["JOB", "MIB", "lend", "push"]
 
 JOB = "1"
 REPEATED_UP_TO_BYTES = 64 * MIB  # where a pause is the median of five; every other step runs once
@@ -49,6 +50,12 @@ class _End:
 
     async def receive(self) -> bytes:
         return await self.inbox.get()
+
+
+def lend(runner: CopyStore, capture: Capture, number: int) -> Checkpoint:
+    snapshot, sealed = capture.seal(1, number)
+    runner.lend(JOB, snapshot)
+    return sealed.checkpoint
 
 
 async def push(source: CopyStore, target: CopyStore, checkpoint: Checkpoint) -> int:
@@ -102,48 +109,43 @@ class _Meter:
         return _Cost(time.perf_counter(), cpu, int(process_tree.read_fields("/proc/self/io")["wchar"]))
 
 
-def _save(meter: _Meter, runner: CopyStore, work: Path, base: Checkpoint, repeats: int) -> Checkpoint:
-    for _ in range(repeats):
-        runner.warm(JOB, base)
-        with meter("Bare pause"):
-            capture = runner.begin_capture(JOB, work, base)
-        capture.close()
-    for repeat in range(1, repeats + 1):
-        with meter("Head start"):
-            runner.warm(JOB, base, work)
-        with meter("Pause"):
-            capture = runner.begin_capture(JOB, work, base)
-        if repeat < repeats:
-            capture.close()
-    with meter("Seal"):
-        return runner.seal(capture, 1, 2).checkpoint
-
-
 def measure_store(steps: Iterator[None], top: Path, repeats: int) -> dict[str, str]:
     meter, work = _Meter(), top / "work"
     runner, holder = CopyStore(top / "runner", 2**50), CopyStore(top / "holder", 2**50)
-    base = runner.seal(runner.capture(JOB, work, None), 1, 1).checkpoint
+    tracker = Tracker(JOB, work, top)
+    base = lend(runner, tracker.capture(None), 1)
     asyncio.run(push(runner, holder, base))
+    runner.drop(JOB, base)
     list(steps)
     os.sync()
-    checkpoint = _save(meter, runner, work, base, repeats)
+    for _ in range(repeats):
+        with meter("Cold pause"):
+            capture = tracker.capture(base)
+        tracker.held.spare = 2**40  # as after a save of the same kind
+        capture.close()
+        with meter("Pause"):
+            capture = tracker.capture(base)
+        capture.close()
+    capture = tracker.capture(base)
+    with meter("Seal"):
+        checkpoint = lend(runner, capture, 2)
     expected = _digest_and_remove(work)
     with meter("Push"):
         wire_bytes = asyncio.run(push(runner, holder, checkpoint))
     runner.drop_job(JOB)
+    tracker.close()
     with meter("Drop"):
         holder.drop(JOB, base)
     with meter("Restore"):
         holder.materialise(JOB, checkpoint, top / "restored")
     if _digest_and_remove(top / "restored") != expected:
         raise SystemExit("A restore is not the working directory.")
-    saving = ("Head start", "Pause", "Seal")
     return {
-        **{f"{step} ms": meter.milliseconds(step) for step in ("Pause", "Bare pause", "Seal", "Push")},
-        "Save CPU s": meter.cpu_seconds(*saving),
+        **{f"{step} ms": meter.milliseconds(step) for step in ("Pause", "Cold pause", "Seal", "Push")},
+        "Save CPU s": meter.cpu_seconds("Pause", "Seal"),
         "Push CPU s": meter.cpu_seconds("Push", "Drop"),
         "Wire MB": _megabytes(wire_bytes),
-        "Runner MB": meter.written(*saving),
+        "Runner MB": meter.written("Pause", "Seal"),
         "Holder MB": meter.written("Push", "Drop"),
         "Restore ms": meter.milliseconds("Restore"),
     }

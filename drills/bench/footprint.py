@@ -5,7 +5,7 @@
 Tables grow with the number of 64 KiB blocks, so the state is a sparse file with one page in each: it has
 the tables of that many GiB, and needs disk for a third of them. Its holes fill the page cache, so do not
 put it on tmpfs. A process with an agent's modules plays runner and holder at once, so its push has
-the memory of both ends. The sweepers' figure is their anonymous memory in all, sampled 20 times a second.
+the memory of both ends. It has no memory to spare for held pages.
 """
 
 import argparse
@@ -15,15 +15,17 @@ import random
 import tempfile
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from pathlib import Path
 
 import tidepool.host.server  # noqa: F401
-from drills.bench.datapath import JOB, push
+from drills.bench.datapath import JOB, lend, push
 from drills.bench.gauges import resident_mib
+from tidepool.checkpoint.capture.tracker import Tracker
 from tidepool.checkpoint.store import CopyStore
 from tidepool.checkpoint.tables.arrays import BLOCK, PAGE
 from tidepool.host.lending import footprint
+from tidepool.host.shelf import LEAST_HELD_BYTES
 from tidepool.model.job import Checkpoint
 
 CHANGED_SHARE = 0.2  # of the blocks
@@ -47,15 +49,15 @@ def _write(work: Path, blocks: int, files: Iterator[str], share: float) -> None:
 
 class _Gauge:
     def __init__(self) -> None:
-        self._lag = self._sweepers_mib = 0.0
+        self._lag = 0.0
 
     @contextmanager
     def __call__(self, step: str) -> Iterator[None]:
         Path("/proc/self/clear_refs").write_text("5")  # resets the peak
-        self._lag, self._sweepers_mib, began = 0.0, 0.0, time.monotonic()
+        self._lag, began = 0.0, time.monotonic()
         yield
         peak, seconds = resident_mib(os.getpid(), "VmHWM"), time.monotonic() - began
-        more = f"at most {self._lag * 1000:.0f} ms late, sweepers {self._sweepers_mib:.0f} MiB"
+        more = f"at most {self._lag * 1000:.0f} ms late"
         print(f"{step:16} {peak:4.0f} MiB {seconds:6.1f} s, {more}", flush=True)
 
     async def watch(self) -> None:
@@ -63,13 +65,6 @@ class _Gauge:
             began = time.monotonic()
             await asyncio.sleep(0.05)
             self._lag = max(self._lag, time.monotonic() - began - 0.05)
-            with suppress(OSError, KeyError):  # one has just ended
-                self._sweepers_mib = max(self._sweepers_mib, _children_mib())
-
-
-def _children_mib() -> float:
-    lists = Path("/proc/self/task").glob("*/children")
-    return sum(resident_mib(int(pid), "RssAnon") for each in lists for pid in each.read_text().split())
 
 
 async def measure(top: Path, blocks: int, files: int, per_folder: int, name_bytes: int) -> None:
@@ -78,18 +73,18 @@ async def measure(top: Path, blocks: int, files: int, per_folder: int, name_byte
     runner, holder = CopyStore(top / "runner", 2**50), CopyStore(top / "holder", 2**50)
     work.mkdir()
     (work / "state").touch()
+    tracker = Tracker(JOB, work, top)
     base: Checkpoint | None = None
     for number, share in enumerate((1.0, CHANGED_SHARE), 1):
         await asyncio.to_thread(_write, work, blocks, _small_files(files, per_folder, name_bytes), share)
-        runner.set_limit(2**50 if base or files else blocks * BLOCK // 2)  # or it would stage the holes too
         with showing(f"Capture {number}"):
-            await asyncio.to_thread(runner.warm, JOB, base, work)
-            capture = await asyncio.to_thread(runner.capture, JOB, work, base)
+            capture = await asyncio.to_thread(tracker.capture, base, LEAST_HELD_BYTES)
         with showing(f"Seal {number}"):
-            checkpoint = (await asyncio.to_thread(runner.seal, capture, 1, number)).checkpoint
+            checkpoint = await asyncio.to_thread(lend, runner, capture, number)
         del capture
         with showing(f"Push {number}"):
             await push(runner, holder, checkpoint)
+        runner.drop(JOB, checkpoint)
         if base:
             with showing("Fold"):
                 await asyncio.to_thread(holder.drop, JOB, base)

@@ -19,8 +19,9 @@ from pathlib import Path
 import numpy as np
 from blake3 import blake3
 
-from drills.bench.datapath import JOB, MIB, push
+from drills.bench.datapath import JOB, MIB, lend, push
 from tidepool import process_tree
+from tidepool.checkpoint.capture.tracker import Tracker
 from tidepool.checkpoint.store import CopyStore
 from tidepool.host.lending import footprint
 from tidepool.model.job import Checkpoint
@@ -59,11 +60,11 @@ def measure(name: str, pages: int, saves: int, memory: Path, disk: Path) -> str:
     )
     hot_share, changed_share = CLASSES[name]
     hot, changing = rng.permutation(pages)[: int(pages * hot_share)], np.arange(pages)
-    base, costs = None, []
+    base, costs, tracker = None, [], Tracker(JOB, work, memory)
     for number in range(1, saves + 2):
         for some in np.array_split(changing, len(changing) // 512 + 1):
             state[some] = rng.bit_generator.random_raw((len(some), PAGE // 8))
-        checkpoint = runner.seal(runner.capture(JOB, work, base), 1, number).checkpoint
+        checkpoint = lend(runner, tracker.capture(base), number)
         asyncio.run(push(runner, first, checkpoint))
         costs.append(_cost(partial(_hop, first, second, checkpoint, base)))
         if base:

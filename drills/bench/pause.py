@@ -6,8 +6,8 @@ The agent's own code runs the job and saves it, with this program in place of th
   steady     changes a long-lived mapping, and keeps at it until the safe point
   burst      the same, but makes all of its changes just before the safe point
   rewritten  writes a new file just before the safe point, and closes it
-  unasked    is as burst, but offers a safe point that is not due, so there is no head start
-The last checkpoint is restored and compared with the job's file. It needs disk for five times the state.
+  unasked    is as burst, but offers a safe point that is not due
+The last checkpoint is restored and compared with the job's file. It needs disk for three times the state.
 """
 
 import argparse
@@ -44,14 +44,15 @@ Event = TypeVar("Event")
 
 
 class Bench:
-    def __init__(self, top: Path, spec: JobSpec, tasks: asyncio.TaskGroup, with_holder: bool) -> None:
+    def __init__(self, top: Path, spec: JobSpec, tasks: asyncio.TaskGroup, memory: int) -> None:
         self.seconds: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
         self.store = CopyStore(top / "runner", 2**50)
         self.saved: Checkpoint | None = None
-        self._holder = CopyStore(top / "holder", 2**50) if with_holder else None
+        self._holder = CopyStore(top / "holder", 2**50)
         self._heard: dict[type, asyncio.Queue[Any]] = defaultdict(asyncio.Queue)
         self._row = ""
         shelf = HostShelf(self.store, tasks.create_task, self._hear, lambda job: True)
+        shelf.divide_memory(memory)
         http = vault = cast(Any, None)  # the job has no inputs and prints nothing
         inputs = Inputs(top / "inputs", http, vault, tasks.create_task)
         services = Services(top, ProcessRuntime(), shelf, inputs, vault, tasks.create_task, self._hear, print)
@@ -70,7 +71,7 @@ class Bench:
         self.worker.do(effects.Continue(JOB, TICKET))
         if asked:
             with self.timing("Notice"):
-                await self._ask(base)
+                await self._ask()
         await self._next(events.SafePoint)
         with self.timing("Sealed"):
             self.worker.do(effects.Capture(JOB, TICKET, 1, base.number + 1 if base else 1, base, Output(), 0))
@@ -78,18 +79,16 @@ class Bench:
         await self._next(events.SafePoint)
         pauses = (self.worker.place.folder / "scratch/tmp/pauses").read_text().split()
         self.seconds[row]["Pause"].append(float(pauses[-1]))
-        if self._holder:
-            with self.timing("Push"):
-                await push(self.store, self._holder, saved)
-        for store in (self.store, self._holder):
-            if base and store:
-                with self.timing("Fold"):
-                    await asyncio.to_thread(store.drop, JOB, base)
+        with self.timing("Push"):
+            await push(self.store, self._holder, saved)
+        await asyncio.to_thread(self.store.drop, JOB, saved)
+        if base:
+            await asyncio.to_thread(self._holder.drop, JOB, base)
         latest = (f"{step} {laps[-1] * 1000:.0f}" for step, laps in sorted(self.seconds[row].items()))
         print(row, *latest, file=sys.stderr, flush=True)
 
-    async def _ask(self, base: Checkpoint | None) -> None:
-        self.worker.do(effects.SetDue(JOB, TICKET, base))
+    async def _ask(self) -> None:
+        self.worker.do(effects.SetDue(JOB, TICKET, None))
         due = self.worker.place.folder / "scratch/control/due"
         while not due.exists() and self._heard[events.SafePoint].empty():
             await asyncio.sleep(0.002)
@@ -102,9 +101,9 @@ class Bench:
         assert self.saved is not None
         self._row = "the last"
         with self.timing("Verify"):
-            good = self.store.verify(JOB, self.saved)
+            good = self._holder.verify(JOB, self.saved)
         with self.timing("Restore"):
-            self.store.materialise(JOB, self.saved, scratch)
+            self._holder.materialise(JOB, self.saved, scratch)
         live = self.worker.place.directory
         names = [path.relative_to(live) for path in live.rglob("*") if path.is_file()]
         if not (good and all(filecmp.cmp(scratch / name, live / name, False) for name in names)):
@@ -134,13 +133,13 @@ async def _watch_loop(lags: list[float]) -> None:
         lags.append(time.perf_counter() - began - 0.05)
 
 
-async def measure(top: Path, mib: int, files: int, rounds: list[str], with_holder: bool) -> None:
+async def measure(top: Path, mib: int, files: int, rounds: list[str], memory: int) -> None:
     source = Path(__file__).with_name("pause_job.py").read_text()
     command = ("python3", "-c", source, str(mib), str(files), *rounds)
     spec = JobSpec(command, disk=(3 * mib + files // 64 + 64) * MIB)
     lags: list[float] = []
     async with asyncio.TaskGroup() as tasks:
-        bench = Bench(top, spec, tasks, with_holder)
+        bench = Bench(top, spec, tasks, memory)
         watching = tasks.create_task(_watch_loop(lags))
         try:
             await bench.start()
@@ -172,7 +171,7 @@ def main() -> None:
     parser.add_argument("--first", choices=STYLES, default="steady", help="the style of the first save")
     parser.add_argument("--files", type=int, default=0, help="small files beside the state")
     parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument("--push", action="store_true", help="also send each checkpoint to a holder")
+    parser.add_argument("--memory", type=int, default=8192, help="MiB that the host has to spare")
     parser.add_argument("--scratch", help="a directory on the disk to be measured")
     options = parser.parse_args()
     if options.repeats < 1 or not all(0 < mib <= options.mib for mib in options.changed):
@@ -181,7 +180,9 @@ def main() -> None:
     rounds = [f"{style}:{mib}" for mib in options.changed for style in options.styles] * options.repeats
     with tempfile.TemporaryDirectory(dir=options.scratch) as top:
         asyncio.run(
-            measure(Path(top), options.mib, options.files, [f"{options.first}:1", *rounds], options.push)
+            measure(
+                Path(top), options.mib, options.files, [f"{options.first}:1", *rounds], options.memory * MIB
+            )
         )
 
 

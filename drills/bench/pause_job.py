@@ -86,7 +86,7 @@ def timed_round(state: State, files: int, style: str, mib: int) -> float:
 
 
 def main() -> None:
-    guest.safe_point()  # so that none of the later ones is let pass as a first
+    guest.safe_point()
     state, files = State(int(sys.argv[1])), int(sys.argv[2])
     write_small_files(range(files))
     for plan in sys.argv[3:]:

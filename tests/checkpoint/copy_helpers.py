@@ -4,7 +4,8 @@ import random
 import stat
 
 from tidepool.checkpoint import transfer
-from tidepool.checkpoint.exchange import Bounds
+from tidepool.checkpoint.capture.tracker import Tracker
+from tidepool.checkpoint.exchange import Bounds, keep
 from tidepool.checkpoint.store import CopyStore
 
 JOB = "7"
@@ -32,8 +33,30 @@ def flip(path, offset):
         write_at(path, offset, bytes([file.read(1)[0] ^ 1]))
 
 
+def tracker_of(store, directory):
+    trackers = vars(store).setdefault("trackers", {})
+    if directory not in trackers:
+        trackers[directory] = Tracker(JOB, directory, directory.parent)
+    return trackers[directory]
+
+
+def lend(store, directory, number, base=None):
+    """As a runner does."""
+    snapshot, sealed = tracker_of(store, directory).capture(base).seal(1, number)
+    store.lend(JOB, snapshot)
+    return sealed
+
+
+def sealed_into(store, capture, number, epoch=1, extra=b""):
+    snapshot, sealed = capture.seal(epoch, number, extra)
+    keep(store, JOB, snapshot)
+    return sealed.checkpoint
+
+
 def save(store, directory, number, base=None, epoch=1, extra=b""):
-    return store.seal(store.capture(JOB, directory, base), epoch, number, extra).checkpoint
+    """Leaves the store a holder of the directory as it is now."""
+    capture = tracker_of(store, directory).capture(base if base in store.versions(JOB) else None)
+    return sealed_into(store, capture, number, epoch, extra)
 
 
 def describe(top):

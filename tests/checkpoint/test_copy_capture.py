@@ -10,8 +10,21 @@ from pathlib import Path
 
 import pytest
 
-from tests.checkpoint.copy_helpers import JOB, MIB, PAGE, describe, new_store, noise, restored, save, write_at
+from tests.checkpoint.copy_helpers import (
+    JOB,
+    MIB,
+    PAGE,
+    describe,
+    new_store,
+    noise,
+    restored,
+    save,
+    sealed_into,
+    tracker_of,
+    write_at,
+)
 from tidepool.checkpoint.capture import scan
+from tidepool.checkpoint.capture.tracker import Tracker
 from tidepool.checkpoint.errors import TooLarge
 from tidepool.checkpoint.tables import entries, spill
 from tidepool.checkpoint.tree import remove_tree
@@ -58,7 +71,7 @@ def test_links_lead_nowhere(runner, work, tmp_path):
     assert not any(b"secret" in path.read_bytes() for path in (tmp_path / "runner/jobs" / JOB).iterdir())
     assert (tmp_path / "private/key").exists()
     with pytest.raises(NotADirectoryError):
-        runner.capture(JOB, work / "directory", None)
+        save(runner, work / "directory", 2)
 
 
 def test_holes_and_zero_pages_take_no_room(runner, work, tmp_path):
@@ -80,16 +93,15 @@ def test_a_write_through_mmap_with_the_time_put_back_is_saved(runner, work, tmp_
         memory[10] ^= 1
         memory[MIB - 1] ^= 1
         os.utime(work / "state", ns=(before.st_atime_ns, before.st_mtime_ns))
-        runner.warm(JOB, first)
         second = save(runner, work, 2, first)
     assert describe(restored(runner, second, tmp_path)) == describe(work)
 
 
 def test_what_the_job_writes_after_the_pause_is_not_in_the_checkpoint(runner, work, tmp_path):
     (work / "state").write_bytes(noise(MIB))
-    expected, captured = describe(work), runner.capture(JOB, work, None)
+    expected, captured = describe(work), tracker_of(runner, work).capture(None)
     write_at(work / "state", 0, b"later")
-    assert describe(restored(runner, runner.seal(captured, 1, 1).checkpoint, tmp_path)) == expected
+    assert describe(restored(runner, sealed_into(runner, captured, 1), tmp_path)) == expected
 
 
 def as_ordinary_user(function):
@@ -132,7 +144,7 @@ def test_an_ordinary_user_saves_what_the_job_made_unreadable(runner, work):
             remove_tree(top)
 
     (work / "file").write_text("so that every module is loaded while it can be read")
-    runner.warm(JOB, save(runner, work, 1))
+    save(runner, work, 1)
     as_ordinary_user(scenario)
 
 
@@ -163,20 +175,22 @@ def test_a_directory_past_a_limit_is_refused_and_left_as_it_was(runner, work, mo
         (work / f"folder/{index}").write_text("x")
     (work / "folder").chmod(0o100)
     with pytest.raises(TooLarge):
-        runner.capture(JOB, work, None)
+        save(runner, work, 1)
     assert stat.S_IMODE((work / "folder").stat().st_mode) == 0o100
     assert runner.used() == 0
     (work / "folder").chmod(0o700)
 
 
 def test_the_root_covers_everything_and_nothing_else(runner, holder, work):
-    file = work / "a"
+    file, sealed = work / "a", []
     file.write_bytes(noise(100_000))
 
     def root(store=runner, job=JOB, base=None, epoch=1, number=1, extra=b"", mtime=5):
         for path in (*work.iterdir(), work):
             os.utime(path, ns=(0, mtime), follow_symlinks=False)
-        return store.seal(store.capture(job, work, base), epoch, number, extra).checkpoint.root
+        tracker = tracker_of(store, work) if job == JOB else Tracker(job, work, work.parent)
+        sealed.append(tracker.capture(base).seal(epoch, number, extra)[1].checkpoint)
+        return sealed[-1].root
 
     roots = [root(), root(job="8"), root(epoch=2), root(number=2), root(extra=b"x"), root(mtime=6)]
     for change in (
@@ -190,7 +204,7 @@ def test_the_root_covers_everything_and_nothing_else(runner, holder, work):
         change()
         roots.append(root())
     assert len(set(roots)) == len(roots)
-    assert root(holder) == root(base=runner.versions(JOB)[-1]) == roots[-1]
+    assert root(holder) == root(base=sealed[-1]) == roots[-1]
 
 
 def test_a_restore_refuses_a_directory_that_is_not_empty(runner, work):
@@ -215,4 +229,4 @@ def test_names_and_links_that_no_manifest_could_hold_are_refused_as_they_are_fou
     for number in range(10):
         (work / str(number)).symlink_to("x" * 4000)
     with pytest.raises(TooLarge, match="too long in all"):
-        runner.capture(JOB, work, None)
+        tracker_of(runner, work).capture(None)

@@ -13,15 +13,27 @@ from contextlib import nullcontext, suppress
 
 import pytest
 
-from tests.checkpoint.copy_helpers import JOB, PAGE, attempt, describe, new_store, noise, restored, write_at
-from tidepool.checkpoint.capture import head_start, survey
+from tests.checkpoint.copy_helpers import (
+    JOB,
+    PAGE,
+    attempt,
+    describe,
+    new_store,
+    noise,
+    restored,
+    save,
+    sealed_into,
+    tracker_of,
+    write_at,
+)
+from tidepool.checkpoint.capture import tracker
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tree import remove_tree
 
 BLOCK = 16 * PAGE
 SEEDS = int(os.environ.get("TIDEPOOL_TEST_SEEDS", 25))
 SHARES = 40  # of the thousand and more pairs of a kind and a stage; 1,000 seeds try them all
-SWEEPING = re.compile("head_start|crew|capture|compare")
+CAPTURING = re.compile("tracker|snapshot|imprint|scan")
 
 
 def stage():
@@ -104,13 +116,11 @@ def live_through(top, disk, strict):
             assert found in (None, truths[checkpoint.number])
 
     for number in (1, 2):
-        with may_fail:
-            runner.warm(JOB, base, work)
         for page in (3, 70, *range(16, 32)):
             write_at(work / "state", page * PAGE, noise(PAGE, 100 * number + page))
         truths[number] = describe(work)
         with may_fail:
-            base = runner.seal(runner.capture(JOB, work, base), 1, number).checkpoint
+            base = save(runner, work, number, base)
             attempt(runner, holder, base)
     for checkpoint in holder.versions(JOB)[:-1]:
         with may_fail:
@@ -126,17 +136,16 @@ def live_through(top, disk, strict):
     remove_tree(top)
 
 
-@pytest.mark.parametrize("swept", [False, True])
+@pytest.mark.parametrize("as_if_large", [False, True])
 @pytest.mark.parametrize("share", range(SHARES)[: max(SEEDS // 25, 1)])
-def test_a_lost_page_never_makes_a_wrong_save_or_restore(tmp_path, monkeypatch, disk, swept, share):
-    if swept:
-        monkeypatch.setattr(survey, "LARGE_FILE_BYTES", BLOCK)
-        monkeypatch.setattr(head_start, "MIN_BYTES", BLOCK)
+def test_a_lost_page_never_makes_a_wrong_save_or_restore(tmp_path, monkeypatch, disk, as_if_large, share):
+    if as_if_large:
+        monkeypatch.setattr(tracker, "SMALL_BYTES", 0)
     live_through(tmp_path / "top", disk, strict=True)
     plans = sorted((kind, when) for kind, stages in disk.chances.items() for when in stages)
-    plans = [plan for plan in plans if not swept or SWEEPING.search(str(plan))]
+    plans = [plan for plan in plans if not as_if_large or CAPTURING.search(str(plan))]
     plans = [plan for plan in plans if zlib.crc32(str(plan).encode()) % SHARES == share]
-    for plan in plans[: max(SEEDS // (12 if swept else 4), 1)]:
+    for plan in plans[: max(SEEDS // (12 if as_if_large else 4), 1)]:
         print("After", disk.losses, "losses:", plan)
         disk.plan = plan
         live_through(tmp_path / "top", disk, strict=False)
@@ -145,12 +154,13 @@ def test_a_lost_page_never_makes_a_wrong_save_or_restore(tmp_path, monkeypatch, 
 
 def test_a_save_whose_table_lost_pages_fails_and_the_next_is_exact(tmp_path, disk, runner, work):
     (work / "state").write_bytes(noise(6 * BLOCK))
-    capture = runner.capture(JOB, work, None)
+    save(runner, work, 1)
+    capture = tracker_of(runner, work).capture(None)
     disk.lose_all()
     with pytest.raises(OSError, match="temporary table"):
-        runner.seal(capture, 1, 1)
-    assert runner.versions(JOB) == ()
-    checkpoint = runner.seal(runner.capture(JOB, work, None), 1, 2).checkpoint
+        sealed_into(runner, capture, 2)
+    assert len(runner.versions(JOB)) == 1
+    checkpoint = save(runner, work, 3)
     assert describe(restored(runner, checkpoint, tmp_path)) == describe(work)
 
 

@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from tests.checkpoint.copy_helpers import JOB, noise, push, restored
+from tests.checkpoint.copy_helpers import noise, push, restored, sealed_into, tracker_of
 
 
 def fill(top, files):
@@ -24,11 +24,10 @@ def test_files_are_added_and_replaced_and_the_rest_is_as_it_was_in_the_pause(
     base = None
     for number in (1, 2):
         laid = {"a/state": noise(size // 2, 5) + bytes([number]), "a/new/deep": b"new", "empty": b""}
-        runner.warm(JOB, base, work)
-        capture = runner.begin_capture(JOB, work, base)
+        capture = tracker_of(runner, work).capture(base)
         fill(work, {"z": b"too late"})
         capture.overlay(fill(tmp_path / f"folder{number}", laid))
-        base = runner.seal(capture, 1, number).checkpoint
+        base = sealed_into(runner, capture, number)
         push(runner, holder, base)
         top = restored(holder, base, tmp_path)
         found = {str(path.relative_to(top)): path.read_bytes() for path in top.rglob("*") if path.is_file()}
@@ -37,6 +36,6 @@ def test_files_are_added_and_replaced_and_the_rest_is_as_it_was_in_the_pause(
 
 
 def test_a_file_cannot_take_a_folders_place(runner, work, tmp_path):
-    capture = runner.begin_capture(JOB, fill(work, {"a/b": b"b"}), None)
+    capture = tracker_of(runner, fill(work, {"a/b": b"b"})).capture(None)
     with pytest.raises(OSError, match="'a' is a folder on one side only"):
         capture.overlay(fill(tmp_path / "folder", {"a": b"a"}))

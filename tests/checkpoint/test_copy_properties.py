@@ -14,11 +14,14 @@ from tests.checkpoint.copy_helpers import (
     new_store,
     push,
     restored,
+    sealed_into,
+    tracker_of,
     write_at,
 )
-from tidepool.checkpoint.capture import scan
+from tidepool.checkpoint.capture import scan, tracker
 from tidepool.checkpoint.disk import compaction, heap
 from tidepool.checkpoint.disk.pages import punch_hole
+from tidepool.checkpoint.errors import NoBase
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.wire import codec
 
@@ -27,7 +30,8 @@ AS_IF_LARGE = [
     (spill, "LARGE_BYTES", 512),
     (spill, "SPAN_BYTES", 1000),
     (spill, "SPAN_ROWS", 23),
-    (scan, "_JOIN_PARTS", 2),
+    (scan, "_NAMES_AT_ONCE", 3),
+    (tracker, "SMALL_BYTES", 0),
     (codec, "_MAX_DICTIONARY_BYTES", 1500),
 ]
 
@@ -114,12 +118,13 @@ def test_every_listed_version_restores_exactly(work, tmp_path, seed, monkeypatch
     for number in range(1, 11):
         for _ in range(rng.randrange(7)):
             change(rng, work)
-        if rng.random() < 0.5:
-            stores[0].warm(JOB, base)
-        capture = stores[0].capture(JOB, work, base)
+        capture = tracker_of(stores[0], work).capture(base)
         if base and rng.random() < 0.1:  # a later checkpoint was saved meanwhile
             stores[0].drop(JOB, base)
-        checkpoint = stores[0].seal(capture, 1, number).checkpoint
+        try:
+            checkpoint = sealed_into(stores[0], capture, number)
+        except NoBase:  # a controller then asks for a whole one
+            checkpoint = sealed_into(stores[0], tracker_of(stores[0], work).capture(None), number)
         expected[checkpoint] = describe(work)
         for target in (1, 2):
             if rng.random() < 0.3:

@@ -12,6 +12,7 @@ from tests.checkpoint.copy_helpers import (
     PAGE,
     describe,
     flip,
+    lend,
     new_store,
     noise,
     push,
@@ -19,7 +20,7 @@ from tests.checkpoint.copy_helpers import (
     save,
     write_at,
 )
-from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom
+from tidepool.checkpoint.errors import BadCopy, NoRoom
 from tidepool.model.errors import Code, TidepoolError
 
 
@@ -68,18 +69,6 @@ def test_a_dropped_job_loses_its_records_before_its_pages(runner, work, tmp_path
     assert "pages" in left and not [name for name in left if name.endswith(".version")]
 
 
-def test_a_capture_outlasts_its_base_but_not_its_job(runner, work, tmp_path):
-    (base,) = history(runner, work, 1)
-    write_at(work / "state", 9, b"changed")
-    kept, lost = runner.capture(JOB, work, base), runner.capture(JOB, work, base)
-    runner.drop(JOB, base)
-    assert describe(restored(runner, runner.seal(kept, 1, 2).checkpoint, tmp_path)) == describe(work)
-    runner.drop_job(JOB)
-    with pytest.raises(NoCopy):
-        runner.seal(lost, 1, 3)
-    assert (runner.jobs(), runner.used(), os.listdir(tmp_path / "runner/jobs")) == ([], 0, [])
-
-
 def test_after_a_restart_a_copy_is_listed_only_once_it_is_verified(runner, work, tmp_path):
     first, second = history(runner, work, 2)
     again = new_store(tmp_path / "runner")
@@ -89,17 +78,6 @@ def test_after_a_restart_a_copy_is_listed_only_once_it_is_verified(runner, work,
     assert again.versions(JOB) == (second,)
     restored(again, first, tmp_path)
     assert (again.versions(JOB), again.unverified(JOB)) == ((first, second), ())
-
-
-def test_a_restart_frees_what_an_unsealed_capture_took(runner, work, tmp_path):
-    (base,) = history(runner, work, 1)
-    before = runner.used()
-    write_at(work / "state", 0, noise(MIB, 5))
-    captured = runner.capture(JOB, work, base)
-    again = new_store(tmp_path / "runner")
-    assert again.verify(JOB, base)
-    assert again.used() <= before + PAGE
-    captured.close()
 
 
 DAMAGE = {
@@ -133,9 +111,9 @@ def test_a_capture_against_a_bad_base_is_still_exact(runner, holder, work, tmp_p
     push(runner, holder, base)
     DAMAGE[damage](tmp_path / "runner/jobs" / JOB)
     write_at(work / "state", 140_000, b"in the damaged block")
-    checkpoint = save(runner, work, 2, base)
+    checkpoint = lend(runner, work, 2, base).checkpoint
     push(runner, holder, checkpoint)
-    assert runner.versions(JOB) == (checkpoint,)
+    assert not runner.verify(JOB, base)
     assert describe(restored(holder, checkpoint, tmp_path)) == describe(work)
 
 
@@ -195,7 +173,7 @@ def test_an_unknown_format_is_refused_untouched(runner, work, tmp_path):
 
 def test_a_job_id_cannot_name_a_path(runner, work):
     with pytest.raises(TidepoolError, match="not a job id"):
-        runner.capture("../7", work, None)
+        runner.shelf("../7")
 
 
 def test_threads_that_save_drop_and_verify_one_job_do_not_disturb_each_other(runner, work, tmp_path):
@@ -205,7 +183,6 @@ def test_threads_that_save_drop_and_verify_one_job_do_not_disturb_each_other(run
         directory, base = tmp_path / f"epoch{epoch}", origin
         for number in range(2, 22):
             write_at(directory / "state", number * 9 * PAGE, noise(number * 2000, epoch * 100 + number))
-            runner.warm(JOB, base)
             checkpoint = save(runner, directory, number, base, epoch)
             runner.drop(JOB, base)
             base = checkpoint

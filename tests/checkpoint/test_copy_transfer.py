@@ -15,6 +15,7 @@ from tests.checkpoint.copy_helpers import (
     attempt,
     describe,
     flip,
+    lend,
     new_store,
     noise,
     pipe,
@@ -24,8 +25,8 @@ from tests.checkpoint.copy_helpers import (
     write_at,
 )
 from tidepool.checkpoint import transfer
+from tidepool.checkpoint.capture import tracker
 from tidepool.checkpoint.exchange import Bounds
-from tidepool.checkpoint.wire import codec, shifts
 from tidepool.model.host_messages import TransferFault
 from tidepool.model.job import Checkpoint
 
@@ -90,8 +91,7 @@ def test_a_delta_costs_about_what_changed_and_is_relayed_as_it_is(
     push(runner, holder, first)
     push(holder, relayed, first)
     change(work / "state")
-    sealed = runner.seal(runner.capture(JOB, work, first), 1, 2)
-    monkeypatch.setattr(codec, "DeltaEncoder", None)
+    sealed = lend(runner, work, 2, first)
 
     sent = push(runner, holder, sealed.checkpoint)
     holder.drop(JOB, first)
@@ -101,11 +101,12 @@ def test_a_delta_costs_about_what_changed_and_is_relayed_as_it_is(
     assert describe(restored(relayed, sealed.checkpoint, tmp_path)) == describe(work)
 
 
-def test_shifted_data_is_found_in_a_base_too_large_to_index_whole(runner, holder, work, first, monkeypatch):
-    monkeypatch.setattr(shifts, "_MAX_ANCHORS", 40)
-    push(runner, holder, first)
+def test_shifted_data_is_found_in_a_base_whose_pages_are_not_held(runner, holder, work, monkeypatch):
+    monkeypatch.setattr(tracker, "SMALL_BYTES", 0)
+    (work / "state").write_bytes(noise(SIZE))
+    push(runner, holder, first := save(runner, work, 1))
     splice(work / "state", 0, MIB + 3, b"")
-    assert push(runner, holder, save(runner, work, 2, first)) < 6000
+    assert push(runner, holder, save(runner, work, 2, first)) < SIZE // 100
 
 
 def test_numbers_that_drift_are_shuffled(runner, holder, work):
@@ -120,7 +121,7 @@ def test_numbers_that_drift_are_shuffled(runner, holder, work):
 
 def test_the_size_of_a_first_copy_is_known_beforehand(runner, holder, work):
     (work / "state").write_bytes(noise(SIZE) + b"easy" * MIB)
-    sealed = runner.seal(runner.capture(JOB, work, None), 1, 1)
+    sealed = lend(runner, work, 1)
     assert (
         sealed.size == sealed.delta_size == pytest.approx(push(runner, holder, sealed.checkpoint), rel=0.05)
     )
@@ -206,7 +207,7 @@ def test_pages_that_will_not_compress_are_not_stored_twice(runner, holder, work,
     push(runner, holder, first)
     for page in range(0, SIZE // PAGE, 3):
         write_at(work / "state", page * PAGE, noise(PAGE, page + 1))
-    sealed = runner.seal(runner.capture(JOB, work, first), 1, 2)
+    sealed = lend(runner, work, 2, first)
     assert push(runner, holder, sealed.checkpoint) == pytest.approx(sealed.delta_size, abs=100)
     assert holder.written() < SIZE + SIZE // 3 + 4 * PAGE
     assert describe(restored(holder, sealed.checkpoint, tmp_path)) == describe(work)

@@ -10,7 +10,7 @@ COUNTS_ITS_SAFE_POINTS = """
 """
 
 
-def test_only_a_job_with_much_to_copy_has_its_first_safe_point_let_pass(pool):
+def test_a_job_is_saved_at_its_first_safe_point_however_much_there_is_to_copy(pool):
     with Client(pool.client_file) as client:
         specs = (
             JobSpec(("sh", "-c", COUNTS_ITS_SAFE_POINTS), env={"FILES": files}) for files in ("0", "2000")
@@ -21,4 +21,4 @@ def test_only_a_job_with_much_to_copy_has_its_first_safe_point_let_pass(pool):
                 assert not view.is_over, view.reason
                 time.sleep(0.02)
             covered.append(view.output.stdout.length)
-    assert covered[0] == len("1\n") < covered[1]
+    assert covered[0] == covered[1] == len("1\n")

@@ -11,7 +11,7 @@ import pytest
 from aiohttp import web
 from msgspec.structs import replace
 
-from tidepool.checkpoint.store import Capture
+from tidepool.checkpoint.capture.tracker import Capture
 from tidepool.config.node_file import HostSettings, NodeFile
 from tidepool.files.bundle import read_manifest
 from tidepool.files.results import pack_results
@@ -219,13 +219,13 @@ async def test_a_stopped_job_is_reported_lost(pool, how):
     assert list((pool.path / "a/data/work").iterdir()) == []
 
 
-async def test_a_job_that_ends_while_its_capture_settles_is_both_captured_and_ended(pool, monkeypatch):
+async def test_a_job_that_ends_while_its_capture_is_sealed_is_both_captured_and_ended(pool, monkeypatch):
     results_are_in = threading.Event()
-    settle = Capture.settle
+    seal = Capture.seal
 
-    def slow_settle(capture):
+    def slow_seal(*arguments):
         results_are_in.wait(1.0)
-        return settle(capture)
+        return seal(*arguments)
 
     async def upload_output(self, job, epoch, stream, before, file, start, end, uploaded, seen):
         seen(file.read_bytes()[start:end])
@@ -235,7 +235,7 @@ async def test_a_job_that_ends_while_its_capture_settles_is_both_captured_and_en
         results_are_in.set()
         return ResultsReceipt(packed.bundle, "seal")
 
-    monkeypatch.setattr(Capture, "settle", slow_settle)
+    monkeypatch.setattr(Capture, "seal", slow_seal)
     monkeypatch.setattr(VaultClient, "upload_output", upload_output)
     monkeypatch.setattr(VaultClient, "upload_results", upload_results)
     host = await pool.start("a", await pool.controller())
@@ -245,7 +245,7 @@ async def test_a_job_that_ends_while_its_capture_settles_is_both_captured_and_en
     ended = await host.reaches(Phase.ENDED)
     assert (ended.ending.outcome.cause, ended.ending.output.stdout.length) == (Cause.EXITED, 4)
     if ended.proposal is None:
-        await host.says(Holding, lambda held: held.copies)
+        await host.says(Holding, lambda held: held.in_memory)
 
 
 async def test_a_peer_is_let_in_only_for_an_order_that_names_it(pool, monkeypatch):

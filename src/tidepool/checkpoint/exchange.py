@@ -11,6 +11,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from tidepool.checkpoint.disk.record import record_bytes
+from tidepool.checkpoint.disk.room import full_disk_as_no_room
 from tidepool.checkpoint.disk.shelf import GOOD, JobShelf, Standing
 from tidepool.checkpoint.disk.version import Reader
 from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom, Outgrown
@@ -64,11 +65,7 @@ class Sender:
         return self._offer
 
     def frames(self, want: Want) -> Iterator[Frame]:
-        rows = len(self._source.manifest)
-        bits = np.frombuffer(codec.decompress(want.rows, rows // 8 + 1), np.uint8)
-        if len(bits) * 8 < rows:
-            raise BadCopy("The list of wanted blocks is cut short.")
-        frames = self._frames(np.unpackbits(bits)[:rows].astype(bool), want.backwards)
+        frames = self._frames(_wanted(want, self._source.manifest), want.backwards)
         return frames if self._have.takes_raw else map(_compressed, frames)
 
     def close(self) -> None:
@@ -81,17 +78,41 @@ class Sender:
                 for start in reversed(range(0, len(rows), MAX_FRAME_ROWS)):
                     yield from self._source.whole(rows[start : start + MAX_FRAME_ROWS])
                 return
-            for frame in self._delta if wanted.any() else ():
-                if wanted[frame.rows].any():
-                    wanted[frame.rows] = False
-                    yield frame
-            if wanted.any():
-                yield from self._source.whole(np.flatnonzero(wanted))
+            yield from _wanted_frames(self._source, self._delta, wanted)
 
     @contextmanager
     def _guarding(self) -> Iterator[None]:
         with _bad_copy_as_none(), self._store.guarding(self._job, self._checkpoint):
             yield
+
+
+def keep(store: CopyStore, job: JobId, source: Source) -> None:
+    """Writes a version into a store with no pipe between, for a runner that is its own holder."""
+    receiver = Receiver(store, job, source.manifest.checkpoint, Bounds())
+    with full_disk_as_no_room(), ExitStack() as cleanup:
+        cleanup.callback(receiver.close, resumable=False)
+        if have := receiver.have():
+            offer, delta = source.delta(have.versions) or (codec.offer_of(source.manifest), iter(()))
+            for frame in _wanted_frames(source, delta, _wanted(receiver.want(offer), source.manifest)):
+                receiver.take(frame)
+            receiver.finish()
+
+
+def _wanted(want: Want, manifest: Manifest) -> Array:
+    rows = len(manifest)
+    bits = np.frombuffer(codec.decompress(want.rows, rows // 8 + 1), np.uint8)
+    if len(bits) * 8 < rows:
+        raise BadCopy("The list of wanted blocks is cut short.")
+    return np.unpackbits(bits)[:rows].astype(bool)
+
+
+def _wanted_frames(source: Source, delta: Iterator[Frame], wanted: Array) -> Iterator[Frame]:
+    for frame in delta if wanted.any() else ():
+        if wanted[frame.rows].any():
+            wanted[frame.rows] = False
+            yield frame
+    if wanted.any():
+        yield from source.whole(np.flatnonzero(wanted))
 
 
 @contextmanager

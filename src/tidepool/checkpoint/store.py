@@ -10,9 +10,6 @@ from functools import partial
 from pathlib import Path
 
 from tidepool import durable
-from tidepool.checkpoint.capture.compare import warm_up
-from tidepool.checkpoint.capture.pause import Capture
-from tidepool.checkpoint.capture.seal import Sealed, seal
 from tidepool.checkpoint.disk.room import Room, Rooms, full_disk_as_no_room
 from tidepool.checkpoint.disk.shelf import JobShelf, Standing
 from tidepool.checkpoint.errors import BadCopy, NoCopy
@@ -24,17 +21,14 @@ from tidepool.checkpoint.wire.arrival import Arrivals
 from tidepool.checkpoint.wire.serving import Relayed, Stored
 from tidepool.checkpoint.wire.source import Source
 from tidepool.durable import open_versioned_directory
-from tidepool.model.errors import TidepoolError
 from tidepool.model.formats import Format
 from tidepool.model.ids import JOB_ID_PATTERN, JobId
 from tidepool.model.job import Checkpoint
 from tidepool.model.limits import check_job_id
 
-__all__ = ["Capture", "CopyStore", "Sealed"]
-
 
 class CopyStore:
-    """Thread-safe. The methods up to `lend` only touch memory, and may be called on the event loop.
+    """Thread-safe. The methods up to `take_back` only touch memory, and may be called on the event loop.
     Everything else blocks, the constructor included."""
 
     def __init__(self, root: Path, limit: int, on_damage: Callable[[str], None] = lambda _: None) -> None:
@@ -58,7 +52,6 @@ class CopyStore:
         self._lent: dict[JobId, dict[Checkpoint, Source]] = {}
         self._lock = threading.Lock()
         self._shelves: dict[JobId, JobShelf] = {}
-        self._warmed: dict[JobId, Capture] = {}
         for directory in self._jobs_directory.iterdir():
             if re.match(JOB_ID_PATTERN, directory.name):
                 shelf = self.shelf(directory.name)
@@ -129,6 +122,14 @@ class CopyStore:
         with self._lock:
             self._lent.setdefault(job, {})[source.manifest.checkpoint] = source
 
+    def take_back(self, job: JobId, checkpoint: Checkpoint) -> bool:
+        """Stops listing what was lent, and says whether it was. The last reference frees its memory."""
+        with self._lock:
+            source = self._lent.get(job, {}).pop(checkpoint, None)
+            if not self._lent.get(job, True):
+                del self._lent[job]
+        return source is not None
+
     def trim(self) -> None:
         """Gives up what it may, to get under both limits: dead space first, and then drafts."""
         for room in (self._memory, self._room):
@@ -140,73 +141,6 @@ class CopyStore:
                 for draft in shelf.listed(Standing.IN_MEMORY):
                     shelf.drop(draft)
                 shelf.sweep(in_memory=True, every_page=True)
-
-    def warm(self, job: JobId, base: Checkpoint | None, directory: Path | None = None) -> None:
-        """Call when a capture is near, so that the pause loads no library and waits for no disk.
-
-        Given the running job's directory, it also gets a head start on that, which `cool` gives up.
-        """
-        warm_up()
-        self.cool(job)
-        shelf = self.shelf(job)
-        with suppress(OSError, TidepoolError), ExitStack() as cleanup:  # the capture will report it
-            capture = Capture(shelf, base, self.used(job))
-            cleanup.callback(capture.close)
-            capture.prepare(directory)
-            with self._lock:
-                if capture.suits(directory, base) and self._warmed.setdefault(job, capture) is capture:
-                    cleanup.pop_all()
-
-    def cool(self, job: JobId) -> None:
-        """Frees what `warm` holds: processes, the job's files, and slots that a drop or a fold would free."""
-        with self._lock:
-            warmed = self._warmed.pop(job, None)
-        if warmed:
-            warmed.close()
-
-    def begin_capture(self, job: JobId, directory: Path, base: Checkpoint | None) -> Capture:
-        """The part inside the pause: secures what differs from `base`, or all if that is not here.
-
-        Let the job go on, and then call `settle`.
-        FIFOs are kept, empty; sockets and devices are left out. Raises `NoRoom` or `TooLarge`.
-        """
-        with self._lock:
-            capture = self._warmed.pop(job, None)
-        if capture and not capture.suits(directory, base):
-            capture.close()
-            capture = None
-        with full_disk_as_no_room():
-            capture = capture or Capture(self.shelf(job), base, self.used(job))
-        try:
-            capture.secure(directory)
-        except BadCopy:
-            return self.begin_capture(job, directory, None)
-        return capture
-
-    def capture(self, job: JobId, directory: Path, base: Checkpoint | None) -> Capture:
-        """`begin_capture` and `settle` in one, for a directory that stays still throughout."""
-        capture = self.begin_capture(job, directory, base)
-        try:
-            capture.settle()
-        except BadCopy:
-            return self.capture(job, directory, None)
-        return capture
-
-    def seal(self, capture: Capture, epoch: int, number: int, extra: bytes = b"") -> Sealed:
-        """After the pause: hashes, encodes, syncs and lists the version. Always closes the capture.
-
-        The root covers `extra` (up to 64 KiB). Raises `NoRoom`, `TooLarge`, or `BadCopy` if the disk has
-        damaged the capture; a bad base is then set aside, and the next capture is a whole one.
-        """
-        capture.settle()
-        scan, cleanup = capture.take()
-        with full_disk_as_no_room(), cleanup:
-            if scan is None or capture.shelf.deleted:
-                raise NoCopy("The capture has been given up.")
-            try:
-                return seal(capture.shelf, scan, epoch, number, extra)
-            except FileNotFoundError:
-                raise NoCopy("The job was dropped while its capture was being sealed.") from None
 
     def materialise(self, job: JobId, checkpoint: Checkpoint, directory: Path) -> bytes:
         """Writes a version into an empty or new directory, verifying it whole, and returns its `extra`.
@@ -250,19 +184,17 @@ class CopyStore:
 
     def drop(self, job: JobId, checkpoint: Checkpoint) -> None:
         """Deletes one version, if it is here. Those who are reading it finish undisturbed."""
-        self._forget_lent(job, checkpoint)
+        self.take_back(job, checkpoint)
         if shelf := self._shelves.get(job):
-            self.cool(job)
             shelf.drop(checkpoint)
             shelf.compact()
 
     def drop_job(self, job: JobId) -> None:
-        """Deletes all of a job. A capture or a transfer that is still arriving fails with `NoCopy`."""
+        """Deletes all of a job. A transfer that is still arriving fails with `NoCopy`."""
         with self._lock:
             self._lent.pop(job, None)
         if shelf := self._shelves.get(job):
             shelf.delete()
-            self.cool(job)
             self.arrivals.discard(shelf)
             with self._lock:
                 if self._shelves.get(job) is shelf:
@@ -292,7 +224,7 @@ class CopyStore:
             with spill.Watch().explaining():
                 yield
         except BadCopy as error:
-            if self._forget_lent(job, checkpoint):
+            if self.take_back(job, checkpoint):
                 self._on_damage(f"checkpoint {checkpoint.number} of job {job}")
             elif shelf := self._shelves.get(job):
                 shelf.set_aside(checkpoint, error)
@@ -310,13 +242,6 @@ class CopyStore:
         if shelf := self._shelves.get(job):
             return shelf
         raise NoCopy(f"This host has no copy of job {job[:40]}.")
-
-    def _forget_lent(self, job: JobId, checkpoint: Checkpoint) -> bool:
-        with self._lock:
-            source = self._lent.get(job, {}).pop(checkpoint, None)
-            if not self._lent.get(job, True):
-                del self._lent[job]
-        return source is not None
 
     def _give_up_caches(self, in_memory: bool) -> Iterator[None]:
         """The cheapest to lose goes first. It pauses after each, in case that was enough."""

@@ -4,7 +4,9 @@ import asyncio
 import logging
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
+from weakref import WeakSet
 
+from tidepool.checkpoint.capture.held import HeldPages
 from tidepool.checkpoint.store import CopyStore
 from tidepool.host.core.events import Copy, CopyDamaged, Persisted
 from tidepool.host.tasks import Spawn, Tell, in_thread
@@ -14,6 +16,7 @@ from tidepool.model.job import Checkpoint
 
 log = logging.getLogger(__name__)
 
+LEAST_HELD_BYTES = 128 * 2**20  # for each runner, even where all lent memory is promised to jobs
 SWEEP_EVERY_SECONDS = 600.0
 TRIM_AGAIN_SECONDS = 0.25  # a transfer may still have held what was given up
 
@@ -34,15 +37,28 @@ class HostShelf:
     def __init__(self, store: CopyStore, spawn: Spawn, tell: Tell, is_held: Callable[[JobId], bool]) -> None:
         self.store = store
         self._spawn = spawn
+        self._spare_memory = 0
+        self._held: WeakSet[HeldPages] = WeakSet()
         self._tell = tell
         self._is_held = is_held
         self._is_trimming = False
         self._clearing: dict[JobId, asyncio.Task[None]] = {}
 
+    def divide_memory(self, spare: int) -> None:
+        """Between runners' held pages, which come first, and drafts."""
+        self._spare_memory = spare
+        held = sum(max(each.memory_bytes - LEAST_HELD_BYTES, 0) for each in self._held)
+        self.store.set_memory_limit(max(spare - held, 0))
+
+    def memory_for(self, held: HeldPages) -> int:
+        """How much of it one runner's held pages may take."""
+        self._held.add(held)
+        return LEAST_HELD_BYTES + self._spare_memory // len(self._held)
+
     def will_keep(self, job: JobId, checkpoint: Checkpoint) -> bool:
         return job not in self._clearing and checkpoint in self._listed(job)
 
-    def describe(self, job: JobId, checkpoint: Checkpoint, used_before: int = 0) -> Copy:
+    def describe(self, job: JobId, checkpoint: Checkpoint) -> Copy:
         in_memory = checkpoint not in self.store.versions(job)
         return Copy(checkpoint, *self.store.sizes(job, checkpoint), in_memory)
 

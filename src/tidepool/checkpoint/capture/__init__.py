@@ -1,5 +1,6 @@
-"""From a job's directory to a version. `pause` sets the order.
+"""From a job's directory to a checkpoint that can be sent. Start at `tracker`.
 
-Before the pause, `head_start` copies what a `survey` finds large, and starts a `crew` of `sweeper` processes.
-In the pause, `scan` has them tag every block, or else has `compare` read it all. Afterwards comes `seal`.
+In the pause, `scan` lists the directory and has `native` fingerprint every page, and copy those that have
+changed into `held` memory. Afterwards `tracker` makes a manifest and a `snapshot`, whose frames come from
+`encoder`. Nothing is synced, and no copy of a large state is kept.
 """

@@ -1,37 +1,32 @@
-"""The part of a checkpoint that the job waits for, and what is left to do once it runs again.
+"""The part of a checkpoint that the job waits for: one pass over its still directory.
 
-With a head start, `Scan.run` has sweepers list and tag the still directory, and `settle` makes entries and
-blocks of that. Without one, or if they give up, it walks the directory and compares each file there and then.
-
-A read lease cannot put that off: it makes an open with O_NONBLOCK fail, as `truncate`'s is.
+Only content is compared, never times, because a write through `mmap` need not change them. One thread lists
+the folders while the others read their files. Entries are made of the listings once the job runs again.
 """
 
 from __future__ import annotations
 
-import logging
+import errno
 import os
 import stat
-from array import array
-from contextlib import closing
-from itertools import repeat
+import threading
+from collections import deque
+from collections.abc import Iterator
+from concurrent.futures import Future
+from dataclasses import dataclass, field
+from functools import partial
+from itertools import islice
 from pathlib import Path
 
-from msgspec import msgpack
-
-from tidepool.checkpoint import tree
-from tidepool.checkpoint.capture.compare import CHUNK_PAGES, Blocks, Comparer, data_positions
-from tidepool.checkpoint.capture.crew import TAG_TYPE, Sweep
-from tidepool.checkpoint.capture.head_start import HeadStart
-from tidepool.checkpoint.capture.overlay import merge
-from tidepool.checkpoint.capture.sweeper import Listed
-from tidepool.checkpoint.capture.tag_sets import TAG_BYTES
-from tidepool.checkpoint.errors import NoRoom, TooLarge
-from tidepool.checkpoint.tables import spill
-from tidepool.checkpoint.tables.arrays import BLOCK, PAGE, Array, np
-from tidepool.checkpoint.tables.entries import MAX_BLOCKS, MAX_ENTRIES, MODE_BITS, Entry, Kind, NewEntries
-from tidepool.files.cursor import open_file
-
-log = logging.getLogger(__name__)
+from tidepool.checkpoint.capture import mappings, native
+from tidepool.checkpoint.capture.blocks import Blocks, Files, Readers
+from tidepool.checkpoint.capture.imprint import Formers
+from tidepool.checkpoint.capture.mappings import Identity, Mappings
+from tidepool.checkpoint.capture.native import address
+from tidepool.checkpoint.errors import TooLarge
+from tidepool.checkpoint.tables.arrays import BLOCK, Array, np
+from tidepool.checkpoint.tables.entries import MAX_BLOCKS, MAX_ENTRIES, MODE_BITS, Entry, Kind, require_fits
+from tidepool.files.cursor import READ_AND_SEARCH, Cursor, open_file
 
 _KINDS = {
     stat.S_IFDIR: Kind.DIRECTORY,
@@ -39,169 +34,212 @@ _KINDS = {
     stat.S_IFLNK: Kind.SYMLINK,
     stat.S_IFIFO: Kind.FIFO,
 }
-_ZEROS = bytes(PAGE)
-_JOIN_PARTS = 4096  # at a time, since each takes a kilobyte however few blocks it has
+_TYPE_BITS = 0o170000
+_NAMES_AT_ONCE = 2048
+_OPEN_FOLDERS = 32
+
+
+@dataclass
+class _Listing:
+    first: int  # its names are numbered from here, in the order of listing
+    names: bytes  # sorted, and each ends in a zero byte
+    found: Array  # of `native.STATUS`
+    targets: dict[int, bytes] = field(default_factory=dict)
+
+
+def require_few(entries: int = 0, blocks: int = 0) -> None:
+    if entries > MAX_ENTRIES:
+        raise TooLarge(f"The job's directory has more than {MAX_ENTRIES - 1:,} files. Pack or delete some.")
+    if blocks > MAX_BLOCKS:
+        raise TooLarge(f"The job's directory holds more than {MAX_BLOCKS * BLOCK >> 30} GiB. Delete some.")
 
 
 class Scan:
-    """One pass over a frozen directory."""
+    def __init__(self, readers: Readers, formers: Formers | None, mapped: Mappings | None) -> None:
+        self._readers, self._formers, self._mapped = readers, formers, mapped
+        self._parts: list[Blocks] = []
+        self._listings: dict[int, _Listing] = {}  # by the number of the folder's name
+        self._reading: deque[tuple[int, list[Future[None]]]] = deque()
+        self._linked: dict[Identity, int] = {}  # the name under which a file with several was read
+        self._modes = threading.Lock()  # held while a file has been made readable
+        self._count, self._block_count, self._name_bytes = 1, 0, 0
 
-    def __init__(self, comparer: Comparer, early: HeadStart | None) -> None:
-        self.entries = NewEntries()
-        self.blocks: list[Blocks] = []  # in no order
-        self.draft = comparer.draft
-        self.base = comparer.base
-        self._comparer = comparer
-        self._early = early
-        self._sweep: Sweep | None = None
-        self._first_names: dict[int, int] = {}  # by device and inode
-        self._ancestors: list[int] = []  # in the base
-        self._block_count = self._joined_parts = 0
-        # Files of one block are gathered, and compared together.
-        self._small_files: list[tuple[int, int, int]] = []  # entry, entry in the base, pages
-        self._small_content = bytearray()
-
-    def run(self, directory: Path) -> None:
-        if self._early:
+    def run(self, top: Path) -> None:
+        self._top = top.lstat()
+        with Cursor(top, READ_AND_SEARCH) as cursor:
             try:
-                self._sweep = self._early.crew.sweep(still=True)
-                return
-            except (OSError, NoRoom) as error:
-                log.warning("Comparing a job's files in its pause: %s", error)
-                self._early.crew.close()
-        with closing(tree.walk(directory, MAX_ENTRIES)) as walk:
-            for depth, parent, name, status in walk:
-                target = os.readlink(name, dir_fd=parent) if stat.S_ISLNK(status.st_mode) else b""
-                if (former := self._add_entry(depth, name, status, target)) is not None:
-                    self._read_file(parent, name, former, status.st_size)
-        self._compare_small_files()
+                pending = [self._list(cursor.descriptor, 0, 0, self._top.st_mode)]
+                while pending:
+                    for name, number, former, mode in pending[-1]:
+                        cursor.enter(name)
+                        pending.append(self._list(cursor.descriptor, number, former, mode))
+                        break
+                    else:
+                        pending.pop()
+                        cursor.leave()
+                self._wait(0)
+            except BaseException:
+                self._readers.stop()
+                for folder, _ in self._reading:
+                    os.close(folder)
+                raise
 
-    def settle(self) -> None:
-        """Finishes while the job runs."""
-        early, sweep, self._early, self._sweep = self._early, self._sweep, None, None
-        if early and sweep:
-            with closing(early.crew):
-                self._take_in(sweep, early)
+    def finish(self) -> tuple[Iterator[Entry], Blocks]:
+        """Once the entries have been gone through, each block's owner is the index of its entry."""
+        blocks, self._parts = Blocks.join(self._parts), []
+        return self._entries(blocks), blocks
 
-    def overlay(self, folder: Path) -> None:
-        """Once it has settled."""
-        upper = Scan(Comparer(self.draft, self.base), None)
-        upper.run(folder)
-        merged, moved = merge(*(_decoded(scan.entries) for scan in (self, upper)))
-        self._count_blocks(upper._block_count)
-        if len(merged) > MAX_ENTRIES:
-            raise TooLarge(
-                f"The job's directory has more than {MAX_ENTRIES - 1:,} files. Pack or delete some."
-            )
-        parts, self.blocks, self.entries = (self.blocks, upper.blocks), [], NewEntries()
-        for entry in merged:
-            self.entries.append(entry)
-        for blocks, indices in zip(map(Blocks.join, parts), moved, strict=True):
-            blocks.owners = np.array(indices, np.int64)[blocks.owners]
-            self.blocks.append(blocks.take(np.flatnonzero(blocks.owners >= 0)))
-
-    def _take_in(self, sweep: Sweep, early: HeadStart) -> None:
-        owners, formers, numbers, positions, tags = self._add_entries(sweep, early)
-        self.blocks.append(self._comparer.inherit(owners, formers, positions))
-        early.resolve(self.blocks[-1], tags, numbers)
-
-    def _add_entries(self, sweep: Sweep, early: HeadStart) -> list[Array]:
-        """Returns for each block: its entry, the base's, its number in the copy, its position and tag."""
-        files = array("i")  # of each: its entry, its entry in the base, its number in the copy, its blocks
-        positions, tags = array("I"), bytearray()
-        self._add_entry(0, b"", sweep.top, b"")
-        for depth, name, listed in sweep.entries():
-            target = listed.content if stat.S_ISLNK(listed.st_mode) else b""
-            if (former := self._add_entry(depth, name, listed, target or b"")) is None:
-                continue
-            identity, before = (listed.st_dev, listed.st_ino), len(positions)
-            if listed.content is None:
-                positions.frombytes(sweep.large_files[identity].positions.view(np.uint8).data)
-                tags += sweep.large_files[identity].tags.view(np.uint8).data
+    def _entries(self, blocks: Blocks) -> Iterator[Entry]:
+        yield Entry(0, b"", Kind.DIRECTORY, self._top.st_mode & MODE_BITS, _clamped(self._top.st_mtime_ns))
+        indices, count = np.zeros(self._count, np.int32), 1
+        first_names: dict[Identity, int] = {}
+        pending = [self._contents(0)]
+        while pending:
+            for number, name, target, (mode, size, _, links, seconds, nanoseconds, *inode) in pending[-1]:
+                if (kind := _KINDS.get(mode & _TYPE_BITS)) is None:
+                    continue
+                index, count = count, count + 1
+                if links > 1 and kind is not Kind.DIRECTORY:
+                    identity = inode[0], inode[1]
+                    if (first := first_names.setdefault(identity, index)) != index:
+                        yield Entry(len(pending), name, Kind.HARD_LINK, same_as=first)
+                        continue
+                    number = self._linked.get(identity, number)
+                indices[number] = index
+                time, size = _clamped(seconds * 10**9 + nanoseconds), size if kind is Kind.FILE else 0
+                yield Entry(len(pending), name, kind, mode & MODE_BITS, time, size, 0, target)
+                if kind is Kind.DIRECTORY:
+                    pending.append(self._contents(number))
+                    break
             else:
-                positions.extend(range(len(listed.content) // TAG_BYTES))
-                tags += listed.content
-            number = early.copied.get(identity, -1)
-            files.extend((len(self.entries) - 1, former, number, len(positions) - before))
-        *columns, counts = np.frombuffer(files, np.int32).reshape(-1, 4).T
-        found = [spill.kept(np.repeat(column.astype(np.int64), counts)) for column in columns]
-        return [
-            *found,
-            spill.kept(np.frombuffer(positions, "<u4")),
-            spill.kept(np.frombuffer(tags, TAG_TYPE)),
-        ]
+                pending.pop()
+        blocks.rows["owner"] = indices[blocks.rows["owner"]]
 
-    def _add_entry(
-        self, depth: int, name: bytes, status: os.stat_result | Listed, target: bytes
-    ) -> int | None:
-        """If there is content to capture, returns the base's entry that it descends from, or -1."""
-        kind = _KINDS.get(stat.S_IFMT(status.st_mode))
-        if kind is None:
-            return None
-        if kind is not Kind.DIRECTORY and status.st_nlink > 1:
-            first = self._first_names.setdefault(status.st_dev << 64 | status.st_ino, len(self.entries))
-            if first != len(self.entries):
-                self.entries.append(Entry(depth, name, Kind.HARD_LINK, same_as=first))
-                return None
-        mtime_ns = max(-(2**63), min(status.st_mtime_ns, 2**63 - 1))
-        size = status.st_size if kind is Kind.FILE else 0
-        self.entries.append(Entry(depth, name, kind, status.st_mode & MODE_BITS, mtime_ns, size, 0, target))
-        former = 0
-        if self.base and depth:
-            former = self.base.former_of(self.base.child(self._ancestors[depth - 1], name), size)
-        if kind is Kind.DIRECTORY:
-            self._ancestors[depth:] = [former]
-        return former if size else None
+    def _contents(self, folder: int) -> Iterator[tuple[int, bytes, bytes, tuple[int, ...]]]:
+        listing = self._listings.pop(folder)
+        for index, name in enumerate(listing.names.split(b"\0")[:-1]):
+            yield listing.first + index, name, listing.targets.get(index, b""), listing.found.item(index)
 
-    def _read_file(self, parent: int, name: bytes, former: int, size: int) -> None:
-        descriptor = open_file(parent, name, force=True)
-        try:
-            read = self._gather_small_file if size <= BLOCK else self._compare_large_file
-            read(descriptor, len(self.entries) - 1, former, size)
-        finally:
-            os.close(descriptor)
+    def _list(
+        self, folder: int, number: int, former: int, mode: int
+    ) -> Iterator[tuple[bytes, int, int, int]]:
+        """Has its files read, and returns its folders."""
+        with os.scandir(folder) as scan:
+            found = [each.name for each in islice(scan, MAX_ENTRIES - self._count + 1)]
+        require_few(entries=self._count + len(found))
+        names = sorted(os.fsencode("\0".join(found)).split(b"\0")) if found else []
+        joined = b"\0".join([*names, b""])
+        listing = self._listings[number] = _Listing(self._count, joined, np.empty(len(names), native.STATUS))
+        self._count += len(names)
+        formers = self._formers.namesakes(former, names, joined) if self._formers else np.full(len(names), -1)
+        ends = np.flatnonzero(np.frombuffer(b"\0" + joined, np.uint8) == 0).astype(np.uint32)
+        for start in range(0, len(names), _NAMES_AT_ONCE):
+            span = slice(start, min(start + _NAMES_AT_ONCE, len(names)))
+            self._look(folder, listing, span, names[span], ends[span], formers[span])
+        types = listing.found["mode"] & _TYPE_BITS
+        self._name_bytes += len(joined)
+        for index in np.flatnonzero(types == stat.S_IFLNK).tolist():
+            listing.targets[index] = os.readlink(names[index], dir_fd=folder)
+            self._name_bytes += len(listing.targets[index])
+            require_fits(self._name_bytes)
+        if mode & READ_AND_SEARCH != READ_AND_SEARCH:  # it can be searched only until the cursor leaves it
+            self._wait(0)
+        folders = np.flatnonzero(types == stat.S_IFDIR).tolist()
+        modes = listing.found["mode"]
+        return iter([(names[at], listing.first + at, int(formers[at]), int(modes[at])) for at in folders])
 
-    def _gather_small_file(self, descriptor: int, index: int, former: int, size: int) -> None:
-        self._count_blocks(1)
-        content = os.read(descriptor, size)
-        if len(content) != size:
-            raise OSError("A file changed while it was being read")
-        self._small_content += content
-        self._small_content += _ZEROS[: -size % PAGE]
-        self._small_files.append((index, former, -(-size // PAGE)))
-        if len(self._small_content) > CHUNK_PAGES * PAGE - BLOCK:
-            self._compare_small_files()
-
-    def _compare_small_files(self) -> None:
-        if not self._small_files:
+    def _look(
+        self, folder: int, listing: _Listing, span: slice, names: list[bytes], starts: Array, formers: Array
+    ) -> None:
+        found, first = listing.found[span], listing.first + span.start
+        with self._modes:
+            error = native.calls().look(folder, listing.names, address(starts), len(found), address(found))
+        native.check(error)
+        sizes = found["size"] * (found["mode"] & _TYPE_BITS == stat.S_IFREG)
+        for at in np.flatnonzero((sizes > 0) & (found["links"] > 1)).tolist():
+            sizes[at] *= self._linked.setdefault(_identity(found[at]), first + at) == first + at
+        if not sizes.any():
             return
-        owners, formers, page_counts = np.array(self._small_files).T
-        pages = np.frombuffer(self._small_content, np.uint8).reshape(-1, PAGE)
-        self._small_files, self._small_content = [], bytearray()
-        blocks = self._comparer.inherit(owners, formers, np.zeros(len(owners), "<u4"))
-        self._comparer.update_from_pages(blocks, pages, page_counts)
-        self._keep(blocks)
+        if self._formers:
+            for at in np.flatnonzero((sizes > BLOCK) & (formers < 0)).tolist():
+                formers[at] = self._formers.of_like_size(int(sizes[at]))
+        self._wait(_OPEN_FOLDERS)
+        folder, tasks = os.dup(folder), list[Future[None]]()
+        self._reading.append((folder, tasks))
+        force_open = partial(self._force_open, folder)
 
-    def _compare_large_file(self, descriptor: int, index: int, former: int, size: int) -> None:
-        positions = data_positions(descriptor, size, MAX_BLOCKS + 1)
-        self._count_blocks(len(positions))
-        blocks = self._comparer.inherit_file(index, former, positions)
-        self._comparer.update_from_file(blocks, descriptor, size, positions)
-        self._keep(blocks)
+        def read(owners: Array, positions: Array, mapping: mappings.Mapping | None = None) -> None:
+            self._parts.append(blocks := Blocks.blank(len(owners)))
+            rows = blocks.rows
+            rows["size"], rows["name"], rows["owner"] = sizes[owners], starts[owners], first + owners
+            rows["position"] = positions
+            rows["former"] = self._formers.rows(formers[owners], positions) if self._formers else -1
+            tasks.extend(self._readers.read(blocks, Files(folder, listing.names, force_open, mapping)))
 
-    def _keep(self, blocks: Blocks) -> None:
-        self.blocks.append(blocks)
-        if len(self.blocks) - self._joined_parts >= _JOIN_PARTS:
-            self.blocks[self._joined_parts :] = [Blocks.join(self.blocks[self._joined_parts :])]
-            self._joined_parts += 1
+        counts = -(-sizes // BLOCK)
+        is_sparse = (sizes > BLOCK) & (2 * found["allocated"] < sizes)
+        for at in np.flatnonzero(is_sparse | (sizes >= mappings.MIN_BYTES)).tolist():
+            size, open_it = int(sizes[at]), partial(force_open, names[at])
+            positions = self._positions(open_it(), size) if is_sparse[at] else None
+            self._count_blocks(int(counts[at]) if positions is None else len(positions))
+            positions = np.arange(counts[at]) if positions is None else positions
+            mapping = self._mapped.of(_identity(found[at]), size, open_it) if self._mapped else None
+            read(np.full(len(positions), at), positions, mapping)
+            counts[at] = 0
+        if total := int(counts.sum()):
+            self._count_blocks(total)
+            owners = np.repeat(np.arange(len(counts)), counts)
+            read(owners, np.arange(total) - (np.cumsum(counts) - counts)[owners])
+
+    def _force_open(self, folder: int, name: bytes) -> int:
+        with self._modes:
+            return open_file(folder, name, force=True)
+
+    def _positions(self, file: int, size: int) -> Array:
+        """The blocks that are not wholly in a hole. It closes the file."""
+        try:
+            extents, blocks = [], 0
+            for extent in _data_extents(file, size):
+                extents.append((extent.start - blocks, len(extent)))
+                blocks += len(extent)
+                require_few(blocks=blocks)
+        finally:
+            os.close(file)
+        offsets, lengths = np.array(extents, np.int64).reshape(-1, 2).T
+        positions: Array = np.repeat(offsets, lengths) + np.arange(blocks)
+        return positions
 
     def _count_blocks(self, more: int) -> None:
         self._block_count += more
-        if self._block_count > MAX_BLOCKS:
-            raise TooLarge(
-                f"The job's directory holds more than {MAX_BLOCKS * BLOCK >> 30} GiB. Delete some."
-            )
+        require_few(blocks=self._block_count // 2)  # up to half of them may turn out to be holes
+
+    def _wait(self, folders_left: int) -> None:
+        while len(self._reading) > folders_left:
+            for task in self._reading[0][1]:
+                task.result()
+            os.close(self._reading.popleft()[0])
 
 
-def _decoded(entries: NewEntries) -> list[Entry]:
-    return msgpack.decode(b"".join(part.tobytes() for part in entries.finish(repeat(0))), type=list[Entry])
+def _identity(status: Array) -> Identity:
+    return int(status["device"]), int(status["inode"])
+
+
+def _clamped(nanoseconds: int) -> int:
+    return max(-(2**63), min(nanoseconds, 2**63 - 1))
+
+
+def _data_extents(file: int, size: int) -> Iterator[range]:
+    offset = 0
+    while offset < size:
+        try:
+            start = os.lseek(file, offset, os.SEEK_DATA)
+        except OSError as error:
+            if error.errno != errno.ENXIO:
+                raise
+            return
+        stop = os.lseek(file, start, os.SEEK_HOLE)
+        if stop <= start or start >= size:
+            raise OSError("A file changed while it was being read")
+        extent = range(start // BLOCK, -(-min(stop, size) // BLOCK))
+        yield extent
+        offset = extent.stop * BLOCK

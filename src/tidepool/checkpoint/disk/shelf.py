@@ -62,7 +62,6 @@ class JobShelf:
         self.job = job
         self.directory = directory
         self.alarms = 0  # how often a bad copy has been found
-        self.may_defer = True  # until work left for after a pause fails, which loses that capture
         self.deleted = False
         self.versions: dict[Checkpoint, Version] = {}
         self._on_damage = on_damage

@@ -100,6 +100,8 @@ class Copies:
         for checkpoint in outlived:
             if checkpoint != self.base:
                 self.drop(checkpoint)
+        if record.checkpoint and (saved := self.kept.get(record.checkpoint)) and saved.until_saved:
+            self.drop(saved.checkpoint)
 
     def clear(self) -> None:
         self.cancel_all()

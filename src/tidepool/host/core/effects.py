@@ -33,7 +33,7 @@ class Start(InstanceEffect, frozen=True):
 class SetDue(InstanceEffect, frozen=True):
     """Tell the job that a checkpoint is wanted. The next `Capture` takes that back."""
 
-    base: Checkpoint | None  # what that is likely to compare with
+    base: Checkpoint | None
 
 
 class Continue(InstanceEffect, frozen=True):
@@ -52,7 +52,7 @@ class Capture(InstanceEffect, frozen=True):
 
     epoch: int
     number: int
-    base: Checkpoint | None  # the copy to compare with
+    base: Checkpoint | None  # the saved checkpoint; None if everything must be held
     committed: Output
     ran_seconds: float
     end: Outcome | None = None

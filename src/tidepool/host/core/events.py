@@ -26,6 +26,7 @@ class Copy(Struct, frozen=True):
     size: int  # on disk, if it were the job's only copy
     added: int  # on disk, beside the copy before it
     in_memory: bool = False
+    until_saved: bool = False  # a runner's large capture, whose memory is wanted for the next
 
 
 class InstanceEvent(Struct, frozen=True):

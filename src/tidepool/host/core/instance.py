@@ -5,7 +5,6 @@
 - An end that the host's shutdown may have caused is never reported as the job's (rule 12).
 """
 
-from collections.abc import Container
 from math import inf
 
 from tidepool.host.core.effects import (
@@ -24,7 +23,6 @@ from tidepool.model.ids import Ticket
 from tidepool.model.job import (
     FINAL_STATES,
     Cause,
-    Checkpoint,
     Ending,
     JobRecord,
     JobState,
@@ -164,7 +162,7 @@ class Instance:
     def piled_up(self) -> None:
         self._is_piled_up = True
 
-    def safe_point(self, record: JobRecord, copies: Container[Checkpoint], now: float, piles: int) -> None:
+    def safe_point(self, record: JobRecord, _: object, now: float, piles: int) -> None:
         if self.phase is not Phase.RUNNING:
             return
         self._is_piled_up |= piles > 0 and not self._capturing
@@ -173,7 +171,7 @@ class Instance:
         # One that must be let pass is made up for at the next, whether or not that is due.
         self._owes_capture |= rare
         if self._can_capture(now) and (self._owes_capture or now >= self._wanted_at()):
-            self._capture(record, copies, now)
+            self._capture(record, now)
         elif piles > 1 and self.is_runner:  # it prints faster than it can be saved
             self._effects.append(UploadOutput(self.job, self.ticket, self.epoch, record.output))
         else:
@@ -232,14 +230,14 @@ class Instance:
             self.has_directory = False
             self._effects.append(Remove(self.job, self.ticket))
 
-    def advance(self, record: JobRecord, copies: Container[Checkpoint], now: float) -> None:
+    def advance(self, record: JobRecord, now: float) -> None:
         self.wake_at = inf
         if self.phase is Phase.READY and self.epoch:
             self._start(now)
         if self.phase is Phase.RUNNING:
             self._run(record, now)
         if self.phase is Phase.FINISHING and self.is_runner:
-            self._hand_in(record, copies, now)
+            self._hand_in(record, now)
 
     def _start(self, now: float) -> None:
         self._started_at = self._last_safe_point = now
@@ -281,7 +279,7 @@ class Instance:
         self._outcome = outcome
         self._stopped_at = now
 
-    def _hand_in(self, record: JobRecord, copies: Container[Checkpoint], now: float) -> None:
+    def _hand_in(self, record: JobRecord, now: float) -> None:
         outcome = self._outcome
         assert outcome is not None
         if outcome.cause is Cause.EXITED and outcome.exit_code != 0 and record.failures < self._retries:
@@ -301,13 +299,13 @@ class Instance:
             if self._refusal:
                 self.abandon(self._refusal, now)
         elif self._can_capture(now) and self._has_come(self._save_end_at, now):
-            self._capture(record, copies, now)
+            self._capture(record, now)
 
     def _can_capture(self, now: float) -> bool:
         saving = self._capturing or self.proposal is not None
         return self.is_runner and not saving and self._has_come(self._capture_after, now)
 
-    def _capture(self, record: JobRecord, copies: Container[Checkpoint], now: float) -> None:
+    def _capture(self, record: JobRecord, now: float) -> None:
         self._number += 1
         self._capturing, self._captured_at = True, now
         self._has_safe_point |= self._outcome is None
@@ -315,7 +313,7 @@ class Instance:
             self._answer_seconds = max(self._answer_seconds, now - self._shown_at)
         self._owes_capture = self._due_shown = self._is_piled_up = False
         is_whole = self._due is not None and self._due.whole and self._due.number >= self._number
-        base = record.checkpoint if record.checkpoint in copies and not is_whole else None
+        base = None if is_whole else record.checkpoint
         self._effects.append(
             Capture(
                 self.job,

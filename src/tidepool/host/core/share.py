@@ -48,7 +48,7 @@ class Share:
         state = None
         if instance := self.instance:
             assert self.record is not None
-            instance.advance(self.record, self.copies.kept, now)
+            instance.advance(self.record, now)
             state = (instance.ticket, instance.phase, instance.epoch, instance.proposal, instance.trouble)
         if state != self._reported_instance:
             self._reported_instance = state

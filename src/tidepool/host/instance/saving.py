@@ -8,9 +8,9 @@ from pathlib import Path
 
 import msgspec
 
-from tidepool.checkpoint import store
-from tidepool.checkpoint.capture.head_start import worth_sweeping
+from tidepool.checkpoint.capture.tracker import Capture, Tracker
 from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom
+from tidepool.checkpoint.tables.manifest import Manifest
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.core import effects, events
 from tidepool.host.instance.workplace import Workplace
@@ -23,23 +23,39 @@ from tidepool.model.job import Checkpoint, Output, Proposal, SaveCost, SegmentRe
 log = logging.getLogger(__name__)
 
 FREEZE_ATTEMPTS = 3
-LITTLE_WORK_SECONDS = 30.0
+RECLAIMED_BYTES = 64 * 2**20  # more held memory than this does not outlast its instance
 
 
-async def restore(place: Workplace, origin: Checkpoint) -> None:
+async def restore(place: Workplace, origin: Checkpoint) -> Manifest:
     shelf = place.services.shelf
     with shelf.noticing_damage(place.job):
+        manifest = await in_thread(shelf.store.manifest, place.job, origin)
         covered = await in_thread(shelf.store.materialise, place.job, origin, place.directory)
     if covered != _covering(place.order.record.output):
         raise TidepoolError(Code.INVALID, "The saved checkpoint does not go with the committed output.")
+    return manifest
 
 
-async def is_worth_passing(place: Workplace, ran_seconds: float) -> bool:
-    """Whether a job's first safe point would save little work, in a pause that a head start would shorten."""
-    return ran_seconds < LITTLE_WORK_SECONDS and bool(await in_thread(worth_sweeping, place.directory))
+def begin_tracking(place: Workplace, origin: Manifest | None) -> Tracker:
+    """Before the job starts, so that a restored directory is still exactly its checkpoint."""
+    tracker, saved = Tracker(place.job, place.directory, place.folder), place.order.record.saved
+    if origin and saved:
+        tracker.adopt(origin, saved.size)
+    return tracker
 
 
-def lay_over(capture: store.Capture, folder: Path) -> None:
+async def end_tracking(place: Workplace, tracker: Tracker) -> None:
+    """A small capture can still be saved afterwards. A large one is given up, for the owner's sake."""
+    await in_thread(tracker.close)
+    if tracker.held.memory_bytes > RECLAIMED_BYTES:
+        shelf = place.services.shelf
+        await in_thread(tracker.held.revoke)
+        with shelf.noticing_damage(place.job):
+            for checkpoint in tracker.checkpoints():
+                shelf.store.take_back(place.job, checkpoint)
+
+
+def lay_over(capture: Capture, folder: Path) -> None:
     """Adds the files of a background save, and removes its folder."""
     try:
         capture.overlay(folder)
@@ -52,12 +68,13 @@ def lay_over(capture: store.Capture, folder: Path) -> None:
 class Save(ExitStack):
     """One `Capture` order: `take` or `take_frozen`, then `finish`. Leaving the block frees what is left."""
 
-    def __init__(self, place: Workplace, order: effects.Capture) -> None:
+    def __init__(self, place: Workplace, tracker: Tracker, order: effects.Capture) -> None:
         super().__init__()
         self._place = place
+        self._tracker = tracker
         self._order = order
         self._shelf = place.services.shelf
-        self._taken: tuple[store.Capture, OutputPositions] | None = None
+        self._taken: tuple[Capture, OutputPositions] | None = None
         self._sequel: Future[Path | None] | None = None
         self._trouble = "The job would not stay stopped."
 
@@ -84,17 +101,16 @@ class Save(ExitStack):
             self.discard()
 
     async def take(self, positions: OutputPositions) -> None:
-        place = self._place
+        memory = self._shelf.memory_for(self._tracker.held)
 
-        def capture() -> store.Capture:
-            taken = self._shelf.store.begin_capture(place.job, place.directory, self._order.base)
+        def capture() -> Capture:
+            taken = self._tracker.capture(self._order.base, memory)
             self.callback(taken.close)
             return taken
 
         try:
-            async with place.reading:
-                with self._shelf.noticing_damage(place.job):
-                    self._taken = await in_thread(capture), positions
+            async with self._place.reading:
+                self._taken = await in_thread(capture), positions
         except (NoRoom, NoCopy, BadCopy) as error:
             self._fail(error)
 
@@ -107,12 +123,9 @@ class Save(ExitStack):
         if self._taken:
             capture, positions = self._taken
             try:
-                async with place.spool.turn:  # the job may end while the capture settles
-                    with self._shelf.noticing_damage(place.job):
-                        await in_thread(capture.settle)
-                        folder = await asyncio.wrap_future(self._sequel) if self._sequel else None
-                        if folder:
-                            await in_thread(lay_over, capture, folder)
+                async with place.spool.turn:  # the job may end before its background save does
+                    if folder := await asyncio.wrap_future(self._sequel) if self._sequel else None:
+                        await in_thread(lay_over, capture, folder)
                     output, receipts = await place.spool.upload(order.epoch, positions, order.committed)
                 # Whatever the store comes to list, the core must hear of, or nobody would delete it.
                 return await uninterrupted(self._seal(capture, output, receipts, cost))
@@ -127,11 +140,11 @@ class Save(ExitStack):
         self._trouble = error.message
 
     async def _seal(
-        self, capture: store.Capture, output: Output, receipts: tuple[SegmentReceipt, ...], cost: SaveCost
+        self, capture: Capture, output: Output, receipts: tuple[SegmentReceipt, ...], cost: SaveCost
     ) -> None:
         order, shelf = self._order, self._shelf
-        with shelf.noticing_damage(order.job):
-            sealed = await in_thread(shelf.store.seal, capture, order.epoch, order.number, _covering(output))
+        snapshot, sealed = await in_thread(capture.seal, order.epoch, order.number, _covering(output))
+        shelf.store.lend(order.job, snapshot)
         proposal = Proposal(
             checkpoint=sealed.checkpoint,
             output=output,
@@ -142,10 +155,12 @@ class Save(ExitStack):
             ran_seconds=order.ran_seconds,
             end=order.end,
             cost=cost,
+            base=sealed.base,
+            changed=sealed.changed,
         )
         facts = (order.job, order.number, cost.pause, sealed.size, sealed.delta_size)
         log.info("Job %s: captured checkpoint %d in a pause of %.3f s: %d bytes, delta %d", *facts)
-        copy = shelf.describe(order.job, sealed.checkpoint, capture.used_before)
+        copy = events.Copy(sealed.checkpoint, 0, 0, in_memory=True, until_saved=not sealed.is_small)
         self._place.services.tell(events.Captured(order.job, order.ticket, proposal, copy))
 
 

@@ -7,26 +7,25 @@ import time
 from collections.abc import Awaitable, Callable
 from typing import assert_never
 
-from tidepool.checkpoint.capture.compare import warm_up
+from tidepool.checkpoint.capture.tracker import Tracker
 from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.core import effects, events
 from tidepool.host.instance.cost import CostMeter
 from tidepool.host.instance.ending import upload_end
 from tidepool.host.instance.residence import unless_outgrown, watch_writes
-from tidepool.host.instance.saving import Save, is_worth_passing, restore
+from tidepool.host.instance.saving import Save, begin_tracking, end_tracking, restore
 from tidepool.host.instance.workplace import Workplace
 from tidepool.host.runtime.interface import SafePoint, Sandbox
 from tidepool.host.runtime.safe_points import Declined
 from tidepool.host.tasks import in_thread, uninterrupted
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.job import Cause, Checkpoint, Outcome
+from tidepool.model.job import Cause, Outcome
 
 log = logging.getLogger(__name__)
 
 _HOST_IS_FULL = (errno.ENOSPC, errno.EDQUOT, errno.ENOMEM)
 _TOO_LONG = "a name or a link's target is too long for this host's file system (XFS takes 1,023 bytes)"
-FREQUENT_SECONDS = 5.0  # with safe points closer than this, letting one pass costs little
 PILE_SHARE_OF_DISK = 8  # output that takes an eighth of the job's disk brings a save forward
 MAX_PILE_BYTES = 2**30
 PILE_LOOK_SECONDS = (1.0, 5.0)  # least, and most for a job that has long printed little
@@ -39,7 +38,7 @@ class Worker:
         self._tasks: set[asyncio.Task[None]] = set()
         self._sandbox: Sandbox | None = None
         self._killing: asyncio.Future[None] | None = None
-        self._warming: asyncio.Task[None] | None = None
+        self._tracker: Tracker | None = None
         self._prepared = self._due = self._killed = False
         self._paused_at = 0.0
         saved = place.order.record.saved
@@ -58,7 +57,8 @@ class Worker:
                 self._begin(lambda: self._run(effect.epoch))
             case effects.SetDue():
                 self._due = True
-                self._begin(lambda: self._show_due(effect))
+                if self._sandbox:
+                    self._begin(self._show_due)
             case effects.Continue():
                 self._may_go_on.set()
             case effects.UploadOutput():
@@ -105,22 +105,22 @@ class Worker:
         await services.shelf.open_for(place.job)
         await place.make_directory(memory_room)
         place.mounts = await place.borrowed.enter_async_context(services.inputs.mounts(place.order))
+        manifest = None
         if origin := place.order.record.checkpoint:
-            await restore(place, origin)
+            manifest = await restore(place, origin)
         elif place.order.spec.resume:  # already a state, whatever the runtime
             await services.inputs.unpack(place.order, place.directory)
         else:
             await services.runtime.lay_inputs(
                 place.order.spec, place.directory, lambda into: services.inputs.unpack(place.order, into)
             )
+        self._tracker = await in_thread(begin_tracking, place, manifest)
         self._prepared = True
         services.tell(events.Prepared(place.job, place.ticket))
 
     async def _run(self, epoch: int) -> None:
         sandbox = await uninterrupted(self._start(epoch))
         self._paused_at = time.monotonic()
-        if first := self.place.order.record.saved is None:  # its first safe point is taken without being due
-            self._begin(lambda: in_thread(warm_up))
         self._begin(self._watch_output)
         self._begin(lambda: watch_writes(self.place))
         while not self._killed:
@@ -133,14 +133,12 @@ class Worker:
             self._point = event
             if self._saving and self._saving[0].is_dropped:  # for the sake of this safe point
                 await asyncio.wait([self._saving[1]])
-            previous, self._paused_at = self._paused_at, time.monotonic()
+            self._paused_at = time.monotonic()
             self._meter.safe_point(event.exited)
             piles = self.place.spool.waiting_bytes() // self._pile_bytes
-            if event.exited or piles or not await self._lets_pass(self._paused_at - previous, first):
-                self._may_go_on.clear()
-                self._services.tell(events.SafePoint(self.place.job, self.place.ticket, piles))
-                await self._may_go_on.wait()
-            first = False
+            self._may_go_on.clear()
+            self._services.tell(events.SafePoint(self.place.job, self.place.ticket, piles))
+            await self._may_go_on.wait()
             if not self._killed:
                 await sandbox.resume()
                 if event.exited:
@@ -170,13 +168,6 @@ class Worker:
                 await self.place.spool.upload(order.epoch, positions, order.committed)
         self._may_go_on.set()
 
-    async def _lets_pass(self, ran_seconds: float, first: bool) -> bool:
-        """Whether to skip a safe point, since the pause will be far shorter once the store is warm."""
-        if first and not self._due and await is_worth_passing(self.place, ran_seconds):
-            self._warm(None)
-            return True
-        return self._is_warming and ran_seconds <= FREQUENT_SECONDS
-
     async def _start(self, epoch: int) -> Sandbox:
         launch = self.place.launch(epoch)
         log.info("Job %s: starting epoch %d from checkpoint %d", launch.job, epoch, launch.checkpoint)
@@ -197,31 +188,14 @@ class Worker:
         self._meter.falls_due()
         sandbox.set_due(True)
 
-    async def _show_due(self, order: effects.SetDue) -> None:
-        await asyncio.wait([self._warm(order.base)])
+    async def _show_due(self) -> None:
         if self._sandbox and self._due:
             self._ask(self._sandbox)
 
-    @property
-    def _is_warming(self) -> bool:
-        return self._warming is not None and not self._warming.done()
-
-    def _warm(self, base: Checkpoint | None) -> asyncio.Task[None]:
-        shelf, earlier = self._services.shelf, self._warming
-
-        async def warm() -> None:
-            if earlier:
-                await asyncio.wait([earlier])
-            with shelf.noticing_damage(self.place.job):
-                await in_thread(shelf.store.warm, self.place.job, base, self.place.directory)
-
-        self._warming = self._begin(warm)
-        return self._warming
-
     async def _save(self, order: effects.Capture) -> None:
-        assert self._sandbox is not None
+        assert self._sandbox and self._tracker
         self._sandbox.set_due(False)
-        with Save(self.place, order) as save:
+        with Save(self.place, self._tracker, order) as save:
             if task := asyncio.current_task():
                 self._saving = save, task
             await save.take_frozen(self._sandbox, self._point)
@@ -231,8 +205,9 @@ class Worker:
             await save.finish(self._meter.taken(time.monotonic() - self._paused_at))
 
     async def _save_end(self, order: effects.Capture) -> None:
+        assert self._tracker
         await self._kill()
-        with Save(self.place, order) as save:
+        with Save(self.place, self._tracker, order) as save:
             await save.take(self.place.spool.positions())
             await save.finish(self._meter.at_end())
 
@@ -255,7 +230,8 @@ class Worker:
             if self._tasks:
                 await asyncio.wait(self._tasks)
             await self._kill()  # it may have been starting
-            await in_thread(self._services.shelf.store.cool, self.place.job)
+            if self._tracker:
+                await end_tracking(self.place, self._tracker)
             await in_thread(remove_tree, self.place.folder)
         except OSError as error:
             log.warning("Job %s: cannot remove %s: %s", self.place.job, self.place.folder, error)

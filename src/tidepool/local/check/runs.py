@@ -10,7 +10,9 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
-from tidepool.checkpoint.store import CopyStore, Sealed
+from tidepool.checkpoint.capture.tracker import Sealed, Tracker
+from tidepool.checkpoint.exchange import keep
+from tidepool.checkpoint.store import CopyStore
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.files.bundle import Entry, Kind, read_index
 from tidepool.files.pack import Packed
@@ -22,11 +24,12 @@ from tidepool.host.runtime.interface import Launch, OutputPositions, Runtime, Sa
 from tidepool.host.runtime.safe_points import Declined
 from tidepool.host.tasks import in_thread
 from tidepool.local.check import logs
-from tidepool.model.job import Cause, Checkpoint, Outcome
+from tidepool.model.job import Cause, Outcome
 from tidepool.model.spec import JobSpec
 
 JOB = "1"
 LOOK_SECONDS = 0.02
+HELD_BYTES = 2**30  # of a capture, in memory; the rest waits on the disk
 SUCCESS = Outcome(Cause.EXITED, 0)
 
 
@@ -98,13 +101,12 @@ class Runner:
         """Saves it at once and then `gap` apart. It is lost after its first save, and after its third."""
         run = self._run
         await self._lay_inputs()
-        await in_thread(store.warm, JOB, None)
         for waits in ((0.0,), (gap, gap)):
             saves, halfway = len(run.saves), (time.monotonic() + deadline) / 2
-            async with self._instance() as sandbox:
+            async with self._tracking(store) as tracker, self._instance() as sandbox:
                 for wait in waits:
                     await self._let_run(sandbox, min(time.monotonic() + wait, halfway))
-                    await self._save(sandbox, store, min(time.monotonic() + longest, halfway))
+                    await self._save(sandbox, tracker, store, min(time.monotonic() + longest, halfway))
                 await self._let_run(sandbox, min(time.monotonic() + gap / 4, halfway))  # work to be lost
             if not run.saves or (run.outcome and (run.outcome != SUCCESS or len(run.saves) == saves)):
                 return await self._finish()
@@ -143,6 +145,15 @@ class Runner:
         )
 
     @asynccontextmanager
+    async def _tracking(self, store: CopyStore) -> AsyncIterator[Tracker]:
+        with closing(await in_thread(Tracker, JOB, self._directory, self._run.folder)) as tracker:
+            for saved in self._run.saves[-1:]:
+                await in_thread(
+                    tracker.adopt, store.manifest(JOB, saved.sealed.checkpoint), saved.sealed.size
+                )
+            yield tracker
+
+    @asynccontextmanager
     async def _instance(self) -> AsyncIterator[Sandbox]:
         run, began = self._run, time.monotonic()
         run.outcome = None
@@ -175,33 +186,27 @@ class Runner:
         while await self._reaches_safe_point(sandbox, deadline):
             await sandbox.resume()
 
-    async def _save(self, sandbox: Sandbox, store: CopyStore, deadline: float) -> None:
+    async def _save(self, sandbox: Sandbox, tracker: Tracker, store: CopyStore, deadline: float) -> None:
         saves = self._run.saves
-        base = saves[-1].sealed.checkpoint if saves else None
-        if base:
-            await in_thread(store.warm, JOB, base, self._directory)
         count = len(saves)
         while len(saves) == count:
             sandbox.set_due(True)
             if not await self._reaches_safe_point(sandbox, deadline):
                 break
             try:
-                await self._capture(sandbox, store, base, deadline)
+                await self._capture(sandbox, tracker, store, deadline)
             except Declined as refusal:
                 self._run.declined = str(refusal) or self._run.declined
         sandbox.set_due(False)
 
-    async def _capture(
-        self, sandbox: Sandbox, store: CopyStore, base: Checkpoint | None, deadline: float
-    ) -> None:
+    async def _capture(self, sandbox: Sandbox, tracker: Tracker, store: CopyStore, deadline: float) -> None:
         run, paused_at = self._run, time.monotonic()
+        base = run.saves[-1].sealed.checkpoint if run.saves else None
         with ExitStack() as stack:
             try:
                 if not (positions := await sandbox.freeze()):
                     return
-                capture = stack.enter_context(
-                    closing(await in_thread(store.begin_capture, JOB, self._directory, base))
-                )
+                capture = stack.enter_context(closing(await in_thread(tracker.capture, base, HELD_BYTES)))
                 pause, offers = time.monotonic() - paused_at, run.offers
                 heads = await in_thread(logs.heads_in, self._directory)
                 if not await sandbox.stayed_frozen():
@@ -212,7 +217,8 @@ class Runner:
                 await sandbox.resume()
             if sequel and (folder := await self._outcome_of(sequel, sandbox, deadline)):
                 await in_thread(lay_over, capture, folder)
-            sealed = await in_thread(store.seal, capture, len(run.restores) + 1, len(run.saves) + 1)
+            snapshot, sealed = await in_thread(capture.seal, len(run.restores) + 1, len(run.saves) + 1)
+            await in_thread(keep, store, JOB, snapshot)
             run.saves.append(Saved(sealed, positions, pause, offers, heads))
             run.declined = ""
 
@@ -230,7 +236,6 @@ class Runner:
     def _restore(self, store: CopyStore) -> None:
         run, saved = self._run, self._run.saves[-1]
         run.offers = saved.offers
-        store.cool(JOB)
         remove_tree(self._directory)
         os.truncate(run.stdout, saved.positions.stdout)
         os.truncate(run.stderr, saved.positions.stderr)

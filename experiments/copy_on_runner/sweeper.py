@@ -21,8 +21,8 @@ from functools import partial
 from io import BufferedRWPair
 from typing import Any, NamedTuple
 
-from tidepool.checkpoint.capture.survey import READ_FLAGS, Names, folders, is_large, open_regular
-from tidepool.checkpoint.capture.tag_sets import TAG_BYTES, TagSet
+from experiments.copy_on_runner.survey import READ_FLAGS, Names, folders, is_large, open_regular
+from experiments.copy_on_runner.tag_sets import TAG_BYTES, TagSet
 from tidepool.checkpoint.tables.arrays import BLOCK
 
 LENGTH_BYTES = 4  # before each answer

@@ -8,10 +8,10 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from tidepool.checkpoint.capture.compare import Base, Comparer
-from tidepool.checkpoint.capture.crew import Crew
-from tidepool.checkpoint.capture.head_start import HeadStart, worth_sweeping
-from tidepool.checkpoint.capture.scan import Scan
+from experiments.copy_on_runner.compare import Base, Comparer
+from experiments.copy_on_runner.crew import Crew
+from experiments.copy_on_runner.head_start import HeadStart, worth_sweeping
+from experiments.copy_on_runner.scan import Scan
 from tidepool.checkpoint.disk.room import full_disk_as_no_room
 from tidepool.checkpoint.disk.shelf import JobShelf, Standing
 from tidepool.checkpoint.errors import BadCopy, NoRoom
@@ -62,13 +62,9 @@ class Capture:
 
     def settle(self) -> None:
         """Does what the pause left. Raises `NoRoom`, or `BadCopy` if the base is."""
-        try:
-            with self._step():
-                if self._scan:
-                    self._scan.settle()
-        except NoRoom:
-            self.shelf.may_defer = False  # or every later capture might be lost in the same way
-            raise
+        with self._step():
+            if self._scan:
+                self._scan.settle()
 
     def overlay(self, folder: Path) -> None:
         """Adds a still folder's files, in place of any at the same paths. Raises OSError if it cannot."""
@@ -89,7 +85,7 @@ class Capture:
 
     def _get_head_start(self, directory: Path, in_pause: bool) -> None:
         """It writes to a draft of its own, so that one that fails leaves nothing behind."""
-        if not (self.shelf.may_defer and (found := worth_sweeping(directory, in_pause))):
+        if not (found := worth_sweeping(directory, in_pause)):
             return
         with ExitStack() as cleanup:
             scratch = cleanup.enter_context(self.shelf.draft(self._watch))

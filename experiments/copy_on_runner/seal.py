@@ -8,8 +8,9 @@ from math import inf
 
 import msgspec
 
-from tidepool.checkpoint.capture.compare import Blocks
-from tidepool.checkpoint.capture.scan import Scan
+from experiments.copy_on_runner.compare import Blocks
+from experiments.copy_on_runner.encoder import DeltaEncoder
+from experiments.copy_on_runner.scan import Scan
 from tidepool.checkpoint.disk.shelf import JobShelf
 from tidepool.checkpoint.disk.version import READ_PAGES, Draft, Reader
 from tidepool.checkpoint.errors import BadCopy, TooLarge
@@ -145,8 +146,8 @@ def _encode_delta(new: Reader, base: Reader, sources: Array) -> tuple[Delta, int
     """With its size on the wire."""
     delta = Delta(codec.offer_of(new.manifest, base.manifest), kept_bytes=inf)
     wire_bytes = disk_bytes = 0
-    for frame in codec.DeltaEncoder(new, base, sources).frames():
-        wire_bytes += codec.wire_bytes(frame)
+    for frame in DeltaEncoder(new, base, sources).frames():
+        wire_bytes += len(encode(frame))  # an outline leaves its pages out
         disk_bytes += sum(mask.bit_count() for mask in frame.sent) * PAGE
         delta.add(frame)
     delta.offer = msgspec.structs.replace(delta.offer, disk_bytes=disk_bytes)

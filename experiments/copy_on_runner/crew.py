@@ -17,12 +17,12 @@ from io import BytesIO
 from pathlib import Path
 from typing import Any
 
+from experiments.copy_on_runner import survey, sweeper, tag_sets
+from experiments.copy_on_runner.compare import data_positions
+from experiments.copy_on_runner.survey import Names, Survey
+from experiments.copy_on_runner.sweeper import LENGTH_BYTES, Identity, Listed
+from experiments.copy_on_runner.tag_sets import TAG_BYTES
 from tidepool import linux
-from tidepool.checkpoint.capture import survey, sweeper, tag_sets
-from tidepool.checkpoint.capture.compare import data_positions
-from tidepool.checkpoint.capture.survey import Names, Survey
-from tidepool.checkpoint.capture.sweeper import LENGTH_BYTES, Identity, Listed
-from tidepool.checkpoint.capture.tag_sets import TAG_BYTES
 from tidepool.checkpoint.disk.version import Draft
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tables.arrays import BLOCK, Array, np
@@ -96,7 +96,7 @@ class _Member:
         self._socket, theirs = socket.socketpair()
         with theirs:
             self._process = subprocess.Popen(
-                [sys.executable, "-P", "-m", sweeper.__name__],
+                [sys.executable, "-m", sweeper.__name__],
                 stdin=theirs.fileno(),
                 stdout=subprocess.DEVNULL,
                 pass_fds=[staging, known],

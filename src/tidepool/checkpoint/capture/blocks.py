@@ -1,0 +1,146 @@
+"""Fingerprints a capture's blocks on several threads, holds those that have changed, and names them."""
+
+from __future__ import annotations
+
+import ctypes
+import errno
+import os
+import threading
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass
+from itertools import count
+
+from tidepool.checkpoint.capture import native
+from tidepool.checkpoint.capture.held import MAX_THREADS, SCRATCH_PAGES, HeldPages
+from tidepool.checkpoint.capture.mappings import Mapping
+from tidepool.checkpoint.capture.native import IN_FILE, address
+from tidepool.checkpoint.errors import BadCopy
+from tidepool.checkpoint.tables.arrays import BLOCK, BLOCK_PAGES, PAGE, Array, batches, np, to_flags
+from tidepool.checkpoint.tables.manifest import DIGEST_BYTES, NAME_BYTES, hash_blocks
+
+_NAMED_PAGES = 128  # at a time, which stay in a core's cache
+_FILE_COST = 3  # opening one takes as long as reading this many pages
+
+
+@dataclass
+class Blocks:
+    rows: Array  # of `native.ROW`
+    prints: Array
+    slots: Array
+    names: Array  # as bytes; zeros until a block has been named
+
+    @classmethod
+    def blank(cls, count: int) -> Blocks:
+        prints, slots = (
+            np.empty((count, BLOCK_PAGES, 2), np.uint64),
+            np.empty((count, BLOCK_PAGES), np.uint32),
+        )
+        return cls(np.zeros(count, native.ROW), prints, slots, np.zeros((count, NAME_BYTES), np.uint8))
+
+    @classmethod
+    def join(cls, parts: list[Blocks]) -> Blocks:
+        if len(parts) == 1:
+            return parts[0]
+        columns = zip(*(vars(part).values() for part in [*parts, cls.blank(0)]), strict=True)
+        return cls(*map(np.concatenate, columns))
+
+    def take(self, rows: Array | slice) -> Blocks:
+        return Blocks(*(column[rows] for column in vars(self).values()))
+
+
+@dataclass
+class Files:
+    """Where some blocks are read from."""
+
+    folder: int
+    names: bytes  # each ends in a zero byte
+    force_open: Callable[[bytes], int]
+    mapping: Mapping | None = None
+
+
+def verified(held: HeldPages, key: native.Key, slots: Array, prints: Callable[[], Array], to: Array) -> Array:
+    """Reads held pages, and checks any that have been on the disk."""
+    try:
+        pages = held.read(slots, to)
+    except OSError as error:
+        raise BadCopy(f"The disk cannot read a captured page: {error}") from None
+    if (slots >= IN_FILE).any() and (key.fingerprints(pages) != prints()).any():
+        raise BadCopy("The disk has changed a captured page.")
+    return pages
+
+
+class Readers:
+    """The threads of one capture. The job's own cores are idle meanwhile."""
+
+    def __init__(self, held: HeldPages, key: native.Key, formers: Array | None, hold: int, expected: int):
+        """`expected` pages are likely to have changed. Memory beyond that serves to name blocks later."""
+        self._held, self._key, self._formers, self._expected = held, key, formers, expected
+        known = None if formers is None else address(formers)
+        self._pass = native.Pass(address(key.bytes), known, ctypes.addressof(held.pool), hold)
+        self._threads = ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), MAX_THREADS), "capture")
+        self._numbers, self._own = count(), threading.local()
+        native.calls().catch_bus_errors()
+
+    def read(self, blocks: Blocks, files: Files) -> list[Future[None]]:
+        left = blocks.rows["size"] - blocks.rows["position"].astype(np.uint64) * BLOCK
+        pages = np.where(left < BLOCK, left // PAGE + 1 + _FILE_COST, BLOCK_PAGES).astype(np.int32)
+        parts = batches(np.arange(len(pages)), pages, SCRATCH_PAGES - 2 * BLOCK_PAGES, SCRATCH_PAGES)
+        spans = [slice(int(part[0]), int(part[-1]) + 1) for part in parts]
+        return [self._threads.submit(self._read, blocks, span, files) for span in spans]
+
+    def name(self, blocks: Blocks, rows: Array) -> None:
+        """Names rows whose pages are all held."""
+        present = to_flags(blocks.rows["present"][rows])
+        if not hasattr(self._own, "buffer"):
+            self._own.buffer = np.empty((_NAMED_PAGES + BLOCK_PAGES, PAGE), np.uint8)
+        counts, slots = present.sum(axis=1), blocks.slots[rows][present]
+        stops, digests = np.cumsum(counts), []
+        for some in batches(np.arange(len(rows)), counts, _NAMED_PAGES, _NAMED_PAGES):
+            its = slots[stops[some[0]] - counts[some[0]] : stops[some[-1]]]
+            if its.max() < IN_FILE:
+                pages = self._held.view(its, self._own.buffer)
+            else:
+                prints = blocks.prints[rows[some]][present[some]]
+                pages = verified(self._held, self._key, its, prints.view, self._own.buffer)
+            digests += hash_blocks(pages, counts[some])
+        blocks.names[rows, :DIGEST_BYTES] = np.frombuffer(b"".join(digests), np.uint8).reshape(
+            -1, DIGEST_BYTES
+        )
+        blocks.names[rows, DIGEST_BYTES:] = blocks.rows["present"][rows].astype("<u2")[:, None].view(np.uint8)
+
+    def stop(self) -> None:
+        """No thread is still at work when this returns."""
+        self._threads.shutdown(cancel_futures=True)
+
+    def _read(self, whole: Blocks, span: slice, files: Files) -> None:
+        blocks = whole.take(span)
+        task = native.Task(files.folder, files.names, -1, count=len(blocks.rows))
+        task.rows, task.prints, task.slots = map(address, (blocks.rows, blocks.prints, blocks.slots))
+        if files.mapping:
+            task.mapped, task.mapped_blocks = files.mapping.address, files.mapping.blocks
+        is_tight = self._held.memory_left < self._expected + MAX_THREADS * SCRATCH_PAGES
+        if is_tight := is_tight and self._pass.hold == native.HOLD_CHANGED:
+            if not hasattr(self._own, "scratch"):
+                self._own.scratch = self._held.scratch(next(self._numbers))
+            task.scratch = self._own.scratch
+        while (error := self._scan(task)) == errno.EACCES:
+            self._read_by_force(task, blocks.rows["name"], files)
+        native.check(error)
+        if is_tight:
+            present, changed = blocks.rows["present"], blocks.rows["changed"]
+            self.name(blocks, np.flatnonzero((changed != 0) & (present & ~changed != 0)))
+            blocks.slots *= to_flags(changed)
+
+    def _read_by_force(self, task: native.Task, names: Array, files: Files) -> None:
+        start, count = int(names[task.done]), task.count
+        task.file = files.force_open(files.names[start : files.names.index(0, start)])
+        try:
+            task.count = int(np.flatnonzero(names == start)[-1]) + 1
+            native.check(self._scan(task))
+        finally:
+            os.close(task.file)
+            task.file, task.count = -1, count
+
+    def _scan(self, task: native.Task) -> int:
+        return int(native.calls().scan(ctypes.byref(self._pass), ctypes.byref(task)))

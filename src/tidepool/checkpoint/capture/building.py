@@ -1,0 +1,22 @@
+"""Compiles native.c. The wheel's build runs this file by itself, so it imports nothing of Tidepool."""
+
+import os
+import shlex
+import subprocess
+import tempfile
+import zlib
+from pathlib import Path
+
+SOURCE = Path(__file__).with_name("native.c")
+
+
+def library(compiler: list[str] | None = None) -> Path:
+    """It is named after its source, so a checkout in which that has changed builds it again."""
+    built = SOURCE.with_name(f"native-{zlib.crc32(SOURCE.read_bytes()):08x}.so")
+    if not built.exists():
+        with tempfile.TemporaryDirectory(dir=SOURCE.parent) as folder:
+            new = Path(folder, built.name)
+            command = compiler or shlex.split(os.environ.get("CC", "cc"))
+            subprocess.run([*command, "-O2", "-shared", "-fPIC", "-o", new, SOURCE], check=True)
+            new.replace(built)
+    return built

@@ -1,0 +1,154 @@
+"""Where a runner holds pages until a holder has them: in memory, and past its limit in an unnamed file.
+
+A page's place is its *slot*. Slots are used again from save to save, since touching new memory costs ten
+times as much as copying a page. A slot is free once no `Holding` names it.
+"""
+
+from __future__ import annotations
+
+import ctypes
+import mmap
+import os
+import tempfile
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from weakref import WeakSet, finalize
+
+from tidepool.checkpoint.capture import native
+from tidepool.checkpoint.capture.native import IN_FILE, address
+from tidepool.checkpoint.errors import NoCopy
+from tidepool.checkpoint.tables.arrays import PAGE, Array, np
+
+SCRATCH_PAGES = 2048  # for each thread
+MAX_THREADS = 8
+_FIRST_SLOT = 1 + MAX_THREADS * SCRATCH_PAGES  # after a page of zeros, and the scratch space
+_MAP_NORESERVE = 0x4000
+_CHUNK = 256  # pages that are given back together
+
+
+class Holding:
+    """Sixteen slots for each row, with 0 for a page that is not held."""
+
+    def __init__(self, pages: HeldPages, slots: Array) -> None:
+        self.slots = slots
+        self.used = slots[slots != 0]
+        pages.claim(self)
+
+
+class HeldPages:
+    def __init__(self, folder: Path) -> None:
+        self.spare = 0  # free pages that stay in memory, for the next capture
+        self._most = os.sysconf("SC_PHYS_PAGES")
+        flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | _MAP_NORESERVE
+        self._memory = mmap.mmap(-1, (_FIRST_SLOT + self._most) * PAGE, flags)
+        self._memory.madvise(mmap.MADV_DONTFORK)  # or starting a sandbox would make every page fault again
+        self._memory.madvise(mmap.MADV_DONTDUMP)
+        with tempfile.TemporaryFile(dir=folder) as file:
+            self.pool = native.Pool(address(np.frombuffer(self._memory, np.uint8)), os.dup(file.fileno()))
+        finalize(self, os.close, self.pool.file)
+        self._lock = threading.RLock()  # a collection may end a holding at any moment
+        self._holdings: WeakSet[Holding] = WeakSet()
+        self._touched = np.zeros(0, bool)  # for each chunk from the first slot on
+        self._captures = 0
+        self._is_revoked = False
+
+    @property
+    def memory_bytes(self) -> int:
+        return int(self._touched.sum()) * _CHUNK * PAGE
+
+    @property
+    def memory_left(self) -> int:
+        """Pages, while a capture is under way."""
+        return int(self.pool.in_memory.limit - self.pool.in_memory.taken)
+
+    def claim(self, holding: Holding) -> None:
+        with self._lock:
+            self._holdings.add(holding)
+        finalize(holding, self.trim).atexit = False
+
+    @contextmanager
+    def filling(self, limit: int) -> Iterator[None]:
+        """For one capture at a time. Its slots are free again afterwards, unless a `Holding` has them."""
+        with self._lock:
+            assert not self._captures
+            self._captures += 1
+        in_memory, in_file = self._in_use()
+        listed = [np.flatnonzero(~in_memory).astype(np.uint32), np.flatnonzero(~in_file).astype(np.uint32)]
+        free = max(min(limit // PAGE, self._most) - int(in_memory.sum()), 0)
+        listed[0] += _FIRST_SLOT
+        supply = native.Supply(address(listed[0]), len(listed[0]), _FIRST_SLOT + len(in_memory), free)
+        self.pool.in_memory = supply
+        self.pool.in_file = native.Supply(address(listed[1]), len(listed[1]), len(in_file), IN_FILE // 2)
+        try:
+            yield
+        finally:
+            with self._lock:
+                self._captures -= 1
+                self._note_touched(listed[0], len(in_memory), min(self.pool.in_memory.taken, free))
+                self.trim()
+
+    def scratch(self, thread: int) -> int:
+        return 1 + thread * SCRATCH_PAGES
+
+    def read(self, slots: Array, buffer: Array) -> Array:
+        """Copies those pages to the start of `buffer`. Those from the file are not verified."""
+        slots, pages = np.ascontiguousarray(slots, np.uint32), buffer[: len(slots)]
+        assert pages.nbytes == len(slots) * PAGE
+        error = native.calls().gather(ctypes.byref(self.pool), address(slots), len(slots), address(pages))
+        if self._is_revoked:
+            raise NoCopy("The runner has given the checkpoint's memory back.")
+        native.check(error)
+        return pages
+
+    def view(self, slots: Array, buffer: Array) -> Array:
+        """As `read`, but with no copy where they lie in order."""
+        first = int(slots[0]) if len(slots) else 0
+        if not 0 < first < IN_FILE or (np.diff(slots) != 1).any():
+            return self.read(slots, buffer)
+        return np.frombuffer(self._memory, np.uint8, len(slots) * PAGE, first * PAGE).reshape(-1, PAGE)
+
+    def revoke(self) -> None:
+        """Gives everything back at once. Whoever is still reading gets `NoCopy`."""
+        with self._lock:
+            self._is_revoked, self.spare = True, 0
+            self._holdings.clear()
+            self.trim()
+
+    def trim(self) -> None:
+        with self._lock:
+            if self._captures:
+                return
+            in_memory, in_file = self._in_use()
+            os.ftruncate(self.pool.file, len(in_file) * PAGE)
+            used = np.zeros(len(self._touched) * _CHUNK, bool)
+            used[: len(in_memory)] = in_memory
+            free = _CHUNK - np.count_nonzero(used.reshape(-1, _CHUNK), axis=1)
+            idle = self._touched & (free == _CHUNK) & (np.cumsum(free) - free >= self.spare)
+            self._touched &= ~idle
+            edges = np.flatnonzero(np.diff(idle, prepend=False, append=False)) * _CHUNK + _FIRST_SLOT
+            scratch = [] if self.spare else [(1, _FIRST_SLOT)]
+            for start, stop in [*scratch, *edges.reshape(-1, 2).tolist()]:
+                at = self.pool.memory + start * PAGE
+                native.calls().madvise(at, (stop - start) * PAGE, mmap.MADV_DONTNEED)
+
+    def _in_use(self) -> tuple[Array, Array]:
+        """Flags for the slots in memory and in the file, each up to the last that is in use."""
+        with self._lock:
+            slots = np.concatenate([np.zeros(0, np.uint32), *(each.used for each in self._holdings)])
+        is_in_file = slots >= IN_FILE
+        return _flags(slots[~is_in_file] - _FIRST_SLOT), _flags(slots[is_in_file] - np.uint32(IN_FILE))
+
+    def _note_touched(self, listed: Array, fresh: int, taken: int) -> None:
+        stop = -(-(fresh + max(taken - len(listed), 0)) // _CHUNK)
+        touched = np.concatenate([self._touched, np.zeros(max(stop - len(self._touched), 0), bool)])
+        touched[(listed[:taken] - _FIRST_SLOT) // _CHUNK] = True
+        touched[fresh // _CHUNK : stop] = True
+        self._touched = touched
+
+
+def _flags(indices: Array) -> Array:
+    flags = np.zeros(int(indices.max()) + 1 if len(indices) else 0, bool)
+    flags[indices] = True
+    return flags

@@ -1,0 +1,308 @@
+/* The inner loop of a capture: fingerprint each page, and hold the blocks that have changed.
+ *
+ * It is C because Python cannot hash pages at the speed of memory, or outlive a SIGBUS. native.py mirrors
+ * every struct. Any number of threads may call anything at once. See journal/one-pass.md. */
+
+#define _GNU_SOURCE
+#include <errno.h>
+#include <fcntl.h>
+#include <setjmp.h>
+#include <signal.h>
+#include <stdint.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+#ifdef __x86_64__
+#include <immintrin.h>
+#endif
+
+enum { PAGE = 4096, PAGES = 16, BLOCK = PAGE * PAGES, PASSES = 4, SHIFT = 16, WINDOW = 128, ANCHOR = 32 };
+#define IN_FILE 0x80000000u /* marks a slot of the overflow file */
+
+/* A fingerprint is NH, the hash inside UMAC and Adiantum, in four passes with a shifted key. Its 256 bits are
+ * then folded to 128 by two multiply-shift hashes. While the key is secret, two different pages share a
+ * fingerprint with a chance of at most 2^-127, whatever they hold. */
+typedef struct {
+    uint32_t words[PAGE / 4 + SHIFT * (PASSES - 1)];
+    uint64_t fold[2][PASSES + 1][2];
+    uint64_t of_zeros[2]; /* XORed in, so that a page of zeros has a fingerprint of zeros */
+} Key;
+
+typedef struct { uint64_t half[2]; } Print;
+
+static void nh_plain(const uint32_t *key, const char *page, uint64_t *sums) {
+    memset(sums, 0, PASSES * sizeof *sums);
+    for (int at = 0; at < PAGE / 4; at += 2) {
+        uint32_t pair[2];
+        memcpy(pair, page + 4 * at, sizeof pair);
+        for (int pass = 0; pass < PASSES; pass++) {
+            const uint32_t *its = key + at + SHIFT * pass;
+            sums[pass] += (uint64_t)(uint32_t)(pair[0] + its[0]) * (uint32_t)(pair[1] + its[1]);
+        }
+    }
+}
+
+#ifdef __x86_64__
+__attribute__((target("avx2"))) static void nh_avx2(const uint32_t *key, const char *page, uint64_t *sums) {
+    __m256i lanes[PASSES] = {0};
+    for (int at = 0; at < PAGE / 4; at += 8) {
+        __builtin_prefetch(page + 4 * at + PAGE); /* the hardware's prefetcher stops at a page's end */
+        __m256i words = _mm256_loadu_si256((const void *)(page + 4 * at));
+#pragma GCC unroll 4
+        for (int pass = 0; pass < PASSES; pass++) {
+            __m256i x = _mm256_add_epi32(words, _mm256_loadu_si256((const void *)(key + at + SHIFT * pass)));
+            lanes[pass] = _mm256_add_epi64(lanes[pass], _mm256_mul_epu32(x, _mm256_srli_epi64(x, 32)));
+        }
+    }
+#pragma GCC unroll 4
+    for (int pass = 0; pass < PASSES; pass++)
+        sums[pass] = (uint64_t)lanes[pass][0] + lanes[pass][1] + lanes[pass][2] + lanes[pass][3];
+}
+#endif
+
+static void (*nh)(const uint32_t *, const char *, uint64_t *) = nh_plain;
+
+void use_vectors(int wanted) {
+    nh = nh_plain;
+#ifdef __x86_64__
+    if (wanted && __builtin_cpu_supports("avx2")) nh = nh_avx2;
+#endif
+}
+
+void fingerprint(const Key *key, const char *pages, size_t count, Print *prints) {
+    for (size_t page = 0; page < count; page++) {
+        uint64_t sums[PASSES + 1];
+        nh(key->words, pages + page * PAGE, sums);
+        sums[PASSES] = 1;
+        for (int half = 0; half < 2; half++) {
+            unsigned __int128 total = 0;
+            for (int i = 0; i <= PASSES; i++)
+                total += ((unsigned __int128)key->fold[half][i][1] << 64 | key->fold[half][i][0]) * sums[i];
+            prints[page].half[half] = (uint64_t)(total >> 64) ^ key->of_zeros[half];
+        }
+    }
+}
+
+/* A weak hash of a few bytes. It is only a hint at where data has moved to. */
+static uint64_t anchor_at(const char *bytes) {
+    uint64_t w[ANCHOR / 8];
+    memcpy(w, bytes, sizeof w);
+    uint64_t sum = w[0] + (w[1] << 17 | w[1] >> 47) + (w[2] << 33 | w[2] >> 31) + (w[3] << 49 | w[3] >> 15);
+    return (sum ^ sum >> 29) * 0x9E3779B97F4A7C15u;
+}
+
+/* Lists up to `room` offsets and their anchors, where `sieve` has the bit that the anchor's top bits name. */
+size_t find_anchors(const char *bytes, size_t size, const uint8_t *sieve, int bits, uint64_t *found, size_t room) {
+    size_t count = 0;
+    for (size_t at = 0; at + ANCHOR <= size && count < room; at++) {
+        uint64_t anchor = anchor_at(bytes + at), bit = anchor >> (64 - bits);
+        if (sieve[bit / 8] >> bit % 8 & 1) {
+            found[2 * count] = at;
+            found[2 * count++ + 1] = anchor;
+        }
+    }
+    return count;
+}
+
+/* Free slots: those listed, and then all from `fresh` on, up to `limit` in all. */
+typedef struct { const uint32_t *listed; uint64_t count, fresh, limit, taken; } Supply;
+typedef struct { char *memory; int64_t file; Supply in_memory, in_file; } Pool;
+
+static int take(Supply *supply, int count, uint32_t mark, uint32_t *slots) {
+    uint64_t first = __atomic_fetch_add(&supply->taken, count, __ATOMIC_RELAXED);
+    if (first + count > supply->limit) return 0;
+    for (uint64_t i = first; i < first + count; i++)
+        *slots++ = mark | (i < supply->count ? supply->listed[i] : supply->fresh + i - supply->count);
+    return 1;
+}
+
+/* Moves all of `size` bytes. Returns 0, or an errno: ENODATA if the file ends first. */
+static int move(int writing, int file, char *bytes, size_t size, off_t at) {
+    while (size) {
+        ssize_t done = writing ? pwrite(file, bytes, size, at) : pread(file, bytes, size, at);
+        if (done < 0 && errno == EINTR) continue;
+        if (done <= 0) return done ? errno : ENODATA;
+        bytes += done, size -= done, at += done;
+    }
+    return 0;
+}
+
+static size_t run_length(const uint32_t *slots, size_t count) {
+    size_t run = 1;
+    while (run < count && slots[run] == slots[0] + run) run++;
+    return run;
+}
+
+/* It writes past the caches, which spares reading what is overwritten. */
+static void stream(char *to, const char *from, size_t size) {
+#ifdef __x86_64__
+    for (size_t at = 0; at < size; at += 16) _mm_stream_si128((void *)(to + at), _mm_loadu_si128((const void *)(from + at)));
+    _mm_sfence();
+#else
+    memcpy(to, from, size);
+#endif
+}
+
+/* Slot 0 is a page of zeros. Pages from the file come with no guarantee. */
+int gather(const Pool *pool, const uint32_t *slots, size_t count, char *pages) {
+    for (size_t i = 0, run; i < count; i += run) {
+        run = run_length(slots + i, count - i);
+        off_t at = (off_t)(slots[i] & ~IN_FILE) * PAGE;
+        int error = 0;
+        if (slots[i] & IN_FILE) error = move(0, pool->file, pages + i * PAGE, run * PAGE, at);
+        else memcpy(pages + i * PAGE, pool->memory + at, run * PAGE);
+        if (error) return error;
+    }
+    return 0;
+}
+
+typedef struct {
+    uint64_t size;     /* of its file */
+    uint64_t anchor;   /* of its first page that is not zeros */
+    uint32_t name;     /* where its file's name begins */
+    uint32_t position; /* in blocks */
+    int32_t former;    /* its row in the last capture, or -1 */
+    int32_t owner;
+    uint16_t present, changed; /* a bit for each page */
+    uint32_t unused;
+} Row;
+
+enum { HOLD_NONE, HOLD_CHANGED, HOLD_ALL };
+typedef struct { const Key *key; const Print (*formers)[PAGES]; Pool *pool; int64_t hold; } Pass;
+
+typedef struct {
+    int64_t folder;
+    const char *names;
+    int64_t file;       /* if not -1, the rows' one file, already open */
+    const char *mapped; /* if not null, the first `mapped_blocks` of the rows' one file */
+    uint64_t mapped_blocks;
+    uint64_t scratch;   /* if not 0, the next slot for a page that is wanted only to name its block */
+    Row *rows;
+    Print (*prints)[PAGES];
+    uint32_t (*slots)[PAGES];
+    uint64_t count, done;
+} Task;
+
+static int hold(const Pass *pass, Task *task, const char *block, const Row *row, uint32_t *slots) {
+    Pool *pool = pass->pool;
+    unsigned kept = task->scratch && pass->hold != HOLD_ALL ? row->present & row->changed : row->present;
+    uint32_t taken[PAGES], *next = taken;
+    int count = __builtin_popcount(kept);
+    if (!take(&pool->in_memory, count, 0, taken) && !take(&pool->in_file, count, IN_FILE, taken)) return EFBIG;
+    for (int page = 0; page < PAGES; page++)
+        slots[page] = kept >> page & 1 ? *next++ : row->present >> page & 1 ? task->scratch++ : 0;
+    for (size_t page = 0, run; page < PAGES; page += run) {
+        run = slots[page] ? run_length(slots + page, PAGES - page) : 1;
+        off_t at = (off_t)(slots[page] & ~IN_FILE) * PAGE;
+        int error = 0;
+        if (slots[page] & IN_FILE) error = move(1, pool->file, (char *)block + page * PAGE, run * PAGE, at);
+        else if (slots[page] && kept >> page & 1) stream(pool->memory + at, block + page * PAGE, run * PAGE);
+        else if (slots[page]) memcpy(pool->memory + at, block + page * PAGE, run * PAGE);
+        if (error) return error;
+    }
+    return 0;
+}
+
+static int take_in(const Pass *pass, Task *task, const char *block, size_t pages) {
+    static const Print none[PAGES];
+    Row *row = task->rows + task->done;
+    Print *prints = task->prints[task->done];
+    const Print *formers = row->former < 0 ? none : pass->formers[row->former];
+    fingerprint(pass->key, block, pages, prints);
+    memset(prints + pages, 0, (PAGES - pages) * sizeof *prints);
+    memset(task->slots[task->done], 0, sizeof *task->slots);
+    row->present = row->changed = 0;
+    for (int page = 0; page < PAGES; page++) {
+        row->present |= !!memcmp(prints + page, none, sizeof *prints) << page;
+        row->changed |= !!memcmp(prints + page, formers + page, sizeof *prints) << page;
+    }
+    if (!row->present) return 0;
+    row->anchor = anchor_at(block + __builtin_ctz(row->present) * PAGE);
+    int wanted = pass->hold == HOLD_ALL || (pass->hold == HOLD_CHANGED && row->changed);
+    return wanted ? hold(pass, task, block, row, task->slots[task->done]) : 0;
+}
+
+/* Reading a mapped file raises SIGBUS if it has been cut short, or if the disk fails. */
+static __thread __attribute__((tls_model("initial-exec"))) sigjmp_buf *volatile escape;
+static struct sigaction former_action;
+
+static void on_bus_error(int signal) {
+    if (escape) siglongjmp(*escape, 1);
+    sigaction(signal, &former_action, NULL);
+    raise(signal);
+}
+
+void catch_bus_errors(void) {
+    struct sigaction ours = {.sa_handler = on_bus_error, .sa_flags = SA_NODEFER}, former;
+    if (!sigaction(SIGBUS, &ours, &former) && former.sa_handler != on_bus_error) former_action = former;
+}
+
+static int take_in_mapped(const Pass *pass, Task *task, const char *block) {
+    sigjmp_buf here;
+    uint64_t scratch = task->scratch;
+    if (sigsetjmp(here, 0)) {
+        escape = NULL;
+        task->scratch = scratch;
+        return EFAULT;
+    }
+    escape = &here;
+    int error = take_in(pass, task, block, PAGES);
+    escape = NULL;
+    return error;
+}
+
+/* Only what is in memory is read through the mapping, since touching a hole in tmpfs would fill it. */
+typedef struct { uint64_t first, count; unsigned char pages[WINDOW][PAGES]; } Resident;
+
+static int is_resident(const Task *task, Resident *known, uint64_t position) {
+    if (position >= task->mapped_blocks) return 0;
+    if (position - known->first >= known->count) {
+        known->first = position;
+        known->count = task->mapped_blocks - position < WINDOW ? task->mapped_blocks - position : WINDOW;
+        if (mincore((char *)task->mapped + position * BLOCK, known->count * BLOCK, known->pages[0]))
+            memset(known->pages, 0, sizeof known->pages);
+    }
+    int all = 1;
+    for (int page = 0; page < PAGES; page++) all &= known->pages[position - known->first][page];
+    return all;
+}
+
+/* Goes on from row `done`. Returns 0, or the errno of the row at which it stopped. */
+int scan(const Pass *pass, Task *task) {
+    char buffer[BLOCK] __attribute__((aligned(64)));
+    Resident resident = {0};
+    int own = -1, error = 0;
+    for (uint32_t opened = 0; task->done < task->count; task->done++) {
+        const Row *row = task->rows + task->done;
+        uint64_t at = (uint64_t)row->position * BLOCK, size = row->size - at < BLOCK ? row->size - at : BLOCK;
+        if (size == BLOCK && is_resident(task, &resident, row->position)) {
+            if (!(error = take_in_mapped(pass, task, task->mapped + at))) continue;
+            if (error != EFAULT) break; /* otherwise reading it will tell what is wrong */
+        }
+        if (task->file < 0 && (own < 0 || opened != row->name)) {
+            if (own >= 0) close(own);
+            opened = row->name;
+            own = openat(task->folder, task->names + opened, O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_NOCTTY | O_CLOEXEC);
+            if (own < 0) return errno;
+        }
+        if ((error = move(0, task->file < 0 ? own : task->file, buffer, size, at))) break;
+        memset(buffer + size, 0, -size % PAGE);
+        if ((error = take_in(pass, task, buffer, (size + PAGE - 1) / PAGE))) break;
+    }
+    if (own >= 0) close(own);
+    return error;
+}
+
+typedef struct { int64_t mode, size, allocated, links, seconds, nanoseconds; uint64_t device, inode; } Status;
+
+/* The status of each of some names, which end in zero bytes. Returns 0 or an errno. */
+int look(int folder, const char *names, const uint32_t *starts, size_t count, Status *found) {
+    for (size_t i = 0; i < count; i++) {
+        struct stat it;
+        if (fstatat(folder, names + starts[i], &it, AT_SYMLINK_NOFOLLOW)) return errno;
+        found[i] = (Status){it.st_mode, it.st_size, it.st_blocks * 512, it.st_nlink,
+                            it.st_mtim.tv_sec, it.st_mtim.tv_nsec, it.st_dev, it.st_ino};
+    }
+    return 0;
+}

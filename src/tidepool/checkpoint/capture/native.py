@@ -1,0 +1,85 @@
+"""Calls native.c, whose comments explain these types. Every call releases the interpreter's lock."""
+
+from __future__ import annotations
+
+import ctypes
+import errno
+import os
+from ctypes import Structure, c_char_p, c_int, c_int64, c_size_t, c_uint64, c_void_p
+from functools import cache
+
+from tidepool.checkpoint.capture.building import library
+from tidepool.checkpoint.tables.arrays import PAGE, Array, np
+
+IN_FILE = 2**31
+HOLD_NONE, HOLD_CHANGED, HOLD_ALL = range(3)
+KEY_BYTES = PAGE + 192 + 160  # before the fingerprint of zeros
+ROW = [
+    *(("size", "u8"), ("anchor", "u8"), ("name", "u4"), ("position", "u4"), ("former", "i4")),
+    *(("owner", "i4"), ("present", "u2"), ("changed", "u2"), ("unused", "u4")),
+]
+STATUS = [
+    *((field, "i8") for field in ("mode", "size", "allocated", "links", "seconds", "nanoseconds")),
+    *(("device", "u8"), ("inode", "u8")),
+]
+
+
+class Supply(Structure):
+    _fields_ = (("listed", c_void_p), *((field, c_uint64) for field in ("count", "fresh", "limit", "taken")))
+
+
+class Pool(Structure):
+    _fields_ = (("memory", c_void_p), ("file", c_int64), ("in_memory", Supply), ("in_file", Supply))
+
+
+class Pass(Structure):
+    _fields_ = (("key", c_void_p), ("formers", c_void_p), ("pool", c_void_p), ("hold", c_int64))
+
+
+class Task(Structure):
+    _fields_ = (
+        *(("folder", c_int64), ("names", c_char_p), ("file", c_int64)),
+        *(("mapped", c_void_p), ("mapped_blocks", c_uint64), ("scratch", c_uint64)),
+        *(("rows", c_void_p), ("prints", c_void_p), ("slots", c_void_p)),
+        *(("count", c_uint64), ("done", c_uint64)),
+    )
+
+
+@cache
+def calls() -> ctypes.CDLL:
+    loaded = ctypes.CDLL(str(library()), use_errno=True)
+    loaded.fingerprint.argtypes = c_void_p, c_void_p, c_size_t, c_void_p
+    loaded.find_anchors.argtypes = c_void_p, c_size_t, c_void_p, c_int, c_void_p, c_size_t
+    loaded.gather.argtypes = c_void_p, c_void_p, c_size_t, c_void_p
+    loaded.look.argtypes = c_int, c_char_p, c_void_p, c_size_t, c_void_p
+    loaded.madvise.argtypes = c_void_p, c_size_t, c_int  # libc's, since `mmap`'s keeps the lock
+    loaded.use_vectors(1)
+    return loaded
+
+
+def check(error: int) -> None:
+    if error == errno.ENODATA:
+        raise OSError("A file changed while it was being read")
+    if error:
+        raise OSError(error, os.strerror(error))
+
+
+def address(array: Array) -> int:
+    assert array.flags.c_contiguous
+    return array.ctypes.data
+
+
+class Key:
+    """No job ever sees it or a fingerprint, and neither leaves the agent's memory."""
+
+    def __init__(self) -> None:
+        room = np.zeros(KEY_BYTES + 16 + 64, np.uint8)
+        self.bytes = room[-address(room) % 64 :][: KEY_BYTES + 16]
+        self.bytes[:KEY_BYTES] = np.frombuffer(os.urandom(KEY_BYTES), np.uint8)
+        self.bytes[KEY_BYTES:] = self.fingerprints(np.zeros(PAGE, np.uint8)).view(np.uint8)
+
+    def fingerprints(self, pages: Array) -> Array:
+        """Two words for each page."""
+        prints = np.empty((pages.nbytes // PAGE, 2), np.uint64)
+        calls().fingerprint(address(self.bytes), address(pages), len(prints), address(prints))
+        return prints

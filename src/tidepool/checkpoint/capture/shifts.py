@@ -1,0 +1,102 @@
+"""Makes a patch for data that has moved by any distance, even where the base's pages are no longer held.
+
+The first bytes of each of the base's blocks are its *anchor*. Where one turns up in the new data, the pages
+around it are fingerprinted at that offset. One that matches *is* the base's page, and so can stand in for it
+in the dictionary that the receiver will use.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from functools import cached_property
+
+from tidepool.checkpoint.capture import native
+from tidepool.checkpoint.capture.imprint import Imprint
+from tidepool.checkpoint.capture.native import address
+from tidepool.checkpoint.tables.arrays import BLOCK, PAGE, Array, find, np
+from tidepool.checkpoint.wire import codec
+from tidepool.checkpoint.wire.messages import MAX_REFERENCE_ROWS
+
+_PROBE_BYTES = BLOCK + 32  # any moved stretch of this length has an anchor in it
+_PATIENCE = 8  # after so many frames in a row with no hit, only one in so many is probed
+_MAX_HITS = 16384
+_PATCH_TABLE_BITS = 18  # enough for the long matches of moved data, and four times as quick as 20
+
+
+class ShiftFinder:
+    def __init__(self, base: Imprint, key: native.Key, read: Callable[[Array, Array], Array | None]) -> None:
+        """`read` gives the flagged pages of some of the base's rows, if they are held."""
+        self._base, self._key, self._read = base, key, read
+        self._misses = 0
+
+    def patch(self, pages: Array, sources: Array) -> tuple[list[int], bytes]:
+        """The base's rows that it refers to, or none, and the patch."""
+        content, manifest = pages.reshape(-1), self._base.manifest
+        self._misses += 1
+        if self._misses > _PATIENCE:
+            middle = max(len(content) - _PROBE_BYTES, 0) // 2
+            if self._misses % _PATIENCE or not self._hits(content[middle:][:_PROBE_BYTES]):
+                return [], b""
+        if not (hits := self._hits(content)):
+            return [], b""
+        near = [*hits, *(row - 1 for row in hits), *(row + 1 for row in hits), *sources.tolist()]
+        rows = np.array(
+            sorted([row for row in dict.fromkeys(near) if 0 <= row < len(manifest)][:MAX_REFERENCE_ROWS])
+        )
+        held = self._read(rows, manifest.present(rows))
+        if held is None:
+            rows, patch = self._patch_by_fingerprints(content, hits)
+        else:
+            patch = codec.compress(content.data, held.tobytes(), _PATCH_TABLE_BITS)
+        if len(rows):
+            self._misses = 0
+        return rows.tolist(), patch
+
+    def _patch_by_fingerprints(self, content: Array, hits: dict[int, int]) -> tuple[Array, bytes]:
+        manifest = self._base.manifest
+        places = {row - 1: at - int(manifest.page_counts[row - 1]) * PAGE for row, at in hits.items() if row}
+        known: dict[int, tuple[Array, Array]] = {}  # for a row: which of its pages, and their content
+        for row, at in (places | hits).items():
+            prints = self._base.prints[row][manifest.present(np.array([row]))[0]]
+            first, stop = max(-(at // PAGE), 0), min((len(content) - at) // PAGE, len(prints))
+            if first < stop and len(known) < MAX_REFERENCE_ROWS:
+                window = content[at + first * PAGE : at + stop * PAGE].reshape(-1, PAGE)
+                same = (self._key.fingerprints(window) == prints[first:stop]).all(axis=1)
+                if same.any():
+                    known[row] = np.flatnonzero(same) + first, window if same.all() else window[same]
+        rows = np.array(sorted(known), np.int64)
+        if not known:
+            return rows, b""
+        counts = manifest.page_counts[rows]
+        dictionary, is_unknown = np.empty((int(counts.sum()), PAGE), np.uint8), np.ones(counts.sum(), bool)
+        for row, start in zip(rows.tolist(), (np.cumsum(counts) - counts).tolist(), strict=True):
+            dictionary[start + known[row][0]], is_unknown[start + known[row][0]] = known[row][1], False
+        for _ in range(3):
+            # A match may run on into the filling by chance. Then the opposite filling gives other bytes.
+            filling = np.frombuffer(np.random.default_rng().bytes(PAGE), np.uint8)
+            dictionary[is_unknown] = filling
+            patch = codec.compress(content.data, dictionary.tobytes(), _PATCH_TABLE_BITS)
+            dictionary[is_unknown] = ~filling
+            unpacked = codec.decompress(patch, len(content), dictionary.tobytes())
+            if np.array_equal(np.frombuffer(unpacked, np.uint64), content.view(np.uint64)):
+                return rows, patch
+        return rows[:0], b""
+
+    def _hits(self, content: Array) -> dict[int, int]:
+        """Rows of the base that seem to begin in these bytes, and where."""
+        anchors, rows, sieve, bits = self._index
+        found = np.empty((_MAX_HITS, 2), np.uint64)
+        search = native.calls().find_anchors
+        count = search(address(content), len(content), address(sieve), bits, address(found), _MAX_HITS)
+        at = find(anchors, found[:count, 1])
+        return dict(zip(rows[at[at >= 0]].tolist(), found[:count, 0][at >= 0].tolist(), strict=True))
+
+    @cached_property
+    def _index(self) -> tuple[Array, Array, Array, int]:
+        """The sorted anchors and their rows, and a sieve of their top bits that spares most of the search."""
+        anchors, rows, counts = np.unique(self._base.anchors, return_index=True, return_counts=True)
+        anchors, rows = anchors[counts == 1], rows[counts == 1]  # a common one says nothing about place
+        bits = len(anchors).bit_length() + 8
+        sieve, tops = np.zeros(2**bits // 8, np.uint8), (anchors >> np.uint64(64 - bits)).astype(np.int64)
+        np.bitwise_or.at(sieve, tops // 8, (1 << tops % 8).astype(np.uint8))
+        return anchors, rows, sieve, bits

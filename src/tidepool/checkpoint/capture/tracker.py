@@ -1,0 +1,276 @@
+"""Follows one instance's directory from checkpoint to checkpoint, by fingerprints and not by a copy."""
+
+from __future__ import annotations
+
+import threading
+from collections.abc import Iterable, Iterator
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from weakref import WeakSet, ref
+
+import msgspec
+
+from tidepool.checkpoint.capture import native
+from tidepool.checkpoint.capture.blocks import Blocks, Readers
+from tidepool.checkpoint.capture.held import HeldPages, Holding
+from tidepool.checkpoint.capture.imprint import Formers, Imprint
+from tidepool.checkpoint.capture.mappings import Mappings
+from tidepool.checkpoint.capture.overlay import merge
+from tidepool.checkpoint.capture.scan import Scan, require_few
+from tidepool.checkpoint.capture.snapshot import Ancestor, Snapshot
+from tidepool.checkpoint.disk.room import full_disk_as_no_room
+from tidepool.checkpoint.errors import BadCopy, NoCopy, TooLarge
+from tidepool.checkpoint.tables import spill
+from tidepool.checkpoint.tables.arrays import PAGE, Array, np, to_flags
+from tidepool.checkpoint.tables.entries import Entry, NewEntries, require_fits
+from tidepool.checkpoint.tables.manifest import (
+    MAX_EXTRA_BYTES,
+    NAME_BYTES,
+    Manifest,
+    digest_of,
+    place_keys,
+)
+from tidepool.model.formats import Format
+from tidepool.model.ids import JobId
+from tidepool.model.job import Checkpoint
+
+SMALL_BYTES = 64 * 2**20  # a state of up to this much is held whole
+UNLIMITED = 2**62
+_DRAFT_BASES = 2  # the latest checkpoints that a delta can be made from, besides the saved one
+_SPARE = 1.25
+
+
+@dataclass(frozen=True)
+class Sealed:
+    checkpoint: Checkpoint
+    base: Checkpoint | None  # what a receiver must have, or a later checkpoint; None if everything is held
+    size: int  # on the wire, for a first copy
+    delta_size: int  # on the wire, for a holder of the saved checkpoint
+    changed: int  # bytes of pages since the saved checkpoint
+    is_small: bool  # it costs little to keep once it has been saved
+
+
+@dataclass
+class _Latest:
+    imprint: Imprint
+    formers: Formers
+    ancestors: list[Ancestor]  # of it, the oldest first
+    holding: ref[Holding]  # it goes when the snapshot does, which is once it has been saved
+    kept: Holding | None  # unless the state is small
+
+
+class Tracker:
+    """Everything blocks. There is one capture at a time, and one that is not sealed changes nothing."""
+
+    def __init__(self, job: JobId, directory: Path, overflow: Path) -> None:
+        """Pages that do not fit in memory go to an unnamed file in the folder `overflow`."""
+        np.unique(np.random.default_rng().random(1))  # loads what would otherwise lengthen the first pause
+        self.job, self.directory = job, directory
+        self.key, self.held, self.mappings = native.Key(), HeldPages(overflow), Mappings()
+        self.latest: _Latest | None = None
+        self.snapshots: WeakSet[Snapshot] = WeakSet()
+        self.packing = 1.0  # the share of the state that compression leaves
+        self.expected_pages = 0  # that the next capture will find changed
+
+    def adopt(self, manifest: Manifest, wire_bytes: int | None = None) -> None:
+        """Call when the directory has just been restored from that checkpoint, before the job starts."""
+        hold = native.HOLD_ALL if manifest.page_bytes <= SMALL_BYTES else native.HOLD_NONE
+        self.latest = None
+        self.packing = min((wire_bytes or UNLIMITED) / max(manifest.page_bytes, 1), 1.0)
+        with Capture(self, None, hold, 2 * SMALL_BYTES) as capture:
+            blocks = capture.in_order(NewEntries())
+            places, masks = place_keys(blocks.rows["owner"], blocks.rows["position"]), blocks.rows["present"]
+            if np.array_equal(places, manifest.places) and np.array_equal(
+                to_flags(masks), manifest.present(np.arange(len(manifest)))
+            ):
+                imprint = Imprint(manifest, blocks.prints, blocks.rows["anchor"].copy())
+                self.advance(imprint, [], Holding(self.held, blocks.slots))
+
+    def capture(self, saved: Checkpoint | None, memory: int = UNLIMITED) -> Capture:
+        """The part inside the pause. It holds what has changed since `saved`, or else everything.
+
+        FIFOs are kept, empty; sockets and devices are left out. Raises `NoRoom` or `TooLarge`.
+        """
+        return Capture(self, saved, None, memory)
+
+    def advance(self, imprint: Imprint, ancestors: list[Ancestor], holding: Holding) -> None:
+        kept = holding if imprint.manifest.page_bytes <= SMALL_BYTES else None
+        self.latest = _Latest(imprint, Formers(imprint.manifest), ancestors, ref(holding), kept)
+
+    def checkpoints(self) -> list[Checkpoint]:
+        """Those whose snapshots are still in use."""
+        return [snapshot.manifest.checkpoint for snapshot in self.snapshots]
+
+    def close(self) -> None:
+        """Lets go of the job's files, and of all memory that no snapshot needs."""
+        self.latest, self.held.spare = None, 0
+        self.mappings.close()
+        self.held.trim()
+
+
+class Capture(ExitStack):
+    """Seal it, or close it. A step that fails closes it."""
+
+    def __init__(self, tracker: Tracker, saved: Checkpoint | None, hold: int | None, memory: int) -> None:
+        super().__init__()
+        self._tracker, self._saved, self._memory = tracker, saved, memory
+        self._lock, self._watch = threading.RLock(), spill.Watch()
+        self._latest = latest = tracker.latest
+        self._inherited = latest.holding() if latest else None
+        self._is_whole, had_all = self._plan()
+        if hold is None:
+            hold = native.HOLD_ALL if self._is_whole and not had_all else native.HOLD_CHANGED
+        self._hold = hold
+        self._scans: list[Scan] = []
+        self._merged: tuple[list[Entry], Blocks] | None = None
+        self._is_open = True
+        with self._step():
+            self.enter_context(tracker.held.filling(memory))
+            formers = latest.imprint.prints if latest else None
+            self._readers = Readers(tracker.held, tracker.key, formers, hold, tracker.expected_pages)
+            self.callback(self._readers.stop)
+            self.callback(tracker.mappings.turn)
+            self._scan = Scan(self._readers, latest.formers if latest else None, tracker.mappings)
+            self._scan.run(tracker.directory)
+
+    def overlay(self, folder: Path) -> None:
+        """Adds a still folder's files, in place of any at the same paths. Raises OSError if it cannot."""
+        with self._step():
+            upper = Scan(self._readers, self._latest.formers if self._latest else None, None)
+            upper.run(folder)
+            trees = self._merged or self._scan.finish(), upper.finish()
+            entries, moved = merge(trees[0][0], trees[1][0])
+            require_few(entries=len(entries))
+            for (_, blocks), indices in zip(trees, moved, strict=True):
+                blocks.rows["owner"] = np.array(indices)[blocks.rows["owner"]]
+            self._merged = entries, Blocks.join([blocks for _, blocks in trees])
+
+    def seal(self, epoch: int, number: int, extra: bytes = b"") -> tuple[Snapshot, Sealed]:
+        """After the pause. The root covers `extra`. Raises `TooLarge`, or `BadCopy` if the disk failed it."""
+        tracker = self._tracker
+        with self._step():
+            if len(extra) > MAX_EXTRA_BYTES:
+                raise TooLarge(f"A checkpoint's extra may have at most {MAX_EXTRA_BYTES:,} bytes.")
+            blocks = self.in_order(entries := NewEntries())
+            staged = int(np.count_nonzero(blocks.slots))
+            self._name(blocks)
+            manifest = _manifest(tracker.job, epoch, number, extra, entries, blocks)
+            imprint = Imprint(manifest, blocks.prints, blocks.rows["anchor"].copy())
+            ancestors = self._ancestors(blocks)
+            holding = Holding(tracker.held, self._slots_to_keep(blocks, ancestors, manifest))
+            snapshot = Snapshot(imprint, holding, ancestors, tracker.held, tracker.key)
+            size, packing = snapshot.size(tracker.packing)
+            delta_size, changed = snapshot.delta_size(self._saved), snapshot.changed_bytes(self._saved)
+            self._watch.check()
+            tracker.advance(imprint, ancestors, holding)
+            tracker.packing = packing
+            tracker.snapshots.add(snapshot)
+            if self._hold == native.HOLD_CHANGED or manifest.page_bytes <= SMALL_BYTES:
+                tracker.held.spare = min(int(_SPARE * staged), self._memory // PAGE) + 1
+                tracker.expected_pages = int(to_flags(blocks.rows["changed"]).sum())
+            self.close()
+        base, is_small = None if snapshot.is_whole else self._saved, manifest.page_bytes <= SMALL_BYTES
+        return snapshot, Sealed(manifest.checkpoint, base, size, delta_size or size, changed, is_small)
+
+    def close(self) -> None:
+        """Harmless during or after `seal`, and when repeated."""
+        with self._lock:
+            self._is_open, self._latest, self._inherited, self._merged = False, None, None, None
+            super().close()
+
+    def in_order(self, entries: NewEntries) -> Blocks:
+        """Lists the entries, and returns the manifest's rows."""
+        found: Iterable[Entry]
+        found, blocks = self._merged or self._scan.finish()
+        for entry in found:
+            entries.append(entry)
+        rows = blocks.rows
+        order = np.flatnonzero((rows["present"] != 0) & (rows["owner"] >= 0))
+        require_few(blocks=len(order))
+        keys = place_keys(rows["owner"][order], rows["position"][order])
+        if len(order) == len(rows) and (np.diff(keys) > 0).all():
+            return blocks
+        return blocks.take(order[np.argsort(keys, kind="stable")])
+
+    def _plan(self) -> tuple[bool, bool]:
+        """Whether everything must be held, and whether the last capture's pages all still are."""
+        if not (latest := self._latest):
+            return True, False
+        manifest, inherited = latest.imprint.manifest, self._inherited
+        can_follow = self._saved == manifest.checkpoint or (
+            inherited is not None
+            and any(each.manifest.checkpoint == self._saved for each in latest.ancestors)
+        )
+        had_all = inherited is not None and len(inherited.used) * PAGE == manifest.page_bytes
+        return not can_follow or manifest.page_bytes <= SMALL_BYTES, had_all
+
+    def _name(self, blocks: Blocks) -> None:
+        rows = blocks.rows
+        is_same = (rows["changed"] == 0) & (rows["former"] >= 0)
+        if self._latest:
+            names = self._latest.imprint.manifest.names.view(np.uint8).reshape(-1, NAME_BYTES)
+            blocks.names[is_same] = names[rows["former"][is_same]]
+        unnamed = np.flatnonzero(~blocks.names[:, -2:].any(axis=1))
+        for span in spill.spans(len(unnamed)):
+            self._readers.name(blocks, unnamed[span])
+
+    def _ancestors(self, blocks: Blocks) -> list[Ancestor]:
+        if not (latest := self._latest):
+            return []
+        rows = len(latest.imprint.manifest)
+        own = np.arange(rows, dtype=np.int32), np.zeros(rows, np.uint16)
+        line = [*latest.ancestors, Ancestor(latest.imprint.manifest, *own, latest.imprint, latest.kept)]
+        names = [each.manifest.checkpoint for each in line]
+        line = line[names.index(self._saved) :] if self._saved in names else line
+        kept = []
+        for age, each in enumerate(reversed(line)):
+            is_saved = each.manifest.checkpoint == self._saved
+            if is_saved or age < _DRAFT_BASES:
+                kept.append(each.then(blocks.rows["former"], blocks.rows["changed"]))
+                if age and not is_saved:
+                    kept[-1].imprint = kept[-1].holding = None
+        return kept[::-1]
+
+    def _slots_to_keep(self, blocks: Blocks, ancestors: list[Ancestor], manifest: Manifest) -> Array:
+        slots, rows = blocks.slots, blocks.rows
+        wanted = rows["present"] if self._is_whole else rows["present"] & ancestors[0].dirty
+        if self._inherited and self._hold == native.HOLD_CHANGED:
+            some = np.flatnonzero(wanted & ~rows["changed"])
+            inherited = self._inherited.slots[rows["former"][some]]
+            slots[some] = np.where(to_flags(rows["changed"][some]), slots[some], inherited)
+        flags = to_flags(wanted)
+        slots *= flags
+        assert np.count_nonzero(slots) == np.count_nonzero(flags)
+        return slots
+
+    @contextmanager
+    def _step(self) -> Iterator[None]:
+        with self._lock, full_disk_as_no_room(), ExitStack() as on_failure:
+            if not self._is_open:
+                raise NoCopy("The capture has been given up.")
+            on_failure.callback(self.close)
+            try:
+                with self._watch.explaining():
+                    yield
+            except BadCopy:
+                self._tracker.latest = None  # whose pages may be the bad ones
+                raise
+            on_failure.pop_all()
+
+
+def _manifest(
+    job: JobId, epoch: int, number: int, extra: bytes, entries: NewEntries, blocks: Blocks
+) -> Manifest:
+    listed = entries.finish(iter(np.bincount(blocks.rows["owner"], minlength=len(entries)).tolist()))
+    fields = Format.MANIFEST.version, job, epoch, number, extra
+    head = np.frombuffer(msgspec.msgpack.encode((*fields, None, None, None)), np.uint8)[
+        :-3
+    ]  # of a `Document`
+    columns = blocks.rows["position"].astype("<u4").view(np.uint8), blocks.names.reshape(-1)
+    encoded = spill.joined(
+        [head, *listed, *(part for each in columns for part in spill.as_msgpack(each.data))]
+    )
+    require_fits(len(encoded))
+    root = digest_of(spill.pieces(encoded.data)).hex()
+    return Manifest(encoded.data, job, Checkpoint(epoch, number, root))
