@@ -51,8 +51,9 @@ def outages(scenario: Scenario, seed: int) -> list[Outage]:
     return sorted(found, key=lambda outage: outage.at)
 
 
-def timeline(found: Iterable[Outage]) -> list[tuple[float, bool, Outage]]:
+def timeline(found: Iterable[Outage], begin: float = 0.0) -> list[tuple[float, bool, Outage]]:
     """(time, whether it begins, outage) for each beginning and each end, in order."""
+    found = [each for each in found if each.until >= begin]
     edges = [edge for each in found for edge in ((each.at, True, each), (each.until, False, each))]
     return sorted((edge for edge in edges if edge[0] < math.inf), key=lambda edge: edge[0])
 
@@ -99,18 +100,20 @@ class Outages:
 class Arrivals:
     """Says what to submit. The batches and their order depend on the seed alone; the pool sets the pace."""
 
-    def __init__(self, scenario: Scenario, seed: int) -> None:
+    def __init__(self, scenario: Scenario, seed: int, begin: float = 0.0) -> None:
+        """In a run that begins later than the scenario, the first jobs are part of the way through."""
         self._scenario = scenario
+        self._midway = _stream(seed, "midway", begin) if begin else None
         self._users = users(scenario)
         self._activity = [(rank + 1) ** -scenario.load.skew for rank in range(len(self._users))]
         self._timed = [
             batch
             for index, kind in sorted(enumerate(scenario.jobs), key=lambda pair: pair[1].at)
-            if kind.count
+            if kind.count and kind.at >= begin
             for batch in self._draw(_stream(seed, "jobs", index), [kind], kind.count)
         ]
         mix = [kind for kind in scenario.jobs if kind.count is None]
-        self._mix = self._draw(_stream(seed, "mix"), mix, scenario.load.total)
+        self._mix = self._draw(_stream(seed, "mix", *([begin] if begin else [])), mix, scenario.load.total)
         self._next = next(self._mix, None)
 
     @property
@@ -127,6 +130,9 @@ class Arrivals:
             batches.append(self._next)
             unfinished += len(self._next.tasks)
             self._next = next(self._mix, None)
+        if chance := self._midway:
+            self._midway = None
+            return [Batch(b.user, b.kind, tuple(_rest(chance, b.kind) for _ in b.tasks)) for b in batches]
         return batches
 
     def _draw(self, chance: Random, kinds: list[JobClass], total: int | None) -> Iterator[Batch]:
@@ -145,6 +151,13 @@ class Arrivals:
 def _task(chance: Random, kind: JobClass) -> Task:
     length = chance.uniform(min(kind.length), max(kind.length))
     return Task(round(length, 3), chance.randint(min(kind.state), max(kind.state)))
+
+
+def _rest(chance: Random, kind: JobClass) -> Task:
+    """What is left of a job that is met by chance, which is likelier to be a long one."""
+    while (task := _task(chance, kind)).length < chance.uniform(0, max(kind.length)):
+        pass
+    return Task(round(chance.uniform(1, task.length), 3), task.state)
 
 
 def _stream(seed: int, *purpose: object) -> Random:

@@ -4,27 +4,23 @@ import gc
 import json
 import tomllib
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any
 
 import click
 import msgspec
 
 from drills.scenario import read_scenario
 from drills.simulator.accounts import HOUR
-from drills.simulator.baselines.plans import PLANS, Plan
-from drills.simulator.baselines.pool import BaselinePool
+from drills.simulator.baselines.plans import PLANS
 from drills.simulator.costs import Costs
-from drills.simulator.figures import play
-from drills.simulator.pool import Pool
-from drills.simulator.slices import play_in_slices
+from drills.simulator.figures import figures, play
+from drills.simulator.slices import GC_THRESHOLD, Slice, changed, new_pool, play_in_slices
 from tidepool.config.fleet_file import read_fleet
 from tidepool.model.errors import TidepoolError
 from tidepool.model.units import parse_duration
 from tidepool.policy.tuning import Tuning
 
 FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
-GC_THRESHOLD = 1_000_000  # a run makes almost no cycles, and each collection walks the whole pool
-Settings = TypeVar("Settings", Tuning, Plan, Costs)
 
 
 @click.command()
@@ -34,7 +30,7 @@ Settings = TypeVar("Settings", Tuning, Plan, Costs)
 @click.option("--fleet", type=FILE, help="A fleet file to use in place of the scenario's campuses.")
 @click.option("--running", type=int, help="How many jobs to keep in the pool.")
 @click.option("--duration", help="Of submissions and faults, such as 1d.")
-@click.option("--from", "begin", default="0s", help="Hurry to that hour, and count from there. No drain.")
+@click.option("--from", "begin", default="0s", help="Begin at that hour, with a busy pool. No drain.")
 @click.option("--drain/--no-drain", default=True, help="Whether to go on until the jobs have finished.")
 @click.option("--slices", type=click.IntRange(1), default=1, help="To run side by side, with no drain.")
 @click.option("--tune", multiple=True, metavar="KEY=VALUE", help="Change one of the policy's figures.")
@@ -55,11 +51,6 @@ def main(
     out: Path | None,
 ) -> None:
     """Simulate a scenario with Tidepool's own cores, or under a baseline, and print its figures."""
-    is_cut = slices > 1 or begin != "0s"
-    if is_cut and policy in PLANS:
-        raise click.UsageError(
-            "A baseline's week takes minutes, and is not cut. Leave out --slices and --from."
-        )
     replace = msgspec.structs.replace
     try:
         scenario = read_scenario(scenario_file)
@@ -69,17 +60,18 @@ def main(
             scenario = replace(scenario, load=replace(scenario.load, running=running, backlog=None))
         if duration:
             scenario = replace(scenario, duration=parse_duration(duration))
-        costs = _with(Costs(), cost)
-        if policy in PLANS:
-            baseline = BaselinePool(scenario, seed, _with(PLANS[policy], tune), costs)
-            found = play(baseline, scenario, drain=drain, each_hour=_show_hour)
-        elif is_cut:
-            found = play_in_slices(
-                scenario, seed, _with(Tuning(), tune), costs, slices, _show_hour, parse_duration(begin)
+        costs = changed(Costs(), cost)
+        settings = changed(PLANS[policy], tune) if policy in PLANS else changed(Tuning(), tune)
+        first, end = int(parse_duration(begin) // HOUR), int(scenario.duration // HOUR)
+        if slices == 1 and not first:
+            found = play(
+                new_pool(scenario, seed, settings, costs), scenario, drain=drain, each_hour=_show_hour
             )
+        elif first < end:
+            books = play_in_slices(Slice(scenario, seed, settings, costs, first, end), slices)
+            found = figures(books, scenario, drained=False)
         else:
-            pool = Pool(scenario, seed, _with(Tuning(), tune), costs)
-            found = play(pool, scenario, drain=drain, each_hour=_show_hour)
+            raise click.UsageError("Slices are of whole hours. Make --duration at least an hour past --from.")
     except (TidepoolError, msgspec.ValidationError, tomllib.TOMLDecodeError) as error:
         raise click.ClickException(str(error)) from None
     if out:
@@ -90,10 +82,6 @@ def main(
 
 def _show_hour(now: float) -> None:
     click.echo(f"{now / HOUR:g} h", err=True)
-
-
-def _with(base: Settings, changes: tuple[str, ...]) -> Settings:
-    return msgspec.convert(msgspec.structs.asdict(base) | tomllib.loads("\n".join(changes)), type(base))
 
 
 def _rounded(value: Any) -> Any:

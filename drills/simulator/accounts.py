@@ -72,7 +72,7 @@ class Hour:
 
 
 class Accounts:
-    def __init__(self) -> None:
+    def __init__(self, now: float = 0.0) -> None:
         self.jobs: list[Account] = []
         self.restores: list[Restore] = []
         self.exposures: list[tuple[str, float, float]] = []  # cause, when, seconds until two labs again
@@ -82,8 +82,8 @@ class Accounts:
         self.written = 0.0  # by all hosts
         self.most_written_a_day = 0.0  # by one
         self._totals: dict[float, NDArray[np.float64]] = {}  # what each host had written, by time
-        self.opened_at = 0.0
-        self.now = 0.0
+        self.opened_at = now
+        self.now = now
         self.seconds = 0.0  # from then to the end of submissions
         self.kept_in_window = 0.0  # job seconds, up to the end of submissions
         self.lent_in_window = 0.0  # slot seconds, likewise

@@ -26,6 +26,9 @@ COLD = {
     "picture",
     "server",
     "slices",
+    "sweep",
+    "tables",
+    "truth",
 }
 PICKLED = {"accounts"}
 

@@ -28,7 +28,8 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     handshake_seconds: float = 0.03
     talk_per_end: float = 0.015  # a connection, and the reports around it
     wire_per_gb: float = 1.52  # at each end
-    read_per_gb: float = 0.08
+    check_per_gb: float = 1.15  # to rebuild and hash the blocks that have a changed page
+    tables_per_gb: float = 0.015  # of the whole state
     write_per_gb: float = 0.23
     written_per_byte_changed: float = 1.25  # compaction included
     written_per_byte_of_state: float = 0.0006  # its tables
@@ -38,8 +39,8 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
 
     # A restore
     start_floor: float = 0.08
-    restore_per_gb: float = 0.6  # seconds, from the page cache
-    cached_seconds: float = 1500.0  # for which a whole copy that has arrived stays there
+    restore_per_gb: float = 1.2
+    restore_seconds_per_gb: float = 0.6  # from the page cache
     agent_start: float = 1.0
 
     # Who pays for the agent's CPU
@@ -72,9 +73,7 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
         return self.talk_per_end + self.wire_per_gb * size / GB
 
     def receive(self, state: Amount, size: Amount) -> Amount:
-        """It reads the rest of each changed block, to check its hash."""
-        blocks = touched(state, size)
-        return self.send(size) + (self.hash_per_gb * blocks + self.read_per_gb * (blocks - size)) / GB
+        return self.send(size) + (self.check_per_gb * touched(state, size) + self.tables_per_gb * state) / GB
 
     def written(self, state: Amount, changed: Amount) -> Amount:
         return self.written_per_byte_changed * changed + self.written_per_byte_of_state * state
@@ -83,7 +82,7 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
         return self.restore_per_gb * state / GB
 
     def restore_seconds(self, state: float, reading_seconds: float) -> float:
-        return self.start_floor + max(self.restore(state), reading_seconds)
+        return self.start_floor + max(self.restore_seconds_per_gb * state / GB, reading_seconds)
 
 
 def touched(state: Amount, changed: Amount) -> Amount:

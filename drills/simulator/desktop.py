@@ -27,7 +27,6 @@ from tidepool.model.host_messages import (
     Drain,
     Due,
     Holding,
-    Persist,
     Prepare,
     TransferFailed,
     TransferFault,
@@ -77,7 +76,6 @@ class Desktop:
         self._around = around
         self._clock = around.clock
         self._boots = 0
-        self._persisting: set[tuple[str, Checkpoint]] = set()
         self._wake_at = inf
         self._deferred: list[tuple[Callable[..., object], tuple[Any, ...]]] = []
         self._do: dict[type, Callable[[Any], object]] = {
@@ -94,7 +92,7 @@ class Desktop:
             effects.SetRate: lambda effect: around.transfers.set_rate(self, effect.id, effect.rate),
             effects.CancelTransfer: lambda effect: around.transfers.leave(self, effect.id),
             effects.DropCopy: lambda effect: self.store.drop(effect.job, effect.checkpoint),
-            effects.PersistCopy: lambda effect: None,
+            effects.PersistCopy: self._persist,
             effects.VerifyCopy: lambda effect: None,
         }
 
@@ -102,6 +100,11 @@ class Desktop:
         """What is lent, less what jobs, held pages and drafts take."""
         taken = sum(run.memory for run in self.runs.values())
         return self.offer.total.memory - taken - self.store.memory_used
+
+    def room_for_draft(self, job: str) -> int:
+        shelf = self.store.shelves.get(job)
+        taken = self.store.memory_used - (max(shelf.memory.values(), default=0) if shelf else 0)
+        return self.core.draft_bytes - taken if self.core else 0
 
     def boot(self) -> None:
         self._boots += 1
@@ -119,7 +122,6 @@ class Desktop:
         self.runs.clear()
         self.inputs.clear()
         self.fetched.clear()
-        self._persisting.clear()
         self.store.power_off()
 
     def pause(self, cause: str) -> None:
@@ -149,9 +151,7 @@ class Desktop:
     def handle(self, event: events.Event) -> None:
         core = self.core
         assert core is not None
-        if isinstance(event, Persist):
-            self._persist(event)
-        elif isinstance(event, Due):
+        if isinstance(event, Due):
             for run in self.runs.values():
                 if run.job == event.job:
                     run.holds_everything = event.whole
@@ -213,13 +213,19 @@ class Desktop:
         if saved and not run.is_in_memory:
             self.hardware.written += account.task.state
         if saved:
-            self.later(self.store.restore(run.job, account.task.state), self._prepared, run)
+            self.later(
+                self.store.restore(run.job, account.task.state, self._cache_bytes()), self._prepared, run
+            )
         elif inputs is None:
             self.later(around.costs.start_floor, self._prepared, run)
         elif inputs.digest in self.inputs:
             self._unpack(run, inputs)
         else:
             self._fetch_inputs(run, order, inputs)
+
+    def _cache_bytes(self) -> int:
+        """The lent memory that jobs do not really use."""
+        return self.offer.total.memory - sum(run.account.task.state for run in self.runs.values())
 
     def _fetch_inputs(self, run: Run, order: Prepare, inputs: Bundle) -> None:
         around = self._around
@@ -279,7 +285,7 @@ class Desktop:
 
     def _set_due(self, effect: effects.SetDue) -> None:
         run = self.runs[effect.ticket]
-        self._offer_safe_point(run, is_whole=effect.base is None or run.holds_everything)
+        self._offer_safe_point(run, is_whole=run.holds_everything or not run.captured_work)
 
     def _offer_safe_point(self, run: Run, *, is_whole: bool) -> None:
         kind, seconds = run.account.batch.kind, 0.0
@@ -317,7 +323,7 @@ class Desktop:
         self.hardware.watch(run, worked)
         run.hold_up(Part.PAUSES, pause + costs.unseen_pause, now)
         run.hold_up(Part.OWN, restart + worked / batch.kind.step * costs.unwanted_safe_point, now)
-        is_whole = run.holds_everything or state <= costs.always_whole_bytes
+        is_whole = state <= costs.always_whole_bytes
         base, checkpoint = (
             None if is_whole else effect.base,
             Checkpoint(effect.epoch, effect.number, repr(work)),
@@ -347,24 +353,19 @@ class Desktop:
             self.hardware.write(min(proposal.changed, max(spare, 0) - left), self._clock.now)
         self.handle(events.Captured(run.job, run.ticket, proposal, copy))
 
-    def _persist(self, order: Persist) -> None:
-        shelf = self.store.shelves.get(order.job)
-        if shelf and order.checkpoint in shelf.memory:
-            account = self._around.accounts_by_job[order.job]
-            state, changed = (
-                account.task.state,
-                self.store.lacking(order.job, account, order.checkpoint, on_disk=True),
-            )
-            if (order.job, order.checkpoint) not in self._persisting:
-                self._persisting.add((order.job, order.checkpoint))
-                seconds = self.store.write(order.job, state, changed, self._clock.now)
-                self.later(seconds, self._persisted, order.job, events.Copy(order.checkpoint, state, changed))
+    def _persist(self, effect: effects.PersistCopy) -> None:
+        account = self._around.accounts_by_job[effect.job]
+        changed = self.store.lacking(effect.job, account, effect.checkpoint, on_disk=True)
+        seconds = self.store.write(effect.job, account.task.state, changed, self._clock.now)
+        self.later(
+            seconds, self._persisted, effect.job, events.Copy(effect.checkpoint, account.task.state, changed)
+        )
 
     def _persisted(self, job: str, copy: events.Copy) -> None:
-        self._persisting.remove((job, copy.checkpoint))
-        if (shelf := self.store.shelves.get(job)) and copy.checkpoint in shelf.copies:
+        shelf = self.store.shelves.get(job)
+        if is_kept := shelf is not None and copy.checkpoint in shelf.copies:
             self.store.keep(job, copy)
-            self.handle(events.TransferEnded(job, "", None, copy))
+        self.handle(events.Persisted(job, copy.checkpoint, copy if is_kept else None))
 
     def _upload_end(self, effect: effects.UploadEnd) -> None:
         run = self.runs[effect.ticket]

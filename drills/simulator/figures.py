@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Callable, Iterable
 from math import ceil
 from operator import mul
+from statistics import fmean
 from typing import Any, Protocol
 
 from drills.scenario import DAY, Scenario
@@ -97,6 +98,7 @@ def figures(accounts: Accounts, scenario: Scenario, *, drained: bool) -> dict[st
             / (accounts.seconds / DAY),
             "worst": accounts.most_written_a_day / 1e9,
         },
+        "kept_hours": kept_hours,
         "saves": accounts.saves,
         "drafts": accounts.drafts,
         "saves_by_class": {kind.name: saves_of(jobs, kind.name) for kind in scenario.jobs},
@@ -106,6 +108,10 @@ def figures(accounts: Accounts, scenario: Scenario, *, drained: bool) -> dict[st
         "balance": balance(accounts, scenario),
         "worst_link_use": {
             kind: max(hour.worst_use[kind] for hour in accounts.hours) for kind in ("labs", "uplinks")
+        },
+        "mean_link_use": {
+            "labs": fmean(fmean(hour.lab_use) for hour in window),
+            "uplinks": fmean(fmean(hour.uplink_use) for hour in window),
         },
         "hours": [
             {

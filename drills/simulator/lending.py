@@ -11,7 +11,7 @@ class Lending:
         self._hosts = {node.name: (node.campus, slots[node.lab]) for node in scenario.nodes() if node.lab}
         self._slots = {c.name: sum(lab.hosts * lab.slots for lab in c.labs) for c in scenario.campuses}
         self._absent: set[str] = set()
-        self._booked_until = 0.0
+        self._booked_until = accounts.now
         accounts.lent.append((0.0, sum(self._slots.values())))
 
     def note(self, host: str, now: float, *, absent: bool) -> None:

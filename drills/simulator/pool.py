@@ -46,19 +46,21 @@ POWER_OFF_HOSTS = 20  # an outage of this many at once is followed up by itself
 
 
 class Pool:
-    def __init__(self, scenario: Scenario, seed: int, tuning: Tuning, costs: Costs) -> None:
-        self.clock = Clock()
+    def __init__(
+        self, scenario: Scenario, seed: int, tuning: Tuning, costs: Costs, begin: float = 0.0
+    ) -> None:
+        self.clock = Clock(begin)
         self.wires = Wires(scenario)
         self.costs = costs
         self.cores = scenario.hosts.cores
         self.disk_rate = float(scenario.disk_rate)
-        self.accounts = Accounts()
+        self.accounts = Accounts(begin)
         self.accounts_by_job: dict[str, Account] = {}
         self.runs: dict[str, Run] = {}
         self.transfers = Transfers(self.clock, self.wires, costs, self.disk_rate, self.accounts_by_job)
         self._scenario = scenario
         self._random = Random(seed)
-        self._arrivals = Arrivals(scenario, seed)
+        self._arrivals = Arrivals(scenario, seed, begin)
         self._outages = Outages()
         offers = {lab.name: _offer(lab) for lab in scenario.labs}
         self.desktops = {
@@ -72,14 +74,18 @@ class Pool:
         self._servers = Servers(scenario, tuning, seed, self.clock, self._deliver, self._committed)
         self.vaults = Vaults(self.clock, self.wires, self._servers.share_uplinks)
         self._servers.settle()
-        for desktop in self.desktops.values():
-            self._boot(desktop, 0)
         faults = outages(scenario, seed)
         for outage in faults:
             is_on_hosts = outage.nodes and all(node in self.desktops for node in outage.nodes)
             if not is_on_hosts and outage.cause not in (Group.RUNNER, Group.HOLDERS):
                 raise TidepoolError(Code.INVALID, f"Only hosts fail in a simulation, and not {outage.cause}.")
-        self._timeline = timeline(faults)[::-1]  # kept off the clock's agenda, which stays small
+        self._timeline = timeline(faults, begin)[::-1]  # kept off the agenda, which stays small
+        while self._timeline and self._timeline[-1][0] < begin:
+            outage = self._timeline.pop()[2]
+            self._outages.begin(outage, outage.nodes)
+        for desktop in self.desktops.values():
+            self._lending.note(desktop.name, begin, absent=bool(self._outages.on(desktop.name)))
+            self._boot(desktop, 0)
         self._plan_next_fault()
         for at in sorted({0.0, *(kind.at for kind in scenario.jobs)}):
             self.clock.at(at, self._submit)
@@ -99,9 +105,6 @@ class Pool:
 
     def close(self) -> None:
         self._observer.book_waiting(self.clock.now)
-
-    def hurry(self, *, on: bool) -> None:
-        self._servers.hurry(on=on)
 
     def saved(self, job: str) -> Checkpoint | None:
         record = self._observer.records.get(job)

@@ -3,8 +3,6 @@
 from collections.abc import Callable
 from random import Random
 
-from msgspec.structs import replace
-
 from drills.scenario import Scenario
 from drills.simulator.clock import Clock
 from drills.trace import Batch, users
@@ -20,8 +18,6 @@ from tidepool.policy.tuning import Tuning
 from tidepool.site.campus import CampusCore
 
 TICK_SECONDS = 1.0
-HURRIED_TICK_SECONDS = 30.0
-HURRIED_INTERVAL_SECONDS = 3600.0
 
 
 class Servers:
@@ -35,15 +31,18 @@ class Servers:
         committed: Callable[[JobRecord], object],
     ) -> None:
         self._clock = clock
-        self._tuning = tuning
-        self._tick_seconds = TICK_SECONDS
         self._deliver = deliver
         self._committed = committed
         self._broker = broker = BrokerCore(
-            (), "term", Notary(bytes(SECRET_BYTES)), Settings(default_quota=1 << 60), now=0.0, wall=0.0
+            (),
+            "term",
+            Notary(bytes(SECRET_BYTES)),
+            Settings(default_quota=1 << 60),
+            now=clock.now,
+            wall=clock.now,
         )
         self.campuses = {
-            campus.name: CampusCore(campus.name, tuning, Random(f"{seed} {campus.name}"), 0.0)
+            campus.name: CampusCore(campus.name, tuning, Random(f"{seed} {campus.name}"), clock.now)
             for campus in scenario.campuses
         }
         self.stirred: dict[str, None] = {}
@@ -90,14 +89,6 @@ class Servers:
     def cancel(self, user: str, job: str) -> None:
         self._broker_stirred = True
         self._broker.control.cancel(user, job)
-
-    def hurry(self, *, on: bool) -> None:
-        """Save rarely, which skips nearly all of a simulation's work."""
-        seconds = HURRIED_INTERVAL_SECONDS
-        hurried = replace(self._tuning, save_cost_seconds=seconds, longest_interval_seconds=seconds)
-        self._tick_seconds = HURRIED_TICK_SECONDS if on else TICK_SECONDS
-        for campus in self.campuses.values():
-            campus.state.tuning = hurried if on else self._tuning
 
     def settle(self) -> None:
         """Pass messages until nobody has more to say at this moment."""
@@ -147,4 +138,4 @@ class Servers:
         self._broker.set_time(self._clock.now, self._clock.now)
         self._broker.tick()
         self._broker_stirred = True
-        self._clock.after(self._tick_seconds, self._tick)
+        self._clock.after(TICK_SECONDS, self._tick)

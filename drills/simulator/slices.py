@@ -1,60 +1,81 @@
 """Cuts a long run into slices that are simulated side by side, and joins their books.
 
-Each slice plays the trace from its start, so that jobs have their ages and controllers their history. It
-hurries there with rare saves, which are nearly all of the work, and books nothing until it has warmed up.
+A slice meets the trace's own faults. It begins a little early, with jobs that are part of the way through,
+and books nothing until it has warmed up.
 """
 
 import gc
-from collections.abc import Callable
+import time
+import tomllib
 from concurrent.futures import ProcessPoolExecutor
-from functools import partial
 from itertools import pairwise
-from typing import Any
+from math import inf
+from typing import NamedTuple, TypeVar
+
+import msgspec
 
 from drills.scenario import Scenario
 from drills.simulator.accounts import HOUR, Accounts
+from drills.simulator.baselines.plans import Plan
+from drills.simulator.baselines.pool import BaselinePool
 from drills.simulator.costs import Costs
-from drills.simulator.figures import advance, figures
+from drills.simulator.figures import Simulation, advance
 from drills.simulator.pool import Pool
 from tidepool.policy.tuning import Tuning
 
-WARM_UP_SECONDS = 2 * HOUR
+WARM_UP_HOURS = 2
+GC_THRESHOLD = 1_000_000  # a run makes almost no cycles, and each collection walks the whole pool
+Settings = TypeVar("Settings", Tuning, Plan, Costs)
 
 
-def play_in_slices(
-    scenario: Scenario,
-    seed: int,
-    tuning: Tuning,
-    costs: Costs,
-    slices: int,
-    each_hour: Callable[[float], object],
-    begin: float = 0.0,
-) -> dict[str, Any]:
-    """There is no drain. A job that outlasts its slice counts in the mean, but not in the worst 1%."""
-    first, hours = begin // HOUR, (scenario.duration - begin) // HOUR
-    cuts = sorted({*((first + hours * index // slices) * HOUR for index in range(slices)), scenario.duration})
-    with ProcessPoolExecutor(slices, initializer=gc.set_threshold, initargs=gc.get_threshold()) as workers:
-        parts = list(workers.map(partial(_play, scenario, seed, tuning, costs, each_hour), pairwise(cuts)))
-    return {"slices": len(parts), **figures(Accounts.joined(parts), scenario, drained=False)}
+class Slice(NamedTuple):
+    scenario: Scenario
+    seed: int
+    policy: Tuning | Plan
+    costs: Costs
+    first_hour: int
+    end_hour: int
+    warm_up_hours: int = WARM_UP_HOURS
+
+    def cut(self, count: int) -> list["Slice"]:
+        first, hours = self.first_hour, self.end_hour - self.first_hour
+        cuts = sorted({first + hours * index // count for index in range(count + 1)})
+        return [self._replace(first_hour=begin, end_hour=end) for begin, end in pairwise(cuts)]
 
 
-def _play(
-    scenario: Scenario,
-    seed: int,
-    tuning: Tuning,
-    costs: Costs,
-    each_hour: Callable[[float], object],
-    span: tuple[float, float],
-) -> Accounts:
-    begin, end = span
-    pool = Pool(scenario, seed, tuning, costs)
-    pool.hurry(on=True)
-    advance(pool, begin - WARM_UP_SECONDS, lambda now: None)
-    pool.hurry(on=False)
-    advance(pool, begin, lambda now: None)
-    pool.accounts.open_at(begin)
-    advance(pool, end, each_hour)
+def changed(base: Settings, changes: tuple[str, ...]) -> Settings:
+    """Each change is a line of TOML."""
+    return msgspec.convert(msgspec.structs.asdict(base) | tomllib.loads("\n".join(changes)), type(base))
+
+
+def new_pool(
+    scenario: Scenario, seed: int, policy: Tuning | Plan, costs: Costs, begin: float = 0.0
+) -> Simulation:
+    if isinstance(policy, Plan):
+        return BaselinePool(scenario, seed, policy, costs, begin)
+    return Pool(scenario, seed, policy, costs, begin)
+
+
+def play_slice(piece: Slice, seconds: float = inf) -> Accounts | None:
+    """There is no drain. It begins no hour that would take it past so many seconds, and so may have none."""
+    gc.set_threshold(GC_THRESHOLD)
+    hour, deadline = max(0, piece.first_hour - piece.warm_up_hours), time.monotonic() + seconds
+    pool, took = new_pool(piece.scenario, piece.seed, piece.policy, piece.costs, hour * HOUR), 0.0
+    while hour < piece.end_hour and (began := time.monotonic()) + took < deadline:
+        if hour == piece.first_hour:
+            pool.accounts.open_at(hour * HOUR)
+        hour += 1
+        advance(pool, hour * HOUR, lambda now: None)
+        took = time.monotonic() - began
+    if hour <= piece.first_hour:
+        return None
     pool.accounts.close_window()
     pool.close()
     pool.accounts.close()
     return pool.accounts
+
+
+def play_in_slices(whole: Slice, count: int) -> Accounts:
+    """A job that outlasts its slice counts in the mean, but not in the worst 1%."""
+    with ProcessPoolExecutor(count) as workers:
+        return Accounts.joined([part for part in workers.map(play_slice, whole.cut(count)) if part])

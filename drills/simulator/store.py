@@ -21,7 +21,7 @@ class Shelf:
         self.bases: dict[Checkpoint, Checkpoint] = {}  # of the runner's captures that hold only a delta
         self.memory: dict[Checkpoint, int] = {}
         self.read_back_at = -inf
-        self.cached_until = -inf
+        self.arrived_at = -inf  # whole
 
 
 class Store:
@@ -40,8 +40,7 @@ class Store:
     @property
     def verify_seconds(self) -> float:
         """How long a starting agent takes to check its copies again."""
-        sizes = (max(copy.size for copy in shelf.copies.values()) for shelf in self.shelves.values())
-        return sum(sizes) / self._disk_rate
+        return self._disk_bytes() / self._disk_rate
 
     def on_disk(self, job: str, checkpoint: Checkpoint | None) -> bool:
         shelf = self.shelves.get(job)
@@ -79,6 +78,7 @@ class Store:
         costs, now, shelf = self._costs, self._clock.now, self.shelves.get(job)
         size = float(state) if changed >= state else costs.written(float(state), float(changed))
         seconds = self._hardware.write(size, since)
+        self._hardware.compute(costs.read_back_per_gb * changed / GB)
         if shelf and changed < state and now - shelf.read_back_at > costs.read_back_every_seconds:
             shelf.read_back_at = now
             self._hardware.compute(costs.read_back_per_gb * state / GB)
@@ -89,14 +89,16 @@ class Store:
         shelf.copies[copy.checkpoint] = copy
         shelf.memory.pop(copy.checkpoint, None)
         if copy.added >= copy.size:
-            shelf.read_back_at, shelf.cached_until = now, now + self._costs.cached_seconds
+            shelf.read_back_at = shelf.arrived_at = now
 
-    def restore(self, job: str, state: int) -> float:
-        """Returns how soon the directory is ready."""
+    def restore(self, job: str, state: int, cache_bytes: int) -> float:
+        """Returns how soon the directory is ready. Copies share the page cache, but a new one is all there."""
         hardware, now = self._hardware, self._clock.now
         hardware.compute(self._costs.restore(state))
-        reading = 0.0 if now < self.shelves[job].cached_until else hardware.use_disk(state, now)
-        return self._costs.restore_seconds(state, reading)
+        uncached = (
+            0.0 if now <= self.shelves[job].arrived_at else max(0.0, 1 - cache_bytes / self._disk_bytes())
+        )
+        return self._costs.restore_seconds(state, hardware.use_disk(state * min(uncached, 1.0), now))
 
     def drop(self, job: str, checkpoint: Checkpoint) -> None:
         shelf = self.shelves[job]
@@ -108,9 +110,11 @@ class Store:
 
     def power_off(self) -> None:
         for job, shelf in list(self.shelves.items()):
-            shelf.cached_until = -inf
             for checkpoint in list(shelf.memory):
                 self.drop(job, checkpoint)
+
+    def _disk_bytes(self) -> int:
+        return sum(max(copy.size for copy in shelf.copies.values()) for shelf in self.shelves.values())
 
     def _shelf(self, job: str) -> Shelf:
         if job not in self.shelves:

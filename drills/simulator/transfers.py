@@ -28,7 +28,7 @@ class End(Protocol):
     fetched: dict[str, tuple[float, float]]
     paused_at: float | None
 
-    def spare_memory(self) -> int: ...
+    def room_for_draft(self, job: str) -> int: ...
 
     def later(self, seconds: float, action: Callable[..., object], *arguments: Any) -> None: ...
 
@@ -118,7 +118,7 @@ class Transfers:
         )
         if not source.store.can_serve(order.job, order.checkpoint, target.store):
             target.later(self._costs.handshake_seconds, self.end, carriage, TransferFault.NO_BASE)
-        elif order.in_memory and arrival.changed > target.spare_memory() + _memory_of(target, order.job):
+        elif order.in_memory and arrival.changed > target.room_for_draft(order.job):
             target.later(self._costs.handshake_seconds, self.end, carriage, TransferFault.FULL)
         elif shelf and order.checkpoint in shelf.copies:
             self._carry(carriage, arrival)
@@ -198,8 +198,3 @@ class Transfers:
             if relay.stream and relay.target:
                 relay.stream.pace(0)
                 relay.target.later(0.0, self.end, relay, TransferFault.BROKEN)
-
-
-def _memory_of(end: End, job: str) -> int:
-    shelf = end.store.shelves.get(job)
-    return max(shelf.memory.values(), default=0) if shelf else 0

@@ -8,7 +8,7 @@ import click
 import msgspec
 
 from drills.scenario import DAY, read_scenario
-from drills.simulator.baselines.__main__ import SCENARIOS
+from drills.simulator.sweep import SCENARIOS
 from drills.simulator.costs import Costs
 from drills.simulator.figures import play
 from experiments.two_levels.policy import LevelPool, Levels

@@ -15,9 +15,9 @@ from drills.simulator.accounts import Part
 from drills.simulator.baselines.plans import PLANS
 from drills.simulator.baselines.pool import BaselinePool
 from drills.simulator.costs import Costs
-from drills.simulator.figures import play
+from drills.simulator.figures import figures, play
 from drills.simulator.pool import Pool
-from drills.simulator.slices import play_in_slices
+from drills.simulator.slices import Slice, play_in_slices
 from tidepool.policy.tuning import Tuning
 
 TINY_FILE = Path(__file__).with_name("tiny.toml")
@@ -75,9 +75,9 @@ def test_slices_count_each_hour_once_and_agree_with_a_whole_run():
     long_jobs = replace(TINY.jobs[0], length=(7200.0, 14400.0))
     scenario = replace(CALM, duration=10 * 3600.0, load=replace(TINY.load, running=2), jobs=(long_jobs,))
     whole = play(Pool(scenario, 1, Tuning(), Costs()), scenario, drain=False, each_hour=int)
-    sliced = play_in_slices(scenario, 1, Tuning(), Costs(), 2, int)
-    assert (sliced["slices"], len(sliced["hours"])) == (2, 10)
-    for figure in ("jobs", "unfinished", "goodput_percent", "saves", "lost_percent"):
+    sliced = figures(play_in_slices(Slice(scenario, 1, Tuning(), Costs(), 0, 10), 2), scenario, drained=False)
+    assert len(sliced["hours"]) == 10
+    for figure in ("kept_hours", "unfinished", "goodput_percent", "saves", "lost_percent"):
         assert sliced[figure] == pytest.approx(whole[figure], rel=0.1)
 
 

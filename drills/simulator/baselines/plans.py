@@ -3,6 +3,7 @@
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from tidepool.model.fleet import GBIT
 
@@ -47,3 +48,13 @@ PLANS = {
     "server": Plan("server", fill=1.4),
     "server_deltas": Plan("server", "delta", queue_seconds=60, headroom=0.35),
 }
+# Where a variant is better served by other settings.
+RETUNED: dict[tuple[str, str], dict[str, float]] = {
+    ("campus", "thin"): {"queue_seconds": 120, "fill": 1.4},
+    ("server", "thin"): {"queue_seconds": 80},
+    ("server_deltas", "thin"): {"queue_seconds": 25},
+}
+
+
+def plan_for(policy: str, variant: str) -> Plan:
+    return replace(PLANS[policy], **RETUNED.get((policy, variant), {}))

@@ -28,24 +28,24 @@ RESET_SECONDS = 0.03  # to notice a broken connection
 class BaselinePool:
     scheduler_class = Scheduler
 
-    def __init__(self, scenario: Scenario, seed: int, plan: Plan, costs: Costs) -> None:
+    def __init__(self, scenario: Scenario, seed: int, plan: Plan, costs: Costs, begin: float = 0.0) -> None:
         self.wires = Wires(scenario)
         self._scenario = scenario
         self._plan = plan
         self._costs = costs
-        self._clock = Clock()
+        self._clock = Clock(begin)
         self._chance = Random(seed)
-        self._arrivals = Arrivals(scenario, seed)
+        self._arrivals = Arrivals(scenario, seed, begin)
         self._outages = Outages()
         self._scheduler = self.scheduler_class(scenario, plan, costs, self._clock, self.wires, self._chance)
         self.accounts = self._scheduler.accounts
         self._lending = Lending(scenario, self.accounts)
         self._hosts = self._scheduler.placement.hosts
         self._powered_off: set[Host] = set()
-        self._plan_at = self._charged_at = 0.0
+        self._plan_at = self._charged_at = begin
         for host in self._hosts.values():
             self._scheduler.switch(host, on=True)
-        for at, begins, outage in timeline(outages(scenario, seed)):
+        for at, begins, outage in timeline(outages(scenario, seed), begin):
             if not outage.nodes or not all(node in self._hosts for node in outage.nodes):
                 raise TidepoolError(Code.INVALID, f"Only hosts fail in a simulation, and not {outage.cause}.")
             self._clock.at(at, self._begin if begins else self._end, outage)

@@ -43,7 +43,7 @@ class Scheduler:
         self._costs = costs
         self._clock = clock
         self._wires = wires
-        self.accounts = Accounts()
+        self.accounts = Accounts(clock.now)
         self.placement = Placement(scenario, plan, chance)
         self.network = Network(scenario, wires, plan.server_rate, len(self.placement.host_of))
         self.slots = self.slots_class(scenario, plan, costs, self.network, self.placement, chance)
@@ -189,11 +189,10 @@ class Scheduler:
             self._start_afresh(job)
             return True
         sources = [at for at, work in within_reach.items() if work == origin]
-        keepers = [at for at in sources if at != job.ran_on]
         for source in sources:
             if source in hosts and (slot := self.placement.slot_on(hosts[source])) is not None:
                 self._seat(job, slot, origin)
-                self._prepare(job, now, is_cached=source in keepers and self._plan.sends != "delta")
+                self._prepare(job, now, is_cached=source != job.ran_on)
                 return True
         return any(self._fetch(job, source, origin) for source in sources)
 

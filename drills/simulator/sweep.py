@@ -1,0 +1,179 @@
+"""python -m drills.simulator.sweep FOLDER: many variants, seeds and policies, on one machine or several.
+
+Every machine works out the same plan and runs its own part, so they need no network between them.
+"""
+
+import gzip
+import os
+import pickle
+import time
+import traceback
+from concurrent.futures import ProcessPoolExecutor
+from math import ceil, inf
+from multiprocessing import get_context
+from pathlib import Path
+from typing import NamedTuple
+
+import click
+from msgspec.structs import replace
+
+from drills.scenario import Scenario, read_scenario
+from drills.simulator import tables
+from drills.simulator.accounts import HOUR
+from drills.simulator.baselines.plans import PLANS, plan_for
+from drills.simulator.costs import Costs
+from drills.simulator.slices import WARM_UP_HOURS, Slice, changed, play_slice
+from tidepool.policy.tuning import Tuning
+
+SCENARIOS = Path(__file__).parents[1] / "scenarios"
+TIDEPOOL = "tidepool"
+BASELINE_EFFORT = 0.02  # of Tidepool's
+HOURS_BETWEEN_SEEDS = 7  # so that slices that are cut short do not all lose the same time of day
+# A run waits on memory, and huge pages make it a seventh quicker.
+WORKERS_ENVIRONMENT = {
+    "PYTHONMALLOC": "malloc",
+    "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=134217728",
+    "OPENBLAS_NUM_THREADS": "1",
+}
+
+
+class Variant(NamedTuple):
+    file: str
+    effort: float = 1.0  # for an hour of it, against the reference pool
+    hours: int = 168
+
+
+VARIANTS = {
+    "reference": Variant("reference"),
+    "ragged": Variant("ragged"),
+    "programs": Variant("programs", 0.6),
+    "thin": Variant("thin"),
+    "reboot": Variant("reboot"),
+    "three-labs": Variant("surprise-building"),
+    "blackout": Variant("blackout"),
+    "full": Variant("full", 2.0, 24),
+    "whole": Variant("whole", 4.0, 24),
+    "surprise": Variant("surprise"),
+    "small": Variant("small", 0.15),
+    "small-whole": Variant("small-whole", 0.7, 24),
+}
+USUAL = list(VARIANTS)[:9]
+
+
+class Task(NamedTuple):
+    variant: str
+    policy: str
+    piece: Slice
+
+    @property
+    def effort(self) -> float:
+        hours = self.piece.end_hour - self.piece.first_hour + self.piece.warm_up_hours
+        return hours * VARIANTS[self.variant].effort * (1.0 if self.policy == TIDEPOOL else BASELINE_EFFORT)
+
+    @property
+    def name(self) -> str:
+        return f"{self.variant}.{self.policy}.{self.piece.seed}.{self.piece.first_hour}"
+
+
+def scenario_of(variant: str, hours: int) -> Scenario:
+    """It lasts an hour longer, since a backlog is withdrawn at its end."""
+    return replace(read_scenario(SCENARIOS / f"{VARIANTS[variant].file}.toml"), duration=(hours + 1) * HOUR)
+
+
+@click.command()
+@click.argument("folder", type=click.Path(file_okay=False, path_type=Path))
+@click.option("--variant", "variants", multiple=True, type=click.Choice(list(VARIANTS)), default=USUAL)
+@click.option(
+    "--policy", "policies", multiple=True, type=click.Choice([TIDEPOOL, *PLANS]), default=[TIDEPOOL]
+)
+@click.option("--seed", "seeds", multiple=True, default=[1])
+@click.option("--from", "first", default=WARM_UP_HOURS, help="The first seed's first hour.")
+@click.option(
+    "--hours", type=click.IntRange(1), help="Of each seed. By default a week, or a day of Full and Whole."
+)
+@click.option("--warm-up", default=WARM_UP_HOURS, help="Hours before each slice.")
+@click.option("--tune", multiple=True, metavar="KEY=VALUE", help="Change one of Tidepool's figures.")
+@click.option("--cost", multiple=True, metavar="KEY=VALUE")
+@click.option("--cores", type=click.IntRange(1), default=os.cpu_count(), help="Of each machine.")
+@click.option("--machines", type=click.IntRange(1), default=1)
+@click.option("--machine", type=click.IntRange(0), default=0, help="Which of them this is, from 0.")
+@click.option("--minutes", default=inf, help="Cut every slice short, to end within so long.")
+def main(
+    folder: Path,
+    variants: tuple[str, ...],
+    policies: tuple[str, ...],
+    seeds: tuple[int, ...],
+    first: int,
+    hours: int | None,
+    warm_up: int,
+    tune: tuple[str, ...],
+    cost: tuple[str, ...],
+    cores: int,
+    machines: int,
+    machine: int,
+    minutes: float,
+) -> None:
+    """Write each slice's books to a new FOLDER, for `python -m drills.simulator.tables`."""
+    if machine >= machines:
+        raise click.UsageError("--machine counts from 0, and must be less than --machines.")
+    if any(folder.glob(f"*{tables.SUFFIX}")):
+        raise click.ClickException(f"{folder} has another sweep's books. Name a new folder.")
+    runs, tuning, costs = [], changed(Tuning(), tune), changed(Costs(), cost)
+    for variant in variants:
+        for index, seed in enumerate(seeds):
+            begin = first + index * HOURS_BETWEEN_SEEDS
+            end = begin + (hours or VARIANTS[variant].hours)
+            scenario = scenario_of(variant, end)
+            for policy in policies:
+                settings = tuning if policy == TIDEPOOL else plan_for(policy, variant)
+                runs.append(
+                    Task(variant, policy, Slice(scenario, seed, settings, costs, begin, end, warm_up))
+                )
+    lanes = share_out(runs, cores * machines)[machine::machines]
+    folder.mkdir(parents=True, exist_ok=True)
+    os.environ.update(WORKERS_ENVIRONMENT)
+    with ProcessPoolExecutor(cores, get_context("spawn")) as workers:
+        failures = sum(workers.map(_run, lanes, [folder] * cores, [60 * minutes] * cores))
+    if machines == 1:
+        click.echo(tables.of([folder]))
+    if failures:
+        raise click.ClickException(f"{failures} slices failed.")
+
+
+def share_out(runs: list[Task], cores: int) -> list[list[Task]]:
+    """Cuts Tidepool's runs until there is a slice for each core that the baselines leave."""
+    counts = {index: 1 for index, run in enumerate(runs) if run.policy == TIDEPOOL}
+    others = [run for run in runs if run.policy != TIDEPOOL]
+    left = cores - ceil(cores * sum(run.effort for run in others) / sum(run.effort for run in runs))
+    while counts and sum(counts.values()) < left:
+        counts[max(counts, key=lambda index: runs[index].effort / counts[index])] += 1
+    cut = [
+        runs[index]._replace(piece=each) for index, n in counts.items() for each in runs[index].piece.cut(n)
+    ]
+    lanes: list[list[Task]] = [[] for _ in range(cores)]
+    for task in sorted(cut, key=lambda task: -task.effort) + sorted(others, key=lambda task: -task.effort):
+        min(lanes, key=lambda lane: sum(each.effort for each in lane)).append(task)
+    return lanes
+
+
+def _run(lane: list[Task], folder: Path, seconds: float) -> int:
+    """Returns how many failed, which loses no other's work."""
+    deadline, failures = time.monotonic() + seconds, 0
+    while lane:
+        task, began = lane.pop(), time.monotonic()
+        share = task.effort / (task.effort + sum(each.effort for each in lane))
+        try:
+            books = play_slice(task.piece, (deadline - began) * share)
+        except Exception:
+            click.echo(f"{task.name}:\n{traceback.format_exc()}", err=True)
+            failures += 1
+            continue
+        if books:
+            piece, took = task.piece, time.monotonic() - began
+            result = tables.Result(task.variant, task.policy, piece.seed, piece.scenario, books, took)
+            (folder / f"{task.name}{tables.SUFFIX}").write_bytes(gzip.compress(pickle.dumps(result), 3))
+    return failures
+
+
+if __name__ == "__main__":
+    main()
