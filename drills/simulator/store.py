@@ -92,7 +92,7 @@ class Store:
             shelf.read_back_at = shelf.arrived_at = now
 
     def restore(self, job: str, state: int, cache_bytes: int) -> float:
-        """Returns how soon the directory is ready. Copies share the page cache, but a new one is all there."""
+        """Returns how soon the directory is ready. Copies share the page cache; a new one is all there."""
         hardware, now = self._hardware, self._clock.now
         hardware.compute(self._costs.restore(state))
         uncached = (
