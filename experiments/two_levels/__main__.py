@@ -8,9 +8,9 @@ import click
 import msgspec
 
 from drills.scenario import DAY, read_scenario
-from drills.simulator.sweep import SCENARIOS
 from drills.simulator.costs import Costs
 from drills.simulator.figures import play
+from drills.simulator.sweep import SCENARIOS
 from experiments.two_levels.policy import LevelPool, Levels
 
 
