@@ -62,3 +62,7 @@ Joining the pieces would be wrong for a program that prints its table again on r
 that the pool itself continues, so continuing its file is right, and it is too common to leave unsaved. The job's `tee` is a short script
 around the real one. Any other `tee` that does not append is declined. A log that the program opens itself cannot be told from its
 state; `check` finds one that grew by appending and began again, even in a job too long to compare results.
+
+The script at first continued every `tee`'s file, which made a wrong answer of its own. In `seq 100000 | tee cases | worker` the input is made
+again after a restore, and `cases` came out with its first lines twice. Now only a `tee` whose stdout is the job's own output is continued,
+since its file then holds just what `logs` shows. One in the middle of the filters is declined, and one that feeds the job empties its file as it always did.

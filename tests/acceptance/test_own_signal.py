@@ -30,3 +30,22 @@ def test_a_trainer_takes_every_step_once(up, case):
     world.run("wait", job)
     assert world.run("logs", job).stdout.split() == [str(step) for step in range(STEPS)]
     assert world.status(job).saved_checkpoint or case != "is still loading"
+    assert not any("lost its host" in each.ended for each in world.instances(job))
+
+
+WRAPPER = """
+trap 'kill $!' TERM
+python3 -c "$0" SIGTERM 'sys.exit(0)' 0 &
+wait $! || wait $! || exit
+[ $(cat state) = $1 ] || exit 85
+"""
+
+
+def test_the_manuals_wrapper_has_a_trainer_saved_that_leaves_on_the_signal(up):
+    world = up(labs=4)
+    flags = ("--checkpoint-every", "1s", "--checkpoint-signal", "SIGTERM")
+    job = world.submit(*flags, "--", "sh", "-c", WRAPPER, TRAINER, str(STEPS))
+    world.local("kill", world.saved(job).host)
+    world.run("wait", job)
+    assert world.run("logs", job).stdout.split() == [str(step) for step in range(STEPS)]
+    assert world.instances(job)[-1].resumed_from

@@ -35,3 +35,14 @@ def test_every_line_is_printed_once_and_a_declined_safe_point_is_explained(up, t
     world.run("fetch", passed_on, tmp_path / "results")
     assert sorted(path.name for path in (tmp_path / "results").iterdir()) == ["log", "n"]
     assert (tmp_path / "results/log").read_text() == world.run("logs", passed_on).stdout
+
+
+def test_a_tee_that_feeds_the_job_begins_its_file_again_as_its_input_does(up, tmp_path):
+    world = up(labs=4)
+    (tmp_path / "count.py").write_text(COUNTER)
+    script = "seq 100000 | tee cases | { python3 count.py; cat >/dev/null; }; wc -l <cases >&2"
+    job = world.submit("-i", tmp_path / "count.py", "--checkpoint-every", "1s", "--", "sh", "-c", script)
+    world.saved(job)
+    world.local("kill", world.next_save(job).host)
+    world.run("wait", job)
+    assert world.run("logs", job, "--stderr").stdout == "100000\n"

@@ -36,7 +36,7 @@ PASSED_ON = {
     "tee": "./count | tee log",
     "a slow loop": f"./count | {SLOW}",
     "a loop that runs commands on each line": "./count | while read l; do echo $(echo $l | sed s/a/b/); done",
-    "a chain": f"./count 2>&1 | cat | {SLOW} | tee log | grep --line-buffered -v x",
+    "a chain": f"./count 2>&1 | cat | {SLOW} | tee -a log | grep --line-buffered -v x",
     "process substitution": f"exec > >({SLOW} | tee log) 2>&1; ./count; true",
     "a loop that reads a substitution": f"{SLOW} < <(./count)",
     "a FIFO": f"mkfifo /tmp/f; ({SLOW}) </tmp/f & ./count >/tmp/f",
@@ -108,7 +108,13 @@ async def test_a_filter_that_is_stuck_costs_the_job_one_long_wait(bash):
 
 @pytest.mark.parametrize(
     "script",
-    ["exec ./count >log", "./count >log; cat log", "./count | cat >log", "./count | /usr/bin/tee log"],
+    [
+        "exec ./count >log",
+        "./count >log; cat log",
+        "./count | cat >log",
+        "./count | /usr/bin/tee log",
+        "./count | tee log | cat",
+    ],
 )
 async def test_a_safe_point_is_declined_if_a_restore_would_empty_the_file_with_the_output(bash, script):
     job = await bash(script)

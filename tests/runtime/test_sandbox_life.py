@@ -237,7 +237,7 @@ async def test_the_checkpoint_signal_reaches_a_job_that_waits_for_it(start):
     source = "import signal as s; s.pthread_sigmask(s.SIG_BLOCK, {s.SIGUSR1}); print(s.sigwait({s.SIGUSR1}))"
     job = await start(python(source), checkpoint_signal="SIGUSR1")
     job.sandbox.set_due(True)
-    await job.finish()
+    assert (await job.finish()).signal_after
     assert job.stdout == f"{signal.SIGUSR1:d}\n"
 
 

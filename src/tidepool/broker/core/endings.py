@@ -84,6 +84,8 @@ def _words(outcome: Outcome, record: JobRecord) -> str:
             return "was killed"
         case Cause.CANNOT_START:
             return "could not start"
+        case Cause.LOST if outcome.signal_after or outcome.footprint:
+            return "was started again"
         case Cause.LOST:
             return "lost its host"
         case Cause.HOST_FAULT:

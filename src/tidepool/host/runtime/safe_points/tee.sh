@@ -1,7 +1,8 @@
 #!/bin/sh
 # A job's `tee`. A restore starts the command again, and the real one would then empty a log whose lines the job
 # will not print twice. So this leaves a mark beside each file while it writes, and goes on with a file that an
-# earlier instance has marked. A tee with other options is left as it is.
+# earlier instance has marked. That is right only for a copy of the job's own output: a tee that feeds another
+# process may well be given all its input again. So that one is left as it is, like one with other options.
 real=/usr/bin/tee
 instance="$TIDEPOOL_JOB $TIDEPOOL_EPOCH"
 
@@ -14,6 +15,7 @@ mark_of() {
     [ -f "$1" ] || [ ! -e "$1" ]
 }
 
+case " $TIDEPOOL_OUTPUT " in *" $(readlink /proc/$$/fd/1) "*) ;; *) exec $real "$@" ;; esac
 for word; do
     case $word in -i | -p) ;; -*) exec $real "$@" ;; esac
 done
