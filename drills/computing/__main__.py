@@ -1,4 +1,4 @@
-"""python -m drills.computing. docs/performance.md gives the method."""
+"""python -m drills.computing. docs/lost-time.md gives the method."""
 
 import json
 import os
@@ -56,7 +56,7 @@ def run(jobs: tuple[str, ...], pool: Path | None, warm_up: float, seconds: float
         for each in runs:
             figures = each.figures(since, until, shares[each.program].result())
             click.echo(json.dumps(figures | {"since": since, "until": until}))
-    sys.exit(any(each.restored != "exact" for each in runs))
+    sys.exit(any(each.restored != "exact" for each in runs if PROGRAMS[each.program].verifies_itself))
 
 
 @main.command()

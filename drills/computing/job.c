@@ -4,18 +4,22 @@
  *   mapped  Its state is a mapped file, so a safe point needs no work.
  *   dumps   It works for SAVE_SECONDS, and then writes its memory to a new file.
  *   exits   It dumps and exits with 85, and works for START_SECONDS before it loads.
+ *   forks   A forked child does what `dumps` does, as a background save.
  * `useful` counts the steps' user time alone, so faults and the kernel's work on its pages count as lost.
  * A restored job checks every byte of its state.
+ *
+ * job watch COMMAND... runs another program, and reports that program's user time in the same way.
  */
 #define _GNU_SOURCE
 #include <fcntl.h>
-#include <math.h>
+#include <limits.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/wait.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -86,8 +90,8 @@ static void compute(double seconds) {
 }
 
 static void dump(const char *path) {
-    FILE *file = fopen("state.new", "w");
-    need(file && fwrite(header, size, 1, file) == 1 && !fclose(file) && !rename("state.new", path), "dump");
+    FILE *file = fopen(path, "w");
+    need(file && fwrite(header, size, 1, file) == 1 && !fclose(file), "dump");
 }
 
 /* Returns whether there was a state already. */
@@ -124,7 +128,42 @@ static void report_save(void) {
     header->due_at = 0;
 }
 
+static void save_in_background(double save_seconds) {
+    char how[16], path[PATH_MAX];
+    while (waitpid(-1, NULL, WNOHANG) > 0) {}
+    FILE *file = fopen(getenv("TIDEPOOL_BACKGROUND"), "r");
+    need(file != NULL, "background save");
+    int is_taken = fgets(how, sizeof how, file) != NULL;
+    fclose(file);
+    if (!is_taken) return;
+    if (fork()) {
+        if (strncmp(how, "fork", 4)) wait(NULL);
+        return;
+    }
+    need((file = fopen(getenv("TIDEPOOL_BACKGROUND_REPORT"), "w")) != NULL, "report");
+    compute(save_seconds);
+    snprintf(path, sizeof path, "%s/state", getenv("TIDEPOOL_BACKGROUND_FOLDER"));
+    dump(path);
+    _exit(fputs("ok\n", file) < 0 || fclose(file));
+}
+
+static int watch(char **command) {
+    char path[64];
+    pid_t child = fork();
+    if (!child) need(execvp(command[0], command) != -1, command[0]);
+    snprintf(path, sizeof path, "/proc/%d/stat", child);
+    for (long ticks; !waitpid(child, NULL, WNOHANG); sleep(REPORT_EVERY)) {
+        FILE *file = fopen(path, "r");
+        need(file && fscanf(file, "%*[^)]) %*c %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %ld", &ticks) == 1, path);
+        fclose(file);
+        printf("progress at=%.4f useful=%.4f\n", now(), (double)ticks / sysconf(_SC_CLK_TCK));
+    }
+    return 1;
+}
+
 int main(int count, char **arguments) {
+    setvbuf(stdout, NULL, _IOLBF, 0);
+    if (count > 2 && !strcmp(arguments[1], "watch")) return watch(arguments + 2);
     need(count == 7, "six arguments");
     const char *style = arguments[1], *due = getenv("TIDEPOOL_DUE");
     int is_mapped = !strcmp(style, "mapped"), exits = !strcmp(style, "exits");
@@ -133,7 +172,6 @@ int main(int count, char **arguments) {
     size_t working = atol(arguments[3]) * PAGES_A_MIB, spacing = page_count / working;
     double pages_a_step = working * STEP / atof(arguments[4]);
     double save_seconds = atof(arguments[5]), start_seconds = atof(arguments[6]);
-    setvbuf(stdout, NULL, _IOLBF, 0);
 
     compute(start_seconds);
     long epoch = number_in("TIDEPOOL_EPOCH");
@@ -165,8 +203,13 @@ int main(int count, char **arguments) {
         }
         header->due_at = now();
         printf("due at=%.3f\n", header->due_at);
+        if (!strcmp(style, "forks")) {
+            save_in_background(save_seconds);
+            report_save();
+            continue;
+        }
         compute(save_seconds);
-        if (!is_mapped) dump("state");
+        if (!is_mapped) dump("state.new"), need(!rename("state.new", "state"), "rename");
         if (exits) return 85;
         offer();
         report_save();

@@ -17,6 +17,8 @@ from drills.computing.transcript import lines_of, useful_share
 HAZARD = 0.073 / 3600  # of losing a host, on the reference pool
 RESTORES_AND_PAUSES = 0.0005
 POLL_SECONDS = 2.0
+LOADING_SECONDS = 20.0  # not measured, outside
+_SOURCE = Path(__file__).parents[2] / "src"  # for tidepool.guest
 RESTORE_SECONDS = 240.0
 
 
@@ -62,7 +64,8 @@ class Run:
 
 def submit(name: str, label: str, binary: Path) -> Run:
     program = PROGRAMS[name]
-    flags = ["--name", name, "-i", str(binary), *program.limits(), *(["--label", label] if label else [])]
+    inputs = [f"--input={path}" for path in (binary, *program.inputs)]
+    flags = ["--name", name, *inputs, *program.flags(), *(["--label", label] if label else [])]
     return Run(name, tidepool("submit", *flags, "--", *program.command()).strip())
 
 
@@ -78,7 +81,9 @@ def watch(runs: list[Run], since: float, until: float) -> None:
 
 def restore_and_cancel(runs: list[Run]) -> None:
     """A figure counts only if what was saved is exact, which the program checks when it resumes."""
-    waiting = [run for run in runs if run.status["saved_checkpoint"]]
+    waiting = [
+        run for run in runs if run.status["saved_checkpoint"] and PROGRAMS[run.program].verifies_itself
+    ]
     began = time.time()
     for run in waiting:
         tidepool("hold", run.job)
@@ -99,10 +104,12 @@ def restore_and_cancel(runs: list[Run]) -> None:
 def share_outside(name: str, binary: Path, seconds: float) -> float:
     """With no pool, saving nothing, and with its state in memory."""
     with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
-        shutil.copy(binary, folder)
-        command = ["timeout", str(seconds), *PROGRAMS[name].command()]
-        environment = {"PATH": os.environ["PATH"]}
+        for path in (binary, *PROGRAMS[name].inputs):
+            shutil.copy(path, folder)
+        since = time.time() + LOADING_SECONDS
+        command = ["timeout", str(LOADING_SECONDS + seconds), *PROGRAMS[name].command()]
+        environment = {"PATH": os.environ["PATH"], "HOME": folder, "PYTHONPATH": str(_SOURCE)}
         output = subprocess.run(
             command, cwd=folder, env=environment, stdout=subprocess.PIPE, text=True
         ).stdout
-    return useful_share(output, 0, time.time())
+    return useful_share(output, since, time.time())
