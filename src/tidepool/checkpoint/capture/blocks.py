@@ -119,8 +119,7 @@ class Readers:
         task.rows, task.prints, task.slots = map(address, (blocks.rows, blocks.prints, blocks.slots))
         if files.mapping:
             task.mapped, task.mapped_blocks = files.mapping.address, files.mapping.blocks
-        is_tight = self._held.memory_left < self._expected + MAX_THREADS * SCRATCH_PAGES
-        if is_tight := is_tight and self._pass.hold == native.HOLD_CHANGED:
+        if is_tight := self._pass.hold == native.HOLD_CHANGED and self._is_tight():
             if not hasattr(self._own, "scratch"):
                 self._own.scratch = self._held.scratch(next(self._numbers))
             task.scratch = self._own.scratch
@@ -131,6 +130,9 @@ class Readers:
             present, changed = blocks.rows["present"], blocks.rows["changed"]
             self.name(blocks, np.flatnonzero((changed != 0) & (present & ~changed != 0)))
             blocks.slots *= to_flags(changed)
+
+    def _is_tight(self) -> bool:
+        return self._held.memory_left < self._expected + MAX_THREADS * SCRATCH_PAGES
 
     def _read_by_force(self, task: native.Task, names: Array, files: Files) -> None:
         start, count = int(names[task.done]), task.count

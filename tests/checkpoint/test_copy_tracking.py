@@ -1,0 +1,293 @@
+"""A runner keeps fingerprints and not a copy. Whatever a job does, its holders must get exactly its files."""
+
+import gc
+import mmap
+import os
+import random
+import shutil
+import time
+import weakref
+from pathlib import Path
+
+import pytest
+
+from tests.checkpoint.copy_helpers import (
+    JOB,
+    MIB,
+    PAGE,
+    attempt,
+    describe,
+    flip,
+    lend,
+    new_store,
+    noise,
+    push,
+    restored,
+    tracker_of,
+    write_at,
+)
+from tests.checkpoint.test_copy_properties import change, some_content
+from tidepool.checkpoint.capture import blocks, mappings, scan, tracker
+from tidepool.checkpoint.capture.tracker import Tracker
+from tidepool.checkpoint.disk.pages import punch_hole
+from tidepool.checkpoint.errors import BadCopy, NoCopy
+from tidepool.model.host_messages import TransferFault
+
+SEEDS = int(os.environ.get("TIDEPOOL_TEST_SEEDS", 25))
+BLOCK = 16 * PAGE
+SIZE = 4 * MIB
+
+
+@pytest.fixture(autouse=True)
+def as_if_large(monkeypatch):
+    monkeypatch.setattr(tracker, "SMALL_BYTES", 0)
+
+
+@pytest.fixture
+def base(runner, holder, work):
+    """Saved, and so no longer held by the runner."""
+    (work / "state").write_bytes(noise(SIZE))
+    checkpoint = lend(runner, work, 1).checkpoint
+    push(runner, holder, checkpoint)
+    runner.drop(JOB, checkpoint)
+    return checkpoint
+
+
+class Job:
+    """It changes one large file in ways that times, sizes, names and inodes do not show."""
+
+    def __init__(self, rng, work):
+        self.rng, self.work, self.past = rng, work, []
+        (work / "other").mkdir()
+        self.path = work / "state"
+        self.path.write_bytes(rng.randbytes(rng.randrange(8 * BLOCK, 40 * BLOCK)))
+
+    def step(self):
+        before = self.path.stat()
+        self.past.append(self.path.read_bytes())
+        steps = [self.scatter] * 4 + [self.undo, self.swap, self.shift, self.punch, self.resize, self.rename]
+        self.rng.choice([*steps, self.replace, self.copy, lambda: change(self.rng, self.work / "other")])()
+        os.utime(self.path, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+    def place(self, unit=1):
+        return self.rng.randrange(self.path.stat().st_size // unit) * unit
+
+    def scatter(self):
+        with self.path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as memory:
+            for _ in range(self.rng.choice([1, 5, 300])):
+                memory[self.place()] ^= 1 << self.rng.randrange(8)
+
+    def undo(self):
+        write_at(self.path, 0, self.rng.choice(self.past))
+
+    def swap(self):
+        unit, content = self.rng.choice([8, PAGE, BLOCK]), self.past[-1]
+        one, other = self.place(unit), self.place(unit)
+        write_at(self.path, one, content[other : other + unit])
+        write_at(self.path, other, content[one : one + unit])
+
+    def shift(self):
+        at, content = self.place(), self.past[-1]
+        added, removed = self.rng.choice([(1, 0), (100, 0), (PAGE, 0), (0, 3), (0, 5000), (70_000, 9)])
+        write_at(self.path, at, self.rng.randbytes(added) + content[at + removed :])
+
+    def punch(self):
+        at, size = self.place(PAGE), self.rng.choice([PAGE, BLOCK, 30 * BLOCK])
+        if self.rng.random() < 0.3:
+            write_at(self.path, at, bytes(min(size, len(self.past[-1]) - at)))
+        else:
+            with self.path.open("r+b") as file:
+                punch_hole(file.fileno(), at, size)
+
+    def resize(self):
+        os.truncate(self.path, max(self.place(), 2 * BLOCK))
+        write_at(self.path, self.rng.randrange(2 * BLOCK, 50 * BLOCK), some_content(self.rng) + b"end")
+
+    def rename(self):
+        self.path = self.path.rename(self.work / self.rng.choice(["a", "state", "z"]))
+
+    def replace(self):
+        Path(shutil.copy(self.path, self.work / "new")).replace(self.path)
+
+    def copy(self):
+        (twin := self.work / self.rng.choice(["b", "y"])).unlink(missing_ok=True)
+        self.rng.choice([shutil.copy, os.link])(self.path, twin)
+
+
+@pytest.mark.parametrize("seed", range(SEEDS))
+def test_whatever_a_job_does_every_holder_gets_exactly_its_files(work, tmp_path, seed, monkeypatch):
+    rng = random.Random(seed)
+    monkeypatch.setattr(tracker, "SMALL_BYTES", rng.choice([0, 0, 2 * MIB, 2**40]))
+    monkeypatch.setattr(mappings, "MIN_BYTES", rng.choice([BLOCK, BLOCK, 2**40]))
+    monkeypatch.setattr(scan, "_NAMES_AT_ONCE", rng.choice([2, 2048]))
+    monkeypatch.setattr(blocks, "SCRATCH_PAGES", rng.choice([64, 2048]))
+    runner, holder, peer = (new_store(tmp_path / name) for name in ("runner", "holder", "peer"))
+    job, follower, saved, truths = Job(rng, work), Tracker(JOB, work, tmp_path), None, {}
+    for number in range(1, 15):
+        for _ in range(rng.randrange(4)):
+            job.step()
+        memory = rng.choice([0, 20 * PAGE, MIB, 2**40, 2**40])
+        if rng.random() < 0.15:  # the job did not stay stopped
+            follower.capture(saved, memory).close()
+            job.step()
+        truth, capture = describe(work), follower.capture(None if rng.random() < 0.1 else saved, memory)
+        job.step()
+        snapshot, sealed = capture.seal(1, number)
+        truths[sealed.checkpoint] = truth
+        runner.lend(JOB, snapshot)
+        del snapshot
+        is_saved = saved is None or rng.random() < 0.4
+        for store in [holder, peer] if is_saved else [peer] * (rng.random() < 0.8):
+            checkpoint = rng.choice(runner.in_memory(JOB)[-2:]) if not is_saved else sealed.checkpoint
+            push(runner, store, checkpoint)
+            out = restored(store, checkpoint, tmp_path)
+            assert describe(out) == truths[checkpoint]
+            shutil.rmtree(out)
+        if is_saved:
+            saved = sealed.checkpoint
+            for checkpoint in runner.in_memory(JOB):
+                runner.drop(JOB, checkpoint)
+        if is_saved and rng.random() < 0.2:  # it is restored on another host
+            follower.close()
+            shutil.rmtree(work)
+            holder.materialise(JOB, saved, work)
+            job.path = next(work / name for name in ("state", "a", "z") if (work / name).exists())
+            follower = Tracker(JOB, work, tmp_path)
+            follower.adopt(holder.manifest(JOB, saved))
+    runner.drop_job(JOB)
+    follower.close()
+    assert follower.held.memory_bytes == os.fstat(follower.held.pool.file).st_size == 0
+
+
+def test_only_changed_pages_are_held_and_sent(runner, holder, work, base):
+    for page in range(0, SIZE // PAGE, 32):
+        write_at(work / "state", page * PAGE, noise(PAGE, page + 1))
+    snapshot, sealed = tracker_of(runner, work).capture(base).seal(1, 2)
+    assert (sealed.base, sealed.changed, len(snapshot.holding.used)) == (base, 32 * PAGE, 32)
+    runner.lend(JOB, snapshot)
+    assert push(runner, holder, sealed.checkpoint) == pytest.approx(sealed.delta_size, abs=100)
+    assert sealed.delta_size < 33 * PAGE
+    assert runner.written() == runner.used() == 0
+
+
+def test_a_host_without_the_base_is_told_so_and_a_whole_capture_serves_it(runner, work, base, tmp_path):
+    stranger = new_store(tmp_path / "stranger")
+    write_at(work / "state", 5, b"new")
+    assert (
+        attempt(runner, stranger, lend(runner, work, 2, base).checkpoint)[1:] == (TransferFault.NO_BASE,) * 2
+    )
+    whole = lend(runner, work, 3)
+    push(runner, stranger, whole.checkpoint)
+    assert (whole.base, describe(restored(stranger, whole.checkpoint, tmp_path))) == (None, describe(work))
+
+
+def test_a_peer_with_the_last_draft_is_sent_only_what_has_changed_since(runner, holder, work, base):
+    for number in (2, 3, 4):
+        write_at(work / "state", number * 5 * BLOCK, noise(10 * PAGE, number))
+        sealed = lend(runner, work, number, base)
+        assert sealed.changed == (number - 1) * 10 * PAGE
+        assert push(runner, holder, sealed.checkpoint) < 11 * PAGE
+
+
+def test_a_restored_instance_sends_only_what_it_changes(runner, holder, base, tmp_path):
+    again = restored(holder, base, tmp_path)
+    tracker_of(runner, again).adopt(holder.manifest(JOB, base))
+    write_at(again / "state", 77, b"more")
+    sealed = lend(runner, again, 2, base)
+    assert (sealed.base, sealed.changed) == (base, PAGE)
+
+
+@pytest.mark.parametrize("when", ["before the seal", "after it"])
+def test_a_held_page_that_the_disk_changes_is_never_saved(runner, holder, work, base, tmp_path, when):
+    write_at(work / "state", 0, noise(4 * BLOCK, 1))
+    follower = tracker_of(runner, work)
+    capture, overflow = follower.capture(base, memory=0), f"/proc/self/fd/{follower.held.pool.file}"
+    if when == "before the seal":
+        flip(overflow, 5000)
+        with pytest.raises(BadCopy):
+            capture.seal(1, 2)
+    else:
+        snapshot, sealed = capture.seal(1, 2)
+        runner.lend(JOB, snapshot)
+        del snapshot
+        flip(overflow, 5000)
+        assert attempt(runner, holder, sealed.checkpoint)[1] is TransferFault.BAD_SOURCE
+        assert runner.in_memory(JOB) == ()
+    checkpoint = lend(runner, work, 3, base).checkpoint
+    push(runner, holder, checkpoint)
+    assert describe(restored(holder, checkpoint, tmp_path)) == describe(work)
+
+
+def test_memory_that_is_given_back_is_not_sent(runner, holder, work, base):
+    write_at(work / "state", 0, noise(SIZE, 1))
+    checkpoint, held = lend(runner, work, 2, base).checkpoint, tracker_of(runner, work).held
+    assert held.memory_bytes >= SIZE
+    held.revoke()
+    assert held.memory_bytes == 0
+    assert attempt(runner, holder, checkpoint)[1] is TransferFault.BAD_SOURCE
+
+
+def test_a_capture_that_was_given_up_cannot_be_sealed(runner, work, base):
+    (capture := tracker_of(runner, work).capture(base)).close()
+    with pytest.raises(NoCopy):
+        capture.seal(1, 2)
+
+
+def test_a_first_captures_memory_goes_when_it_is_saved_with_no_help_from_the_collector(runner, work):
+    (work / "state").write_bytes(noise(SIZE))
+    gc.disable()
+    try:
+        runner.drop(JOB, lend(runner, work, 1).checkpoint)
+        assert tracker_of(runner, work).held.memory_bytes == 0
+    finally:
+        gc.enable()
+
+
+def is_mapped(path):
+    return str(path) in Path("/proc/self/maps").read_text()
+
+
+def test_a_mapped_file_that_is_cut_short_in_the_pause_is_only_an_error(runner, work, base, monkeypatch):
+    read, follower = blocks.Readers.read, tracker_of(runner, work)
+    follower.capture(base).close()
+    assert is_mapped(work / "state")
+
+    def cut_and_read(*arguments):
+        os.truncate(work / "state", 3 * BLOCK + 5)
+        return read(*arguments)
+
+    with monkeypatch.context() as patch, pytest.raises(OSError, match="changed while it was being read"):
+        patch.setattr(blocks.Readers, "read", cut_and_read)
+        follower.capture(base)
+    assert lend(runner, work, 2, base).changed == PAGE
+
+
+def test_a_deleted_file_is_let_go_before_the_next_capture(runner, work, base):
+    follower = tracker_of(runner, work)
+    follower.capture(base).close()
+    mapping = weakref.ref(*follower.mappings._kept.values())
+    (work / "state").unlink()
+    while mapping() or is_mapped(work / "state"):
+        time.sleep(0.01)
+
+
+def test_a_file_that_is_new_at_each_capture_is_not_mapped(runner, work, base):
+    Path(shutil.copy(work / "state", work / "new")).replace(work / "state")
+    assert lend(runner, work, 2, base).changed == 0
+    assert not is_mapped(work / "state")
+
+
+def test_reading_a_file_in_memory_does_not_fill_its_holes(tmp_path):
+    work = Path("/dev/shm") / f"tidepool-test-{os.getpid()}"
+    work.mkdir()
+    try:
+        (work / "state").write_bytes(noise(SIZE))
+        with (work / "state").open("r+b") as file:
+            punch_hole(file.fileno(), PAGE, MIB)
+        follower = Tracker(JOB, work, tmp_path)
+        for number in (1, 2, 3):
+            follower.capture(None).seal(1, number)
+        assert is_mapped(work / "state")
+        assert (work / "state").stat().st_blocks * 512 <= SIZE - MIB
+    finally:
+        shutil.rmtree(work)
