@@ -31,14 +31,16 @@ WAYS = {
     "one-thread": [patch.object(blocks, "MAX_THREADS", 1)],
     "no-vectors": [],
     "named-in-pause": [patch.object(blocks.Readers, "_is_tight", lambda self: True)],
-    "new-memory": [patch.object(held.HeldPages, "spare", property(lambda _: 0, lambda *_: None), create=True)],
+    "new-memory": [patch.object(held.HeldPages, "kept", property(lambda _: 0, lambda *_: None), create=True)],
     "copy-on-runner": [],
 }
 
 
 def now() -> np.ndarray:
     times, written = os.times(), int(process_tree.read_fields("/proc/self/io")["wchar"])
-    return np.array([time.perf_counter(), time.process_time() + times.children_user + times.children_system, written])
+    return np.array(
+        [time.perf_counter(), time.process_time() + times.children_user + times.children_system, written]
+    )
 
 
 def measure(way: str, state: np.ndarray, changed: int, work: Path, disk: Path, saves: int) -> str:
@@ -75,7 +77,7 @@ def main() -> None:
     parser.add_argument("--saves", type=int, default=5)
     options = parser.parse_args()
     footprint.use_one_heap()
-    print("| Way | Changed MiB | Pause ms | CPU s in it | CPU s in all | Written MB | Held MiB | First pause ms |")
+    print("| Way | Changed MiB | Pause ms | CPU s in it | CPU s in all | Written MB | Held MiB | First ms |")
     with tempfile.TemporaryDirectory(dir="/dev/shm") as work, tempfile.TemporaryDirectory() as disk:
         state = np.memmap(Path(work, "state"), np.uint64, "w+", shape=(options.mib * MIB // PAGE, PAGE // 8))
         for some in np.array_split(state, options.mib):

@@ -121,7 +121,7 @@ def measure_store(steps: Iterator[None], top: Path, repeats: int) -> dict[str, s
     for _ in range(repeats):
         with meter("Cold pause"):
             capture = tracker.capture(base)
-        tracker.held.spare = 2**40  # as after a save of the same kind
+        tracker.held.kept = 2**40  # as after a save of the same kind
         capture.close()
         with meter("Pause"):
             capture = tracker.capture(base)

@@ -21,6 +21,7 @@ from pathlib import Path
 import tidepool.host.server  # noqa: F401
 from drills.bench.datapath import JOB, lend, push
 from drills.bench.gauges import resident_mib
+from tidepool.checkpoint.capture.held import Limits
 from tidepool.checkpoint.capture.tracker import Tracker
 from tidepool.checkpoint.store import CopyStore
 from tidepool.checkpoint.tables.arrays import BLOCK, PAGE
@@ -78,7 +79,7 @@ async def measure(top: Path, blocks: int, files: int, per_folder: int, name_byte
     for number, share in enumerate((1.0, CHANGED_SHARE), 1):
         await asyncio.to_thread(_write, work, blocks, _small_files(files, per_folder, name_bytes), share)
         with showing(f"Capture {number}"):
-            capture = await asyncio.to_thread(tracker.capture, base, LEAST_HELD_BYTES)
+            capture = await asyncio.to_thread(tracker.capture, base, Limits(LEAST_HELD_BYTES))
         with showing(f"Seal {number}"):
             checkpoint = await asyncio.to_thread(lend, runner, capture, number)
         del capture

@@ -12,11 +12,11 @@ import os
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
+from experiments.copy_on_runner import survey
 from experiments.copy_on_runner.compare import CHUNK_PAGES, Blocks, Comparer, are_zeros, data_positions
 from experiments.copy_on_runner.crew import TAG_TYPE, Crew, Staged
 from experiments.copy_on_runner.survey import Names, Survey
 from experiments.copy_on_runner.sweeper import Identity, tagger
-from experiments.copy_on_runner import survey
 from tidepool.checkpoint.errors import BadCopy
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tables.arrays import BLOCK, BLOCK_PAGES, PAGE, Array, batches, find, in_parallel, np

@@ -28,9 +28,10 @@ from tests.checkpoint.copy_helpers import (
 )
 from tests.checkpoint.test_copy_properties import change, some_content
 from tidepool.checkpoint.capture import blocks, mappings, scan, tracker
+from tidepool.checkpoint.capture.held import Limits
 from tidepool.checkpoint.capture.tracker import Tracker
 from tidepool.checkpoint.disk.pages import punch_hole
-from tidepool.checkpoint.errors import BadCopy, NoCopy
+from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom
 from tidepool.model.host_messages import TransferFault
 
 SEEDS = int(os.environ.get("TIDEPOOL_TEST_SEEDS", 25))
@@ -126,7 +127,7 @@ def test_whatever_a_job_does_every_holder_gets_exactly_its_files(work, tmp_path,
     for number in range(1, 15):
         for _ in range(rng.randrange(4)):
             job.step()
-        memory = rng.choice([0, 20 * PAGE, MIB, 2**40, 2**40])
+        memory = Limits(rng.choice([0, 20 * PAGE, MIB, 2**40, 2**40]))
         if rng.random() < 0.15:  # the job did not stay stopped
             follower.capture(saved, memory).close()
             job.step()
@@ -201,7 +202,7 @@ def test_a_restored_instance_sends_only_what_it_changes(runner, holder, base, tm
 def test_a_held_page_that_the_disk_changes_is_never_saved(runner, holder, work, base, tmp_path, when):
     write_at(work / "state", 0, noise(4 * BLOCK, 1))
     follower = tracker_of(runner, work)
-    capture, overflow = follower.capture(base, memory=0), f"/proc/self/fd/{follower.held.pool.file}"
+    capture, overflow = follower.capture(base, Limits(0)), f"/proc/self/fd/{follower.held.pool.file}"
     if when == "before the seal":
         flip(overflow, 5000)
         with pytest.raises(BadCopy):
@@ -216,6 +217,29 @@ def test_a_held_page_that_the_disk_changes_is_never_saved(runner, holder, work, 
     checkpoint = lend(runner, work, 3, base).checkpoint
     push(runner, holder, checkpoint)
     assert describe(restored(holder, checkpoint, tmp_path)) == describe(work)
+
+
+def test_pages_past_both_limits_are_refused_and_nothing_is_lost(runner, work, base):
+    write_at(work / "state", 0, noise(SIZE, 1))
+    follower = tracker_of(runner, work)
+    with pytest.raises(NoRoom):
+        follower.capture(base, Limits(MIB, MIB))
+    assert follower.held.file_bytes == follower.held.memory_bytes == 0
+    snapshot, sealed = follower.capture(base, Limits(MIB, SIZE - MIB)).seal(1, 2)
+    assert (follower.held.memory_bytes, follower.held.file_bytes) == (MIB, SIZE - MIB)
+    assert (sealed.changed, snapshot.is_whole) == (SIZE, True)
+
+
+def test_a_state_that_changes_wholly_needs_memory_for_one_capture_and_not_two(runner, holder, work, base):
+    follower = tracker_of(runner, work)
+    for number in (2, 3, 4):
+        write_at(work / "state", 0, noise(SIZE, number))
+        assert follower.is_crowded(SIZE + MIB) == (number > 2)
+        for checkpoint in follower.checkpoints():
+            runner.drop(JOB, checkpoint)
+        runner.lend(JOB, follower.capture(base, Limits(SIZE + MIB, 0)).seal(1, number)[0])
+        push(runner, holder, *runner.in_memory(JOB))
+        assert follower.held.memory_bytes == SIZE
 
 
 def test_memory_that_is_given_back_is_not_sent(runner, holder, work, base):

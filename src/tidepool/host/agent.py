@@ -198,7 +198,7 @@ class Agent:
 
     def _divide_disk(self) -> None:
         lent, store = self._core.offer.total.disk, self.shelf.store
-        store.set_limit(max(self._core.store_bytes - self._exports.disk_bytes, 0))
+        store.set_limit(max(self._core.store_bytes - self._exports.disk_bytes - self.shelf.overflow_bytes, 0))
         self.shelf.divide_memory(self._core.draft_bytes)
         self.shelf.keep_to_limits()
         self._inputs.trim(lent // INPUTS_SHARE_OF_DISK, store.room() // 2, self._core.has_any_of)

@@ -47,13 +47,18 @@ class HostShelf:
     def divide_memory(self, spare: int) -> None:
         """Between runners' held pages, which come first, and drafts."""
         self._spare_memory = spare
-        held = sum(max(each.memory_bytes - LEAST_HELD_BYTES, 0) for each in self._held)
-        self.store.set_memory_limit(max(spare - held, 0))
+        self.store.set_memory_limit(max(spare - sum(map(_beyond_least, self._held)), 0))
 
     def memory_for(self, held: HeldPages) -> int:
-        """How much of it one runner's held pages may take."""
+        """One runner's held pages may take an even share of it, or all that the others leave."""
         self._held.add(held)
-        return LEAST_HELD_BYTES + self._spare_memory // len(self._held)
+        left = self._spare_memory - sum(_beyond_least(each) for each in self._held if each is not held)
+        return LEAST_HELD_BYTES + max(self._spare_memory // len(self._held), left)
+
+    @property
+    def overflow_bytes(self) -> int:
+        """The disk that held pages take."""
+        return sum(each.file_bytes for each in self._held)
 
     def will_keep(self, job: JobId, checkpoint: Checkpoint) -> bool:
         return job not in self._clearing and checkpoint in self._listed(job)
@@ -144,6 +149,10 @@ class HostShelf:
         if job not in self._clearing:
             self._clearing[job] = task = self._spawn(_delete(job, lambda: self.store.drop_job(job)))
             task.add_done_callback(lambda _: self._clearing.pop(job))
+
+
+def _beyond_least(held: HeldPages) -> int:
+    return max(held.memory_bytes - LEAST_HELD_BYTES, 0)
 
 
 def _is_good(store: CopyStore, job: JobId, checkpoint: Checkpoint) -> bool:

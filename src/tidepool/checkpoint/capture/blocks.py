@@ -63,11 +63,13 @@ def verified(held: HeldPages, key: native.Key, slots: Array, prints: Callable[[]
     """Reads held pages, and checks any that have been on the disk."""
     try:
         pages = held.read(slots, to)
+        if not (slots >= IN_FILE).any() or (key.fingerprints(pages) == prints()).all():
+            return pages
+        fault = "The disk has changed a captured page."
     except OSError as error:
-        raise BadCopy(f"The disk cannot read a captured page: {error}") from None
-    if (slots >= IN_FILE).any() and (key.fingerprints(pages) != prints()).any():
-        raise BadCopy("The disk has changed a captured page.")
-    return pages
+        fault = f"The disk cannot read a captured page: {error}"
+    held.is_damaged = True
+    raise BadCopy(fault)
 
 
 class Readers:
@@ -80,6 +82,7 @@ class Readers:
         self._pass = native.Pass(address(key.bytes), known, ctypes.addressof(held.pool), hold)
         self._threads = ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), MAX_THREADS), "capture")
         self._numbers, self._own = count(), threading.local()
+        self._naming = threading.Lock()  # threads that hash at once mostly hand the interpreter to and fro
         native.calls().catch_bus_errors()
 
     def read(self, blocks: Blocks, files: Files) -> list[Future[None]]:
@@ -128,7 +131,8 @@ class Readers:
         native.check(error)
         if is_tight:
             present, changed = blocks.rows["present"], blocks.rows["changed"]
-            self.name(blocks, np.flatnonzero((changed != 0) & (present & ~changed != 0)))
+            with self._naming:
+                self.name(blocks, np.flatnonzero((changed != 0) & (present & ~changed != 0)))
             blocks.slots *= to_flags(changed)
 
     def _is_tight(self) -> bool:

@@ -14,6 +14,7 @@ import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from typing import NamedTuple
 from weakref import WeakSet, finalize
 
 from tidepool.checkpoint.capture import native
@@ -28,6 +29,11 @@ _MAP_NORESERVE = 0x4000
 _CHUNK = 256  # pages that are given back together
 
 
+class Limits(NamedTuple):
+    memory: int = 2**62  # in all
+    disk: int = 2**62  # more than the file has already
+
+
 class Holding:
     """Sixteen slots for each row, with 0 for a page that is not held."""
 
@@ -39,7 +45,8 @@ class Holding:
 
 class HeldPages:
     def __init__(self, folder: Path) -> None:
-        self.spare = 0  # free pages that stay in memory, for the next capture
+        self.kept = 0  # so many slots stay in memory though they are free, for the next capture
+        self.is_damaged = False  # so the next capture must not build on what is held
         self._most = os.sysconf("SC_PHYS_PAGES")
         flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | _MAP_NORESERVE
         self._memory = mmap.mmap(-1, (_FIRST_SLOT + self._most) * PAGE, flags)
@@ -51,12 +58,16 @@ class HeldPages:
         self._lock = threading.RLock()  # a collection may end a holding at any moment
         self._holdings: WeakSet[Holding] = WeakSet()
         self._touched = np.zeros(0, bool)  # for each chunk from the first slot on
-        self._captures = 0
+        self._captures = self._file_pages = 0
         self._is_revoked = False
 
     @property
     def memory_bytes(self) -> int:
         return int(self._touched.sum()) * _CHUNK * PAGE
+
+    @property
+    def file_bytes(self) -> int:
+        return self._file_pages * PAGE
 
     @property
     def memory_left(self) -> int:
@@ -69,25 +80,30 @@ class HeldPages:
         finalize(holding, self.trim).atexit = False
 
     @contextmanager
-    def filling(self, limit: int) -> Iterator[None]:
+    def filling(self, limits: Limits) -> Iterator[None]:
         """For one capture at a time. Its slots are free again afterwards, unless a `Holding` has them."""
         with self._lock:
             assert not self._captures
             self._captures += 1
         in_memory, in_file = self._in_use()
         listed = [np.flatnonzero(~in_memory).astype(np.uint32), np.flatnonzero(~in_file).astype(np.uint32)]
-        free = max(min(limit // PAGE, self._most) - int(in_memory.sum()), 0)
+        free = max(min(limits.memory // PAGE, self._most) - int(in_memory.sum()), 0)
         listed[0] += _FIRST_SLOT
         supply = native.Supply(address(listed[0]), len(listed[0]), _FIRST_SLOT + len(in_memory), free)
         self.pool.in_memory = supply
-        self.pool.in_file = native.Supply(address(listed[1]), len(listed[1]), len(in_file), IN_FILE // 2)
+        more = min(len(listed[1]) + limits.disk // PAGE, IN_FILE // 2)
+        self.pool.in_file = native.Supply(address(listed[1]), len(listed[1]), len(in_file), more)
         try:
             yield
         finally:
             with self._lock:
                 self._captures -= 1
                 self._note_touched(listed[0], len(in_memory), min(self.pool.in_memory.taken, free))
+                self._file_pages += self.pool.in_file.taken
                 self.trim()
+
+    def keep_up_to(self, slot: int, memory: int) -> None:
+        self.kept = max(min(slot + 1 - _FIRST_SLOT, memory // PAGE), 1)
 
     def scratch(self, thread: int) -> int:
         return 1 + thread * SCRATCH_PAGES
@@ -112,7 +128,7 @@ class HeldPages:
     def revoke(self) -> None:
         """Gives everything back at once. Whoever is still reading gets `NoCopy`."""
         with self._lock:
-            self._is_revoked, self.spare = True, 0
+            self._is_revoked, self.kept = True, 0
             self._holdings.clear()
             self.trim()
 
@@ -121,14 +137,16 @@ class HeldPages:
             if self._captures:
                 return
             in_memory, in_file = self._in_use()
-            os.ftruncate(self.pool.file, len(in_file) * PAGE)
+            if self._file_pages > len(in_file):  # or it might wait for a busy disk for nothing
+                os.ftruncate(self.pool.file, len(in_file) * PAGE)
+                self._file_pages = len(in_file)
             used = np.zeros(len(self._touched) * _CHUNK, bool)
             used[: len(in_memory)] = in_memory
-            free = _CHUNK - np.count_nonzero(used.reshape(-1, _CHUNK), axis=1)
-            idle = self._touched & (free == _CHUNK) & (np.cumsum(free) - free >= self.spare)
+            used[: self.kept] = True
+            idle = self._touched & ~used.reshape(-1, _CHUNK).any(axis=1)
             self._touched &= ~idle
             edges = np.flatnonzero(np.diff(idle, prepend=False, append=False)) * _CHUNK + _FIRST_SLOT
-            scratch = [] if self.spare else [(1, _FIRST_SLOT)]
+            scratch = [] if self.kept else [(1, _FIRST_SLOT)]
             for start, stop in [*scratch, *edges.reshape(-1, 2).tolist()]:
                 at = self.pool.memory + start * PAGE
                 native.calls().madvise(at, (stop - start) * PAGE, mmap.MADV_DONTNEED)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import threading
+from collections import deque
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
@@ -13,14 +14,14 @@ import msgspec
 
 from tidepool.checkpoint.capture import native
 from tidepool.checkpoint.capture.blocks import Blocks, Readers
-from tidepool.checkpoint.capture.held import HeldPages, Holding
+from tidepool.checkpoint.capture.held import HeldPages, Holding, Limits
 from tidepool.checkpoint.capture.imprint import Formers, Imprint
 from tidepool.checkpoint.capture.mappings import Mappings
 from tidepool.checkpoint.capture.overlay import merge
 from tidepool.checkpoint.capture.scan import Scan, require_few
 from tidepool.checkpoint.capture.snapshot import Ancestor, Snapshot
 from tidepool.checkpoint.disk.room import full_disk_as_no_room
-from tidepool.checkpoint.errors import BadCopy, NoCopy, TooLarge
+from tidepool.checkpoint.errors import NoCopy, TooLarge
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tables.arrays import PAGE, Array, np, to_flags
 from tidepool.checkpoint.tables.entries import Entry, NewEntries, require_fits
@@ -36,9 +37,9 @@ from tidepool.model.ids import JobId
 from tidepool.model.job import Checkpoint
 
 SMALL_BYTES = 64 * 2**20  # a state of up to this much is held whole
-UNLIMITED = 2**62
+UNLIMITED = Limits()
 _DRAFT_BASES = 2  # the latest checkpoints that a delta can be made from, besides the saved one
-_SPARE = 1.25
+_MEMORY_KEPT_FOR = 4  # captures
 
 
 @dataclass(frozen=True)
@@ -70,15 +71,17 @@ class Tracker:
         self.key, self.held, self.mappings = native.Key(), HeldPages(overflow), Mappings()
         self.latest: _Latest | None = None
         self.snapshots: WeakSet[Snapshot] = WeakSet()
+        self.watch = spill.Watch()  # over the tables of `latest`
         self.packing = 1.0  # the share of the state that compression leaves
+        self.highest_slots: deque[int] = deque(maxlen=_MEMORY_KEPT_FOR)
         self.expected_pages = 0  # that the next capture will find changed
 
     def adopt(self, manifest: Manifest, wire_bytes: int | None = None) -> None:
         """Call when the directory has just been restored from that checkpoint, before the job starts."""
         hold = native.HOLD_ALL if manifest.page_bytes <= SMALL_BYTES else native.HOLD_NONE
         self.latest = None
-        self.packing = min((wire_bytes or UNLIMITED) / max(manifest.page_bytes, 1), 1.0)
-        with Capture(self, None, hold, 2 * SMALL_BYTES) as capture:
+        self.packing = min(wire_bytes / max(manifest.page_bytes, 1), 1.0) if wire_bytes else 1.0
+        with Capture(self, None, hold, UNLIMITED) as capture:
             blocks = capture.in_order(NewEntries())
             places, masks = place_keys(blocks.rows["owner"], blocks.rows["position"]), blocks.rows["present"]
             if np.array_equal(places, manifest.places) and np.array_equal(
@@ -87,16 +90,25 @@ class Tracker:
                 imprint = Imprint(manifest, blocks.prints, blocks.rows["anchor"].copy())
                 self.advance(imprint, [], Holding(self.held, blocks.slots))
 
-    def capture(self, saved: Checkpoint | None, memory: int = UNLIMITED) -> Capture:
+    def capture(self, saved: Checkpoint | None, limits: Limits = UNLIMITED) -> Capture:
         """The part inside the pause. It holds what has changed since `saved`, or else everything.
 
         FIFOs are kept, empty; sockets and devices are left out. Raises `NoRoom` or `TooLarge`.
         """
-        return Capture(self, saved, None, memory)
+        if self.held.is_damaged or not self.watch.is_clear():
+            self.latest, self.held.is_damaged, self.watch = None, False, spill.Watch()
+        return Capture(self, saved, None, limits)
 
     def advance(self, imprint: Imprint, ancestors: list[Ancestor], holding: Holding) -> None:
         kept = holding if imprint.manifest.page_bytes <= SMALL_BYTES else None
         self.latest = _Latest(imprint, Formers(imprint.manifest), ancestors, ref(holding), kept)
+
+    def is_crowded(self, memory: int) -> bool:
+        """Whether the next capture will fit only if the last is given up, and it then holds everything."""
+        latest = self.latest
+        if not (latest and latest.kept is None and (holding := latest.holding())):
+            return False
+        return latest.imprint.manifest.page_bytes <= memory < (len(holding.used) + self.expected_pages) * PAGE
 
     def checkpoints(self) -> list[Checkpoint]:
         """Those whose snapshots are still in use."""
@@ -104,7 +116,7 @@ class Tracker:
 
     def close(self) -> None:
         """Lets go of the job's files, and of all memory that no snapshot needs."""
-        self.latest, self.held.spare = None, 0
+        self.latest, self.held.kept = None, 0
         self.mappings.close()
         self.held.trim()
 
@@ -112,10 +124,10 @@ class Tracker:
 class Capture(ExitStack):
     """Seal it, or close it. A step that fails closes it."""
 
-    def __init__(self, tracker: Tracker, saved: Checkpoint | None, hold: int | None, memory: int) -> None:
+    def __init__(self, tracker: Tracker, saved: Checkpoint | None, hold: int | None, limits: Limits) -> None:
         super().__init__()
-        self._tracker, self._saved, self._memory = tracker, saved, memory
-        self._lock, self._watch = threading.RLock(), spill.Watch()
+        self._tracker, self._saved, self._limits = tracker, saved, limits
+        self._lock, self._watch = threading.RLock(), tracker.watch
         self._latest = latest = tracker.latest
         self._inherited = latest.holding() if latest else None
         self._is_whole, had_all = self._plan()
@@ -126,7 +138,7 @@ class Capture(ExitStack):
         self._merged: tuple[list[Entry], Blocks] | None = None
         self._is_open = True
         with self._step():
-            self.enter_context(tracker.held.filling(memory))
+            self.enter_context(tracker.held.filling(limits))
             formers = latest.imprint.prints if latest else None
             self._readers = Readers(tracker.held, tracker.key, formers, hold, tracker.expected_pages)
             self.callback(self._readers.stop)
@@ -153,7 +165,7 @@ class Capture(ExitStack):
             if len(extra) > MAX_EXTRA_BYTES:
                 raise TooLarge(f"A checkpoint's extra may have at most {MAX_EXTRA_BYTES:,} bytes.")
             blocks = self.in_order(entries := NewEntries())
-            staged = int(np.count_nonzero(blocks.slots))
+            self._expect_the_like_of(blocks)
             self._name(blocks)
             manifest = _manifest(tracker.job, epoch, number, extra, entries, blocks)
             imprint = Imprint(manifest, blocks.prints, blocks.rows["anchor"].copy())
@@ -166,9 +178,6 @@ class Capture(ExitStack):
             tracker.advance(imprint, ancestors, holding)
             tracker.packing = packing
             tracker.snapshots.add(snapshot)
-            if self._hold == native.HOLD_CHANGED or manifest.page_bytes <= SMALL_BYTES:
-                tracker.held.spare = min(int(_SPARE * staged), self._memory // PAGE) + 1
-                tracker.expected_pages = int(to_flags(blocks.rows["changed"]).sum())
             self.close()
         base, is_small = None if snapshot.is_whole else self._saved, manifest.page_bytes <= SMALL_BYTES
         return snapshot, Sealed(manifest.checkpoint, base, size, delta_size or size, changed, is_small)
@@ -204,6 +213,15 @@ class Capture(ExitStack):
         )
         had_all = inherited is not None and len(inherited.used) * PAGE == manifest.page_bytes
         return not can_follow or manifest.page_bytes <= SMALL_BYTES, had_all
+
+    def _expect_the_like_of(self, blocks: Blocks) -> None:
+        """A first capture says nothing of the next."""
+        tracker, changed = self._tracker, blocks.rows["changed"]
+        if self._latest:
+            tracker.expected_pages = int(np.count_nonzero(to_flags(changed)))
+            in_memory = blocks.slots[changed != 0].view(np.int32)  # the file's slots are negative then
+            tracker.highest_slots.append(int(in_memory.max(initial=0)))
+            tracker.held.keep_up_to(max(tracker.highest_slots), self._limits.memory)
 
     def _name(self, blocks: Blocks) -> None:
         rows = blocks.rows
@@ -250,12 +268,8 @@ class Capture(ExitStack):
             if not self._is_open:
                 raise NoCopy("The capture has been given up.")
             on_failure.callback(self.close)
-            try:
-                with self._watch.explaining():
-                    yield
-            except BadCopy:
-                self._tracker.latest = None  # whose pages may be the bad ones
-                raise
+            with self._watch.explaining():
+                yield
             on_failure.pop_all()
 
 

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import msgspec
 
+from tidepool.checkpoint.capture.held import Limits
 from tidepool.checkpoint.capture.tracker import Capture, Tracker
 from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom
 from tidepool.checkpoint.tables.manifest import Manifest
@@ -48,11 +49,15 @@ async def end_tracking(place: Workplace, tracker: Tracker) -> None:
     """A small capture can still be saved afterwards. A large one is given up, for the owner's sake."""
     await in_thread(tracker.close)
     if tracker.held.memory_bytes > RECLAIMED_BYTES:
-        shelf = place.services.shelf
         await in_thread(tracker.held.revoke)
-        with shelf.noticing_damage(place.job):
-            for checkpoint in tracker.checkpoints():
-                shelf.store.take_back(place.job, checkpoint)
+        _withdraw(place, tracker)
+
+
+def _withdraw(place: Workplace, tracker: Tracker) -> None:
+    shelf = place.services.shelf
+    with shelf.noticing_damage(place.job):
+        for checkpoint in tracker.checkpoints():
+            shelf.store.take_back(place.job, checkpoint)
 
 
 def lay_over(capture: Capture, folder: Path) -> None:
@@ -101,10 +106,14 @@ class Save(ExitStack):
             self.discard()
 
     async def take(self, positions: OutputPositions) -> None:
-        memory = self._shelf.memory_for(self._tracker.held)
+        place, memory = self._place, self._shelf.memory_for(self._tracker.held)
+        unused = place.order.record.needs.disk if place.memory_room else 0  # which is set aside all the same
+        limits = Limits(memory, self._shelf.store.room() + unused)
+        if self._tracker.is_crowded(memory):  # by a draft, which a peer has too
+            _withdraw(place, self._tracker)
 
         def capture() -> Capture:
-            taken = self._tracker.capture(self._order.base, memory)
+            taken = self._tracker.capture(self._order.base, limits)
             self.callback(taken.close)
             return taken
 

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
+from tidepool.checkpoint.capture.held import Limits
 from tidepool.checkpoint.capture.tracker import Sealed, Tracker
 from tidepool.checkpoint.exchange import keep
 from tidepool.checkpoint.store import CopyStore
@@ -206,7 +207,9 @@ class Runner:
             try:
                 if not (positions := await sandbox.freeze()):
                     return
-                capture = stack.enter_context(closing(await in_thread(tracker.capture, base, HELD_BYTES)))
+                capture = stack.enter_context(
+                    closing(await in_thread(tracker.capture, base, Limits(HELD_BYTES)))
+                )
                 pause, offers = time.monotonic() - paused_at, run.offers
                 heads = await in_thread(logs.heads_in, self._directory)
                 if not await sandbox.stayed_frozen():
