@@ -66,3 +66,6 @@ state; `check` finds one that grew by appending and began again, even in a job t
 The script at first continued every `tee`'s file, which made a wrong answer of its own. In `seq 100000 | tee cases | worker` the input is made
 again after a restore, and `cases` came out with its first lines twice. Now only a `tee` whose stdout is the job's own output is continued,
 since its file then holds just what `logs` shows. One in the middle of the filters is declined, and one that feeds the job empties its file as it always did.
+
+A test of `check` that failed once under load showed a race. During `printf x >&7` a shell keeps its stdout under descriptor 10 or above, and
+the host could look just then. It missed both `>log` and a `$(...)` around the shell, and saved. A shell's other descriptors now count too.

@@ -114,12 +114,22 @@ async def test_a_filter_that_is_stuck_costs_the_job_one_long_wait(bash):
         "./count | cat >log",
         "./count | /usr/bin/tee log",
         "./count | tee log | cat",
+        # A shell moves its stdout aside for as long as a redirection lasts, as at each `printf x >&7`.
+        "exec >log; echo 1; { printf x >&7; read _ <&7; } >/dev/null",
+        "exec >log; echo 1; sh -c 'cat $TIDEPOOL_SAFE_POINT >/dev/null; true'",
     ],
 )
 async def test_a_safe_point_is_declined_if_a_restore_would_empty_the_file_with_the_output(bash, script):
     job = await bash(script)
     await job.reach_safe_point()
     with pytest.raises(Declined, match="'log', which the command would empty"):
+        await job.sandbox.freeze()
+
+
+async def test_what_collects_a_shells_output_is_seen_while_its_stdout_is_moved_aside(bash):
+    job = await bash('all=$(echo 1; { printf x >&7; read _ <&7; } >/dev/null; echo 2); echo "$all"')
+    await job.reach_safe_point()
+    with pytest.raises(Declined, match="may keep some back"):
         await job.sandbox.freeze()
 
 

@@ -85,7 +85,8 @@ class Heap:
             [[], *(to_flags(masks[span]).sum(axis=1) for span in spill.spans(len(masks)))]
         )
         pages: Array = _padded(counts.astype(np.int64), 0, self.zone_groups).reshape(-1, self.zone_groups)
-        return pages.sum(axis=1)  # type: ignore[no-any-return]
+        totals: Array = pages.sum(axis=1)
+        return totals
 
     def stored_bytes(self) -> int:
         try:

@@ -88,7 +88,8 @@ class ReadBack:
                 continue
             is_right[some] = found == sums[some]
             self.note(slots[summed & is_right[some, None]], moment)
-        return groups[is_right]
+        right: Array = groups[is_right]
+        return right
 
     def _reach(self, groups: Array) -> None:
         if len(groups) and (needed := int(groups.max()) + 1) > len(self._sums):

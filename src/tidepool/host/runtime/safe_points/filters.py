@@ -4,19 +4,15 @@ Only a program that is known to pass everything on is trusted. Its counters of b
 tell: see journal/output-in-transit.md.
 """
 
-import os
 import re
-import stat
-from collections.abc import Callable, Container
-from contextlib import suppress
+from collections.abc import Container
 
-from tidepool import process_tree
 from tidepool.host.runtime.safe_points.processes import Channel, Job, Process, Thread
-from tidepool.model.job_paths import WORK
 
 VOUCHED = "TIDEPOOL_UNBUFFERED=1"  # in a filter's environment
 SHELLS = frozenset({"sh", "ash", "dash", "bash", "zsh"})
 LAUNCHERS = re.compile(r"mpi(run|exec)(\..*)?|orte(run|d)|prte(run|d)?|prun|hydra_pmi_proxy")
+_FIRST_ASIDE = 10
 _GREPS = frozenset({"grep", "egrep", "fgrep"})
 _STATELESS_GREP = re.compile(r"-[aEeFGhiIoPsvwx]*|--(line-buffered|colou?r.*)")  # no counts or context
 
@@ -43,7 +39,7 @@ def downstream(job: Job, offerers: set[int], twins: set[int], kin: set[int]) -> 
                 )
                 if pid == writer or pid in feeders or is_fed:
                     continue
-                if _carries_output(job[pid], numbers, channel, number in (1, 2)):
+                if _carries_output(job[pid], numbers, channel, _is_stdout(job[writer], number)):
                     writers += [] if pid in found or pid in kin else [pid]
                     found.setdefault(pid, set()).add(channel)
     if any(LAUNCHERS.fullmatch(job[pid].name) for pid in found):  # which pass output on among themselves
@@ -52,6 +48,11 @@ def downstream(job: Job, offerers: set[int], twins: set[int], kin: set[int]) -> 
                 others = {channel for number, channel in process.reading().items() if number}
                 found[process.pid] = others - inputs
     return found
+
+
+def _is_stdout(writer: Process, number: int) -> bool:
+    """Or stderr. A shell moves them aside during a redirection, such as that of its offer."""
+    return number in (1, 2) or (writer.name in SHELLS and number >= _FIRST_ASIDE)
 
 
 def _carries_output(reader: Process, numbers: list[int], channel: Channel, is_stdout: bool) -> bool:
@@ -84,19 +85,3 @@ def passes_all_on(process: Process, threads: list[Thread], descriptors: Containe
         only_collects = counters.get("wchar", "0") == "0" != counters.get("rchar")
         return call[1] in descriptors and call[3] == 1 and not only_collects
     return False
-
-
-def doomed_log(pid: int, is_tee: bool, is_restart_file: Callable[[bytes], bool]) -> str:
-    """A file that holds some of the output and was opened as by `>`, so that a restore would empty it."""
-    with suppress(FileNotFoundError, ProcessLookupError, PermissionError):
-        for number in {*os.listdir(f"/proc/{pid}/fd")} - {"0", "2"} if is_tee else ["1"]:
-            path, file = os.readlink(link := f"/proc/{pid}/fd/{number}"), os.stat(link)
-            if not (
-                path.startswith(f"{WORK}/") and stat.S_ISREG(file.st_mode) and file.st_size and file.st_nlink
-            ):
-                continue
-            flags = int(process_tree.read_fields(f"/proc/{pid}/fdinfo/{number}").get("flags", "0"), 8)
-            name = os.fsencode(path.removeprefix(f"{WORK}/"))
-            if flags & os.O_ACCMODE and not flags & os.O_APPEND and not is_restart_file(name):
-                return name.decode(errors="replace")
-    return ""

@@ -57,7 +57,7 @@ class Process:
 
     @property
     def name(self) -> str:
-        return os.path.basename(self.command[0]).lstrip("-")[:40] if self.command else "a process"
+        return name_of(self.command)
 
     def reading(self) -> dict[int, Channel]:
         return {number: end.channel for number, end in (self.ends or {}).items() if end.reads}
@@ -145,6 +145,14 @@ class Offerers:
             del self._parents[pid], self.counts[pid], self.first_at[pid]
 
 
+def command_of(pid: int) -> list[str]:
+    return Path(f"/proc/{pid}/cmdline").read_bytes().decode(errors="replace").split("\0")[:-1]
+
+
+def name_of(command: list[str]) -> str:
+    return os.path.basename(command[0]).lstrip("-")[:40] if command else "a process"
+
+
 def threads_of(pid: int) -> list[Thread]:
     return [_thread(pid, status) for status in process_tree.thread_statuses(pid)]
 
@@ -187,7 +195,7 @@ def _process(pid: int) -> Process | None:
     if not status or (status["State"][0] in "ZX" and status["Threads"] == "1"):
         return None
     try:
-        command = Path(f"/proc/{pid}/cmdline").read_bytes().decode(errors="replace").split("\0")[:-1]
+        command = command_of(pid)
         try:
             ends = {number: end for number, file in _open_files(pid) if (end := _end(pid, number, file))}
         except PermissionError:

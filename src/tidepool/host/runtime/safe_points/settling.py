@@ -5,12 +5,14 @@ make a checkpoint wrong: workers beside it that make offers of their own and are
 is in a pipe or in a filter's memory.
 """
 
+import os
 import threading
 import time
 from collections.abc import Callable
 from typing import NamedTuple
 
 from tidepool.host.runtime.safe_points import filters
+from tidepool.host.runtime.safe_points.emptied_logs import logs_of
 from tidepool.host.runtime.safe_points.processes import (
     Channel,
     Job,
@@ -78,14 +80,12 @@ class Settling:
         while not self._stopped.is_set():
             offerers = waiting()
             if len(alive := pids()) <= 2:
-                writers = dict.fromkeys(offerers, "")
-                return self._lost_log(writers) if offerers or len(alive) < 2 else _LEFT.reason
+                return self._lost_log(offerers) if offerers or len(alive) < 2 else _LEFT.reason
             is_early = time.monotonic() - began < min(BRIEF_SECONDS, patience / 2)
             wary = Wariness(of_programs=is_early or not is_provisional, of_shells=is_early)
             obstacle, stillness = _look(job := Job(alive), offerers, history, drain, wary)
             if not obstacle and (not stillness or stillness == earlier):
-                lineage = (offerers | job.ancestors(offerers & job.keys()) | stillness.keys()) & job.keys()
-                return self._lost_log({pid: job[pid].name for pid in lineage})
+                return self._lost_log(offerers | job.ancestors(offerers & job.keys()) | stillness.keys())
             if obstacle and obstacle.is_lasting:
                 return obstacle.reason
             earlier, now = stillness, time.monotonic()
@@ -101,9 +101,9 @@ class Settling:
                 gap = min(1.5 * gap, LONGEST_GAP_SECONDS)
         return ""
 
-    def _lost_log(self, writers: dict[int, str]) -> str:
-        for pid, name in writers.items():
-            if log := filters.doomed_log(pid, name == "tee", self._is_restart_file):
+    def _lost_log(self, writers: set[int]) -> str:
+        for log in (log for pid in writers for log in logs_of(pid)):
+            if not self._is_restart_file(os.fsencode(log)):
                 return (
                     f"Its output goes to {log[-60:]!r}, which the command would empty after a restore. "
                     "Append to it, with `>>` or `tee -a`."

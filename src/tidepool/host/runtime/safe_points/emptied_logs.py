@@ -1,0 +1,39 @@
+"""Finds the files that hold a job's output and were opened as by `>`, which a restore would empty."""
+
+import os
+import stat
+from collections.abc import Iterator
+from contextlib import suppress
+
+from tidepool import process_tree
+from tidepool.host.runtime.safe_points.filters import SHELLS
+from tidepool.host.runtime.safe_points.processes import command_of, name_of
+from tidepool.model.job_paths import WORK
+
+_GONE_OR_HIDDEN = (FileNotFoundError, ProcessLookupError, PermissionError)
+
+
+def logs_of(pid: int) -> Iterator[str]:
+    """By their paths in the job's directory."""
+    with suppress(*_GONE_OR_HIDDEN):
+        for number in _output_descriptors(pid):
+            with suppress(*_GONE_OR_HIDDEN):
+                path, file = os.readlink(link := f"/proc/{pid}/fd/{number}"), os.stat(link)
+                is_filled = stat.S_ISREG(file.st_mode) and file.st_size and file.st_nlink
+                if path.startswith(f"{WORK}/") and is_filled and _overwrites(pid, number):
+                    yield path.removeprefix(f"{WORK}/")
+
+
+def _output_descriptors(pid: int) -> list[str]:
+    """A shell keeps its stdout under another number during a redirection, such as that of its offer.
+
+    It may be moving it back meanwhile, so descriptor 1 is looked at last.
+    """
+    if name_of(command_of(pid)) not in {"tee", *SHELLS}:
+        return ["1"]
+    return [*{*os.listdir(f"/proc/{pid}/fd")} - {"0", "1", "2"}, "1"]
+
+
+def _overwrites(pid: int, number: str) -> bool:
+    flags = int(process_tree.read_fields(f"/proc/{pid}/fdinfo/{number}").get("flags", "0"), 8)
+    return bool(flags & os.O_ACCMODE) and not flags & os.O_APPEND
