@@ -58,6 +58,7 @@ async def examine_node(folder: Folder) -> AsyncIterator[Finding]:
     role = folder.identity.role
     if role is Role.HOST:
         yield await _sandbox(folder.path)
+        yield _privacy(Path("/proc/self/mounts").read_text())
         for finding in _ask_agent(folder):
             yield finding
     yield _disk(
@@ -112,6 +113,17 @@ async def _sandbox(folder: Path) -> Finding:
             "Sandbox", False, f"Cannot write in {folder}: {error.strerror}. Check its owner and room."
         )
     return Finding("Sandbox", True, "A trial job ran.")
+
+
+def _privacy(mounts: str) -> Finding:
+    """Only `hidepid` hides a process's arguments. It changes the whole machine, so it is left to root."""
+    options = [words[3] for words in map(str.split, mounts.splitlines()) if words[1] == "/proc"]
+    if any("hidepid=" in each for each in options[-1:]):
+        return Finding("Privacy", True, "/proc has hidepid, so other users cannot see jobs' processes.")
+    shown = (
+        "Other users of this machine can see the arguments of jobs' programs in `ps`, but not their `env`."
+    )
+    return Finding("Privacy", True, f"{shown}\nTo hide them, mount /proc with hidepid: see docs/deploy.md.")
 
 
 def _ask_agent(folder: Folder) -> Iterator[Finding]:

@@ -138,29 +138,38 @@ def give_to_jobs(folder: Path) -> None:
         hand_over(folder, JOB_USER)
 
 
-def command(bwrap: str, launch: Launch, descriptors: list[int]) -> list[str]:
-    """Each program in the chain executes the next, so that bubblewrap is the agent's own child."""
+def command(bwrap: str, launch: Launch, descriptors: list[int], options: int) -> list[str]:
+    """Each program in the chain executes the next, so that bubblewrap is the agent's own child.
+
+    Every user of the host can read a command line, so what names the job's data goes in the file `options`.
+    """
     init = [PYTHON, "-I", "-S", "-c", _RUN_INIT, f"{CONTROL}/order", *map(str, descriptors)]
     name = machine.new_name()
     (launch.scratch / "control/hosts").write_text(f"127.0.0.1 localhost {name} tidepool\n::1 localhost\n")
-    isolated = [bwrap, *_ISOLATION, "--hostname", name]
+    sandbox = [bwrap, *_ISOLATION, "--hostname", name, "--args", str(options), *init]
     directory, scratch = launch.directory.absolute(), launch.scratch.absolute()
     read_only = _read_only(launch)
     if os.geteuid() != 0:
-        return [*isolated, *_mounts(directory, scratch, read_only, launch.devices), *init]
+        _write_words(options, _mounts(directory, scratch, read_only, launch.devices))
+        return sandbox
     groups = ",".join(str(group) for device in launch.devices if (group := device.stat().st_gid))
     staged = {at: f"read-only{number}" for number, at in enumerate(read_only)}
     mounts = _mounts(
         _STAGE / "work", _STAGE, {at: _STAGE / name for at, name in staged.items()}, launch.devices
     )
+    _write_words(options, mounts)
     return [
         *("unshare", "--mount", "sh", "-c", _MOUNT_ON_STAGE, "sh", str(scratch), str(directory), "work"),
         *(word for at, name in staged.items() for word in (str(read_only[at]), name)),
         "--",
         *("setpriv", f"--reuid={JOB_USER}", f"--regid={JOB_USER}"),
         f"--groups={groups}" if groups else "--clear-groups",
-        *(*isolated, *mounts, *init),
+        *sandbox,
     ]
+
+
+def _write_words(descriptor: int, words: list[str]) -> None:
+    os.pwrite(descriptor, b"".join(os.fsencode(word) + b"\0" for word in words), 0)
 
 
 def _read_only(launch: Launch) -> dict[str, Path]:

@@ -36,13 +36,13 @@ class Run:
         self._unfinished = ""
         self._reports, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self._reports.setblocking(False)
-        with theirs:
+        with theirs, open(linux.memfd_create("options"), "rb", buffering=0) as options:
             self._process = subprocess.Popen(  # asyncio's would fork the whole agent
-                bubblewrap.command(bwrap, launch, descriptors),
+                bubblewrap.command(bwrap, launch, descriptors, options.fileno()),
                 stdin=theirs.fileno(),
                 stdout=subprocess.DEVNULL,
                 stderr=subprocess.PIPE,
-                pass_fds=descriptors,
+                pass_fds=[*descriptors, options.fileno()],
                 env={"PATH": bubblewrap.SYSTEM_PATH},
                 cwd="/",
                 start_new_session=True,
