@@ -8,9 +8,12 @@ import os
 import re
 import ssl
 import sys
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
+import pytest
+from cryptography import x509
+from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
 from tests.web.seeded import Seeded
@@ -20,6 +23,7 @@ from tidepool.client.config import ClientConfig
 from tidepool.local.launcher import LOG_FILE
 from tidepool.net.addresses import split_address
 from tidepool.net.identity import Identity, Role
+from tidepool.node.authority import Authority, constrained_authority, new_authority, new_key, public_key_of
 from tidepool.node.folder import Folder
 from tidepool.node.logs import VARIABLE, JsonFormatter
 
@@ -89,7 +93,11 @@ def test_a_real_pool_gives_metrics_json_logs_and_its_page(start_pool, tidepool, 
     der = ssl.PEM_cert_to_DER_cert(certificate.partition("\n")[2])  # below the line with its expiry
     assert hashlib.sha256(der).hexdigest() in told.stderr
     assert config.token not in told.stderr
-    assert tidepool("web", "--ca", config=pool.client_file).stdout.strip() == config.ca.strip()
+    anchor = tidepool("web", "--ca", config=pool.client_file).stdout
+    assert get(replace(config, ca=anchor), config.brokers[0], config.token)[0] == 200
+    assert x509.load_pem_x509_certificate(anchor.encode()).extensions.get_extension_for_class(
+        x509.NameConstraints
+    )
 
     pool.down()
     assert "No broker of your pool answers" in tidepool("web", config=pool.client_file, check=False).stderr
@@ -112,3 +120,29 @@ def test_a_json_entry_is_one_line_whatever_it_holds():
     entry = json.loads(line)
     assert (entry["event"], entry["message"], entry["lab"]) == ("Job %s", 'Job a\n"b"\udc80', "maths")
     assert entry["traceback"].endswith("ValueError: broken")
+
+
+@pytest.mark.parametrize("broker", ["10.0.0.5", "pool.example.edu", "fd00::5"])
+@pytest.mark.parametrize("other", ["bank.example.com", "example.edu", "10.0.0.6", "fd00::6"])
+def test_the_authority_for_browsers_vouches_for_no_other_site(tmp_path, broker, other):
+    ca, ca_key = new_authority("A pool")
+
+    def shake_hands(anchor, site):
+        key, identity = new_key(), Identity(Role.BROKER, "one", "north")
+        (tmp_path / "site.pem").write_text(
+            Authority(ca, ca_key).issue(identity, public_key_of(key), [site]) + key
+        )
+        serving = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        serving.load_cert_chain(tmp_path / "site.pem")
+        up, down = ssl.MemoryBIO(), ssl.MemoryBIO()
+        client = ssl.create_default_context(cadata=anchor).wrap_bio(down, up, server_hostname=site)
+        for end in (client, serving.wrap_bio(up, down, server_side=True)):
+            with suppress(ssl.SSLWantReadError):
+                end.do_handshake()
+        client.do_handshake()
+
+    shake_hands(ca, other)
+    anchor = constrained_authority(ca, [broker])
+    shake_hands(anchor, broker)
+    with pytest.raises(ssl.SSLCertVerificationError, match="subtree violation"):
+        shake_hands(anchor, other)

@@ -8,16 +8,21 @@ from tidepool.cli.text import note
 from tidepool.client.config import ClientConfig
 from tidepool.client.page import find_page
 from tidepool.model.errors import Code, TidepoolError
+from tidepool.net.addresses import split_address
 
 
 @click.command()
 @click.option("--open", "in_browser", is_flag=True, help="Open it in your browser too.")
-@click.option("--ca", "authority", is_flag=True, help="Print the pool's certificate authority instead.")
+@click.option("--ca", "authority", is_flag=True, help="Print an authority for your browser, instead.")
 def web(in_browser: bool, authority: bool) -> None:
     """Print the address of the pool's web page."""
     config = ClientConfig.load()
     if authority:
-        click.echo(config.ca.strip())
+        from tidepool.node.authority import constrained_authority  # its library is slow to load
+
+        hosts = sorted({split_address(broker)[0] for broker in config.brokers})
+        click.echo(constrained_authority(config.ca, hosts), nl=False)
+        note(f"It can vouch only for the brokers in your client file: {', '.join(hosts)}.")
         return
     address, fingerprint = find_page(config)
     click.echo(address)

@@ -1,6 +1,7 @@
-"""Keys and certificates, all P-256. Only `init`, `join` and brokers import this."""
+"""Keys and certificates, all P-256. Only `init`, `join`, `web --ca` and brokers import this."""
 
 import datetime
+import ipaddress
 from collections.abc import Sequence
 
 from cryptography import x509
@@ -57,9 +58,32 @@ def new_authority(title: str, key_pem: str | None = None) -> tuple[str, str]:
     key_pem = key_pem or new_key()
     key = _private_key(key_pem)
     name = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, title)])
-    builder = _builder(name, key.public_key(), name, key, is_authority=True)
+    builder = _builder(name, key.public_key(), name, key.public_key(), is_authority=True)
     certificate = builder.not_valid_after(_NEVER).sign(key, hashes.SHA256())
     return certificate.public_bytes(serialization.Encoding.PEM).decode(), key_pem
+
+
+def constrained_authority(certificate_pem: str, hosts: Sequence[str]) -> str:
+    """The authority as a trust anchor that can vouch only for web servers at `hosts`.
+
+    Every broker has the authority's key, and could otherwise pose as any site to a browser that trusts it.
+    An anchor is trusted for its name and key, whoever signed it. So a throwaway key signs this one, on the
+    user's machine, and no broker has a say in its constraints.
+    """
+    authority = x509.load_pem_x509_certificate(certificate_pem.encode())
+    key = checked_public_key(authority.public_key().public_bytes(*_PUBLIC_KEY_FORM))
+    ips = [x509.IPAddress(ipaddress.ip_network(ip)) for host in hosts if (ip := as_ip(host))]
+    names = [x509.DNSName(name) for name in (tls_name(Role.BROKER), *hosts) if not as_ip(name)]
+    # A kind of name that is not mentioned is not constrained at all.
+    excluded = None if ips else [x509.IPAddress(ipaddress.ip_network(net)) for net in ("0.0.0.0/0", "::/0")]
+    certificate = (
+        _builder(authority.subject, key, authority.subject, key, is_authority=True)
+        .not_valid_after(authority.not_valid_after_utc)
+        .add_extension(x509.NameConstraints([*names, *ips], excluded), critical=True)
+        .add_extension(x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH]), critical=False)
+        .sign(_private_key(new_key()), hashes.SHA256())
+    )
+    return certificate.public_bytes(serialization.Encoding.PEM).decode()
 
 
 class Authority:
@@ -82,10 +106,9 @@ class Authority:
             *(x509.IPAddress(ip) if (ip := as_ip(host)) else x509.DNSName(host) for host in hosts),
         ]
         usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
+        key = checked_public_key(public_key)
         certificate = (
-            _builder(
-                _subject(identity), checked_public_key(public_key), self._name, self._key, is_authority=False
-            )
+            _builder(_subject(identity), key, self._name, self._key.public_key(), is_authority=False)
             .not_valid_after(until)
             .add_extension(x509.SubjectAlternativeName(names), critical=False)
             .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
@@ -121,7 +144,7 @@ def _builder(
     subject: x509.Name,
     public_key: ec.EllipticCurvePublicKey,
     issuer: x509.Name,
-    issuer_key: ec.EllipticCurvePrivateKey,
+    issuer_key: ec.EllipticCurvePublicKey,
     *,
     is_authority: bool,
 ) -> x509.CertificateBuilder:
@@ -146,7 +169,7 @@ def _builder(
         .add_extension(x509.BasicConstraints(is_authority, 0 if is_authority else None), critical=True)
         .add_extension(usage, critical=True)
         .add_extension(x509.SubjectKeyIdentifier.from_public_key(public_key), critical=False)
-        .add_extension(x509.AuthorityKeyIdentifier.from_issuer_public_key(issuer_key.public_key()), False)
+        .add_extension(x509.AuthorityKeyIdentifier.from_issuer_public_key(issuer_key), False)
     )
 
 
