@@ -235,6 +235,7 @@ def test_openapi_and_the_manual_have_every_route(admin):
     for name, route in ROUTES.items():
         assert description["paths"][route.path][route.method.lower()]["operationId"] == name
         assert f"`{route.method} {route.path}`" in manual
+    assert "text/plain" in description["paths"]["/v1/metrics"]["get"]["responses"]["200"]["content"]
     referred_to = re.findall(r'"#/components/schemas/([^"]+)"', json.dumps(description))
     assert set(referred_to) <= set(description["components"]["schemas"])
 

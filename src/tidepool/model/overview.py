@@ -29,6 +29,7 @@ class LabView(Struct, frozen=True):
     name: LabName
     campus: CampusName
     hosts: str
+    drained: tuple[int, ...] = ()  # the positions in `hosts` of those that take nothing new
 
 
 class Protection(StrEnum):

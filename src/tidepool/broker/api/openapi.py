@@ -6,10 +6,18 @@ from typing import Any
 
 import msgspec
 
+from tidepool.broker.metrics import PATH as METRICS_PATH
 from tidepool.model.problem import Problem
 from tidepool.model.routes import ROUTES, Route
 
 _REFERENCE = "#/components/schemas/{name}"
+_METRICS = {  # not JSON, so not in the table
+    "operationId": "metrics",
+    "summary": "The pool's metrics, in Prometheus's text format",
+    "responses": {
+        "200": {"description": "Metrics", "content": {"text/plain": {"schema": {"type": "string"}}}}
+    },
+}
 
 
 def describe_api() -> dict[str, Any]:
@@ -18,6 +26,7 @@ def describe_api() -> dict[str, Any]:
     paths: dict[str, dict[str, Any]] = {}
     for name, route in ROUTES.items():
         paths.setdefault(route.path, {})[route.method.lower()] = _operation(name, route, schemas)
+    paths[METRICS_PATH] = {"get": _METRICS}
     return {
         "openapi": "3.1.0",
         "info": {"title": "Tidepool", "version": version("tidepool-cloud")},

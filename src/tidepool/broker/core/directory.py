@@ -177,10 +177,11 @@ class Directory:
         self.lines[line.name] = line
         self._count(line, +1)
 
+    def is_drained(self, line: HostInfo) -> bool:
+        return line.name in self._drained or line.lab in self._drained
+
     def _count(self, line: HostInfo, change: int) -> None:
-        self.campuses[line.campus].count(
-            line, change, line.name in self._drained or line.lab in self._drained
-        )
+        self.campuses[line.campus].count(line, change, self.is_drained(line))
         if line.offer and line.state is not HostState.REVOKED:
             tally(self.offers, line.offer, change)
 

@@ -82,6 +82,7 @@ class Surveyor:
     def _labs(self) -> tuple[tuple[LabView, ...], dict[HostName, LabName]]:
         """Also gives the lab of each host that is in touch."""
         marks: defaultdict[tuple[CampusName, LabName], list[str]] = defaultdict(list)
+        drained: defaultdict[LabName, list[int]] = defaultdict(list)
         in_touch: dict[HostName, LabName] = {}
         known = {
             (campus, state): (seen := self._reports.state_as_known(campus, state), seen.in_touch)
@@ -93,10 +94,15 @@ class Surveyor:
             busy = (
                 state is HostState.READY and line.offer and line.room and line.room.slots < line.offer.slots
             )
+            if self._directory.is_drained(line):
+                drained[line.lab].append(len(marks[line.campus, line.lab]))
             marks[line.campus, line.lab].append(BUSY_MARK if busy else MARKS[state])
             if is_in_touch:
                 in_touch[name] = line.lab
-        labs = (LabView(lab, campus, "".join(hosts)) for (campus, lab), hosts in sorted(marks.items()))
+        labs = (
+            LabView(lab, campus, "".join(hosts), tuple(drained[lab]))
+            for (campus, lab), hosts in sorted(marks.items())
+        )
         return tuple(labs), in_touch
 
     def _exposure(self, in_touch: dict[HostName, LabName]) -> tuple[Exposure, tuple[Risk, ...]]:

@@ -48,7 +48,7 @@ export function reader(signal, user) {
     } catch {
       throw new Refusal({ code: "unavailable", message: "The broker does not answer." });
     }
-    skewMs = Date.parse(response.headers.get("Date")) - Date.now();
+    skewMs = Date.parse(response.headers.get("Date")) - Date.now() || skewMs;
     if (!response.ok) throw new Refusal(body);
     return body;
   };

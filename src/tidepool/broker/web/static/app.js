@@ -16,8 +16,8 @@ const element = (id) => document.getElementById(id);
 let current = new AbortController();
 let paused = false;
 
-function place() {
-  const [path, search] = location.hash.replace(/^#\/?/, "").split("?");
+function place(hash = location.hash) {
+  const [path, search] = hash.replace(/^#\/?/, "").split("?");
   const [section, subject] = path.split("/");
   const query = Object.fromEntries(new URLSearchParams(search));
   if (section === "jobs") return { view: subject ? jobView : jobsView, tab: "to-jobs", subject, query };
@@ -25,9 +25,26 @@ function place() {
   return { view: section === "labs" && subject ? labView : poolView, tab: "to-pool", subject, query };
 }
 
-function show(problem = "") {
+function restart() {
   current.abort();
   current = new AbortController();
+}
+
+// A tab changes only a part of its view, which stays where it is meanwhile.
+function followLink({ oldURL, newURL }) {
+  const [from, to] = [oldURL, newURL].map((url) => place(new URL(url).hash));
+  const isTab = ["view", "subject"].every((part) => from[part] === to[part]) && from.query.after === to.query.after;
+  if (!isTab || !session.isOpen()) return show();
+  restart();
+  setPaused(false);
+  const main = element("main");
+  main.style.minHeight = `${scrollY + innerHeight - main.offsetTop}px`; // in case the new part is shorter
+  follow(to, current.signal);
+}
+
+function show(problem = "") {
+  restart();
+  element("main").style.minHeight = "";
   const signedIn = session.isOpen();
   element("sign-in").hidden = signedIn;
   element("sections").hidden = element("session").hidden = !signedIn;
@@ -109,5 +126,5 @@ element("client-file").addEventListener("change", async ({ target: { files } }) 
 });
 element("pause").addEventListener("click", () => setPaused(!paused));
 element("sign-out").addEventListener("click", () => signOut());
-window.addEventListener("hashchange", () => show());
+window.addEventListener("hashchange", followLink);
 show();

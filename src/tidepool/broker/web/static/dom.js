@@ -20,21 +20,36 @@ function fill(element, attributes, children) {
 const isShown = (value) => value != null && value !== false && value !== "";
 
 // Touches only what differs, so that an update keeps the focus, the selection and the scroll position.
+// A child with a `data-key` stands for the same thing wherever it moves. The rest are matched in order.
 export function patchChildren(shown, wanted) {
-  const children = [...wanted.childNodes];
-  while (shown.childNodes.length > children.length) shown.lastChild.remove();
-  children.forEach((child, index) => {
-    const old = shown.childNodes[index];
-    if (old) patch(old, child);
-    else shown.append(child);
+  const old = Map.groupBy(shown.childNodes, keyOf);
+  const children = [...wanted.childNodes].map((child) => {
+    const match = old.get(keyOf(child))?.shift();
+    return match ? patch(match, child) : child;
   });
+  for (const gone of [...old.values()].flat()) gone.remove();
+  // A node that is moved loses the focus, so the others move around the one that has it.
+  let next = null;
+  for (const child of children.reverse()) {
+    const isPlaced = child.parentNode === shown && child.nextSibling === next;
+    if (!isPlaced && !child.contains(document.activeElement)) shown.insertBefore(child, next);
+    next = child;
+  }
 }
 
+const keyOf = (node) => node.dataset?.key;
+
+// A log that is scrolled back stands still, since text that is added or dropped would move what is being read.
+const isBeingRead = (node) => node.classList?.contains("output") && node.scrollTop < -1;
+
+// Gives the node that is now shown.
 function patch(shown, wanted) {
-  if (shown.isEqualNode(wanted)) return;
+  if (shown.isEqualNode(wanted) || isBeingRead(shown)) return shown;
   if (shown.nodeName !== wanted.nodeName) {
     shown.replaceWith(wanted);
-  } else if (shown instanceof Text) {
+    return wanted;
+  }
+  if (shown instanceof Text) {
     if (wanted.data.startsWith(shown.data)) shown.appendData(wanted.data.slice(shown.length));
     else shown.data = wanted.data;
   } else {
@@ -46,4 +61,5 @@ function patch(shown, wanted) {
     }
     patchChildren(shown, wanted);
   }
+  return shown;
 }

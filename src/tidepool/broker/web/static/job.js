@@ -30,7 +30,7 @@ const quoted = (word) => (/^[\w./=:,+@%-]+$/.test(word) ? word : `'${word.replac
 
 const holderName = ({ host, lab, in_touch: inTouch }) => `${host} (${lab}${inTouch ? "" : ", out of reach"})`;
 
-const seconds = (count) => (count < 60 ? `${Number(count.toFixed(count < 1 ? 3 : 1))} s` : duration(count));
+const seconds = (count) => (count < 60 ? `${Number(count.toFixed(count < 1 ? 3 : 1))}\u00a0s` : duration(count));
 
 const causes = (parts) =>
   Object.entries(parts)

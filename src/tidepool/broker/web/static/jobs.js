@@ -24,20 +24,19 @@ export async function jobList(get, path, place, { user, state, after }) {
   const { jobs, next } = await get(path, { state, after, limit: PAGE });
   const rows = jobs.map((job) => [
     link(address(`jobs/${job.id}`, { user }), job.id),
-    html("span", "clipped", usersText(job.name)),
     stateBadge(job.state),
+    html("span", "clipped", usersText(job.name)),
     job.host,
     job.saved_checkpoint || null,
     job.at_risk_seconds ? duration(job.at_risk_seconds) : null,
     moment(job.submitted_at),
     html("span", "prose", usersText(job.reason)),
   ]);
+  const headings = ["Job", "State", "Name", "Host", ">Checkpoint", ">Unsaved", "Submitted", "Note"];
   return html(
     "section",
     "card",
-    rows.length
-      ? table(["Job", "Name", "State", "Host", ">Checkpoint", ">Unsaved", "Submitted", "Note"], rows)
-      : empty("No jobs here."),
+    rows.length ? table(headings, rows, jobs.map(({ id }) => id)) : empty("No jobs here."),
     next && html("p", "footnote", link(address(place, { user, state, after: next }), "More jobs")),
   );
 }

@@ -10,20 +10,25 @@ const PAGE = 200;
 export async function labView({ get, subject: lab, query }) {
   const { hosts, next } = await get("hosts", { lab, after: query.after, limit: PAGE });
   if (!hosts.length) return [heading(lab), empty("No host has joined a lab of this name.")];
+  const { campuses } = await get("pool");
+  const drained = campuses.flatMap(({ plan }) => plan.drained ?? []);
+  const rows = hosts.map((host) => hostRow(host, drained.includes(lab) || drained.includes(host.name)));
+  const headings = ["Host", "State", ">Slots in use", ">Cores", ">Memory", ">Disk", "Kind", "Note"];
   return [
     heading(lab, quiet(`${counted(hosts.length, "host")}${next ? " shown" : ""}, on ${hosts[0].campus}`)),
     html(
       "section",
       "card",
-      table(["Host", "State", ">Slots in use", ">Cores", ">Memory", ">Disk", "Kind", "Note"], hosts.map(hostRow)),
+      table(headings, rows, hosts.map(({ name }) => name)),
       next && html("p", "footnote", link(address(`labs/${lab}`, { after: next }), "More hosts")),
     ),
   ];
 }
 
-function hostRow({ name, state, reason, offer, room }) {
+function hostRow({ name, state, reason, offer, room }, isDrained) {
   const used = offer && room && ["ready", "reclaimed", "benched"].includes(state) ? offer.slots - room.slots : null;
-  const kind = state === "ready" ? (used ? "busy" : "free") : state;
+  const kind = state === "ready" ? (used ? "busy" : isDrained ? "drained" : "free") : state;
+  const note = [isDrained && kind !== "drained" && "drained", reason].filter(Boolean).join("; ");
   const lent = offer && [
     offer.total.cores,
     size(offer.total.memory),
@@ -31,5 +36,5 @@ function hostRow({ name, state, reason, offer, room }) {
     [offer.architecture, ...offer.labels].join(", "),
   ];
   const slots = used === null ? "–" : `${used} of ${offer.slots}`;
-  return [name, [mark(kind), kind], slots, ...(lent ?? ["–", "–", "–", "–"]), html("span", "prose", reason)];
+  return [name, [mark(kind), kind], slots, ...(lent ?? ["–", "–", "–", "–"]), html("span", "prose", note)];
 }

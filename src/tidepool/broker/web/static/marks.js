@@ -6,16 +6,24 @@ import { count } from "./format.js";
 const COLUMNS = 20;
 const PITCH = 10;
 
-// By the letters of /v1/overview. Each shape is a path from the corner of an 8 by 8 box.
+// By the letters of /v1/overview, and D. Each shape is a path from the corner of an 8 by 8 box.
 export const KINDS = {
   J: { name: "busy", shape: "h8v8h-8z" },
   F: { name: "free", shape: "h8v8h-8zm1.2 1.2v5.6h5.6v-5.6z" },
+  D: { name: "drained", shape: "h8v2h-8zm0 6h8v2h-8z" },
   O: { name: "reclaimed", shape: "m4 0l4 4l-4 4l-4-4z" },
   S: { name: "silent", shape: "m4 0l4.4 8h-8.8z" },
   B: { name: "benched", shape: "m1.2 0l6.8 6.8l-1.2 1.2l-6.8-6.8zm5.6 0l1.2 1.2l-6.8 6.8l-1.2-1.2z" },
   A: { name: "away", shape: "m2.5 4a1.5 1.5 0 1 0 3 0a1.5 1.5 0 1 0-3 0z" },
   R: { name: "revoked", shape: "m0 3.2h8v1.6h-8z" },
 };
+
+// A drained host is not free, though it has no job.
+export function lettersOf({ hosts, drained = [] }) {
+  const letters = [...hosts];
+  for (const index of drained) if (letters[index] === "F") letters[index] = "D";
+  return letters.join("");
+}
 
 export function tally(letters) {
   const counts = Object.fromEntries(Object.keys(KINDS).map((letter) => [letter, 0]));

@@ -6,6 +6,7 @@ import { address, card, empty, quiet, tabs } from "./parts.js";
 
 const SHOWN_BYTES = 64 * 1024;
 const STREAMS = ["stdout", "stderr"];
+const NOTE = "Text in italics is not committed. If the host is lost, the job writes it anew. Scroll back to pause it.";
 const NOTHING = { bytes: new Uint8Array(), end: 0 };
 
 export async function outputCard({ get, query, memory }, path, job) {
@@ -25,9 +26,9 @@ export async function outputCard({ get, query, memory }, path, job) {
     "Output",
     [quiet(`${part}${size(kept.end)} committed`), tabs("Streams", choices)],
     committed || live
-      ? html("div", { class: "output", tabindex: 0, role: "region", "aria-label": stream }, text)
+      ? html("div", { class: "output", "data-key": stream, tabindex: 0, role: "region", "aria-label": stream }, text)
       : empty(`Nothing on ${stream}.`),
-    live && html("p", "footnote", "Text in italics is not committed. If the host is lost, the job writes it anew."),
+    job.state === "running" && html("p", "footnote", NOTE),
   );
 }
 

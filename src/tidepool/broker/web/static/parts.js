@@ -40,11 +40,13 @@ export const tabs = (label, choices) =>
 export const figure = (label, value, detail) =>
   html("div", {}, html("dt", {}, label), html("dd", "value", value), html("dd", "quiet", detail));
 
-// A heading that starts with ">" is that of a column of numbers.
-export function table(headings, rows) {
+// A heading that starts with ">" is that of a column of numbers. `keys` name the rows, if they come and go.
+export function table(headings, rows, keys = []) {
   const align = (column) => ({ class: headings[column].startsWith(">") && "number" });
   const head = headings.map((text, column) => html("th", align(column), text.replace(">", "")));
-  const body = rows.map((row) => html("tr", {}, row.map((cell, column) => html("td", align(column), cell))));
+  const body = rows.map((row, index) =>
+    html("tr", { "data-key": keys[index] }, row.map((cell, column) => html("td", align(column), cell))),
+  );
   return html("div", "scroll", html("table", {}, html("thead", {}, html("tr", {}, head)), html("tbody", {}, body)));
 }
 

@@ -2,7 +2,7 @@
 
 import { html } from "./dom.js";
 import { count, counted, duration, percent, rate, size, sum } from "./format.js";
-import { hostGrid, legend, tally } from "./marks.js";
+import { hostGrid, legend, lettersOf, tally } from "./marks.js";
 import { address, badge, card, empty, figure, link, meter, quiet, table, usersText } from "./parts.js";
 
 const FULL = 0.9; // of a link's budget
@@ -16,7 +16,7 @@ const PROTECTIONS = {
 export async function poolView({ get }) {
   const overview = await get("overview");
   const { labs, pool } = overview;
-  const hosts = tally(labs.map((lab) => lab.hosts).join(""));
+  const hosts = tally(labs.map(lettersOf).join(""));
   const campuses = pool.campuses.map((campus) => campusCard(campus, labs.filter((l) => l.campus === campus.name)));
   return [
     html("h1", "unseen", "Pool"),
@@ -69,9 +69,9 @@ function campusCard(campus, labs) {
 const labTile = (lab, use, { drained }) =>
   html(
     "a",
-    { class: "lab", href: address(`labs/${lab.name}`) },
+    { class: "lab", "data-key": lab.name, href: address(`labs/${lab.name}`) },
     html("span", "name", lab.name),
-    hostGrid(lab.hosts),
+    hostGrid(lettersOf(lab)),
     html("span", "load", drained.includes(lab.name) ? badge("drained", "warn") : linkLoad("link", use)),
   );
 
@@ -97,7 +97,7 @@ function checkpointsCard({ exposure, risks, you }) {
     quiet(counted(started, "started job")),
     html("ul", "tallies", tallies),
     rows.length
-      ? table([you.admin ? "Most at risk" : "Yours at risk", "Copies", ">Unsaved"], rows)
+      ? table([you.admin ? "Most at risk" : "Yours at risk", "Copies", ">Unsaved"], rows, risks.map(({ job }) => job))
       : empty(`No job${you.admin ? "" : " of yours"} lacks copies, or has an hour of unsaved work.`),
   );
 }
@@ -117,10 +117,11 @@ function queueCard({ you, shares, active_users: users, active_shares: allShares,
     const others = { shares: rest(allShares, "shares"), slots: rest(allSlots, "slots") };
     rows.push(row(quiet(counted(users - shares.length, "other")), others, "–"));
   }
+  const names = shares.map(({ user }) => user);
   return card(
     "Queue and shares",
     quiet(counted(users, "active user")),
-    rows.length ? table(["User", ">Shares", "Slots", ">Queued"], rows) : empty("Nothing is running or queued."),
+    rows.length ? table(["User", ">Shares", "Slots", ">Queued"], rows, names) : empty("Nothing is running or queued."),
     html(
       "p",
       "footnote",
