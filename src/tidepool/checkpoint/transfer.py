@@ -24,12 +24,13 @@ from tidepool.model.host_messages import TransferFault
 from tidepool.model.ids import JobId
 from tidepool.model.job import Checkpoint
 
-MAX_MESSAGE_BYTES = 256 * 1024
+# Each message of the pipe wakes both ends' threads, which costs as much as encrypting 200 KiB.
+MAX_MESSAGE_BYTES = 3 * 2**20
+OLD_MESSAGE_BYTES = 256 * 1024  # what 0.3.0 takes
 MIN_PIECE_BYTES = 4096
 IDLE_SECONDS = 120.0  # for one message of the pipe
 UNBOUNDED = Bounds()
 _PARTING_SECONDS = 2.0
-_PIECE_BYTES = MAX_MESSAGE_BYTES - 1
 _PIECE_SECONDS = 0.1  # of the granted rate: a piece leaves at once, and large ones would overrun a thin link
 _MORE, _LAST = b"+", b"."
 
@@ -63,7 +64,7 @@ async def send(
 async def _send_version(sender: Sender, have: Have, talk: "_Conversation", rate: Callable[[], float]) -> None:
     if have.takes_short_pieces:
         talk.rate = rate
-    talk.knows_no_base = have.takes_raw
+    talk.is_with_0_3 = not have.takes_raw
     await talk.say(await talk.work(sender.offer, have))
     frames = await talk.work(sender.frames, _expect(await talk.hear(), Want))
     answer = asyncio.ensure_future(talk.hear(is_patient=True))  # it may come early
@@ -133,7 +134,7 @@ def _expect(message: Message, kind: type[Result]) -> Result:
 class _Conversation:
     def __init__(self, pipe: Pipe) -> None:
         self.bytes_sent = 0
-        self.knows_no_base = True  # the other end does
+        self.is_with_0_3 = True  # as far as is known
         self.rate: Callable[[], float] = lambda: inf  # at which the pipe is paced just now
         self.thread = ThreadPoolExecutor(1, "transfer")
         self._pipe = pipe
@@ -150,8 +151,9 @@ class _Conversation:
 
     async def say(self, message: Message) -> None:
         content, stop = messages.encode(message), 0
+        longest = (OLD_MESSAGE_BYTES if self.is_with_0_3 else MAX_MESSAGE_BYTES) - 1
         while (start := stop) < len(content):
-            stop += int(min(max(self.rate() * _PIECE_SECONDS, MIN_PIECE_BYTES), _PIECE_BYTES))
+            stop += int(min(max(self.rate() * _PIECE_SECONDS, MIN_PIECE_BYTES), longest))
             piece = (_MORE if stop < len(content) else _LAST) + content[start:stop]
             async with asyncio.timeout(IDLE_SECONDS):
                 await self._pipe.send(piece)
@@ -164,14 +166,15 @@ class _Conversation:
         while True:
             async with asyncio.timeout(None if is_patient else IDLE_SECONDS):
                 piece = await self._pipe.receive()
-            content += memoryview(piece)[1:]
+            if content or not piece.startswith(_LAST):
+                content += memoryview(piece)[1:]
             if len(content) > max_bytes:
                 raise BadCopy("The other end sent too long a message.")
             if piece.startswith(_LAST):
                 break
             if not piece.startswith(_MORE) or not MIN_PIECE_BYTES <= len(piece) <= MAX_MESSAGE_BYTES:
                 raise BadCopy("The other end sent a malformed piece of a message.")
-        message = messages.decode(content)
+        message = messages.decode(content or memoryview(piece)[1:])
         if isinstance(message, Refuse):
             raise TransferError(message.fault, f"The other end refused: {message.reason}", message.needs)
         return message
@@ -197,7 +200,7 @@ async def _conversation(
         fault = next((its for kind, its in faults.items() if isinstance(error, kind)), TransferFault.BROKEN)
         reason = str(error)[:1000] or "The other end fell silent or went away."
         needs = error.needs if isinstance(error, Outgrown) else 0
-        is_unknown = fault is TransferFault.NO_BASE and not talk.knows_no_base
+        is_unknown = fault is TransferFault.NO_BASE and talk.is_with_0_3
         with suppress(OSError):
             async with asyncio.timeout(_PARTING_SECONDS):
                 await talk.say(Refuse(TransferFault.BROKEN if is_unknown else fault, reason, needs))

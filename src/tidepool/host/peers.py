@@ -33,7 +33,7 @@ log = logging.getLogger(__name__)
 COPY_PATH = f"/v{Format.WIRE.version}/copy"
 ORDER_WAIT_SECONDS = 3.0  # the peer's order may have overtaken ours
 DIAL_SECONDS = ORDER_WAIT_SECONDS + 2.0
-_FRAME_BYTES = 2 * transfer.MAX_MESSAGE_BYTES
+_FRAME_BYTES = transfer.MAX_MESSAGE_BYTES + 1
 
 
 @dataclass

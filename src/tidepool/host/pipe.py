@@ -15,7 +15,7 @@ from tidepool.net.pacer import Pacer
 
 STALL_SECONDS = 10.0
 _KEEP_ALIVE_SECONDS = STALL_SECONDS / 4  # a peer that is syncing a large copy has nothing else to say
-_QUEUED_MESSAGES = 4
+_QUEUED_MESSAGES = 2
 _NO_LINGER = struct.pack("ii", 1, 0)
 
 Socket: TypeAlias = web.WebSocketResponse | aiohttp.ClientWebSocketResponse

@@ -21,6 +21,7 @@ from tidepool.model.job import Checkpoint
 
 MAX_HAVE = 8
 MAX_FRAME_ROWS = 64
+PLAIN_FRAME_PAGES = 736  # so that such a frame just fits in one message of the pipe
 MAX_REFERENCE_ROWS = 96
 MAX_FRAME_BYTES = 5 * 2**20  # and of every other message but an offer
 MAX_OFFER_BYTES = MAX_MANIFEST_BYTES + 2**20
@@ -46,7 +47,7 @@ class Have(_Message, frozen=True):
     format: int
     versions: Annotated[tuple[Checkpoint, ...], Meta(max_length=MAX_HAVE)]
     takes_short_pieces: bool = False  # before 0.3.0, only a message's last piece could be short
-    takes_raw: bool = False  # and `NO_BASE`; neither before 0.4.0
+    takes_raw: bool = False  # and long pieces, and `NO_BASE`; none of them before 0.4.0
 
 
 class Offer(_Message, frozen=True):

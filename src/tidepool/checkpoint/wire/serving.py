@@ -10,8 +10,9 @@ from tidepool.checkpoint.disk.record import Table
 from tidepool.checkpoint.disk.version import Lease, Reader
 from tidepool.checkpoint.tables.arrays import Array, batches, np, to_flags, to_masks
 from tidepool.checkpoint.tables.manifest import Manifest
+from tidepool.checkpoint.wire import messages
 from tidepool.checkpoint.wire.arrival import Arrival, Arrivals
-from tidepool.checkpoint.wire.codec import FRAME_PAGES, plain_frame
+from tidepool.checkpoint.wire.codec import plain_frame
 from tidepool.checkpoint.wire.delta import Delta
 from tidepool.checkpoint.wire.messages import MAX_FRAME_ROWS, Frame, Offer, Outline
 from tidepool.model.job import Checkpoint
@@ -83,6 +84,6 @@ def _filled(frame: Frame | Outline, file: PageFile, table: Table) -> Frame:
 
 
 def _whole_frames(lease: Lease, manifest: Manifest, table: Table, rows: Array) -> Iterator[Frame]:
-    for batch in batches(rows, manifest.page_counts[rows], FRAME_PAGES, MAX_FRAME_ROWS):
+    for batch in batches(rows, manifest.page_counts[rows], messages.PLAIN_FRAME_PAGES, MAX_FRAME_ROWS):
         masks = to_masks(manifest.present(batch)).tolist()
         yield plain_frame(batch.tolist(), [-1] * len(batch), masks, lease.read_rows(manifest, table, batch))
