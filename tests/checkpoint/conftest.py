@@ -11,6 +11,12 @@ def quick_syncs(monkeypatch):
     monkeypatch.setattr(os, "fsync", lambda descriptor: None)
 
 
+@pytest.fixture(autouse=True)
+def short_frames(monkeypatch):
+    """So that a state of a few MiB takes several."""
+    monkeypatch.setattr("tidepool.checkpoint.wire.messages.PLAIN_FRAME_PAGES", 256)
+
+
 @pytest.fixture
 def work(tmp_path):
     (tmp_path / "work").mkdir()

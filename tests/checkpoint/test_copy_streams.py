@@ -167,5 +167,6 @@ async def test_a_source_that_holds_only_a_delta_says_so(runner, holder, second, 
     holder.lend(JOB, OnlyDelta())
     assert await Hop(holder, second, first).faults() == [TransferFault.NO_BASE] * 2
     assert holder.in_memory(JOB) == (first,)
-    holder.drop(JOB, first)
+    await Hop(runner, holder, first).faults()
     assert holder.in_memory(JOB) == ()
+    assert await Hop(holder, second, first).faults() == [None, None]

@@ -275,7 +275,7 @@ def test_a_holder_with_a_bad_base_blames_itself_and_recovers(runner, holder, wor
 async def test_cancelling_at_any_moment_leaves_nothing_open_or_reserved(runner, holder, first):
     gc.collect()  # earlier tests' stores
     descriptors = len(os.listdir("/proc/self/fd"))
-    for turns in range(12):
+    for turns in range(8):  # it takes nine messages
         near, far = pipe()
         tasks = [
             asyncio.create_task(transfer.send(runner, JOB, first, near)),
@@ -311,9 +311,9 @@ def pieces_at(runner, holder, checkpoint, rate, tamper=lambda message: message):
 
 
 def test_pieces_follow_the_granted_rate_as_it_changes(runner, holder, first):
-    rates = (200_000, 100, 10**9, 10**9, 10**9)
+    rates = (200_000, 100, 5 * 10**6, 10**9, 10**9)
     sizes = pieces_at(runner, holder, first, lambda sent: rates[sent // MIB])
-    assert sizes == {20_001, transfer.MIN_PIECE_BYTES + 1, transfer.MAX_MESSAGE_BYTES}
+    assert sizes == {20_001, transfer.MIN_PIECE_BYTES + 1, 500_001}
     assert holder.verify(JOB, first)
 
 
@@ -322,4 +322,4 @@ def test_a_receiver_of_an_older_version_gets_only_whole_pieces(runner, holder, f
         fields = msgspec.msgpack.decode(piece[1:])
         return b"." + msgspec.msgpack.encode(fields[:3]) if fields[0] == "Have" else piece
 
-    assert pieces_at(runner, holder, first, lambda _: 100, as_before) == {transfer.MAX_MESSAGE_BYTES}
+    assert pieces_at(runner, holder, first, lambda _: 100, as_before) == {transfer.OLD_MESSAGE_BYTES}

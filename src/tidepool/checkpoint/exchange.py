@@ -212,6 +212,7 @@ class Receiver:
         if arrival.missing_rows:
             raise BadCopy("The sender left out some blocks.")
         arrival.finish()
+        self._store.take_back(self._job, self._checkpoint)  # a former runner's, which may be only a delta
         self._store.arrivals.discard(self._shelf, self._checkpoint.number)
 
     def close(self, resumable: bool) -> None:

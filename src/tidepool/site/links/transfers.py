@@ -128,7 +128,8 @@ class Transfers:
         shipments = self.of(job)
         for shipment in list(shipments.values()):
             target = shipment.target
-            if target.can_send(job.id, shipment.checkpoint) and target in shipments:
+            has = target.can_send if shipment.in_memory else target.has_copy
+            if has(job.id, shipment.checkpoint) and target in shipments:
                 self._forgive(job)
                 self._state.health.transfer_arrived(job, target)
                 self._close(shipment, list(shipment.legs), has_arrived=True)
