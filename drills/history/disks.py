@@ -34,9 +34,7 @@ def survey(host: str, folder: Path, job: str | None = None) -> Survey:
     """The host may be running. Damage counts only if the job's records are the same before and after."""
     sent, store = time.time(), folder / "data" / "copies"
     copies = [copy for each in sorted(store.glob(f"jobs/{job or '*'}")) for copy in _settled_copies(each)]
-    return Survey(
-        sent, host, job, copies, has_standby=any(files for *_, files in os.walk(store / "standbys"))
-    )
+    return Survey(sent, host, job, copies)
 
 
 def _settled_copies(folder: Path) -> list[Copy]:

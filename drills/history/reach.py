@@ -24,7 +24,7 @@ from drills.scenario import Action
 
 _WANTED = {
     "promises-rescues": ["gaps in saved numbers", "drafts saved after their runner's death"],
-    "promises-standbys": ["restores beside a standby"],
+    "promises-large-copies": ["restores on a holder"],
     "promises-deposed": ["leaders cut off"],
     "promises-upkeep": ["drains that emptied", "backups restored", "restarts on an old certificate"],
     "promises-vaults": ["exits of a broker without its vault", "jobs read back", "stocks of level vaults"],
@@ -41,14 +41,14 @@ _WANTED = {
     "promises-rot": ["jobs read back", "shelves rotted", "stories of sharing", "stories of quota"],
 }
 _SHORTEST_SAVE_SECONDS = 0.5  # no scenario saves twice a second
-_STANDBY_SEEN_SECONDS = 15.0
+_COPY_SEEN_SECONDS = 15.0
 
 
 def reached(run: Evidence) -> dict[str, int]:
     return {
         "gaps in saved numbers": sum(_gaps(run)),
         "drafts saved after their runner's death": sum(_rescues(run)),
-        "restores beside a standby": sum(_restores_beside_standbys(run)),
+        "restores on a holder": sum(_restores_on_holders(run)),
         "saves held up in flight": sum(_held_up(run)),
         "cancelled jobs resumed": len(run.every(Resumed)),
         "holds": len(run.every(Hold)),
@@ -120,12 +120,12 @@ def _rescues(run: Evidence) -> Iterator[bool]:
             )
 
 
-def _restores_beside_standbys(run: Evidence) -> Iterator[bool]:
-    surveys = [each for each in run.every(Survey) if each.has_standby]
+def _restores_on_holders(run: Evidence) -> Iterator[bool]:
+    surveys = [each for each in run.every(Survey) if any(not copy.problem for copy in each.copies)]
     for job, instances in run.instances.items():
         for instance in instances[1:]:
             yield any(
                 (each.job, each.host) == (job, instance["host"])
-                and 0 < instance["started_at"] - each.at < _STANDBY_SEEN_SECONDS
+                and 0 < instance["started_at"] - each.at < _COPY_SEEN_SECONDS
                 for each in surveys
             )

@@ -76,7 +76,6 @@ class Survey(Entry, frozen=True):
     job: str | None
     copies: list[Copy]
     unchanged_since: float | None = None  # given by a machine that cannot see which holders `status` names
-    has_standby: bool = False  # of any job
 
 
 class Drain(Entry, frozen=True):

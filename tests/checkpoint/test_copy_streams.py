@@ -11,6 +11,7 @@ from tests.checkpoint.copy_helpers import (
     MIB,
     PAGE,
     describe,
+    lend,
     new_store,
     noise,
     pipe,
@@ -131,6 +132,18 @@ async def test_two_senders_share_the_work_by_their_speeds(
     assert await slow.faults() == await quick.faults() == [None, None]
     assert second.written() < SIZE + MIB
     assert describe(restored(second, first, tmp_path)) == describe(work)
+
+
+async def test_short_raw_frames_are_joined_into_one_message(runner, holder, work, tmp_path, monkeypatch):
+    monkeypatch.setattr(messages, "PLAIN_FRAME_PAGES", 816)
+    base = None
+    for number in (1, 2):
+        (work / "state").write_bytes(noise(SIZE, number))
+        base = lend(runner, work, number, base).checkpoint
+        hop = Hop(runner, holder, base)
+        assert await hop.faults() == [None, None]
+        assert len(hop.near.sent) == 8  # an offer, six frames and the end
+        assert describe(restored(holder, base, tmp_path)) == describe(work)
 
 
 async def test_a_receiver_of_0_3_0_gets_no_encoding_that_it_lacks(runner, holder, first):

@@ -206,8 +206,8 @@ def certificates(*still_old):
     return {"certificates": Certificates(1, list(still_old), at=60)}
 
 
-def standby_on(host):
-    return {"standby": Survey(19, host, "1", [], has_standby=True, at=19.1)}
+def copy_on(host):
+    return {"holder": Survey(19, host, "1", [copy(2)], at=19.1)}
 
 
 def rescue(saved_at):
@@ -491,7 +491,7 @@ FORGERIES = {
         *(called(f"promises-{name}") for name in ("vaults", "frozen", "holds", "decay", "long-cut")),
         called("promises-deposed"),
         called("promises-rescues") | rescue(saved_at=5),
-        called("promises-standbys") | standby_on("b2"),
+        called("promises-large-copies") | copy_on("b2"),
         UPKEEP | drained("b2"),
         UPKEEP | {"backup": None},
         UPKEEP | {"leader returns": None},
@@ -507,7 +507,7 @@ INNOCENT = {
     "a late save whose holder was paused by churn": LATE_SAVE | churn(2, "b1"),
     "a drain, a backup and a renewal": UPKEEP,
     "a draft that is saved and then resumed from": called("promises-rescues") | rescue(saved_at=20.2),
-    "a restore beside a standby": called("promises-standbys") | standby_on("d1"),
+    "a restore on a holder": called("promises-large-copies") | copy_on("d1"),
     "nothing more at risk after the last step": {"late": status(29, 3, 2, saved_at=22.5, at_risk_seconds=0)},
     "a former runner that becomes a holder": {"later": RUNNER_AS_HOLDER},
     "a segment whose other copy has rotted": shelved("broker2") | rotted("broker3"),

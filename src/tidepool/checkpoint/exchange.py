@@ -66,7 +66,7 @@ class Sender:
 
     def frames(self, want: Want) -> Iterator[Frame]:
         frames = self._frames(_wanted(want, self._source.manifest), want.backwards)
-        return frames if self._have.takes_raw else map(_compressed, frames)
+        return codec.joined(frames) if self._have.takes_raw else map(_compressed, frames)
 
     def close(self) -> None:
         self._cleanup.close()

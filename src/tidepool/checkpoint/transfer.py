@@ -25,7 +25,7 @@ from tidepool.model.ids import JobId
 from tidepool.model.job import Checkpoint
 
 # Each message of the pipe wakes both ends' threads, which costs as much as encrypting 200 KiB.
-MAX_MESSAGE_BYTES = 3 * 2**20
+MAX_MESSAGE_BYTES = 3400 * 1024
 OLD_MESSAGE_BYTES = 256 * 1024  # what 0.3.0 takes
 MIN_PIECE_BYTES = 4096
 IDLE_SECONDS = 120.0  # for one message of the pipe
@@ -121,8 +121,10 @@ async def receive(
             await talk.say(Done())
 
 
-def _next_frame(frames: Iterator[Frame]) -> Frame | None:
-    return next(frames, None)
+def _next_frame(frames: Iterator[Frame]) -> memoryview | None:
+    """Encoded, so that its source may use the payload's buffer again."""
+    frame = next(frames, None)
+    return messages.encode(frame) if frame else None
 
 
 def _expect(message: Message, kind: type[Result]) -> Result:
@@ -149,8 +151,8 @@ class _Conversation:
         with full_disk_as_no_room():
             return step.result() if step.done() else await asyncio.wrap_future(step)
 
-    async def say(self, message: Message) -> None:
-        content, stop = messages.encode(message), 0
+    async def say(self, message: Message | memoryview) -> None:
+        content, stop = message if isinstance(message, memoryview) else messages.encode(message), 0
         longest = (OLD_MESSAGE_BYTES if self.is_with_0_3 else MAX_MESSAGE_BYTES) - 1
         while (start := stop) < len(content):
             stop += int(min(max(self.rate() * _PIECE_SECONDS, MIN_PIECE_BYTES), longest))

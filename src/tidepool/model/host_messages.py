@@ -59,9 +59,6 @@ class Holding(Message, frozen=True):
     sequence: int  # one counter for all of a run's reports
     instance: InstanceReport | None = None
     copies: tuple[Checkpoint, ...] = ()
-    # What its standby is up to date with. A start from that needs no reading, and from a later one only the
-    # difference. It is a hint for choosing a host, and vouches for nothing.
-    ready: Checkpoint | None = None
     # A runner's own captures, and drafts. They can be sent on, but count as no copy and start no job.
     in_memory: tuple[Checkpoint, ...] = ()
 

@@ -21,7 +21,7 @@ from tidepool.model.job import Checkpoint
 
 MAX_HAVE = 8
 MAX_FRAME_ROWS = 64
-PLAIN_FRAME_PAGES = 736  # so that such a frame just fits in one message of the pipe
+PLAIN_FRAME_PAGES = 816  # so that such a frame just fits in one message of the pipe
 MAX_REFERENCE_ROWS = 96
 MAX_FRAME_BYTES = 5 * 2**20  # and of every other message but an offer
 MAX_OFFER_BYTES = MAX_MANIFEST_BYTES + 2**20

@@ -12,7 +12,7 @@ from tidepool.model.job import Checkpoint
 class Source(Protocol):
     """Several transfers may use it at once, each on its own thread. `BadCopy` withdraws it.
 
-    A frame's payload must stay as it is until the transfer has asked for two more, or has ended.
+    A frame's payload must stay as it is until the transfer asks for the next.
     """
 
     @property

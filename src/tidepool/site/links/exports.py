@@ -159,8 +159,8 @@ def _can_go_on(upload: _Upload, wanted: WantedExport) -> bool:
 
 
 def _is_needed(job: Job, host: Host) -> bool:
-    """An export would slow the runner, and use up a standby."""
-    return _runs(job.record, host) or host.holdings[job.id].ready is not None
+    """An export would slow the runner."""
+    return _runs(job.record, host)
 
 
 def _runs(record: JobRecord, host: Host) -> bool:
