@@ -38,6 +38,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [tails](tails.md) | The slowest saves and restores |
 | Evidence | [fault-simulation](fault-simulation.md), [history-checker](history-checker.md), [checks-that-can-fail](checks-that-can-fail.md) | How the promises are tested, and what that found |
 | | [scenario-runner](scenario-runner.md), [simulator-against-real-runs](simulator-against-real-runs.md) | Real drills, and whether the simulator predicts them |
+| | [runs-up-to-0.3.0](runs-up-to-0.3.0.md) | The runs, seeds and failures behind the manual's figures |
 | | [controller-memory](controller-memory.md) | Why a controller seemed to leak |
 | | [simulator-speed](simulator-speed.md), [the-hour](the-hour.md) | A simulated week; 4,000 real agents |
 | | [dependencies](dependencies.md) | What etcd, SQLite, aiohttp and bubblewrap really promise |

@@ -176,7 +176,7 @@ The "18% fewer" was very likely noise: six later runs of 4dd07d3 made 752 to 917
 Python had no bytecode there, and compiled the package at every start. With bytecode they take half as long.
 
 ## Beside 0.2.0
-`python -m drills.bench.waits start submissions arrays kill` at 4dd07d3, taking turns with [0544401](../docs/performance.md#beside-htcondor-real).
+`python -m drills.bench.waits start submissions arrays kill` at 4dd07d3, taking turns with [0544401](runs-up-to-0.3.0.md#beside-htcondor-real).
 The first three rounds were on a VM whose cores waited 60 to 410 s a run for their host. So we ran three more, and there they waited about a second at most.
 
 | 0.2.0 | Quiet | Starved | 0544401 against it, quiet |
@@ -205,7 +205,7 @@ On the biggest campus alone (`--hosts 20000 --campuses 1` with a shorter warm-up
 about 30 s, and no call took over 0.52 s. Earlier commits stalled there.
 
 Those 56 left out ten methods and most of the commands that change something, so the trial now fails if a method goes untimed. Of the calls added, only
-backups and `submit_many` took over a third of a second because of their size. [The manual](../docs/performance.md#every-command-and-call-emulated) has the figures.
+backups and `submit_many` took over a third of a second because of their size. [The record of the runs](runs-up-to-0.3.0.md#every-command-and-call-emulated) has the figures.
 
 Three runs with 20,000 hosts at 63299f5 did not get as far as the calls' figures. Enrolment took 84 to 179 s, and the VM's cores waited 1,060 to 4,640 s for their host, beside
 8,100 to 9,400 s of CPU. We feared a regression. But 7,000 hosts on one controller passed, and then 20,000 at 0544401, both on a faster VM. That makes starvation

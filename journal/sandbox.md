@@ -81,3 +81,14 @@ user's walk with `chmod 0`; those are listed from a user namespace, without chan
 
 Sampling can be overshot. The job is the kernel's first choice when memory runs out, and an end that coincides
 with such a kill, or with a full disk, is a loss whatever its code.
+
+## Command lines in `ps`
+
+`/proc/PID/cmdline` is readable by everyone, whatever the process's user, namespace or dumpable flag. The sandbox's own command lines now hold
+nothing of the job: the last thing there, the names of its `data`, goes to bubblewrap through `--args`. The job's own arguments remain.
+
+| Option | Why not |
+|---|---|
+| `ProtectProc` in the unit | It hides other processes from the service, not the service from others. |
+| Blanking the arguments after each exec, by a tracer or a preloaded library | A poller sees them first. It needs the tracer back, or misses static programs, and it breaks the job's own `pgrep -f` and our test for filters. Not built. |
+| `hidepid`, set by `host join --service` | It works: a test runs and pauses a job under it as an ordinary user, and another user sees nothing. But it changes `/proc` for every service of the owner's desktop, and no desktop session has been tried with it. So `doctor` offers it. |

@@ -3,7 +3,7 @@
 Emulated hosts had shown the leading broker at 7% of a core with 4,000 hosts. But their jobs print nothing, so the vault was idle.
 The question was what real agents would find. They found the brokers, and it took two rounds to get every job through an hour,
 and a third to pass the checker.
-[The manual](../docs/drills.md#the-hour) has the last run's figures.
+[The record of the runs](runs-up-to-0.3.0.md#the-hour) has the last run's figures.
 
 ## How to run on many machines
 

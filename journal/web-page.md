@@ -24,3 +24,12 @@ anew and patches what differs, which keeps the keyboard's focus. It takes 12 ms.
 **A wrong guess.** The list of risks first had only jobs that lacked copies. On a real pool of three labs with one lost,
 the page said that nothing was at risk while the job's own status said that it could not be saved: its old checkpoint was
 still in two labs. Now an hour of unsaved work also lists a job.
+
+**Keeping still.** Patching rows by position slid the focus to another job whenever a new one arrived, so rows have keys, and the others are moved
+around the focused one. A log drops text at its top as it gains some at its end, so no scroll offset keeps a line in place. One that is scrolled back is not patched.
+
+**An authority for browsers.** The pool's authority has no name constraints, and cannot gain them: brokers join at any address. So `web --ca` makes
+a second certificate with the same name and key, constrained to the client file's brokers. A broker could sign it, but would then choose the constraints,
+and one of 0.3.0 could not. Verifiers do not check an anchor's own signature, so a throwaway key signs it on the user's machine. OpenSSL accepts it for the
+brokers and refuses other names and addresses. Chromium, with it in its NSS store, opened the page, and refused when the constraints named another address.
+Firefox, Safari and Windows were not tried.
