@@ -34,6 +34,7 @@ StandardOutput=file:/dev/ttyS1
     "etc/fstab": "/dev/vda / ext4 defaults 0 0\n",
 }
 MOST_SECONDS = 3600
+CPU = "max,avx2=off"  # QEMU 7.2 gets a gather of AVX2 wrong, which crashes numpy's `argsort`
 
 
 def build(folder: Path) -> None:
@@ -75,7 +76,7 @@ def main(scene: str, folder: Path) -> None:
         run("tar", "-cf", code.name, "-C", CHECKOUT, "--exclude=__pycache__", "src", "drills")
         command = [
             *("timeout", str(MOST_SECONDS), "qemu-system-x86_64", "-machine", "q35", "-accel", "tcg"),
-            *("-cpu", "max", "-smp", "4", "-m", "6G", "-nic", "none", "-display", "none", "-no-reboot"),
+            *("-cpu", CPU, "-smp", "4", "-m", "6G", "-nic", "none", "-display", "none", "-no-reboot"),
             *("-kernel", f"{folder}/vmlinuz", "-initrd", f"{folder}/initrd.img"),
             *("-append", f"{options} systemd.mask=gdm.service" if scene == "kvm" else options),
             *("-drive", f"file={folder}/disk,format=raw,if=virtio,snapshot=on"),

@@ -82,7 +82,7 @@ async def test_a_checkpoint_covers_every_line_before_its_safe_point(bash, way):
         await job.reach_safe_point()
         assert (await job.sandbox.freeze()).stdout == len(lines(count))
         assert job.stdout == lines(count)
-        if "tee log" in PASSED_ON[way]:
+        if "tee " in PASSED_ON[way]:
             assert (job.work / "log").read_text() == lines(count)
         await job.sandbox.resume()
 
