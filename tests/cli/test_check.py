@@ -143,3 +143,25 @@ def test_a_job_that_ends_on_its_checkpoint_signal_is_broken(check):
     script = counting("echo $n; sleep 0.2", start=f"trap 'exit 3' USR1; {LOAD}", offer=":")
     exit_code, said = check(script, more='checkpoint_signal = "SIGUSR1"')
     assert (exit_code, "after its checkpoint_signal" in said) == (1, True), said
+
+
+SIGNALLED = {
+    # Its three steps are so long that it ends while the check is still saving it.
+    "goes on": (f"echo $n > n; {OFFER}", 0, "resumes properly"),
+    "leaves": ("echo $n > n; exit 0", 1, "after its checkpoint_signal"),
+}
+
+
+@pytest.mark.parametrize("answer", SIGNALLED)
+def test_a_job_is_judged_by_its_answer_to_its_signal(check, answer):
+    save, code, words = SIGNALLED[answer]
+    when_told = f'if [ "$told" ]; then told=; {save}; fi'
+    script = counting("sleep 0.7; echo $n", f"trap told=1 USR1; {LOAD}", 3, when_told, offer=":")
+    exit_code, said = check(script, more='checkpoint_signal = "SIGUSR1"')
+    assert (exit_code, words in said) == (code, True), said
+
+
+def test_an_exit_with_85_that_a_pipeline_hides_is_named(check):
+    save = 'if [ -e "$TIDEPOOL_DUE" ]; then echo $n > n; exit 85; fi'
+    exit_code, said = check(f"({counting('echo $n; sleep 0.05', save=save, offer=':')}) | tee -a log")
+    assert (exit_code, "pipefail" in said) == (1, True), said

@@ -109,7 +109,9 @@ class Runner:
                     await self._let_run(sandbox, min(time.monotonic() + wait, halfway))
                     await self._save(sandbox, tracker, store, min(time.monotonic() + longest, halfway))
                 await self._let_run(sandbox, min(time.monotonic() + gap / 4, halfway))  # work to be lost
-            if not run.saves or (run.outcome and (run.outcome != SUCCESS or len(run.saves) == saves)):
+            is_over = run.outcome and (run.outcome != SUCCESS or len(run.saves) == saves)
+            goes_back = run.outcome and run.outcome.signal_after  # as it would in a pool
+            if not run.saves or (is_over and not goes_back):
                 return await self._finish()
             await in_thread(self._restore, store)
         async with self._instance() as sandbox:

@@ -40,7 +40,7 @@ def failure_of(run: Run, when: str) -> Verdict | None:
         return Verdict(Answer.BROKEN, [f"The job fails {when}: no result matches {', '.join(run.missing)}."])
     if outcome is None or outcome == SUCCESS:
         return None
-    why = outcome.detail or f"it exits with code {outcome.exit_code}"
+    why = outcome.detail.removesuffix(".") or f"it exits with code {outcome.exit_code}"
     if outcome.cause in (Cause.LOST, Cause.HOST_FAULT) and not outcome.signal_after:
         return Verdict(Answer.UNKNOWN, [f"This machine could not run the job: {why}."])
     with run.stderr.open("rb") as file:
@@ -57,12 +57,15 @@ def no_safe_point(run: Run) -> Verdict:
         )
     span = "before it ended" if run.outcome else f"in {format_duration(run.seconds)}"
     advice = "Call tidepool.guest.safe_point(), read the file $TIDEPOOL_SAFE_POINT, or exit with code 85."
+    hidden = "A pipeline hides that code, unless bash has `set -o pipefail`."
     return Verdict(
         Answer.BROKEN if run.outcome else Answer.UNKNOWN,
         [
             f"The job offered no safe point {span}, although a checkpoint was due all along.",
             "Until it offers one, a lost host makes it start again from its inputs.",
-            advice if run.outcome else f"{advice} If its first comes later, give a longer --within.",
+            f"{advice} {hidden}"
+            if run.outcome
+            else f"{advice} If its first comes later, give a longer --within.",
         ],
     )
 
