@@ -32,6 +32,7 @@ from tidepool.model.job import (
     Stream,
     beyond,
 )
+from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import (
     Action,
     Change,
@@ -196,7 +197,12 @@ class Changes:
             raise RefusedError("that is not the saved checkpoint")
         self._holders(change.holders)
         former = transitions.former_holders(record, (h for h in record.holders if h not in change.holders))
-        return replace(record, version=record.version + 1, holders=change.holders, former_holders=former)
+        new = replace(record, version=record.version + 1, holders=change.holders, former_holders=former)
+        if (
+            record.state is JobState.HELD and record.reason_code == Reason.ALL_COPIES_GONE
+        ):  # one has turned up
+            return replace(new, state=transitions.waiting_state(record), reason="", reason_code="")
+        return new
 
     def _end(self, record: JobRecord, spec: JobSpec, end: End) -> JobRecord:
         host = _runner_of(record, end.epoch).host

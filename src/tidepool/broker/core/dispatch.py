@@ -18,7 +18,7 @@ from tidepool.policy.fair_share import FairQueue
 
 MAX_DISPATCHES_PER_ROUND = 1_000  # keeps the event loop moving; the next drain carries on
 SIBLINGS_PULL = 0.04  # of a campus's slots: an array's inputs then cross fewer uplinks
-LAST_RESORT_SHARE = 0.9  # a campus that cannot save its jobs well waits until the others are this busy
+LAST_RESORT = 3.0  # beyond any other pressure: a campus that cannot save its jobs well gets what fits nowhere
 EASY_LINK_USE = 0.7  # of a budget. Use beyond it counts against a campus as its busy slots do.
 MOST_LAB_STRAIN = 0.04  # saves fill lab links by design, so more would only unbalance the campuses
 
@@ -139,7 +139,7 @@ class Dispatcher:
         """The share of the campus's slots that would be spoken for, plus the strain on its links."""
         slots = max(1, self._directory.campuses[campus].slots)
         busy = 1 - (intake.openings - 0.5) / slots
-        return (max(busy, LAST_RESORT_SHARE) if intake.load.last_resort else busy) + intake.link_strain
+        return busy + intake.link_strain + LAST_RESORT * intake.load.last_resort
 
     def _dispatch(self, campus: CampusName, demand: Demand, place: int) -> None:
         number, task = split_place(place)

@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from tidepool.model.host_messages import Persist
 from tidepool.model.job import Checkpoint, beyond
+from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import Save, SetHolders
 from tidepool.policy.bandwidth import Priority
 from tidepool.site.fleet import Host
@@ -133,7 +134,7 @@ class Copies:
             holders += [host for host in found if host not in holders]
         holders.sort(key=lambda host: host not in job.save.holders)
         names = tuple(host.name for host in holders[:MOST_HOLDERS])
-        if set(names) != set(record.holders):
+        if set(names) != set(record.holders) or record.reason_code == Reason.ALL_COPIES_GONE:
             self._state.change(job, SetHolders(checkpoint, names))
 
 

@@ -25,24 +25,38 @@ def leave_at(job: Job, host: Host, state: CampusState) -> float:
 
 def wanted_move(job: Job, runner: Host, state: CampusState) -> Move | None:
     clock, run, lab = state.clock, job.run, runner.lab
-    if clock.now < run.stay_until:
-        return None  # it is asked again at its next save
     since = clock.now if run.move_after is None else run.move_after
-    if runner.drained:
+    may_try, is_closing = clock.now >= run.stay_until, clock.reached(leave_at(job, runner, state))
+
+    def closes_too(host: Host) -> bool:
+        return host.lab.closes <= lab.closes < inf
+
+    if may_try and runner.drained:
         return Move(
             "moved off a drained host", lambda host: False, since, state.tuning.drain_patience_seconds
         )
-    if clock.reached(leave_at(job, runner, state)):
-        return Move(
-            f"moved before {lab.name} closed", lambda host: host.lab.closes <= lab.closes < inf, since
-        )
-    if not _is_better_remote(job, state):
+    if is_closing:
+        why = f"moved before {lab.name} closed"
+        has_slot = any(each.free and each.closes > lab.closes for each in state.fleet.home_labs)
+        if may_try and (has_slot or run.candidate):
+            return Move(why, closes_too, since)
+        at = _last_save_at(job, runner, state)  # it has nowhere to go, and so loses only the work after this
+        return Move(why, closes_too, at) if job.save.safe_at < at and clock.reached(at) else None
+    if not (may_try and _is_better_remote(job, state)):
         return None
     # An extra save is what this uplink cannot afford, so the move follows one that was made anyway.
     if run.move_after is None and clock.now - job.save.saved_at >= FRESH_SECONDS:
         return None
     why = "moved to a campus that can save it more often"
     return Move(why, lambda host: host.local, min(since, job.save.safe_at))
+
+
+def _last_save_at(job: Job, runner: Host, state: CampusState) -> float:
+    """Early enough for all the lab's jobs to get a delta like its own out. So large ones go first."""
+    lab, delta = runner.lab, job.pace.delta_size or job.size
+    crowd = min((lab.slots - lab.free_slots) * delta / lab.link.outward.budget, state.tuning.evacuate_seconds)
+    alone = 3 * delta / runner.links[0].outward.budget + state.tuning.stay_seconds / 2
+    return lab.closes - alone - crowd * (0.3 + 0.7 * job.turn)
 
 
 def _is_better_remote(job: Job, state: CampusState) -> bool:

@@ -39,5 +39,5 @@ def _uplink_openings(state: CampusState) -> int:
             return 0
     young = state.clock.now - 1.5 * tuning.first_save_seconds  # an older one without a size may need no link
     unknown = sum(not job.size and job.save.safe_at > young for job in jobs)
-    room = (tuning.uplink_backlog_seconds - uplink.backlog_seconds) * uplink.budget
+    room = (tuning.bearable_save_seconds - uplink.backlog_seconds) * uplink.budget
     return max(int(room / _usual_size(state)), 0 if uplink.owed_bytes else 1) - unknown

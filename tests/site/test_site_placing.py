@@ -1,0 +1,54 @@
+"""Where jobs go when campuses differ, and what is done before a lab closes."""
+
+from msgspec.structs import replace
+
+from drills.chaos.disk import Disk
+from drills.chaos.layout import MIB, grid
+from drills.chaos.machine import Machine
+from tests.chaos.scripted import LONG, Pool
+from tidepool.model.fleet import CampusPlan, LabPlan
+
+THIN = (CampusPlan("ferry", uplink=MIB),)
+
+
+def test_a_campus_that_cannot_save_its_jobs_gets_none_while_another_has_a_slot():
+    pool = Pool((*grid("north", 4, 6), *grid("ferry", 1, 8)), THIN)
+    array = pool.submit(replace(LONG, size=32 * MIB), array=24)
+    pool.until(lambda: pool.status(array).counts == {"running": 24})
+    assert {pool.status(f"{array}.{task}").campus for task in range(24)} == {"north"}
+
+
+def test_such_a_campus_takes_no_more_jobs_than_its_uplink_can_save_in_a_minute():
+    pool = Pool((*grid("north", 3, 1), *grid("ferry", 1, 12)), THIN)
+    array = pool.submit(replace(LONG, size=16 * MIB), array=15, checkpoint_every=None)
+    for _ in range(60):
+        pool.run(5)
+        views = [pool.status(f"{array}.{task}") for task in range(15)]
+        assert max(view.at_risk_seconds for view in views if not view.saved_checkpoint) < 110
+
+
+def test_a_job_that_cannot_leave_a_closing_lab_is_saved_just_before_it_closes():
+    plans = (CampusPlan("north", labs=(LabPlan("north-a", closes_at=1500),)),)
+    pool = Pool(grid("north", 3, 1), plans, save_cost_seconds=100.0, evacuate_seconds=900.0)
+    array = pool.submit(array=3, checkpoint_every=None)
+    pool.run(1499 - pool.clock.now)
+    [view] = [each for task in range(3) if (each := pool.status(f"{array}.{task}")).lab == "north-a"]
+    assert view.at_risk_seconds < 35
+    assert view.saved_checkpoint < 6
+
+
+def test_a_job_that_was_given_up_resumes_when_a_copy_turns_up():
+    pool = Pool()
+    pool.oracle._check_all_gone = lambda record: None  # the clone's word cannot be told from its twin's
+    job = pool.saved_job()
+    (kept, wiped), runner = pool.holders(job), pool.runner(job)
+    kept.power_off()
+    for machine in (wiped, runner):
+        machine.replace_disk(Disk())
+        machine.start()
+    pool.machines["clone"] = clone = Machine(pool, kept.desktop, "clone")
+    clone.start()
+    pool.until_state(job, "held")
+    clone.scrap()
+    kept.start()
+    pool.finish(job)
