@@ -26,7 +26,8 @@ with SIGUSR1 succeeded at steps 34, 35 and 38 of 250. One offered before it left
 
 Now there is one rule for every signal, and nothing carries over from one start of the command to the next. A signalled start is believed only if it
 was still offering half an hour after it first answered. Even then a death by that signal goes back, as does an error while a signal is unanswered.
-The price is that a job which ends within half an hour of a start's first signal does its last stretch twice.
+The price is that a job which ends within half an hour of a start's first signal does its last stretch twice. For a job that has answered, the delay counts
+from its last offer, or one failure of its own would leave every later start unsaved for hours.
 
 Believing no signalled start at all would close the last gap, a program that takes longer than that to leave and offers as it goes. We did not choose it, since
 every job with a signal would then repeat its last stretch, which may be hours of analysis with no safe point.

@@ -109,6 +109,14 @@ async def test_offers_from_before_the_signal_do_not_show_that_a_job_outlives_it(
     assert (await job.finish()).cause is Cause.LOST
 
 
+async def test_the_signal_is_put_off_only_by_the_work_since_it_was_answered(start):
+    job = await trainer(start, "SIGUSR1", "save(); guest.safe_point(); sys.exit(1)")
+    await next_step(job)
+    job.sandbox._signaller._began_at -= 1000
+    job.sandbox.set_due(True)
+    assert 0 < (await job.finish()).signal_after < 1000
+
+
 async def test_pythons_own_handler_of_sigint_fails_no_job_that_is_still_loading(start):
     job = await start(["python3", "-c", "import time; time.sleep(600)"], checkpoint_signal="SIGINT")
     job.sandbox.set_due(True)

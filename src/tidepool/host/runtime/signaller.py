@@ -70,7 +70,7 @@ class Signaller:
         is_its_own = outcome.cause is Cause.KILLED or (goes_on and (is_answered or outcome.exit_code == 0))
         if is_its_own and outcome.exit_code != 128 + self._number:
             return outcome
-        ran = time.monotonic() - (self._offered_at if goes_on else self._began_at)
+        ran = time.monotonic() - (self._offered_at if self._first_answered_at < inf else self._began_at)
         wait = PATIENCE_FACTOR * max(ran, self._launch.signal_after, 0.25)
         advice = "If it had not finished, have it" if is_answered else "Have it save, then offer and"
         detail = (
