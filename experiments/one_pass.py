@@ -3,7 +3,7 @@
     taskset -c 0-3 python -m experiments.one_pass [--mib 2000] [--changed 5 60 400 2000] [WAY...]
 
 The state is a mapped file in memory, and the changes are scattered pages. Each figure is a median, of saves
-that follow two of the same kind. Nothing is sent.
+that follow five of the same kind. Nothing is sent.
 """
 
 import argparse
@@ -45,10 +45,14 @@ def now() -> np.ndarray:
 
 def measure(way: str, state: np.ndarray, changed: int, work: Path, disk: Path, saves: int) -> str:
     rng, laps, base = np.random.default_rng(), [], None
+    noise = rng.bit_generator.random_raw((4096, PAGE // 8))
     native.calls().use_vectors(way != "no-vectors")
     tracker, store = Tracker(JOB, work, disk), CapturingStore(disk / "store", 2**50)
-    for number in range(1, saves + 4):
-        state[rng.choice(len(state), changed, replace=False), number] += 1
+    for number in range(1, saves + 7):
+        for some in np.array_split(rng.choice(len(state), changed, replace=False), changed // 256 + 1):
+            state[some] = noise[rng.integers(len(noise), size=len(some))] + rng.bit_generator.random_raw(
+                PAGE // 8
+            )
         began = now()
         if way == "copy-on-runner":
             store.warm(JOB, base, work)
@@ -63,7 +67,7 @@ def measure(way: str, state: np.ndarray, changed: int, work: Path, disk: Path, s
     memory = tracker.held.memory_bytes
     tracker.close()
     store.drop_job(JOB)
-    pause, in_pause, cpu, written = (statistics.median(column) for column in zip(*laps[3:], strict=True))
+    pause, in_pause, cpu, written = (statistics.median(column) for column in zip(*laps[6:], strict=True))
     in_pause = "" if way == "copy-on-runner" else f"{in_pause:.3f}"  # its sweepers count when they end
     figures = f"{pause * 1000:.1f} | {in_pause} | {cpu:.3f} | {written / 1e6:.0f} | {memory >> 20}"
     return f"| {way} | {changed * PAGE / MIB:g} | {figures} | {laps[0][0] * 1000:.0f} |"

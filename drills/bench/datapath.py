@@ -27,6 +27,7 @@ from blake3 import blake3
 from drills.bench.patterns import MIB, PATTERNS
 from tidepool import process_tree
 from tidepool.checkpoint import transfer
+from tidepool.checkpoint.capture.held import Limits
 from tidepool.checkpoint.capture.tracker import Capture, Tracker
 from tidepool.checkpoint.store import CopyStore
 from tidepool.host.lending import footprint
@@ -109,24 +110,24 @@ class _Meter:
         return _Cost(time.perf_counter(), cpu, int(process_tree.read_fields("/proc/self/io")["wchar"]))
 
 
-def measure_store(steps: Iterator[None], top: Path, repeats: int) -> dict[str, str]:
+def measure_store(steps: Iterator[None], top: Path, repeats: int, limits: Limits) -> dict[str, str]:
     meter, work = _Meter(), top / "work"
     runner, holder = CopyStore(top / "runner", 2**50), CopyStore(top / "holder", 2**50)
     tracker = Tracker(JOB, work, top)
-    base = lend(runner, tracker.capture(None), 1)
+    base = lend(runner, tracker.capture(None, limits), 1)
     asyncio.run(push(runner, holder, base))
     runner.drop(JOB, base)
     list(steps)
     os.sync()
     for _ in range(repeats):
         with meter("Cold pause"):
-            capture = tracker.capture(base)
+            capture = tracker.capture(base, limits)
         tracker.held.kept = 2**40  # as after a save of the same kind
         capture.close()
         with meter("Pause"):
-            capture = tracker.capture(base)
+            capture = tracker.capture(base, limits)
         capture.close()
-    capture = tracker.capture(base)
+    capture = tracker.capture(base, limits)
     with meter("Seal"):
         checkpoint = lend(runner, capture, 2)
     expected = _digest_and_remove(work)
@@ -190,6 +191,7 @@ def main() -> None:
         "patterns", nargs="*", metavar="PATTERN", help=f"of {', '.join(PATTERNS)}; default all"
     )
     parser.add_argument("--mib", type=int, default=64, help="the size of the state")
+    parser.add_argument("--memory", type=int, help="MiB for the runner's held pages; default no limit")
     parser.add_argument("--tools", action="store_true", help="measure rsync and zstd instead")
     parser.add_argument("--scratch", help="a directory on the disk to be measured")
     options = parser.parse_args()
@@ -197,6 +199,7 @@ def main() -> None:
         parser.error(f"--mib must be at least 1, and the patterns are {', '.join(PATTERNS)}")
     footprint.use_one_heap()  # as the agent does
     size = options.mib * MIB
+    limits = Limits() if options.memory is None else Limits(options.memory * MIB)
     repeats = 5 if size <= REPEATED_UP_TO_BYTES else 1
     for index, name in enumerate(options.patterns or PATTERNS):
         with tempfile.TemporaryDirectory(dir=options.scratch) as top:
@@ -204,7 +207,9 @@ def main() -> None:
             steps = PATTERNS[name](work, size, np.random.default_rng(0))
             next(steps)
             row = (
-                measure_tools(steps, Path(top)) if options.tools else measure_store(steps, Path(top), repeats)
+                measure_tools(steps, Path(top))
+                if options.tools
+                else measure_store(steps, Path(top), repeats, limits)
             )
         if index == 0:
             print(f"| Pattern | {' | '.join(row)} |\n|---|{'--:|' * len(row)}")

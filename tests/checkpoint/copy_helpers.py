@@ -4,7 +4,7 @@ import random
 import stat
 
 from tidepool.checkpoint import transfer
-from tidepool.checkpoint.capture.tracker import Tracker
+from tidepool.checkpoint.capture.tracker import UNLIMITED, Tracker
 from tidepool.checkpoint.exchange import Bounds, keep
 from tidepool.checkpoint.store import CopyStore
 
@@ -40,9 +40,9 @@ def tracker_of(store, directory):
     return trackers[directory]
 
 
-def lend(store, directory, number, base=None):
+def lend(store, directory, number, base=None, limits=UNLIMITED):
     """As a runner does."""
-    snapshot, sealed = tracker_of(store, directory).capture(base).seal(1, number)
+    snapshot, sealed = tracker_of(store, directory).capture(base, limits).seal(1, number)
     store.lend(JOB, snapshot)
     return sealed
 

@@ -26,7 +26,7 @@ from tests.checkpoint.copy_helpers import (
     tracker_of,
     write_at,
 )
-from tidepool.checkpoint.capture import tracker
+from tidepool.checkpoint.capture import outlook
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tree import remove_tree
 
@@ -140,7 +140,7 @@ def live_through(top, disk, strict):
 @pytest.mark.parametrize("share", range(SHARES)[: max(SEEDS // 25, 1)])
 def test_a_lost_page_never_makes_a_wrong_save_or_restore(tmp_path, monkeypatch, disk, as_if_large, share):
     if as_if_large:
-        monkeypatch.setattr(tracker, "SMALL_BYTES", 0)
+        monkeypatch.setattr(outlook, "SMALL_BYTES", 0)
     live_through(tmp_path / "top", disk, strict=True)
     plans = sorted((kind, when) for kind, stages in disk.chances.items() for when in stages)
     plans = [plan for plan in plans if not as_if_large or CAPTURING.search(str(plan))]

@@ -18,7 +18,7 @@ from tests.checkpoint.copy_helpers import (
     tracker_of,
     write_at,
 )
-from tidepool.checkpoint.capture import scan, tracker
+from tidepool.checkpoint.capture import outlook, scan
 from tidepool.checkpoint.disk import compaction, heap
 from tidepool.checkpoint.disk.pages import punch_hole
 from tidepool.checkpoint.errors import NoBase
@@ -31,7 +31,7 @@ AS_IF_LARGE = [
     (spill, "SPAN_BYTES", 1000),
     (spill, "SPAN_ROWS", 23),
     (scan, "_NAMES_AT_ONCE", 3),
-    (tracker, "SMALL_BYTES", 0),
+    (outlook, "SMALL_BYTES", 0),
     (codec, "_MAX_DICTIONARY_BYTES", 1500),
 ]
 

@@ -27,7 +27,7 @@ from tests.checkpoint.copy_helpers import (
     write_at,
 )
 from tests.checkpoint.test_copy_properties import change, some_content
-from tidepool.checkpoint.capture import blocks, mappings, scan, tracker
+from tidepool.checkpoint.capture import blocks, mappings, outlook, scan
 from tidepool.checkpoint.capture.held import Limits
 from tidepool.checkpoint.capture.tracker import Tracker
 from tidepool.checkpoint.disk.pages import punch_hole
@@ -41,14 +41,14 @@ SIZE = 4 * MIB
 
 @pytest.fixture(autouse=True)
 def as_if_large(monkeypatch):
-    monkeypatch.setattr(tracker, "SMALL_BYTES", 0)
+    monkeypatch.setattr(outlook, "SMALL_BYTES", 0)
 
 
 @pytest.fixture
 def base(runner, holder, work):
     """Saved, and so no longer held by the runner."""
     (work / "state").write_bytes(noise(SIZE))
-    checkpoint = lend(runner, work, 1).checkpoint
+    checkpoint = lend(runner, work, 1, None, Limits(SIZE)).checkpoint
     push(runner, holder, checkpoint)
     runner.drop(JOB, checkpoint)
     return checkpoint
@@ -118,7 +118,7 @@ class Job:
 @pytest.mark.parametrize("seed", range(SEEDS))
 def test_whatever_a_job_does_every_holder_gets_exactly_its_files(work, tmp_path, seed, monkeypatch):
     rng = random.Random(seed)
-    monkeypatch.setattr(tracker, "SMALL_BYTES", rng.choice([0, 0, 2 * MIB, 2**40]))
+    monkeypatch.setattr(outlook, "SMALL_BYTES", rng.choice([0, 0, 2 * MIB, 2**40]))
     monkeypatch.setattr(mappings, "MIN_BYTES", rng.choice([BLOCK, BLOCK, 2**40]))
     monkeypatch.setattr(scan, "_NAMES_AT_ONCE", rng.choice([2, 2048]))
     monkeypatch.setattr(blocks, "SCRATCH_PAGES", rng.choice([64, 2048]))
@@ -128,6 +128,8 @@ def test_whatever_a_job_does_every_holder_gets_exactly_its_files(work, tmp_path,
         for _ in range(rng.randrange(4)):
             job.step()
         memory = Limits(rng.choice([0, 20 * PAGE, MIB, 2**40, 2**40]))
+        if rng.random() < 0.15:
+            follower.shrink()
         if rng.random() < 0.15:  # the job did not stay stopped
             follower.capture(saved, memory).close()
             job.step()
@@ -242,6 +244,22 @@ def test_a_state_that_changes_wholly_needs_memory_for_one_capture_and_not_two(ru
         assert follower.held.memory_bytes == SIZE
 
 
+def test_a_large_state_stays_in_memory_only_while_xor_pays(runner, holder, work, base):
+    def save(number, changed_bytes):
+        nonlocal base
+        for page in range(0, SIZE // PAGE, 4):
+            write_at(work / "state", page * PAGE, noise(changed_bytes, number * SIZE + page))
+        base = lend(runner, work, number, base).checkpoint
+        sent = push(runner, holder, base)
+        runner.drop(JOB, base)
+        return sent < SIZE // 40, tracker_of(runner, work).latest.kept is not None
+
+    is_small, is_kept = zip(*(save(*each) for each in enumerate([PAGE, 8, 8, 8, PAGE], 2)), strict=True)
+    assert (is_small, is_kept) == ((0, 0, 0, 1, 0), (0, 0, 1, 1, 0))
+    tracker_of(runner, work).shrink()
+    assert tracker_of(runner, work).held.memory_bytes == 0
+
+
 def test_memory_that_is_given_back_is_not_sent(runner, holder, work, base):
     write_at(work / "state", 0, noise(SIZE, 1))
     checkpoint, held = lend(runner, work, 2, base).checkpoint, tracker_of(runner, work).held
@@ -257,11 +275,12 @@ def test_a_capture_that_was_given_up_cannot_be_sealed(runner, work, base):
         capture.seal(1, 2)
 
 
-def test_a_first_captures_memory_goes_when_it_is_saved_with_no_help_from_the_collector(runner, work):
+def test_a_first_captures_memory_goes_when_it_is_saved_with_no_help_from_the_collector(runner, holder, work):
     (work / "state").write_bytes(noise(SIZE))
     gc.disable()
     try:
-        runner.drop(JOB, lend(runner, work, 1).checkpoint)
+        push(runner, holder, checkpoint := lend(runner, work, 1, None, Limits(SIZE)).checkpoint)
+        runner.drop(JOB, checkpoint)
         assert tracker_of(runner, work).held.memory_bytes == 0
     finally:
         gc.enable()

@@ -22,10 +22,11 @@ from tests.checkpoint.copy_helpers import (
     push,
     restored,
     save,
+    tracker_of,
     write_at,
 )
 from tidepool.checkpoint import transfer
-from tidepool.checkpoint.capture import tracker
+from tidepool.checkpoint.capture import outlook
 from tidepool.checkpoint.exchange import Bounds
 from tidepool.model.host_messages import TransferFault
 from tidepool.model.job import Checkpoint
@@ -102,9 +103,10 @@ def test_a_delta_costs_about_what_changed_and_is_relayed_as_it_is(
 
 
 def test_shifted_data_is_found_in_a_base_whose_pages_are_not_held(runner, holder, work, monkeypatch):
-    monkeypatch.setattr(tracker, "SMALL_BYTES", 0)
+    monkeypatch.setattr(outlook, "SMALL_BYTES", 0)
     (work / "state").write_bytes(noise(SIZE))
     push(runner, holder, first := save(runner, work, 1))
+    tracker_of(runner, work).shrink()
     splice(work / "state", 0, MIB + 3, b"")
     assert push(runner, holder, save(runner, work, 2, first)) < SIZE // 100
 

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from weakref import WeakSet
 
-from tidepool.checkpoint.capture.held import HeldPages
+from tidepool.checkpoint.capture.tracker import Tracker
 from tidepool.checkpoint.store import CopyStore
 from tidepool.host.core.events import Copy, CopyDamaged, Persisted
 from tidepool.host.tasks import Spawn, Tell, in_thread
@@ -38,7 +38,7 @@ class HostShelf:
         self.store = store
         self._spawn = spawn
         self._spare_memory = 0
-        self._held: WeakSet[HeldPages] = WeakSet()
+        self._trackers: WeakSet[Tracker] = WeakSet()
         self._tell = tell
         self._is_held = is_held
         self._is_trimming = False
@@ -46,19 +46,23 @@ class HostShelf:
 
     def divide_memory(self, spare: int) -> None:
         """Between runners' held pages, which come first, and drafts."""
-        self._spare_memory = spare
-        self.store.set_memory_limit(max(spare - sum(map(_beyond_least, self._held)), 0))
+        has_shrunk, self._spare_memory = spare < self._spare_memory, spare
+        held = sum(map(_beyond_least, self._trackers))
+        self.store.set_memory_limit(max(spare - held, 0))
+        if has_shrunk and held > spare:
+            for tracker in self._trackers:
+                self._spawn(in_thread(tracker.shrink))
 
-    def memory_for(self, held: HeldPages) -> int:
+    def memory_for(self, tracker: Tracker) -> int:
         """One runner's held pages may take an even share of it, or all that the others leave."""
-        self._held.add(held)
-        left = self._spare_memory - sum(_beyond_least(each) for each in self._held if each is not held)
-        return LEAST_HELD_BYTES + max(self._spare_memory // len(self._held), left)
+        self._trackers.add(tracker)
+        left = self._spare_memory - sum(_beyond_least(each) for each in self._trackers if each is not tracker)
+        return LEAST_HELD_BYTES + max(self._spare_memory // len(self._trackers), left)
 
     @property
     def overflow_bytes(self) -> int:
         """The disk that held pages take."""
-        return sum(each.file_bytes for each in self._held)
+        return sum(each.held.file_bytes for each in self._trackers)
 
     def will_keep(self, job: JobId, checkpoint: Checkpoint) -> bool:
         return job not in self._clearing and checkpoint in self._listed(job)
@@ -151,8 +155,8 @@ class HostShelf:
             task.add_done_callback(lambda _: self._clearing.pop(job))
 
 
-def _beyond_least(held: HeldPages) -> int:
-    return max(held.memory_bytes - LEAST_HELD_BYTES, 0)
+def _beyond_least(tracker: Tracker) -> int:
+    return max(tracker.held.memory_bytes - LEAST_HELD_BYTES, 0)
 
 
 def _is_good(store: CopyStore, job: JobId, checkpoint: Checkpoint) -> bool:

@@ -41,9 +41,19 @@ def best_frame(changes: Changes, former: Array | None, shifts: ShiftFinder | Non
     return frame
 
 
+def xor_gain(pages: Array, former: Array) -> float:
+    """What knowing the former pages saves, as a share of the pages."""
+    sizes = _sizes(pages, former)
+    return (sizes[Encoding.PLAIN] - min(sizes.values())) / float(pages.nbytes)
+
+
+def _sizes(pages: Array, former: Array) -> dict[Encoding, int]:
+    choices = Encoding.PLAIN, Encoding.XOR, Encoding.XOR_SHUFFLE
+    return {each: len(codec.compress(codec.transform(each, pages, former))) for each in choices}
+
+
 def _best_encoding(pages: Array, former: Array) -> Encoding:
     stride = codec.SAMPLE_STRIDE if len(pages) > 2 * codec.SAMPLE_STRIDE else 1
     pages, former = pages[::stride], former[::stride]
-    choices = Encoding.PLAIN, Encoding.XOR, Encoding.XOR_SHUFFLE
-    size, best = min((len(codec.compress(codec.transform(each, pages, former))), each) for each in choices)
+    size, best = min((size, each) for each, size in _sizes(pages, former).items())
     return best if size < codec.INCOMPRESSIBLE * pages.nbytes else Encoding.PLAIN

@@ -102,9 +102,6 @@ class HeldPages:
                 self._file_pages += self.pool.in_file.taken
                 self.trim()
 
-    def keep_up_to(self, slot: int, memory: int) -> None:
-        self.kept = max(min(slot + 1 - _FIRST_SLOT, memory // PAGE), 1)
-
     def scratch(self, thread: int) -> int:
         return 1 + thread * SCRATCH_PAGES
 

@@ -20,7 +20,11 @@ from tidepool.checkpoint.wire.messages import MAX_REFERENCE_ROWS
 _PROBE_BYTES = BLOCK + 32  # any moved stretch of this length has an anchor in it
 _PATIENCE = 8  # after so many frames in a row with no hit, only one in so many is probed
 _MAX_HITS = 16384
-_PATCH_TABLE_BITS = 18  # enough for the long matches of moved data, and four times as quick as 20
+
+
+def _patch(content: Array, dictionary: Array) -> bytes:
+    """The table is the least that reaches the whole dictionary, which is enough for long matches."""
+    return codec.compress(content.data, dictionary.tobytes(), max(dictionary.nbytes.bit_length() - 3, 18))
 
 
 class ShiftFinder:
@@ -47,7 +51,7 @@ class ShiftFinder:
         if held is None:
             rows, patch = self._patch_by_fingerprints(content, hits)
         else:
-            patch = codec.compress(content.data, held.tobytes(), _PATCH_TABLE_BITS)
+            patch = _patch(content, held)
         if len(rows):
             self._misses = 0
         return rows.tolist(), patch
@@ -75,7 +79,7 @@ class ShiftFinder:
             # A match may run on into the filling by chance. Then the opposite filling gives other bytes.
             filling = np.frombuffer(np.random.default_rng().bytes(PAGE), np.uint8)
             dictionary[is_unknown] = filling
-            patch = codec.compress(content.data, dictionary.tobytes(), _PATCH_TABLE_BITS)
+            patch = _patch(content, dictionary)
             dictionary[is_unknown] = ~filling
             unpacked = codec.decompress(patch, len(content), dictionary.tobytes())
             if np.array_equal(np.frombuffer(unpacked, np.uint64), content.view(np.uint64)):

@@ -5,7 +5,6 @@ from __future__ import annotations
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from functools import partial
-from itertools import cycle
 
 from msgspec.structs import replace
 
@@ -19,12 +18,19 @@ from tidepool.checkpoint.errors import NoBase
 from tidepool.checkpoint.tables.arrays import BLOCK_PAGES, PAGE, Array, batches, np, to_flags, to_masks
 from tidepool.checkpoint.tables.manifest import Manifest
 from tidepool.checkpoint.wire import codec
-from tidepool.checkpoint.wire.messages import MAX_FRAME_ROWS, Encoding, Frame, Offer, encode
+from tidepool.checkpoint.wire.messages import (
+    MAX_FRAME_ROWS,
+    PLAIN_FRAME_PAGES,
+    Encoding,
+    Frame,
+    Offer,
+    encode,
+)
 from tidepool.model.job import Checkpoint
 
-_SAMPLE_FRAMES = 8
+_SAMPLE_FRAMES = 6
 _SAMPLE_BLOCKS = 64
-_FRAME_BUFFERS = 3  # as `Source` asks
+_FRAME_SHAPE = PLAIN_FRAME_PAGES + BLOCK_PAGES, PAGE
 
 
 @dataclass
@@ -110,8 +116,9 @@ class Snapshot:
         return verified(self.held, self.key, slots, lambda: imprint.prints[rows][flags], to)
 
     def _whole(self, rows: Array) -> Iterator[Frame]:
-        work = batches(rows, self.manifest.page_counts[rows], codec.FRAME_PAGES, MAX_FRAME_ROWS)
-        for some, buffer in zip(work, _buffers(), strict=False):
+        work = batches(rows, self.manifest.page_counts[rows], PLAIN_FRAME_PAGES, MAX_FRAME_ROWS)
+        buffer = np.empty(_FRAME_SHAPE, np.uint8)
+        for some in work:
             present = self.manifest.present(some)
             pages = self.read(self.imprint, self.holding, some, present, buffer)
             yield codec.plain_frame(some.tolist(), [-1] * len(some), to_masks(present).tolist(), pages)
@@ -124,7 +131,7 @@ class Snapshot:
         """Of the rows whose content the base has under no name."""
         rows = np.flatnonzero(base.dirty)
         rows = rows[base.manifest.rows_named(self.manifest.names[rows]) < 0]
-        return list(batches(rows, self._sent(base, rows).sum(axis=1), codec.FRAME_PAGES, MAX_FRAME_ROWS))
+        return list(batches(rows, self._sent(base, rows).sum(axis=1), PLAIN_FRAME_PAGES, MAX_FRAME_ROWS))
 
     def _offer(self, base: Ancestor, work: list[Array]) -> Offer:
         if (name := base.manifest.checkpoint) not in self._offers:
@@ -135,10 +142,10 @@ class Snapshot:
         return self._offers[name]
 
     def _frames(self, base: Ancestor, work: list[Array]) -> Iterator[Frame]:
-        former = np.empty((codec.FRAME_PAGES + BLOCK_PAGES, PAGE), np.uint8)
+        buffer, former = np.empty(_FRAME_SHAPE, np.uint8), np.empty(_FRAME_SHAPE, np.uint8)
         read_base = partial(self._read_base, base)
         shifts = ShiftFinder(base.imprint, self.key, read_base) if base.imprint else None
-        for rows, buffer in zip(work, _buffers(), strict=False):
+        for rows in work:
             if frame := self._sampled.get((base.manifest.checkpoint, int(rows[0]))):
                 yield frame
                 continue
@@ -162,11 +169,7 @@ class Snapshot:
         return spread
 
     def _read_base(self, base: Ancestor, rows: Array, flags: Array, to: Array | None = None) -> Array | None:
-        if not (base.holding and base.imprint and base.holding.slots[rows][flags].all()):
+        if not ((holding := base.holding) and base.imprint and holding.slots[rows][flags].all()):
             return None
         to = np.empty((int(flags.sum()), PAGE), np.uint8) if to is None else to
-        return self.read(base.imprint, base.holding, rows, flags, to)
-
-
-def _buffers() -> Iterator[Array]:
-    return cycle(np.empty((_FRAME_BUFFERS, codec.FRAME_PAGES + BLOCK_PAGES, PAGE), np.uint8))
+        return self.read(base.imprint, holding, rows, flags, to)

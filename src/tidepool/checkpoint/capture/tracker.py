@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import threading
-from collections import deque
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
@@ -12,7 +11,7 @@ from weakref import WeakSet, ref
 
 import msgspec
 
-from tidepool.checkpoint.capture import native
+from tidepool.checkpoint.capture import native, outlook
 from tidepool.checkpoint.capture.blocks import Blocks, Readers
 from tidepool.checkpoint.capture.held import HeldPages, Holding, Limits
 from tidepool.checkpoint.capture.imprint import Formers, Imprint
@@ -36,10 +35,8 @@ from tidepool.model.formats import Format
 from tidepool.model.ids import JobId
 from tidepool.model.job import Checkpoint
 
-SMALL_BYTES = 64 * 2**20  # a state of up to this much is held whole
 UNLIMITED = Limits()
 _DRAFT_BASES = 2  # the latest checkpoints that a delta can be made from, besides the saved one
-_MEMORY_KEPT_FOR = 4  # captures
 
 
 @dataclass(frozen=True)
@@ -58,7 +55,7 @@ class _Latest:
     formers: Formers
     ancestors: list[Ancestor]  # of it, the oldest first
     holding: ref[Holding]  # it goes when the snapshot does, which is once it has been saved
-    kept: Holding | None  # unless the state is small
+    kept: Holding | None  # unless it is kept whole, for XOR
 
 
 class Tracker:
@@ -72,23 +69,21 @@ class Tracker:
         self.latest: _Latest | None = None
         self.snapshots: WeakSet[Snapshot] = WeakSet()
         self.watch = spill.Watch()  # over the tables of `latest`
-        self.packing = 1.0  # the share of the state that compression leaves
-        self.highest_slots: deque[int] = deque(maxlen=_MEMORY_KEPT_FOR)
-        self.expected_pages = 0  # that the next capture will find changed
+        self.outlook = outlook.Outlook(self.held)
 
     def adopt(self, manifest: Manifest, wire_bytes: int | None = None) -> None:
         """Call when the directory has just been restored from that checkpoint, before the job starts."""
-        hold = native.HOLD_ALL if manifest.page_bytes <= SMALL_BYTES else native.HOLD_NONE
+        is_small = manifest.page_bytes <= outlook.SMALL_BYTES
         self.latest = None
-        self.packing = min(wire_bytes / max(manifest.page_bytes, 1), 1.0) if wire_bytes else 1.0
-        with Capture(self, None, hold, UNLIMITED) as capture:
+        self.outlook.packing = min(wire_bytes / max(manifest.page_bytes, 1), 1.0) if wire_bytes else 1.0
+        with Capture(self, None, native.HOLD_ALL if is_small else native.HOLD_NONE, UNLIMITED) as capture:
             blocks = capture.in_order(NewEntries())
             places, masks = place_keys(blocks.rows["owner"], blocks.rows["position"]), blocks.rows["present"]
             if np.array_equal(places, manifest.places) and np.array_equal(
                 to_flags(masks), manifest.present(np.arange(len(manifest)))
             ):
                 imprint = Imprint(manifest, blocks.prints, blocks.rows["anchor"].copy())
-                self.advance(imprint, [], Holding(self.held, blocks.slots))
+                self.advance(imprint, [], Holding(self.held, blocks.slots), is_small)
 
     def capture(self, saved: Checkpoint | None, limits: Limits = UNLIMITED) -> Capture:
         """The part inside the pause. It holds what has changed since `saved`, or else everything.
@@ -99,8 +94,8 @@ class Tracker:
             self.latest, self.held.is_damaged, self.watch = None, False, spill.Watch()
         return Capture(self, saved, None, limits)
 
-    def advance(self, imprint: Imprint, ancestors: list[Ancestor], holding: Holding) -> None:
-        kept = holding if imprint.manifest.page_bytes <= SMALL_BYTES else None
+    def advance(self, imprint: Imprint, ancestors: list[Ancestor], holding: Holding, is_kept: bool) -> None:
+        kept = holding if is_kept else None
         self.latest = _Latest(imprint, Formers(imprint.manifest), ancestors, ref(holding), kept)
 
     def is_crowded(self, memory: int) -> bool:
@@ -108,7 +103,17 @@ class Tracker:
         latest = self.latest
         if not (latest and latest.kept is None and (holding := latest.holding())):
             return False
-        return latest.imprint.manifest.page_bytes <= memory < (len(holding.used) + self.expected_pages) * PAGE
+        wanted = (len(holding.used) + self.outlook.changed_pages) * PAGE
+        return latest.imprint.manifest.page_bytes <= memory < wanted
+
+    def shrink(self) -> None:
+        """Gives back the memory that only makes later saves cheaper. It may be called at any time."""
+        self.held.kept = 0
+        if (latest := self.latest) and latest.imprint.manifest.page_bytes > outlook.SMALL_BYTES:
+            latest.kept = None
+            for ancestor in latest.ancestors:
+                ancestor.holding = None
+        self.held.trim()
 
     def checkpoints(self) -> list[Checkpoint]:
         """Those whose snapshots are still in use."""
@@ -130,17 +135,24 @@ class Capture(ExitStack):
         self._lock, self._watch = threading.RLock(), tracker.watch
         self._latest = latest = tracker.latest
         self._inherited = latest.holding() if latest else None
-        self._is_whole, had_all = self._plan()
+        self._can_follow, had_all = self._plan()
         if hold is None:
-            hold = native.HOLD_ALL if self._is_whole and not had_all else native.HOLD_CHANGED
+            is_wanted = latest and tracker.outlook.wants_whole(
+                latest.imprint.manifest.page_bytes, limits.memory
+            )
+            hold = (
+                native.HOLD_ALL
+                if (is_wanted or not self._can_follow) and not had_all
+                else native.HOLD_CHANGED
+            )
+        self._has_all = had_all or hold == native.HOLD_ALL
         self._hold = hold
-        self._scans: list[Scan] = []
         self._merged: tuple[list[Entry], Blocks] | None = None
         self._is_open = True
         with self._step():
             self.enter_context(tracker.held.filling(limits))
             formers = latest.imprint.prints if latest else None
-            self._readers = Readers(tracker.held, tracker.key, formers, hold, tracker.expected_pages)
+            self._readers = Readers(tracker.held, tracker.key, formers, hold, tracker.outlook.changed_pages)
             self.callback(self._readers.stop)
             self.callback(tracker.mappings.turn)
             self._scan = Scan(self._readers, latest.formers if latest else None, tracker.mappings)
@@ -165,21 +177,30 @@ class Capture(ExitStack):
             if len(extra) > MAX_EXTRA_BYTES:
                 raise TooLarge(f"A checkpoint's extra may have at most {MAX_EXTRA_BYTES:,} bytes.")
             blocks = self.in_order(entries := NewEntries())
-            self._expect_the_like_of(blocks)
+            staged = int(np.count_nonzero(blocks.slots[blocks.rows["changed"] != 0]))
             self._name(blocks)
+            tracker.outlook.learn(blocks, is_first=self._latest is None)
             manifest = _manifest(tracker.job, epoch, number, extra, entries, blocks)
             imprint = Imprint(manifest, blocks.prints, blocks.rows["anchor"].copy())
             ancestors = self._ancestors(blocks)
-            holding = Holding(tracker.held, self._slots_to_keep(blocks, ancestors, manifest))
+            is_kept = self._has_all and tracker.outlook.wants_whole(manifest.page_bytes, self._limits.memory)
+            wanted = blocks.rows["present"] & (
+                ancestors[0].dirty if self._can_follow and not is_kept else 0xFFFF
+            )
+            holding = Holding(tracker.held, self._slots_of(blocks, wanted))
+            if self._latest:
+                tracker.outlook.keep_memory(staged, len(holding.used), self._limits.memory)
             snapshot = Snapshot(imprint, holding, ancestors, tracker.held, tracker.key)
-            size, packing = snapshot.size(tracker.packing)
+            size, tracker.outlook.packing = snapshot.size(tracker.outlook.packing)
             delta_size, changed = snapshot.delta_size(self._saved), snapshot.changed_bytes(self._saved)
             self._watch.check()
-            tracker.advance(imprint, ancestors, holding)
-            tracker.packing = packing
+            tracker.advance(imprint, ancestors, holding, is_kept)
             tracker.snapshots.add(snapshot)
             self.close()
-        base, is_small = None if snapshot.is_whole else self._saved, manifest.page_bytes <= SMALL_BYTES
+        base, is_small = (
+            None if snapshot.is_whole else self._saved,
+            manifest.page_bytes <= outlook.SMALL_BYTES,
+        )
         return snapshot, Sealed(manifest.checkpoint, base, size, delta_size or size, changed, is_small)
 
     def close(self) -> None:
@@ -203,25 +224,16 @@ class Capture(ExitStack):
         return blocks.take(order[np.argsort(keys, kind="stable")])
 
     def _plan(self) -> tuple[bool, bool]:
-        """Whether everything must be held, and whether the last capture's pages all still are."""
+        """Whether what has changed since the saved checkpoint is known and held, and whether all is held."""
         if not (latest := self._latest):
-            return True, False
+            return False, False
         manifest, inherited = latest.imprint.manifest, self._inherited
         can_follow = self._saved == manifest.checkpoint or (
             inherited is not None
             and any(each.manifest.checkpoint == self._saved for each in latest.ancestors)
         )
         had_all = inherited is not None and len(inherited.used) * PAGE == manifest.page_bytes
-        return not can_follow or manifest.page_bytes <= SMALL_BYTES, had_all
-
-    def _expect_the_like_of(self, blocks: Blocks) -> None:
-        """A first capture says nothing of the next."""
-        tracker, changed = self._tracker, blocks.rows["changed"]
-        if self._latest:
-            tracker.expected_pages = int(np.count_nonzero(to_flags(changed)))
-            in_memory = blocks.slots[changed != 0].view(np.int32)  # the file's slots are negative then
-            tracker.highest_slots.append(int(in_memory.max(initial=0)))
-            tracker.held.keep_up_to(max(tracker.highest_slots), self._limits.memory)
+        return can_follow, had_all
 
     def _name(self, blocks: Blocks) -> None:
         rows = blocks.rows
@@ -250,9 +262,9 @@ class Capture(ExitStack):
                     kept[-1].imprint = kept[-1].holding = None
         return kept[::-1]
 
-    def _slots_to_keep(self, blocks: Blocks, ancestors: list[Ancestor], manifest: Manifest) -> Array:
+    def _slots_of(self, blocks: Blocks, wanted: Array) -> Array:
+        """`wanted` has a bit for each page. One that has not changed stays where it was."""
         slots, rows = blocks.slots, blocks.rows
-        wanted = rows["present"] if self._is_whole else rows["present"] & ancestors[0].dirty
         if self._inherited and self._hold == native.HOLD_CHANGED:
             some = np.flatnonzero(wanted & ~rows["changed"])
             inherited = self._inherited.slots[rows["former"][some]]

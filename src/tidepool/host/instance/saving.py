@@ -106,7 +106,7 @@ class Save(ExitStack):
             self.discard()
 
     async def take(self, positions: OutputPositions) -> None:
-        place, memory = self._place, self._shelf.memory_for(self._tracker.held)
+        place, memory = self._place, self._shelf.memory_for(self._tracker)
         unused = place.order.record.needs.disk if place.memory_room else 0  # which is set aside all the same
         limits = Limits(memory, self._shelf.store.room() + unused)
         if self._tracker.is_crowded(memory):  # by a draft, which a peer has too
