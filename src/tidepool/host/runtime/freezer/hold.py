@@ -13,8 +13,6 @@ from tidepool import process_tree
 from tidepool.host.runtime.freezer import ptrace
 from tidepool.host.runtime.freezer.mending import Transfer, mend
 
-_OWN_TRACEES = 0x40000000 | 0x20000000  # __WALL and __WNOTHREAD
-_CALL_STOP = signal.SIGTRAP | 0x80
 _IGNORED_BY_DEFAULT = (signal.SIGCHLD, signal.SIGCONT, signal.SIGURG, signal.SIGWINCH)
 
 T = TypeVar("T")
@@ -62,7 +60,7 @@ class Hold:
     def collect(self) -> None:
         """Notes the threads that have stopped, and hands the dead on to their parents."""
         with suppress(ChildProcessError):
-            while (news := os.waitpid(-1, _OWN_TRACEES | os.WNOHANG))[0]:
+            while (news := os.waitpid(-1, ptrace.OWN_TRACEES | os.WNOHANG))[0]:
                 if os.WIFSTOPPED(news[1]):
                     self._asked[news[0]] = news[1]
                 else:
@@ -80,18 +78,18 @@ class Hold:
                 self._let_go_of(thread, status)
         with suppress(ChildProcessError):  # until those that were slow to stop, and the transfers, are done
             while True:
-                thread, status = os.waitpid(-1, _OWN_TRACEES)
+                thread, status = os.waitpid(-1, ptrace.OWN_TRACEES)
                 if os.WIFSTOPPED(status):
                     self._let_go_of(thread, status)
 
     def _let_go_of(self, thread: int, status: int) -> None:
         number, is_interrupt = os.WSTOPSIG(status), status >> 16
-        arriving = 0 if is_interrupt or number == _CALL_STOP else number
+        arriving = 0 if is_interrupt or number == ptrace.CALL_STOP else number
         transfer = self._transfers.pop(thread, None)
         if transfer is None:
             transfer = mend(thread)
             goes_on = not arriving or _is_ignored(thread, arriving)
-        elif number == _CALL_STOP:
+        elif number == ptrace.CALL_STOP:
             goes_on = transfer.stopped_at_call()
         else:  # a handler finds the transfer ended, as it would anywhere
             goes_on = _is_ignored(thread, arriving) if arriving else number == signal.SIGTRAP

@@ -1,10 +1,13 @@
 """The few requests that a hold makes. Only the thread that seized another may make them of it."""
 
 import ctypes
+import signal
 import struct
 
 DETACH, SYSCALL, SEIZE, INTERRUPT = 17, 24, 0x4206, 0x4207
 MARK_CALL_STOPS = 1
+CALL_STOP = signal.SIGTRAP | 0x80  # as that option marks them
+OWN_TRACEES = 0x40000000 | 0x20000000  # __WALL and __WNOTHREAD, for `waitpid`
 _GETREGSET, _SETREGSET, _GENERAL_REGISTERS = 0x4204, 0x4205, 1
 _X86_64_REGISTERS = 27
 

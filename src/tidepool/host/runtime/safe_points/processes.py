@@ -251,7 +251,7 @@ def _borrowed(pid: int, number: int) -> Iterator[int]:
 
 
 def _thread(pid: int, status: dict[str, str]) -> Thread:
-    switches = sum(int(status[f"{kind}_ctxt_switches"]) for kind in ("voluntary", "nonvoluntary"))
+    switches = process_tree.switches(status)
     with suppress(OSError, ValueError):  # it says "running"
         if status["State"][0] == "S":
             words = Path(f"/proc/{pid}/task/{status['Pid']}/syscall").read_text().split()

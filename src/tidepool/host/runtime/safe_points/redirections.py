@@ -13,12 +13,10 @@ from contextlib import suppress
 
 from tidepool.host.runtime.freezer import ptrace
 
-_OWN_TRACEE = 0x40000000 | 0x20000000  # __WALL and __WNOTHREAD
 _REPORT_EXEC, _REPORT_EXIT = 0x10, 0x40
 _EXIT, _STOP = 6, 128  # events
 _GET_EVENT_MESSAGE, _LISTEN = 0x4201, 0x4208
 KILL_LOOK_SECONDS = 0.02
-_CALL_STOP = signal.SIGTRAP | 0x80
 MAX_STOPS = 20_000  # a program with that many calls to make is not slowed any further
 
 Finished = Callable[[int, Callable[[], object]], object]  # the descriptor, and what lets the thread go on
@@ -40,16 +38,16 @@ def _follow(pid: int, thread: int, descriptor: int, answer: Callable[[], object]
     answer()
     with suppress(ChildProcessError):
         for stops in range(MAX_STOPS + 1 if is_seized else 0):
-            if not os.WIFSTOPPED(status := os.waitpid(thread, _OWN_TRACEE)[1]):
+            if not os.WIFSTOPPED(status := os.waitpid(thread, ptrace.OWN_TRACEES)[1]):
                 return
             number, event = os.WSTOPSIG(status), status >> 16
-            arriving = 0 if event or number == _CALL_STOP else number
+            arriving = 0 if event or number == ptrace.CALL_STOP else number
             is_over = event == _EXIT or not _holds(pid, descriptor, file)
             if is_over and not arriving and not (event == _EXIT and _exit_status(thread)):
                 may_go_on = threading.Event()
                 finished(descriptor, may_go_on.set)
                 while not may_go_on.wait(KILL_LOOK_SECONDS):
-                    if os.waitpid(thread, _OWN_TRACEE | os.WNOHANG)[0]:
+                    if os.waitpid(thread, ptrace.OWN_TRACEES | os.WNOHANG)[0]:
                         return  # it was killed, and its sandbox cannot end while we have it
             if (is_over and not arriving) or stops == MAX_STOPS:
                 ptrace.ask(ptrace.DETACH, thread, arriving)
