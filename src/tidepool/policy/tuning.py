@@ -45,6 +45,10 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     least_top_rate: int = 1 << 20
     relays: bool = True  # a holder passes a checkpoint on while it arrives
     fetches_from_two: bool = True
+    rebinds_holders: bool = True  # a first copy that waits goes to a lab with a shorter queue
+    drafts_young_jobs: bool = True  # one whose first save waits for a link has a draft in its lab meanwhile
+    recapture_share: float = 0.01  # of its time, at most, for keeping a queued save fresh
+    discardable_share: float = 0.25  # of a stalled save, that may be sent in vain for a newer capture
     repeat_transfer_seconds: float = 30.0
     quick_retry_seconds: float = 0.4  # for an order to another campus, while it is new
     unpaced_results_seconds: float = 0.3  # most results are small, and have arrived by then
@@ -105,6 +109,7 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     failover_seconds: float = 1.5  # most need only this long
     cheap_copy_seconds: float = 0.2  # a holder that is this quick to replace is given only that
     holder_patience_seconds: float = 45.0  # the longest wait for a silent holder before it is replaced
+    lab_off_share: float = 0.5  # of its hosts: with no more in touch, there is no such wait
     silence_window_seconds: float = 15.0
     lone_silence_share: float = 0.02  # of a campus's hosts: so few silences in that window are not our fault
     cut_off_silences: int = 3  # in that window, besides the one that leaves the campus out of touch

@@ -91,6 +91,7 @@ class Save:
         self.draft: Capture | None = None  # the one that the record names, if we have seen it
         self.safe_at = now  # when the work that is not saved began
         self.saved_at = -inf
+        self.wanted_since: float | None = None  # when the next save was first begun, with whichever capture
         self.rescued_since: float | None = None  # when the runner went, if it has
         self.holders: list[Host] = []  # the hosts that are to hold its checkpoints
         self.replica: Host | None = None  # on another campus; no save waits for it
@@ -113,6 +114,7 @@ class Save:
 
     def committed(self, now: float) -> None:
         self.safe_at, self.saved_at = self.capture.at if self.capture else now, now
+        self.wanted_since = None
         self.stop()
 
     def drafted(self, draft: Checkpoint | None) -> None:
@@ -120,7 +122,7 @@ class Save:
         self.stop()
 
     def runner_changed(self, started_at: float) -> None:
-        self.safe_at, self.rescued_since = started_at, None
+        self.safe_at, self.rescued_since, self.wanted_since = started_at, None, None
         self.stop()
 
 

@@ -46,7 +46,7 @@ class RemoteBookings:
             links = _home_links(*state.named((order.source.name, order.target.name)))
             changed = partial(self._changed, booking, host)
             booking.flow = flow = Flow(links, order.size, priority, state.clock.now - order.age, changed)
-            flow.ceiling, flow.is_checkpoint, flow.is_small = order.rate, True, False
+            flow.ceiling, flow.is_checkpoint, flow.is_small = float(order.rate), True, False
             state.links.request(flow)
         before = booking.flow.told
         state.links.grant()
@@ -69,7 +69,7 @@ class RemoteBookings:
         size, now = sum(bundle.size for bundle in order.spec.bundles()), state.clock.now
         self._bookings[order.job] = booking = _Booking(order, sender, now)
         booking.flow = flow = Flow(state.fleet.path_from_vault(host), size, Priority.RESTORE, now, _nothing)
-        flow.ceiling, flow.is_fixed = order.input_rate, True
+        flow.ceiling, flow.is_fixed = float(order.input_rate), True
         state.links.request(flow)
         state.links.grant()
         if flow.rate:

@@ -38,6 +38,8 @@ class Leg:
     flow: Flow = field(init=False)
     started_at: float = inf
     ordered_at: float = inf  # when both ends were last told
+    sent: float = 0.0  # as granted, up to its latest change of rate
+    paced: tuple[int, float] = (0, 0.0)  # that rate and time
     is_repeated: bool = False
     asked: dict[CampusName, int] = field(default_factory=dict)  # of the other campuses that it crosses
     allowed: dict[CampusName, int] = field(default_factory=dict)  # by those that gave less
@@ -90,6 +92,14 @@ class Transfers:
             for host, each in self.of(job).items()
             if each.checkpoint == checkpoint and each.may_relay and each.rate
         ]
+
+    def has_set_out(self, shipment: Shipment) -> bool:
+        """One that began in a lull, and soon had to make way again, is as good as still queued."""
+        tuning = self._state.tuning
+        return any(
+            leg.flow.rate > tuning.trickle_rate or leg.sent > tuning.discardable_share * leg.flow.size
+            for leg in shipment.legs
+        )
 
     def ship(self, job: Job, shipping: Shipping, sources: list[Host], target: Host) -> bool:
         """See that a transfer to the target is under way. False if none of the sources can reach it."""
@@ -203,13 +213,16 @@ class Transfers:
     def _ceiling(self, job: Job, leg: Leg) -> float:
         """A relay can go no faster than its feed."""
         feed = self.of(job).get(leg.source) if leg.is_relay else None
-        return min([feed.rate if feed else inf, *leg.allowed.values()])
+        return min([float(feed.rate) if feed else inf, *map(float, leg.allowed.values())])
 
     def _granted(self, shipment: Shipment, leg: Leg) -> None:
         state, is_start = self._state, leg.started_at == inf
+        leg.sent += leg.paced[0] * (state.clock.now - leg.paced[1])
+        leg.paced = (leg.flow.rate, state.clock.now)
         if is_start:
             leg.started_at = state.clock.now
-            state.mark(shipment.job)  # its relay can now be ordered
+        if is_start or leg.flow.rate <= state.tuning.trickle_rate:
+            state.mark(shipment.job)  # its relay can now be ordered, or it may be as good as queued again
         self._order(shipment, leg, both_ends=is_start)
         for _, relay in self._fed_by(shipment):
             state.links.limit(relay.flow, self._ceiling(shipment.job, relay))

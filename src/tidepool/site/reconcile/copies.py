@@ -7,6 +7,7 @@ from tidepool.model.job import Checkpoint, beyond
 from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import Save, SetHolders
 from tidepool.policy.bandwidth import Priority
+from tidepool.policy.links import Link
 from tidepool.site.fleet import Host
 from tidepool.site.job import Capture, Job, SavePhase
 from tidepool.site.links.transfers import Shipping, Transfers
@@ -42,12 +43,38 @@ class Copies:
         for target in sorted(unserved, key=lambda host: not _has_base(job, capture, host)):
             if self._send(job, capture, sources, runner, target, priority) and _is_first_hop(sources, runner):
                 break
+        self._record_repair(job, runner)
         return len(job.save.holders) >= HOLDERS
 
     def send_draft(self, job: Job, capture: Capture, runner: Host, peer: Host) -> bool:
         sources = self._state.sources(job, capture.proposal.checkpoint)
         near = [runner] if runner in sources and _has_base(job, capture, peer) else sources
         return self._send(job, capture, near, runner, peer, Priority.SAVE, in_memory=peer.streams)
+
+    def is_queued(self, job: Job) -> bool:
+        """Whether the capture in hand waits for a link, and has yet to set out for any holder."""
+        capture, shipments = job.save.capture, self._transfers.of(job)
+        if capture is None or job.save.phase is not SavePhase.REPLICATING:
+            return False
+        checkpoint, holders = capture.proposal.checkpoint, job.save.holders
+        ours = [each for host in holders if (each := shipments.get(host)) and each.checkpoint == checkpoint]
+        has_arrived = any(host.can_send(job.id, checkpoint) for host in holders)
+        return bool(ours) and not (has_arrived or any(map(self._transfers.has_set_out, ours)))
+
+    def is_on_its_way(self, job: Job, target: Host | None) -> bool:
+        return target in self._transfers.of(job)
+
+    def bottleneck(self, job: Job) -> Link | None:
+        """The link that holds up its save."""
+        shipments = self._transfers.of(job)
+        links = (shipments[host].bottleneck for host in job.save.holders if host in shipments)
+        return next(filter(None, links), None)
+
+    def withdraw(self, job: Job) -> None:
+        """Stop sending the capture in hand."""
+        for shipment in list(self._transfers.of(job).values()):
+            if job.save.capture and shipment.checkpoint == job.save.capture.proposal.checkpoint:
+                self._transfers.cancel(shipment)
 
     def repair(self, job: Job, checkpoint: Checkpoint, runner: Host | None) -> None:
         """Keep the saved checkpoint on enough hosts besides the one that runs the job, or is about to."""
@@ -72,6 +99,16 @@ class Copies:
             return Priority.FIRST_SAVE
         holders = self._state.holders(job, job.record.saved.checkpoint)
         return Priority.SAVE if _span_two_labs([h for h in holders if h is not runner]) else Priority.REPAIR
+
+    def _record_repair(self, job: Job, runner: Host) -> None:
+        """One that has ended while a save is in hand. That save may have long to wait."""
+        state, saved = self._state, job.record.saved
+        if saved is None or job.changing or state.detector.is_in_grace():
+            return
+        if not _span_two_labs([h for h in state.named(job.record.holders) if h.in_touch and h is not runner]):
+            holders = state.holders(job, saved.checkpoint)
+            if _span_two_labs(_counted(job, holders, runner)):
+                self._record_holders(job, saved.checkpoint, holders, runner)
 
     def _commit(self, job: Job, capture: Capture, vouched: list[Host]) -> None:
         state, proposal, now = self._state, capture.proposal, self._state.clock.now
@@ -101,11 +138,11 @@ class Copies:
             return True
         if not _has_base(job, capture, target):
             sources = [host for host in sources if host is not runner]
-        if saved and all(host is target for host in sources):
+        if saved and not sources:
             # The runner holds only a delta, so a holder first sends what that builds on.
             base = Shipping(saved.checkpoint, saved.size, since, priority)
             return self._ship(job, base, state.holders(job, saved.checkpoint), target)
-        size = proposal.delta_size if target.has_copy(job.id, job.record.checkpoint) else proposal.size
+        size = proposal.delta_size if saved and _has_since(job, saved.checkpoint, target) else proposal.size
         return self._ship(
             job, Shipping(proposal.checkpoint, size, since, priority, in_memory), sources, target
         )
@@ -155,11 +192,13 @@ def _is_first_hop(sources: list[Host], runner: Host | None) -> bool:
 
 def _has_base(job: Job, capture: Capture, host: Host) -> bool:
     """Whether the runner can serve that host."""
-    base, checkpoint = capture.proposal.base, capture.proposal.checkpoint
-    if base is None:
-        return True
+    return capture.proposal.base is None or _has_since(job, capture.proposal.base, host)
+
+
+def _has_since(job: Job, base: Checkpoint, host: Host) -> bool:
+    """That checkpoint, or a later draft."""
     holding = host.holdings.get(job.id)
     kept = (*holding.copies, *holding.in_memory) if holding else ()
     return any(
-        each == base or (each.epoch == checkpoint.epoch and each.number > base.number) for each in kept
+        each == base or (each.epoch == job.record.epoch and each.number > base.number) for each in kept
     )

@@ -38,6 +38,8 @@ class Holders:
             self._bring_home(job, runner, kept)
         elif save.capture and save.is_rescue:
             self._rescue_to_a_slot(job, save.capture.proposal, runner, kept)
+        else:
+            self._shorten_queue(job, runner, kept)
         if kept != save.holders:
             self._set(
                 job, sorted(kept, key=lambda host: (not host.local, host.lab.link.outward.pressure)), runner
@@ -69,6 +71,16 @@ class Holders:
         has_time = job.size / kept[0].links[0].inward.budget < job.pace.interval / 2
         if is_steady and has_time and self._lacks_free_slot(job, kept):
             kept[-1] = placement.holder_with_slot(job, runner, kept[:-1]) or kept[-1]
+
+    def _shorten_queue(self, job: Job, runner: Host | None, kept: list[Host]) -> None:
+        """Until a first copy sets out, any holder will do as well as the one chosen."""
+        state, shipments = self._state, self._transfers.of(job)
+        for index, host in enumerate(kept if state.tuning.rebinds_holders else ()):
+            shipment = shipments.get(host)
+            if shipment and not (shipment.rate or host.has_base(job.id) or job.is_prepared_on(host)):
+                state.clock.again_in(state.tuning.retry_seconds)
+                others = kept[:index] + kept[index + 1 :]
+                kept[index] = self._placement.holder_sooner(job, runner, others, host) or host
 
     def _bring_home(self, job: Job, runner: Host | None, kept: list[Host]) -> None:
         """A remote holder that was chosen before our labs were back may have lost its controller too."""
@@ -108,6 +120,8 @@ class Holders:
             return False
         # Waiting for a silent holder is worth about what a first copy to another would cost.
         patience = min(2 * job.size / host.links[0].inward.budget, state.tuning.holder_patience_seconds)
+        if host.lab.in_touch <= state.tuning.lab_off_share * len(host.lab.hosts):
+            patience = 0.0  # a host may only be paused, but not most of a lab
         return state.detector.is_worth_awaiting(host, patience)
 
     def _set(self, job: Job, holders: list[Host], runner: Host | None) -> None:

@@ -20,7 +20,7 @@ CUT_OFF = (Reason.CAMPUS_CUT_OFF, "Its whole campus is out of touch, and keeps i
 _AT_RISK = "Its latest work is not saved and is at risk"
 
 
-def why_unsaved(job: Job, runner: Host, trouble: str, state: CampusState) -> Why:
+def why_unsaved(job: Job, runner: Host, trouble: str, awaited: Link | None, state: CampusState) -> Why:
     """For a running job. Nothing, if its saves go as asked."""
     if trouble:
         return (
@@ -29,6 +29,11 @@ def why_unsaved(job: Job, runner: Host, trouble: str, state: CampusState) -> Why
         )
     if len(unreachable := state.health.unreachable(job)) > 1:  # one may have only just gone
         return _firewalled(unreachable)
+    if job.save.wanted_since and job.record.reason_code == Reason.SAVE_WAITS_FOR_LINK:
+        return job.record.reason_code, job.record.reason  # each new wording would be a write to the ledger
+    if awaited:
+        which = "next" if job.record.saved else "first"
+        return Reason.SAVE_WAITS_FOR_LINK, f"Its {which} save waits its turn: {_limit_of(awaited, state)}."
     asked, pace = job.spec.checkpoint_every, job.pace
     if pace.slowed_by and asked and pace.interval > LATE * asked:
         return Reason.SAVES_SLOWED, f"Saves are later than asked, because {_limit_of(pace.slowed_by, state)}."

@@ -55,15 +55,17 @@ class Running:
             return
         if job.run.candidate is None:  # or a save would undo the move, and wait for the links that it booked
             self._saving.take(job, placement, runner, instance)
-        if job.save.capture:
-            if not self._saving.advance(job, job.save.capture, runner):
+        if capture := job.save.capture:
+            if not self._saving.advance(job, capture, runner):
                 state.note(job, shown, *reasons.why_no_holders(job, state))
                 return
+            if is_at_work and not job.changing and self._saving.wants_newer(job, capture):
+                whole = self._saving.lacks_base(job)
+                self._pacer.order_next(job, placement.epoch, runner, at_once=True, whole=whole)
         elif is_at_work:
             self._move_or_order_save(job, placement, runner)
-        state.note(
-            job, shown, *reasons.why_unsaved(job, runner, "" if has_ended else instance.trouble, state)
-        )
+        trouble, link = "" if has_ended else instance.trouble, self._saving.held_up_by(job)
+        state.note(job, shown, *reasons.why_unsaved(job, runner, trouble, link, state))
 
     def _prove(self, job: Job, runner: Host, epoch: int) -> None:
         run, health = job.run, self._state.health

@@ -2,6 +2,9 @@
 
 Between saves a capture may go to just one peer, as a draft. No job resumes from a draft. If the runner is
 lost, the draft is first saved like any other checkpoint.
+
+A save that waits long for a link does not grow old there. Its capture becomes a draft, so that the runner
+may capture again, and the newer one takes its place in the queue.
 """
 
 from tidepool.model import job as ledger
@@ -9,6 +12,7 @@ from tidepool.model.fleet import HostState
 from tidepool.model.host_messages import InstanceReport
 from tidepool.model.site_messages import Draft
 from tidepool.policy.bandwidth import Priority
+from tidepool.policy.links import Link
 from tidepool.site.fleet import Host
 from tidepool.site.job import Capture, Job, SavePhase
 from tidepool.site.reconcile import reasons
@@ -34,15 +38,16 @@ class Saving:
             save.draft = job.run.capture_of(instance.draft)  # an earlier controller made it
         if save.is_of_draft and not self._can_save_draft(job, runner):
             save.stop()  # or it would hold up every later checkpoint
-        if save.capture is None and (proposal := instance.proposal):
+        if (proposal := instance.proposal) and (save.capture is None or self._may_be_replaced(job)):
             checkpoint = proposal.checkpoint
             if checkpoint.epoch == placement.epoch and checkpoint.number == record.next_number:
+                self._copies.withdraw(job)
                 self._begin(job, job.run.capture_of(proposal), runner)
         draft = save.capture if save.phase is SavePhase.DRAFTING else None
         if save.phase is SavePhase.IDLE and self._can_save_draft(job, runner):
             draft = save.draft
         # The next safe point may be hours away, and a draft may never reach its peer.
-        if draft and self._state.clock.reached(self._pacer.save_due_at(job)):
+        if draft and (save.wanted_since or self._state.clock.reached(self._pacer.save_due_at(job))):
             save.begin(draft, SavePhase.REPLICATING)
 
     def advance(self, job: Job, capture: Capture, runner: Host) -> bool:
@@ -55,7 +60,23 @@ class Saving:
             self._keep_as_draft(job, capture, runner)
         elif job.save.phase is SavePhase.DRAFTING:
             job.save.phase = SavePhase.REPLICATING
-        return job.save.phase is SavePhase.DRAFTING or self._copies.save(job, capture, runner, Priority.SAVE)
+        if job.save.phase is SavePhase.DRAFTING:
+            return True
+        job.save.wanted_since = job.save.wanted_since or self._state.clock.now
+        can_be_saved = self._copies.save(job, capture, runner, Priority.SAVE)
+        may_set_aside = not (job.changing or job.save.is_of_draft) and _is_staying(job, capture, runner)
+        if may_set_aside and self._copies.is_queued(job):
+            self._set_aside(job, capture, runner)
+        return can_be_saved
+
+    def wants_newer(self, job: Job, capture: Capture) -> bool:
+        return self._may_be_replaced(job) and self._state.clock.reached(self._stale_at(job, capture))
+
+    def held_up_by(self, job: Job) -> Link | None:
+        """The link for which its save has waited long enough to say so."""
+        state, since = self._state, job.save.wanted_since
+        is_late = since is not None and state.clock.reached(since + state.tuning.recheck_seconds)
+        return self._copies.bottleneck(job) if is_late else None
 
     def lacks_base(self, job: Job) -> bool:
         """Whether no holder of the saved checkpoint is in reach, so that a delta would be of no use."""
@@ -85,10 +106,8 @@ class Saving:
         return True
 
     def _begin(self, job: Job, capture: Capture, runner: Host) -> None:
-        is_staying = (
-            runner.state is HostState.READY and job.run.move_after is None and not capture.proposal.end
-        )
-        is_draft = is_staying and not self.lacks_base(job) and self._pacer.may_stay_draft(job, capture)
+        can_wait = _is_staying(job, capture, runner) and job.save.wanted_since is None
+        is_draft = can_wait and not self.lacks_base(job) and self._pacer.may_stay_draft(job, capture)
         job.save.begin(capture, SavePhase.DRAFTING if is_draft else SavePhase.REPLICATING)
         self._pacer.captured(job, capture, runner, is_draft=is_draft)
 
@@ -106,6 +125,34 @@ class Saving:
                 self._state.change(job, Draft(checkpoint, max(0.0, self._state.clock.now - capture.at)))
         elif not (peer and self._copies.send_draft(job, capture, runner, peer)):
             save.phase = SavePhase.REPLICATING
+
+    def _set_aside(self, job: Job, capture: Capture, runner: Host) -> None:
+        """Name a queued capture as the draft. A job with nothing saved first sends it to a neighbour."""
+        state, save, checkpoint = self._state, job.save, capture.proposal.checkpoint
+        if job.pace.draft_interval and job.pace.drafts_leave_lab:
+            return  # this would outlive the draft that its holder has
+        if job.record.saved is None and state.tuning.drafts_young_jobs:
+            assert save.wanted_since is not None
+            if not state.clock.reached(save.wanted_since + state.tuning.retry_seconds):
+                return
+            peer = save.neighbour = self._placement.neighbour(job, runner)
+            if peer and not peer.can_send(job.id, checkpoint):
+                self._copies.send_draft(job, capture, runner, peer)
+        peer = save.neighbour
+        if peer and peer.can_send(job.id, checkpoint):
+            state.change(job, Draft(checkpoint, max(0.0, state.clock.now - capture.at)))
+        elif not self._copies.is_on_its_way(job, peer) and state.clock.reached(self._stale_at(job, capture)):
+            state.change(job, Draft(checkpoint))
+
+    def _may_be_replaced(self, job: Job) -> bool:
+        return job.save.is_of_draft and self._copies.is_queued(job)
+
+    def _stale_at(self, job: Job, capture: Capture) -> float:
+        """A first capture may be dear, and the interval does not yet allow for that."""
+        proposal, tuning = capture.proposal, self._state.tuning
+        cost = proposal.cost.seconds if proposal.cost else proposal.pause_seconds
+        interval = max(job.pace.draft_interval or job.pace.interval, cost / tuning.recapture_share)
+        return capture.at + interval
 
     def _can_be_sent(self, job: Job, capture: Capture, runner: Host) -> bool:
         """A runner that holds only a delta needs some host to have what that builds on."""
@@ -125,3 +172,7 @@ class Saving:
             return False
         thinnest = min((link.budget for link in job.pace.route), default=0)
         return HOLDERS * draft.proposal.delta_size < thinnest * (draft.at - job.save.safe_at)
+
+
+def _is_staying(job: Job, capture: Capture, runner: Host) -> bool:
+    return runner.state is HostState.READY and job.run.move_after is None and not capture.proposal.end

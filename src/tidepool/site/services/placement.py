@@ -150,6 +150,19 @@ class Placement:
             job, runner, beside, self._tiers(job, runner, taken, Place.RUNNERS_POWER), will_do
         )
 
+    def holder_sooner(self, job: Job, runner: Host | None, beside: Sequence[Host], than: Host) -> Host | None:
+        """One on this campus, whose lab would have the whole copy before the queue for that host's ends."""
+        queue, taken = than.lab.link.inward, {host.lab for host in beside}
+        (labs,) = self._tiers(job, runner, taken, Place.RUNNERS_POWER)
+        sooner = [
+            lab
+            for lab in labs
+            if (lab.link.inward.owed_bytes + 2 * job.size) / lab.link.inward.budget < queue.backlog_seconds
+            and not self._state.detector.may_be_off(lab)
+        ]
+        tiers = ([lab] for lab in sorted(sooner, key=lambda lab: lab.link.inward.backlog_seconds))
+        return self._best_holder(job, runner, beside, tiers, lambda host: self._takes_copy(job, host, runner))
+
     def neighbour(self, job: Job, runner: Host) -> Host | None:
         """Another host in the runner's lab, for drafts: the same as last time, if it will do."""
 

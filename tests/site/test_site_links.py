@@ -1,0 +1,117 @@
+"""Saves, repairs and restores on full links."""
+
+from dataclasses import replace as replace_desktop
+
+from msgspec.structs import replace
+
+from drills.chaos.layout import MIB, grid
+from tests.chaos.scripted import LONG, Pool
+from tidepool.model.fleet import CampusPlan, LabPlan
+from tidepool.model.reasons import Reason
+
+LARGE = replace(LONG, size=36 * MIB, delta_size=MIB // 8)
+COPY_SECONDS = 10.0  # over a lab's link
+
+
+def thin_pool(labs, hosts, **tuning):
+    plan = CampusPlan("north", labs=tuple(LabPlan(f"north-{lab}", 8 * MIB) for lab in "abcdef"[:labs]))
+    pool = Pool(grid("north", labs, hosts), (plan,), **tuning)
+    pool.streaming_share = 1.0
+    for machine in pool.machines.values():
+        machine.kill()
+        machine.start()
+    pool.run(20)
+    return pool
+
+
+def crowd(pool, count):
+    array = pool.submit(LARGE, array=count)
+    return [f"{array}.{task}" for task in range(count)]
+
+
+def test_both_hops_of_a_save_go_at_once():
+    pool = thin_pool(3, 1)
+    pool.finish(pool.saved_job(LARGE, seconds=1.3 * COPY_SECONDS))
+
+
+def test_a_relay_whose_feed_breaks_blames_nobody():
+    pool = thin_pool(3, 1)
+    job = pool.submit(LARGE)
+    pool.run(COPY_SECONDS / 2)
+    others = [name for name in pool.machines if name != pool.runner(job).node]
+    pool.cut([pool.runner(job).node], others)
+    pool.run(12)
+    pool.heal()
+    pool.until_saved(job, 4 * COPY_SECONDS)
+    assert pool.status(job).epoch == 1
+    pool.finish(job)
+    pool.until_clean()
+
+
+def test_a_first_save_that_waits_says_so_and_has_a_draft():
+    pool = thin_pool(3, 6)
+    jobs = crowd(pool, 12)
+    pool.run(25)
+    waiting = [job for job in jobs if pool.status(job).reason_code == Reason.SAVE_WAITS_FOR_LINK]
+    assert len(waiting) >= 6 and "the link of north-" in pool.status(waiting[0]).reason
+    assert sum(pool.status(job).draft_age_seconds is not None for job in waiting) >= 4
+    pool.until(lambda: all(pool.status(job).saved_checkpoint for job in jobs), 200)
+    pool.until(lambda: all(pool.status(job).reason_code != Reason.SAVE_WAITS_FOR_LINK for job in jobs))
+    pool.finish(*jobs)
+    pool.until_clean()
+
+
+def test_a_newer_capture_takes_the_place_of_one_that_waits():
+    def ages_at_commit(**tuning):
+        pool, ages = thin_pool(3, 6, **tuning), {}
+        jobs = crowd(pool, 12)
+        while len(ages) < len(jobs):
+            assert pool.clock.now < 300
+            pool.run(0.5)
+            views = (pool.status(job) for job in jobs if job not in ages)
+            ages |= {view.id: view.at_risk_seconds for view in views if view.saved_checkpoint}
+        return sum(ages.values())
+
+    assert ages_at_commit() < 0.7 * ages_at_commit(recapture_share=1e-9)
+
+
+def test_a_young_job_that_loses_its_host_resumes_from_its_draft():
+    pool = thin_pool(3, 6)
+    jobs = crowd(pool, 12)
+    pool.run(40)
+    job = next(
+        job for job in jobs if not (view := pool.status(job)).saved_checkpoint and view.draft_age_seconds
+    )
+    pool.runner(job).kill()
+    pool.until(lambda: pool.status(job).epoch == 2)
+    assert pool.starts(job)[-1].origin is not None
+    pool.finish(*jobs)
+
+
+def test_a_repair_goes_before_saves_that_have_waited_longer():
+    pool = thin_pool(4, 5)
+    job = pool.saved_job(LARGE)
+    lost = pool.holders(job)[0]
+    jobs = crowd(pool, 12)
+    pool.run(5)
+    lost.kill()
+    pool.until(lambda: lost not in pool.holders(job) and len(pool.holders(job)) == 2, 2 * COPY_SECONDS)
+    pool.finish(job, *jobs)
+
+
+def test_a_restore_fetches_from_two_holders_at_once():
+    slow = tuple(replace_desktop(each, slots=0, network_rate=4 * MIB) for each in grid("north", 2, 1))
+    pool = Pool((*slow, *grid("north", 3, 2)[4:]))
+    pool.streaming_share = 1.0
+    for machine in pool.machines.values():
+        machine.kill()
+        machine.start()
+    pool.run(20)
+    job = pool.saved_job(LARGE, checkpoint_every=600.0)
+    (lost := pool.runner(job)).kill()
+    pool.run(1)
+    senders = {name for name, each in pool.machines.items() if each.port and each.port.sessions}
+    assert {each.name for each in slow} < senders
+    lost.start()
+    pool.finish(job)
+    pool.until_clean()
