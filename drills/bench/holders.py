@@ -22,7 +22,9 @@ from blake3 import blake3
 from drills.bench.datapath import JOB, MIB, lend, push
 from tidepool import process_tree
 from tidepool.checkpoint.capture.tracker import Tracker
+from tidepool.checkpoint.disk.pages import evict
 from tidepool.checkpoint.store import CopyStore
+from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.lending import footprint
 from tidepool.model.job import Checkpoint
 
@@ -77,14 +79,17 @@ def measure(name: str, pages: int, saves: int, memory: Path, disk: Path) -> str:
     if len({blake3().update_mmap(top / "state").digest() for top in (work, memory / "restored")}) > 1:
         raise SystemExit("A restore is not the working directory.")
     scrub = _cost(lambda: second.verify(JOB, checkpoint))
+    remove_tree(memory / "restored")
+    evict(disk / "second/jobs" / JOB / "pages")
+    cold = _cost(lambda: second.materialise(JOB, checkpoint, memory / "restored"))
+    restart = _cost(lambda: CopyStore(disk / "second", 2**50).verify(JOB, checkpoint))
     later = [statistics.mean(column) for column in zip(*costs[1:], strict=True)]
     figures = (
         len(changing) * PAGE / 1e6,
         costs[0][1],
         *later,
         second.used() / state.nbytes,
-        *restore[:2],
-        *scrub[:2],
+        *(cost[0] for cost in (restore, cold, scrub, restart)),
     )
     return f"| {name} | " + " | ".join(f"{figure:,.{2 if figure < 100 else 0}f}" for figure in figures) + " |"
 
@@ -100,7 +105,7 @@ def main() -> None:
     footprint.use_one_heap()  # as the agent does
     print(
         "| Class | Changed MB | First copy, CPU s | A save: s | CPU s | Written MB | Read MB | Space / state "
-        "| Restore s | CPU s | Scrub s | CPU s |\n|---|" + "--:|" * 11
+        "| Restore s | Cold s | Scrub s | Restart s |\n|---|" + "--:|" * 11
     )
     for name in options.classes or CLASSES:
         with tempfile.TemporaryDirectory(dir="/dev/shm") as memory, tempfile.TemporaryDirectory() as disk:

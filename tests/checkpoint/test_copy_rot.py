@@ -19,6 +19,8 @@ from tests.checkpoint.copy_helpers import (
     save,
     write_at,
 )
+from tidepool.checkpoint.disk.version import Reader
+from tidepool.checkpoint.errors import BadCopy
 from tidepool.checkpoint.store import CopyStore
 from tidepool.model.errors import TidepoolError
 
@@ -117,3 +119,15 @@ def test_a_later_version_is_not_taken_for_a_flipped_bit(runner, tmp_path):
     (tmp_path / "runner/format.again").write_text("3\n3\n")
     with pytest.raises(TidepoolError, match="version 3"):
         CopyStore(tmp_path / "runner", 2**40)
+
+
+def test_every_version_with_the_bad_page_is_withdrawn_before_any_is_read_whole(
+    runner, work, tmp_path, monkeypatch
+):
+    made = saves(runner, work)
+    first, _, _ = next(made), next(made), next(made)
+    rot(tmp_path / "runner", 100)
+    monkeypatch.setattr(Reader, "verify", lambda _: pytest.fail("it read a whole version first"))
+    with pytest.raises(BadCopy):
+        restored(runner, first, tmp_path)
+    assert runner.versions(JOB) == ()

@@ -151,6 +151,10 @@ class Agent:
             self._do(effect)
         if isinstance(event, News) and (event.record is None or event.record.state in FINAL_STATES):
             self.shelf.tidy(event.job)
+        if isinstance(event, events.Damaged):  # whoever found it may go on reading for a long time
+            for job, checkpoint in self._core.copies():
+                if not self.shelf.will_keep(job, checkpoint):
+                    self.tell(events.CopyDamaged(job, checkpoint))
         if isinstance(event, events.Lending):
             self.link.set_present(event.serving)
         if not isinstance(event, events.SafePoint):

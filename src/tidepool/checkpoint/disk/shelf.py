@@ -208,7 +208,7 @@ class JobShelf:
             self.alarms += 1
             for version in self.versions.values():
                 version.delta = None  # one may have been made from the bad page
-        self._verify_all()  # they may share it
+        self._verify_all(reason)  # they may share it
 
     def drop(self, checkpoint: Checkpoint) -> None:
         with self._lock:
@@ -287,9 +287,9 @@ class JobShelf:
         try:
             draft.rewrite(manifest, table, lambda slots: slots >= IN_MEMORY)
             draft.read_back(manifest, table, lambda slots: is_stale(slots) & ~draft.has_written(slots))
-        except BadCopy:
+        except BadCopy as error:
             draft.watch.check()
-            self._verify_all()
+            self._verify_all(error)
             self.alarms += 1  # even if only this one had those pages left
             raise NoCopy(f"A copy of job {self.job} that the new one builds on has gone bad.") from None
 
@@ -347,12 +347,16 @@ class JobShelf:
 
     def _condemn(self, checkpoint: Checkpoint, reason: BadCopy) -> None:
         log.warning("Setting aside checkpoint %d of job %s: %s", checkpoint.number, self.job, reason)
-        self._on_damage(f"checkpoint {checkpoint.number} of job {self.job}")
         if version := self.versions.get(checkpoint):
             version.standing = Standing.SET_ASIDE
             if version.held:
                 self.drop(checkpoint)
+        self._on_damage(f"checkpoint {checkpoint.number} of job {self.job}")
 
-    def _verify_all(self) -> None:
+    def _verify_all(self, fault: BadCopy) -> None:
+        """First just where the fault was, since reading a large copy whole takes many seconds."""
+        for checkpoint in self.listed(*GOOD) if fault.slots else ():
+            with suppress(NoCopy, BadCopy), self.open(checkpoint) as reader, self.guarding(checkpoint):
+                reader.read_back(reader.manifest, reader.table, lambda slots: np.isin(slots, fault.slots))
         for checkpoint in self.listed(*GOOD):
             self.verify(checkpoint)

@@ -11,9 +11,10 @@ from blake3 import blake3
 
 from tidepool.checkpoint.disk import read_back
 from tidepool.checkpoint.disk.heap import Claim, Heaps
-from tidepool.checkpoint.disk.pages import IN_MEMORY, aligned_pages
+from tidepool.checkpoint.disk.pages import IN_MEMORY, PageFile, aligned_pages
 from tidepool.checkpoint.disk.record import Table
 from tidepool.checkpoint.disk.room import Reservation, Room
+from tidepool.checkpoint.errors import BadCopy
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tables.arrays import BLOCK_PAGES, PAGE, Array, batches, block_pages, np
 from tidepool.checkpoint.tables.manifest import Manifest, hash_blocks
@@ -52,9 +53,7 @@ class Lease:
 
     def read_rows(self, manifest: Manifest, table: Table, rows: Array) -> Array:
         """The non-zero pages of those rows, verified."""
-        pages = self.file.read(table.slots[rows][manifest.present(rows)])
-        manifest.check(rows, pages)
-        return pages
+        return _verified(self.file, manifest, rows, table.slots[rows][manifest.present(rows)])
 
     def read_back(self, manifest: Manifest, table: Table, is_wanted: Callable[[Array], Array]) -> None:
         """Reads the wanted slots from the disk itself, and raises `BadCopy` unless they are right."""
@@ -69,7 +68,7 @@ class Lease:
                 wanted[wanted] = ~np.isin(table.slots[span][wanted] // BLOCK_PAGES, sound)
                 for rows in batches_of(manifest, np.flatnonzero(wanted.any(axis=1)) + span.start):
                     slots, moment = table.slots[rows][manifest.present(rows)], read_back.now()
-                    manifest.check(rows, disk.read(slots, buffer))
+                    _verified(disk, manifest, rows, slots, buffer)
                     ledger.note(slots[slots < IN_MEMORY], moment)
 
     def is_stale(self, manifest: Manifest) -> Callable[[Array], Array]:
@@ -212,6 +211,17 @@ class Draft(Lease):
     def _let_go(self) -> None:
         self.heaps.release(self.claim)
         self.heaps.release(self._own, sweep=not self.is_listed)
+
+
+def _verified(
+    file: PageFile, manifest: Manifest, rows: Array, slots: Array, buffer: Array | None = None
+) -> Array:
+    try:
+        manifest.check(rows, pages := file.read(slots, buffer))
+    except BadCopy as error:
+        error.slots = slots.tolist()
+        raise
+    return pages
 
 
 def _spans(table: Table) -> Iterator[slice]:

@@ -119,6 +119,9 @@ class HostCore:
         """Whether its owner allows that for new work."""
         return not (self._not_lending or self._wear.reason) and self._wear.affords(size)
 
+    def copies(self) -> list[tuple[JobId, Checkpoint]]:
+        return [(job, checkpoint) for job, share in self._shares.items() for checkpoint in share.copies.kept]
+
     def has_any_of(self, job: JobId) -> bool:
         return job in self._shares
 
