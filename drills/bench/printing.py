@@ -32,7 +32,6 @@ from tidepool.net.http import client_session
 
 T = TypeVar("T")
 
-vault_context = getattr(tls, "vault_context", tls.client_context)  # so that 0.2.0 can be measured too
 
 SEGMENT_BYTES = (200, 1000)
 RESULT_FILE, RESULT_BYTES = "result", 200_000
@@ -95,7 +94,7 @@ class PrintingHost(ImitatedHost):
         super().__init__(outfit)
         self._outfit = outfit
         self._vault = VaultClient(
-            client_session(vault_context(outfit.credentials), outfit.ip), self.link.brokers
+            client_session(tls.vault_context(outfit.credentials), outfit.ip), self.link.brokers
         )
         self._instances: dict[Ticket, _Instance] = {}
 

@@ -62,8 +62,7 @@ async def send(
 
 
 async def _send_version(sender: Sender, have: Have, talk: "_Conversation", rate: Callable[[], float]) -> None:
-    if have.takes_short_pieces:
-        talk.rate = rate
+    talk.rate = rate
     talk.is_with_0_3 = not have.takes_raw
     await talk.say(await talk.work(sender.offer, have))
     frames = await talk.work(sender.frames, _expect(await talk.hear(), Want))

@@ -55,16 +55,10 @@ def join_pool(path: Path, token: JoinToken, name: str, settings: NodeFile) -> Fo
 
 
 def _enrol(token: JoinToken, request: EnrolRequest, key: str) -> Enrolled:
+    request = msgspec.structs.replace(request, proof=prove_key(key, token.secret))
     config = ClientConfig(brokers=token.brokers, token=token.secret, ca=token.authority_pem)
     with closing(Transport(config, patience=JOIN_PATIENCE_SECONDS)) as transport:
-        try:
-            response = transport.request("POST", ENROL_PATH, msgspec.json.encode(request))
-        except TidepoolError as error:
-            if error.code is not Code.FORBIDDEN:
-                raise
-            # The token is used, perhaps by this folder. An older broker would refuse a proof sent at first.
-            request = msgspec.structs.replace(request, proof=prove_key(key, token.secret))
-            response = transport.request("POST", ENROL_PATH, msgspec.json.encode(request))
+        response = transport.request("POST", ENROL_PATH, msgspec.json.encode(request))
     return msgspec.json.decode(response.body, type=Enrolled)
 
 

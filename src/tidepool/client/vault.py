@@ -134,7 +134,7 @@ def _small_results(transport: Transport, job: JobId) -> dict[Digest, bytes]:
     try:
         answer = transport.request("GET", f"/vault/jobs/{job}/results", wait=WAIT_SECONDS)
     except TidepoolError as error:
-        if error.code is Code.NOT_FOUND:  # as an older broker says too
+        if error.code is Code.NOT_FOUND:
             return {}
         raise
     return wire.parse(answer.body, dict[Digest, bytes])

@@ -5,7 +5,6 @@ import random
 import time
 from collections.abc import Callable, Coroutine, Sequence
 from contextlib import suppress
-from math import inf
 from typing import Any
 
 import aiohttp
@@ -135,11 +134,11 @@ class VaultLine:
         return await self._uptime(address, PING_SECONDS) is not None
 
     async def _uptime(self, address: Address, seconds: float) -> float | None:
-        """None if it does not answer. Brokers before 0.3.0 do not say."""
+        """None if it does not answer."""
         began, slack = time.monotonic(), self._slack
         with suppress(TidepoolError):
             answer = await self._exchange(address, "GET", "/vault/ping", None, seconds * slack)
-            return wire.parse(answer, float) if answer else inf
+            return wire.parse(answer, float)
         if address == self._favourite and time.monotonic() > began + seconds / 2:  # slow, and not dead
             self._slack = min(2 * slack, MOST_SLACK)
         return None

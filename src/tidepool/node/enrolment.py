@@ -24,7 +24,7 @@ class EnrolRequest(Request, frozen=True, omit_defaults=True):
     name: str
     public_key: bytes
     address: Address | None = None  # of a broker or a controller
-    proof: bytes = b""  # the token's secret, signed with that key; only once the token is refused as used
+    proof: bytes = b""  # the token's secret, signed with that key; it lets a used token repeat its join
 
 
 class Enrolled(Struct, frozen=True):

@@ -46,7 +46,7 @@ class _Message(Struct, frozen=True, array_like=True, tag=True):
 class Have(_Message, frozen=True):
     format: int
     versions: Annotated[tuple[Checkpoint, ...], Meta(max_length=MAX_HAVE)]
-    takes_short_pieces: bool = False  # before 0.3.0, only a message's last piece could be short
+    takes_short_pieces: bool = False  # always sent as true, for a sender of 0.3.0
     takes_raw: bool = False  # and long pieces, and `NO_BASE`; none of them before 0.4.0
 
 
