@@ -1,7 +1,6 @@
 """Making sense of a shelf's blobs: chains of output, and the parts of bundles."""
 
 from bisect import bisect_left, bisect_right
-from collections import OrderedDict
 from collections.abc import AsyncGenerator
 from operator import attrgetter
 
@@ -11,6 +10,7 @@ from tidepool.files import blobs, segments
 from tidepool.files.bundle import parse_manifest
 from tidepool.model.ids import Digest
 from tidepool.model.job import Head, Output
+from tidepool.model.lru import LruCache
 from tidepool.model.spec import Bundle
 
 CACHED_MANIFESTS = 32
@@ -25,19 +25,17 @@ _length = attrgetter("length")
 class Contents:
     def __init__(self, replicas: Replicas) -> None:
         self._replicas = replicas
-        self._parts: OrderedDict[tuple[VaultShelf, Digest], tuple[int, dict[Digest, int]]] = OrderedDict()
-        self._chains: OrderedDict[tuple[VaultShelf, Head], list[Head]] = OrderedDict()
+        self._parts = LruCache[tuple[VaultShelf, Digest], tuple[int, dict[Digest, int]]](CACHED_MANIFESTS)
+        self._chains = LruCache[tuple[VaultShelf, Head], list[Head]](CACHED_CHAINS)
 
     async def manifest(self, shelf: VaultShelf, bundle: Digest) -> tuple[int, dict[Digest, int]]:
         """The bundle's size, and that of each part."""
-        described = self._parts.pop((shelf, bundle), None)
+        described = self._parts.get((shelf, bundle))
         if described is None:
             blob = await self._replicas.read(shelf, bundle)
             manifest = await self._replicas.off_loop(parse_manifest, bundle, blob)
             described = manifest.size, manifest.parts
-        self._parts[shelf, bundle] = described
-        if len(self._parts) > CACHED_MANIFESTS:
-            self._parts.popitem(last=False)
+        self._parts.put((shelf, bundle), described)
         return described
 
     async def output(self, shelf: VaultShelf, head: Head, offset: int) -> AsyncGenerator[bytes, None]:
@@ -69,9 +67,7 @@ class Contents:
         if heads is None or heads[0].length > offset:
             heads = await self._walk(shelf, head, offset)
             if len(heads) >= LONG_CHAIN:
-                self._chains[shelf, head] = heads
-                if len(self._chains) > CACHED_CHAINS:
-                    self._chains.popitem(last=False)
+                self._chains.put((shelf, head), heads)
         return heads[bisect_left(heads, offset + 1, key=_length) - 1 :]
 
     async def _walk(self, shelf: VaultShelf, head: Head, offset: int) -> list[Head]:

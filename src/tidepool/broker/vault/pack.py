@@ -9,7 +9,6 @@ import os
 import struct
 import threading
 import zlib
-from collections import OrderedDict
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
@@ -20,6 +19,7 @@ from tidepool import durable
 from tidepool.broker.vault.shelf import VaultShelf
 from tidepool.files import blobs
 from tidepool.model.ids import Digest
+from tidepool.model.lru import LruCache
 
 NAME = "pack"
 LARGEST_BLOB_BYTES = 16 << 10
@@ -149,8 +149,7 @@ class Packs:
         self._root = root
         self._lock = threading.Lock()
         self._alive: WeakValueDictionary[VaultShelf, Pack] = WeakValueDictionary()
-        self._last_read: OrderedDict[Pack, int] = OrderedDict()  # with the records that each then had
-        self._records = 0
+        self._last_read = LruCache[Pack, None](REMEMBERED_RECORDS)
 
     def of(self, shelf: VaultShelf) -> Pack:
         with self._lock:
@@ -162,12 +161,10 @@ class Packs:
     def reading(self, shelf: VaultShelf) -> Iterator[Pack]:
         yield (pack := self.of(shelf))
         with self._lock:
-            self._records -= self._last_read.pop(pack, 0)
             if records := pack.records:
-                self._last_read[pack] = records + _RECORDS_FOR_A_PACK
-                self._records += self._last_read[pack]
-            while self._records > REMEMBERED_RECORDS and len(self._last_read) > 1:
-                self._records -= self._last_read.popitem(last=False)[1]
+                self._last_read.put(pack, None, records + _RECORDS_FOR_A_PACK)
+            else:
+                self._last_read.discard(pack)
 
 
 def _record(blob: bytes) -> bytes:

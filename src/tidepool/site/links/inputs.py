@@ -7,12 +7,12 @@ Which hosts have them is only a belief, as a host may trim its cache. So a host 
 uplink is booked, and an attempt that fails ends the belief that it rested on.
 """
 
-from collections import OrderedDict
 from functools import partial
 from itertools import islice, product
 
 from tidepool.model.host_messages import UNGRANTED_RATE, Prepare, ShareInputs
 from tidepool.model.ids import Digest, RunId
+from tidepool.model.lru import LruCache
 from tidepool.model.spec import Bundle
 from tidepool.policy.bandwidth import Flow, Priority
 from tidepool.policy.links import path
@@ -28,7 +28,7 @@ class Inputs:
     def __init__(self, state: CampusState) -> None:
         self._state = state
         self._flows: dict[Job, Flow] = {}
-        self._cached_on: OrderedDict[Digest, dict[Host, RunId]] = OrderedDict()  # lost at a restart
+        self._cached_on = LruCache[Digest, dict[Host, RunId]](BUNDLES_REMEMBERED)  # lost at a restart
         self._relied_on: dict[Job, list[Host]] = {}
         self._fetchers: dict[Digest, Job] = {}
         self._followers: dict[Digest, dict[Job, None]] = {}
@@ -74,7 +74,7 @@ class Inputs:
         relied_on = self._relied_on.pop(job, [])
         if arrived_on is None:
             for bundle, host in product(job.spec.bundles(), relied_on):
-                self._cached_on.get(bundle.digest, {}).pop(host, None)
+                self._hosts_with(bundle.digest).pop(host, None)
         if not (lacking := self._lacking.pop(job, None)):
             return
         digest = lacking[0].digest
@@ -99,16 +99,17 @@ class Inputs:
         return sorted(lacking, key=lambda bundle: -bundle.size)
 
     def has(self, host: Host, digest: Digest) -> bool:
-        return self._cached_on.get(digest, {}).get(host) == host.run
+        return self._hosts_with(digest).get(host) == host.run
 
     def remember(self, digest: Digest, host: Host) -> None:
-        hosts = self._cached_on.setdefault(digest, {})
+        hosts = self._hosts_with(digest)
         hosts[host] = host.run
         if len(hosts) > HOSTS_REMEMBERED:
             del hosts[next(iter(hosts))]
-        self._cached_on.move_to_end(digest)
-        if len(self._cached_on) > BUNDLES_REMEMBERED:
-            self._cached_on.popitem(last=False)
+        self._cached_on.put(digest, hosts)
+
+    def _hosts_with(self, digest: Digest) -> dict[Host, RunId]:
+        return self._cached_on.get(digest) or {}
 
     def _wake_followers(self, finished: Job, digest: Digest) -> None:
         followers = self._followers.pop(digest, {})
@@ -120,7 +121,7 @@ class Inputs:
             self._followers[digest] = followers
 
     def _peers(self, digest: Digest, host: Host) -> list[Host]:
-        known = self._cached_on.get(digest, {}) if host.local else {}
+        known = self._hosts_with(digest) if host.local else {}
         return [peer for peer, run in known.items() if peer.run == run and peer.in_touch and peer.address]
 
     def _may_use_vault(self, job: Job, digest: Digest, host: Host) -> bool:
