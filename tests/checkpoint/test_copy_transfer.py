@@ -319,9 +319,9 @@ def test_pieces_follow_the_granted_rate_as_it_changes(runner, holder, first):
     assert holder.verify(JOB, first)
 
 
-def test_a_receiver_of_an_older_version_gets_only_whole_pieces(runner, holder, first):
+def test_a_receiver_of_0_3_gets_no_piece_longer_than_it_takes(runner, holder, first):
     def as_before(piece):
         fields = msgspec.msgpack.decode(piece[1:])
-        return b"." + msgspec.msgpack.encode(fields[:3]) if fields[0] == "Have" else piece
+        return b"." + msgspec.msgpack.encode(fields[:4]) if fields[0] == "Have" else piece
 
-    assert pieces_at(runner, holder, first, lambda _: 100, as_before) == {transfer.OLD_MESSAGE_BYTES}
+    assert pieces_at(runner, holder, first, lambda _: 10**9, as_before) == {transfer.OLD_MESSAGE_BYTES}
