@@ -1,5 +1,6 @@
 """What became of each job's time, kept from outside whichever policy runs it."""
 
+from collections import Counter
 from dataclasses import dataclass, field
 from enum import StrEnum
 from math import ceil, inf
@@ -79,6 +80,7 @@ class Accounts:
         self.hours: list[Hour] = []
         self.lent: list[tuple[float, int]] = []  # the slots from each time on
         self.saves = self.drafts = 0
+        self.refusals: Counter[str] = Counter()  # of transfers, by fault
         self.written = 0.0  # by all hosts
         self.most_written_a_day = 0.0  # by one
         self._totals: dict[float, NDArray[np.float64]] = {}  # what each host had written, by time
@@ -104,6 +106,7 @@ class Accounts:
         """Count nothing that has happened so far."""
         self.opened_at, self.saves, self.drafts = now, 0, 0
         self.restores.clear()
+        self.refusals.clear()
         self.exposures.clear()
         for job in self.jobs:
             job.kept_earlier, job.saves, job.saving_seconds = job.kept, 0, 0.0
@@ -144,6 +147,7 @@ class Accounts:
             whole.exposures += part.exposures
             whole.hours += part.hours
             whole.saves += part.saves
+            whole.refusals += part.refusals
             whole.drafts += part.drafts
             whole.written += part.written
             whole.most_written_a_day = max(whole.most_written_a_day, part.most_written_a_day)

@@ -16,12 +16,12 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
 
     # A capture, on the runner
     pause_floor: float = 0.012
-    scan_per_gb: float = 0.16  # of the whole state
-    hash_per_gb: float = 0.26  # of the blocks that have a changed page
-    hold_per_gb: float = 0.08  # of the changed pages
-    new_memory_per_gb: float = 1.12
+    scan_per_gb: float = 0.06  # of the whole state
+    copy_per_gb: float = 0.08  # of the blocks that have a changed page
+    new_memory_per_gb: float = 0.9  # if it holds everything
+    hash_per_gb: float = 0.27  # of those blocks, after the pause
     capture_threads: int = 4
-    seal_seconds: float = 0.03  # while the job runs on
+    seal_floor: float = 0.02
     always_whole_bytes: int = 64 << 20  # a runner holds all of so small a state
 
     # A transfer, and a holder's work
@@ -40,7 +40,7 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     # A restore
     start_floor: float = 0.08
     restore_per_gb: float = 1.2
-    restore_seconds_per_gb: float = 0.6  # from the page cache
+    restore_seconds_per_gb: float = 0.62  # from the page cache, with its fingerprints
     agent_start: float = 1.0
 
     # Who pays for the agent's CPU
@@ -57,17 +57,15 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     unseen_pause: float = 0.0  # by which a save delays the job, beyond what its agent reports
 
     def capture(self, state: Amount, changed: Amount) -> Amount:
-        work = (
-            self.scan_per_gb * state + self.hash_per_gb * touched(state, changed) + self.hold_per_gb * changed
-        )
-        return work / GB
+        """A change of the whole state stands for a capture that holds everything."""
+        work = self.scan_per_gb * state + self.copy_per_gb * touched(state, changed)
+        return (work + self.new_memory_per_gb * state * (changed >= state)) / GB
 
     def pause(self, state: Amount, changed: Amount) -> Amount:
         return self.pause_floor + self.capture(state, changed) / self.capture_threads
 
-    def head_start(self, state: Amount) -> Amount:
-        """The job runs on meanwhile, before a capture that holds everything."""
-        return (self.scan_per_gb + self.hash_per_gb + self.new_memory_per_gb) * state / GB
+    def seal(self, state: Amount, changed: Amount) -> Amount:
+        return self.seal_floor + self.hash_per_gb * touched(state, changed) / GB
 
     def send(self, size: Amount) -> Amount:
         return self.talk_per_end + self.wire_per_gb * size / GB

@@ -15,17 +15,19 @@ from drills.simulator.transfers import Arrival, Carriage, Transfers
 from drills.simulator.vaults import Vaults
 from drills.simulator.wires import Wires
 from tidepool.host.core import HostCore, effects, events
+from tidepool.host.core.host import SMALL_DRAFTS_BYTES
 from tidepool.host.instance.residence import (
     LEAST_REWRITE_RATE,
     LEAST_REWRITTEN_BYTES,
     LOOK_SECONDS,
     LOOK_SHARE_OF_AGE,
 )
+from tidepool.host.instance.saving import RECLAIMED_BYTES
+from tidepool.host.shelf import LEAST_HELD_BYTES
 from tidepool.model.fleet import Offer
 from tidepool.model.host_messages import (
     UNGRANTED_RATE,
     Drain,
-    Due,
     Holding,
     Prepare,
     TransferFailed,
@@ -81,7 +83,7 @@ class Desktop:
         self._do: dict[type, Callable[[Any], object]] = {
             effects.MakeCandidate: self._make_candidate,
             effects.Start: self._start,
-            effects.SetDue: self._set_due,
+            effects.SetDue: lambda effect: self._offer_safe_point(self.runs[effect.ticket]),
             effects.Continue: lambda effect: None,
             effects.Capture: self._capture,
             effects.UploadEnd: self._upload_end,
@@ -96,15 +98,13 @@ class Desktop:
             effects.VerifyCopy: lambda effect: None,
         }
 
-    def spare_memory(self) -> int:
-        """What is lent, less what jobs, held pages and drafts take."""
-        taken = sum(run.memory for run in self.runs.values())
-        return self.offer.total.memory - taken - self.store.memory_used
-
     def room_for_draft(self, job: str) -> int:
-        shelf = self.store.shelves.get(job)
-        taken = self.store.memory_used - (max(shelf.memory.values(), default=0) if shelf else 0)
-        return self.core.draft_bytes - taken if self.core else 0
+        return max(self._spare_memory(job), SMALL_DRAFTS_BYTES)
+
+    def _spare_memory(self, job: str) -> int:
+        """What is lent, less what instances take, and other jobs' held pages and drafts."""
+        taken = sum(run.memory for run in self.runs.values())
+        return self.offer.total.memory - taken - self.store.memory_of_all_but(job)
 
     def boot(self) -> None:
         self._boots += 1
@@ -151,10 +151,6 @@ class Desktop:
     def handle(self, event: events.Event) -> None:
         core = self.core
         assert core is not None
-        if isinstance(event, Due):
-            for run in self.runs.values():
-                if run.job == event.job:
-                    run.holds_everything = event.whole
         for effect in core.handle(event, self._clock.now):
             if work := self._do.get(type(effect)):
                 work(effect)
@@ -263,7 +259,7 @@ class Desktop:
             Part.OWN, self._around.costs.program_start + (kind.start_time if run.origin else 0.0), now
         )
         if not (kind.save_time or run.origin):
-            self._offer_safe_point(run, is_whole=True)
+            self._offer_safe_point(run)
         if not run.is_in_memory:
             self.later(LOOK_SECONDS[0], self._write_back, run, LOOK_SECONDS[0])
         self._watch_for_end(run)
@@ -283,16 +279,8 @@ class Desktop:
         seconds = min(max(LOOK_SECONDS[0], LOOK_SHARE_OF_AGE * age), LOOK_SECONDS[1])
         self.later(seconds, self._write_back, run, seconds)
 
-    def _set_due(self, effect: effects.SetDue) -> None:
-        run = self.runs[effect.ticket]
-        self._offer_safe_point(run, is_whole=run.holds_everything or not run.captured_work)
-
-    def _offer_safe_point(self, run: Run, *, is_whole: bool) -> None:
-        kind, seconds = run.account.batch.kind, 0.0
-        if is_whole and not run.has_head_start:
-            seconds, run.has_head_start = self._around.costs.head_start(float(run.account.task.state)), True
-            self.hardware.compute(seconds)
-        self.later(seconds + kind.step / 2, self._reach_safe_point, run)
+    def _offer_safe_point(self, run: Run) -> None:
+        self.later(run.account.batch.kind.step / 2, self._reach_safe_point, run)
 
     def _reach_safe_point(self, run: Run) -> None:
         point = events.SafePoint(run.job, run.ticket)
@@ -315,20 +303,18 @@ class Desktop:
         costs, now, run = self._around.costs, self._clock.now, self.runs[effect.ticket]
         batch, state, work = run.account.batch, run.account.task.state, run.work_at(now)
         changed = int(batch.delta(work - float(effect.base.root))) if effect.base else state
-        worked, has_head_start = work - run.captured_work, run.has_head_start
-        fresh = batch.delta(min(worked, costs.head_start(float(state))) if has_head_start else worked)
-        pause = costs.pause(float(state), fresh)
+        worked = work - run.captured_work
+        base = None if state <= costs.always_whole_bytes else effect.base
+        fresh = batch.delta(worked) if effect.base else float(state)
+        pause, seal = costs.pause(float(state), fresh), costs.seal(float(state), fresh)
         restart = batch.kind.start_time if batch.kind.exits else 0.0
         self.hardware.capture(run, costs.capture(float(state), fresh))
         self.hardware.watch(run, worked)
         run.hold_up(Part.PAUSES, pause + costs.unseen_pause, now)
         run.hold_up(Part.OWN, restart + worked / batch.kind.step * costs.unwanted_safe_point, now)
-        is_whole = state <= costs.always_whole_bytes
-        base, checkpoint = (
-            None if is_whole else effect.base,
-            Checkpoint(effect.epoch, effect.number, repr(work)),
-        )
-        run.captured_at, run.captured_work, run.has_head_start, run.holds_everything = now, work, False, False
+        self.hardware.compute(seal)
+        checkpoint = Checkpoint(effect.epoch, effect.number, repr(work))
+        run.captured_at, run.captured_work = now, work
         proposal = Proposal(
             checkpoint,
             NO_OUTPUT,
@@ -342,15 +328,18 @@ class Desktop:
             base=base,
             changed=changed,
         )
-        self.later(pause + costs.seal_seconds, self._captured, run, proposal)
+        self.later(pause + seal, self._captured, run, proposal)
 
     def _captured(self, run: Run, proposal: Proposal) -> None:
         if run.ticket not in self.runs:
             return
-        copy, spare = events.Copy(proposal.checkpoint, 0, 0, in_memory=True), self.spare_memory()
-        self.store.hold(run.job, copy, proposal.changed if proposal.base else proposal.size, proposal.base)
-        if (left := self.spare_memory()) < 0:  # held pages beyond its memory go to a file
-            self.hardware.write(min(proposal.changed, max(spare, 0) - left), self._clock.now)
+        is_large = proposal.size > self._around.costs.always_whole_bytes
+        copy = events.Copy(proposal.checkpoint, 0, 0, in_memory=True, until_saved=is_large)
+        size = proposal.changed if proposal.base else proposal.size
+        room = LEAST_HELD_BYTES + max(self._spare_memory(run.job), 0)
+        self.store.hold(run.job, copy, min(size, room), proposal.base)
+        if size > room:  # the rest goes to a file
+            self.hardware.write(size - room, self._clock.now)
         self.handle(events.Captured(run.job, run.ticket, proposal, copy))
 
     def _persist(self, effect: effects.PersistCopy) -> None:
@@ -382,3 +371,17 @@ class Desktop:
             run.stopped_at = min(run.stopped_at, self._clock.now)
             if run.stream:
                 run.stream.pace(0)
+            shelf = self.store.shelves.get(run.job)
+            for copy in list(shelf.copies.values()) if shelf else ():
+                if copy.until_saved:  # so much memory does not outlast its instance
+                    self.later(0.0, self._withdraw, run.job, copy)
+
+    def _withdraw(self, job: str, copy: events.Copy) -> None:
+        shelf = self.store.shelves.get(job)
+        if (
+            shelf
+            and shelf.copies.get(copy.checkpoint) is copy
+            and shelf.memory[copy.checkpoint] > RECLAIMED_BYTES
+        ):
+            self.store.drop(job, copy.checkpoint)
+            self.handle(events.CopyDamaged(job, copy.checkpoint))

@@ -101,6 +101,7 @@ def figures(accounts: Accounts, scenario: Scenario, *, drained: bool) -> dict[st
         "kept_hours": kept_hours,
         "saves": accounts.saves,
         "drafts": accounts.drafts,
+        "failed_transfers": dict(accounts.refusals),
         "saves_by_class": {kind.name: saves_of(jobs, kind.name) for kind in scenario.jobs},
         "restores": {
             cause: restores_after(accounts, cause) for cause in sorted({r.cause for r in accounts.restores})

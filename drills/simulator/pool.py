@@ -111,6 +111,8 @@ class Pool:
         return record.checkpoint if record else None
 
     def hear(self, desktop: Desktop, report: Holding | Vitals | TransferFailed) -> None:
+        if isinstance(report, TransferFailed):
+            self.accounts.refusals[report.fault.value] += 1
         self._servers.campuses[desktop.campus].host_said(self._host(desktop), report, self.clock.now)
 
     def _host(self, desktop: Desktop) -> Host:

@@ -23,9 +23,7 @@ class Run:
     captured_at: float = 0.0
     captured_work: float = 0.0
     memory: int = 0  # set aside for it
-    has_head_start: bool = False
     is_in_memory: bool = True  # its directory
-    holds_everything: bool = False  # its next capture
     # Yet to be booked
     own_seconds: float = 0.0
     paused_seconds: float = 0.0

@@ -33,14 +33,15 @@ class Store:
         self._clock = clock
 
     @property
-    def memory_used(self) -> int:
-        """A job's versions share their pages."""
-        return sum(max(shelf.memory.values()) for shelf in self.shelves.values() if shelf.memory)
-
-    @property
     def verify_seconds(self) -> float:
         """How long a starting agent takes to check its copies again."""
         return self._disk_bytes() / self._disk_rate
+
+    def memory_of_all_but(self, job: str) -> int:
+        """A job's versions share their pages."""
+        return sum(
+            max(each.memory.values()) for name, each in self.shelves.items() if each.memory and name != job
+        )
 
     def on_disk(self, job: str, checkpoint: Checkpoint | None) -> bool:
         shelf = self.shelves.get(job)

@@ -104,6 +104,7 @@ def _others(found: dict[str, Any], scenario: Scenario) -> Row:
             f"{e['stranded']}/{e['count']}" if e else "-" for e in stranded
         ),
         "Saves; drafts an hour": _numbers([found["saves"] / job_hours, found["drafts"] / job_hours], 1),
+        "Failed sends": _numbers([sum(found["failed_transfers"].values()) / job_hours], 1),
         "Labs, %: mean; worst": _numbers(100 * found[f"{key}_link_use"]["labs"] for key in ("mean", "worst")),
         "Uplinks": _numbers(100 * found[f"{key}_link_use"]["uplinks"] for key in ("mean", "worst")),
         "MB a kept hour": f"{found['uplink_mb_per_kept_hour']:.0f}",

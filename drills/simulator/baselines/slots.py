@@ -133,23 +133,22 @@ class Slots:
     def _capture(self, slots: Indices, at: Floats) -> tuple[Floats, Floats]:
         """Returns the bytes changed, and when each copy is ready to send."""
         costs, state, hosts = self._costs, self._state[slots], self._host[slots]
-        work, is_first = self._length[slots] - (self.ends[slots] - at), self.captured[slots] == NO_COPY
+        work = self._length[slots] - (self.ends[slots] - at)
         changed = self._changed(slots, self.captured[slots], work)
-        fresh = np.where(is_first, self._changed(slots, work - costs.head_start(state), work), changed)
         self.captured[slots] = work
         self._hold_up(Part.OWN, slots, self._own[slots], at)
-        self._hold_up(Part.PAUSES, slots, costs.pause(state, fresh), at)
+        self._hold_up(Part.PAUSES, slots, costs.pause(state, changed), at)
         # The capture's other threads take the cores of other jobs, where none is idle.
         jobs, threads = (
             np.bincount(self._host[self.ends < inf], minlength=len(self._cpu))[hosts],
             costs.capture_threads,
         )
         taken = (jobs - 1 + threads - self._scenario.hosts.cores).clip(0, jobs - 1)
-        self._hold_up(Part.CPU, slots, costs.capture(state, fresh) / threads * taken, at)
-        np.add.at(self._cpu, hosts, is_first * costs.head_start(state))
+        self._hold_up(Part.CPU, slots, costs.capture(state, changed) / threads * taken, at)
+        np.add.at(self._cpu, hosts, costs.seal(state, changed))
         if self._plan.local_copy:
             self._write(hosts, state, changed)
-        return changed, at + self._own[slots] + costs.pause(state, fresh) + costs.seal_seconds
+        return changed, at + self._own[slots] + costs.pause(state, changed) + costs.seal(state, changed)
 
     def _charge(self, slots: Indices, sizes: Floats) -> None:
         for lane in range(SAVE_LANES):
