@@ -1,11 +1,13 @@
 """TLS 1.3 contexts that trust the pool's authority and nothing else."""
 
 import ssl
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec import Struct
 
 VAULT_MARK = ("tidepool-vault", "http/1.1")
+_NO_CHECK_TIME = 0x200000  # OpenSSL's flag, which Python does not name
 
 
 class Credentials(Struct, frozen=True):
@@ -40,6 +42,20 @@ def visitor_context(authority_pem: str) -> ssl.SSLContext:
     context = _context(ssl.PROTOCOL_TLS_CLIENT)
     context.load_verify_locations(cadata=authority_pem)
     return context
+
+
+def verify_own(credentials: Credentials) -> None:
+    """Shakes hands with itself, in memory. Raises `OSError` if peers would refuse it for anything but age."""
+    dialler = client_context(credentials)
+    dialler.check_hostname = False
+    dialler.verify_flags |= _NO_CHECK_TIME
+    there, back = ssl.MemoryBIO(), ssl.MemoryBIO()
+    client = dialler.wrap_bio(back, there)
+    server = server_context(credentials).wrap_bio(there, back, server_side=True)
+    for side in (client, server):
+        with suppress(ssl.SSLWantReadError):
+            side.do_handshake()
+    client.do_handshake()
 
 
 def _member_context(protocol: int, credentials: Credentials) -> ssl.SSLContext:

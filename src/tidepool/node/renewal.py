@@ -22,7 +22,7 @@ from tidepool.model.ids import Address
 from tidepool.net.brokers import exchange
 from tidepool.net.http import client_session
 from tidepool.net.identity import Role, tls_name
-from tidepool.net.tls import client_context, server_context, vault_context, visitor_context
+from tidepool.net.tls import client_context, server_context, vault_context, verify_own, visitor_context
 from tidepool.node.enrolment import EXPIRY_LABEL, LIFETIME, RENEW_PATH, Renewal
 from tidepool.node.folder import Folder
 
@@ -49,7 +49,16 @@ class NodeTls:
     def __init__(self, folder: Folder) -> None:
         self._folder = folder
         self._files = folder.credentials
-        self._loaded = self._files.certificate.read_text()
+        try:
+            verify_own(self._files)
+            self._loaded = self._files.certificate.read_text()
+            expiry_of(self._loaded)
+        except (OSError, ValueError) as error:
+            raise TidepoolError(
+                Code.UNFIT_MACHINE,
+                f"A certificate or the key in {self._files.key.parent} is damaged or unreadable ({error}). "
+                "Restore credentials/ from a backup, or revoke the node and join under a new name.",
+            ) from None
         self.client = client_context(self._files)
         self.client_of_vault = vault_context(self._files)
         self.server = server_context(self._files, members_only=folder.identity.role is not Role.BROKER)
