@@ -325,7 +325,7 @@ def _note(record: JobRecord, note: Note, wall: float) -> JobRecord:
 
 
 def _held_for(record: JobRecord, outcome: Outcome, ran_seconds: float) -> JobRecord:
-    reason = f"{endings.describe(outcome, record).rstrip('.')}. {endings.remedy(outcome.cause, record)}"
+    reason = f"{endings.describe(outcome, record).rstrip('.')}. {endings.remedy(outcome, record)}"
     return transitions.held(record, reason, ran_seconds, code=outcome.cause)
 
 

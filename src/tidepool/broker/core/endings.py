@@ -54,10 +54,12 @@ def describe(outcome: Outcome, record: JobRecord) -> str:
     return f"{words}: {outcome.detail}" if outcome.detail else words
 
 
-def remedy(cause: Cause, record: JobRecord) -> str:
-    """For a cause that holds the job."""
+def remedy(outcome: Outcome, record: JobRecord) -> str:
+    """For a cause that holds the job. The vault's refusals bring their own, which may not be a quota."""
+    cause = outcome.cause
     if cause is Cause.OVER_QUOTA:
-        return f"Remove old jobs or ask for a larger quota, then run `tidepool release {record.id}`."
+        first = "Then" if outcome.detail else "Remove old jobs or ask for a larger quota, then"
+        return f"{first} run `tidepool release {record.id}`."
     if cause is Cause.TOO_LARGE:
         return "That limit cannot be raised. Have the job keep fewer or smaller files, and submit it again."
     flag = "--memory" if cause is Cause.MEMORY_LIMIT else "--disk"
@@ -79,7 +81,7 @@ def _words(outcome: Outcome, record: JobRecord) -> str:
         case Cause.TOO_LARGE:
             return "its files passed a limit of the pool"
         case Cause.OVER_QUOTA:
-            return "passed its owner's quota"
+            return "its files were refused" if outcome.detail else "passed its owner's quota"
         case Cause.KILLED:
             return "was killed"
         case Cause.CANNOT_START:
