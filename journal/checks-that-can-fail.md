@@ -76,7 +76,9 @@ broker. That also lets it hit a shelf that is already damaged, which the old one
 | After one failure on a sound host, a job is tried only in a broken lab, with doubling waits | Minutes | 2 seeds in 1,000 |
 | A job stays stranded for holders that are back, after their clones came and went | Time | 1 seed in 1,000 |
 
-The first four are fixed. The seeds of the wrong failure (730158, `--upkeep`) and of the stranded job (3102573, `--damage`) pass on later trees, where they may just take another course.
+All are fixed but the held job, the rested host and the 6 s. Two of them came to pass by luck of timing, so they were traced on the trees where they failed, and each has a scripted test.
+In the wrong failure (730158, `--upkeep`), the job's own exits on the other hosts were counted as failures to start. The stranded job (3102573, `--damage`) waited for the copies that two
+refused clones had listed, for ever after the clones had gone.
 
 ## Runs
 

@@ -25,8 +25,9 @@ record's `faults`, so it survives a new controller and a move to another campus.
 ## What was weighed, and what went wrong
 
 - **A second opinion on every failure** is the simplest rule, and would double the cost of every failing 30-hour job. A plain exit is
-  doubted only within ten minutes of the start, and only on a host that has failed another job or that the job has just been moved to.
-  The price is that the first job to exit 1 on a newly broken host does fail. Codes 126 and 127 always get a second opinion.
+  doubted only within ten minutes of the start, and only once. At first the host also had to have failed another job, or
+  the job to have just been moved there, so the first job to exit 1 on a newly broken host did fail. Nothing tells that exit from
+  the job's own except a second run, which costs at most ten minutes of idle time. Codes 126 and 127 always get a second opinion.
 - **Counting only hosts that are in touch** as places left to try was wrong. In the fault simulation a controller that had just started
   saw one lab, and failed a job on its word. Hosts that left lately now count.
 - **Convicting a host for any job that later ran well** quarantined sound hosts under programs that fail at random (1 seed in 400), and gave those programs

@@ -94,15 +94,15 @@ def test_a_job_that_breaks_every_sandbox_is_held_and_quarantines_no_host(labs):
     assert not benched(pool)
 
 
-@pytest.mark.parametrize(("code", "most_failed"), [(127, 0), (1, 1)])
-def test_a_host_that_fails_every_program_is_found_out(endings, code, most_failed):
+@pytest.mark.parametrize("code", [127, 1])
+def test_a_host_that_fails_every_program_is_found_out(endings, code):
     pool = Pool()
     endings["north-a1"] = Outcome(Cause.EXITED, code)
     array = pool.submit(SHORT, array=24)
     pool.until(lambda: benched(pool) == ["north-a1"])
     assert f"exited with code {code}" in pool.host("north-a1").reason
     pool.until(lambda: pool.status(array).is_over, 600)
-    assert pool.status(array).counts.get("failed", 0) <= most_failed
+    assert pool.status(array).counts == {"succeeded": 24}
 
 
 def test_a_job_does_not_fail_on_the_word_of_a_host_that_it_has_just_been_moved_to(endings):
@@ -135,11 +135,18 @@ def test_jobs_that_fail_everywhere_fail_soon_and_quarantine_no_host(endings, lab
     assert not benched(pool)
 
 
-def test_a_job_s_first_failure_on_a_host_with_a_clean_record_is_final():
+def test_a_quick_failure_is_final_once_one_other_lab_has_seen_it():
     pool = Pool()
     job = pool.submit(Program(fail_chance=1.0))
     pool.until_state(job, "failed")
-    assert len(pool.starts(job)) == 1
+    assert len({run.machine.desktop.lab for run in pool.starts(job)}) == len(pool.starts(job)) == 2
+
+
+@pytest.mark.parametrize("sound_hosts", [1, 2])
+def test_a_failing_job_does_not_wait_for_the_word_of_a_broken_lab(sound_hosts):
+    pool = Pool((*lab("north-a", 20), *lab("north-b", sound_hosts)))
+    spoil(pool, "north-a", Cause.HOST_FAULT)
+    pool.until_state(pool.submit(Program(fail_chance=1.0)), "failed")
 
 
 FULL = Outcome(Cause.LOST, detail="the host's disk is full")

@@ -107,6 +107,26 @@ def test_a_clone_is_refused_with_a_remedy_and_its_twin_is_undisturbed():
     assert [run.machine for run in pool.starts(job)] == [twin]
 
 
+def test_a_job_waits_for_a_clone_s_copy_only_while_that_clone_is_there():
+    pool = Pool()
+    job = pool.saved_job()
+    holders, key = pool.holders(job), (job, pool.oracle.records[job].checkpoint)
+    pool.machines["clone"] = clone = Machine(pool, holders[0].desktop, "clone")
+    clone.disk = holders[0].disk.image()
+    clone.start()
+    for machine in pool.machines.values():
+        if machine is not clone and key in machine.disk.written:
+            machine.corrupt(key)
+    runner = pool.runner(job)
+    runner.replace_disk(Disk())
+    runner.start()
+    pool.until_state(job, "stranded")
+    pool.run(200)
+    assert pool.status(job).state == "stranded"
+    clone.kill()
+    pool.until_state(job, "held")
+
+
 def test_a_host_that_is_back_at_once_after_a_power_cut_is_not_called_a_clone():
     pool = Pool()
     machine = pool.machines["north-a1"]

@@ -61,6 +61,7 @@ class Host:
         self.bookings: dict[JobId, Resources] = {}  # slots promised that its reports do not show yet
         self.holdings: dict[JobId, Holding] = {}
         self.rival_copies: set[tuple[JobId, Checkpoint]] = set()  # listed by a clone that was turned away
+        self.rival_heard_at = 0.0
         self.holder_of: dict[JobId, LabName | None] = {}  # the jobs that it is to hold, and where each runs
         self.missed_aborts: list[Abort] = []  # while it was out of touch
         self.counted = (0, 0)  # the slots and free slots that its lab's totals include

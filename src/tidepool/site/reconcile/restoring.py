@@ -18,6 +18,7 @@ from tidepool.site.reconcile.moves import Move
 from tidepool.site.reconcile.queue import SlotQueue
 from tidepool.site.state import CampusState
 
+RIVAL_GONE_SECONDS = 100.0  # a clone that is turned away calls again within 30 s, for as long as it runs
 _KEEP_CANDIDATE = (RunPhase.PREPARING, RunPhase.MOVING, RunPhase.GRACE)
 _KEEP_PLACE_IN_QUEUE = (RunPhase.WAITING, RunPhase.GRACE)
 
@@ -97,6 +98,9 @@ class Restoring:
         possible = dict.fromkeys(
             [*state.named(job.record.possible_holders), *remembered, *([lost] if lost else [])]
         )
+        for host in possible:
+            if host.rival_copies and state.clock.reached(host.rival_heard_at + RIVAL_GONE_SECONDS):
+                host.rival_copies.clear()
         awaited = [host for host in possible if not host.is_known_to_lack(job.id, checkpoint)]
         latest_arrival = max((host.since for host in possible), default=-inf)
         if any(host.in_touch and not host.has_told_of(job.id) for host in awaited):

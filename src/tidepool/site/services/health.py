@@ -146,8 +146,8 @@ class Health:
         return max(known.failures.values(), key=lambda each: each.at, default=None) if known else None
 
     def has_untried_host(self, job: Job) -> bool:
-        tried = self.failed_on(job)
-        return any(host not in tried for host in self._eligible(job))
+        tried, closed = self.failed_on(job), self._closed_labs(job)
+        return any(host not in tried and host.lab not in closed for host in self._eligible(job))
 
     def has_failed_everywhere(self, job: Job, outcome: Outcome) -> bool:
         """In that way. A host that has only just left may be back soon."""
@@ -212,13 +212,13 @@ class Health:
                 each for each in self._witnesses(job, kind) if each is host or each.name in record.faults
             }
             eligible = self._eligible(job, self._clock.now - self._tuning.cheap_rerun_seconds)
+            # A plain exit is seldom a host's fault, so it does not wait for a lab that cannot run the job.
+            closed = self._closed_labs(job) if kind is Kind.EXIT and outcome.cause is not Cause.KILLED else ()
+            eligible = (each for each in eligible if each is host or each.lab not in closed)
             return not self._are_enough(witnesses, LABS_TO_BLAME[kind], eligible)
         if self._jobs[job.id].exits > 1:
             return False
-        has_saved_here = record.saved is not None and record.saved.checkpoint.epoch == instance.epoch
-        is_newly_moved = instance.epoch > 1 and not has_saved_here
-        fails_others = any(other != job.id for other in known.accused)
-        return (is_newly_moved or fails_others) and instance.ran_seconds < self._tuning.cheap_rerun_seconds
+        return instance.ran_seconds < self._tuning.cheap_rerun_seconds
 
     def cannot_be_set_up(self, job: Job) -> bool:
         """Whether the job is to blame, and not the hosts."""
@@ -292,6 +292,13 @@ class Health:
     def _failures(self, job: Job) -> list[Failure]:
         known = self._jobs.get(job.id)
         return list(known.failures.values()) if known else []
+
+    def _closed_labs(self, job: Job) -> set[Lab]:
+        """Those that have failed it again and again, and never got as far as starting it."""
+        failures = self._failures(job)
+        started = {each.host.lab for each in failures if each.kind in (Kind.START, Kind.EXIT)}
+        labs = {each.host.lab for each in failures} - started
+        return {lab for lab in labs if self._jobs[job.id].counts[lab] >= REPEATED}
 
     def _count(self, known: _JobHealth, host: Host) -> None:
         """The job backs off from the host at once, and from the lab once failures there are a pattern."""
