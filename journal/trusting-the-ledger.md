@@ -38,6 +38,13 @@ When every other node is down or old too, nothing in a folder's contents shows t
 **A wrong guess:** that refusing clients was enough. The stale leader heard the newer list of brokers, announced its own with a higher
 version, and so told the real brokers that they were revoked. A doubted ledger now announces nothing, and one that lacks a listed broker halts.
 
+**A snapshot of whole disks** needs a witness that was not in it. Controllers were not enough: one that is as old vouched at once, before its hosts
+had called, and a ledger from before any controller had joined needed nobody. Now a controller that has met no host must bring hosts, and nobody
+vouches by absence. Clients carry a stamp too, since an idle pool's hosts hear of no queued job. If every witness is off or as old, nothing can tell.
+
+**Accepting a copy** at first only skipped ids. A host that called three seconds later then halted the pool again, and meanwhile epochs could be
+reused. It is now a whole recovery. It does not wait for controllers, which give back a lost withdrawal whenever they come.
+
 ## Restores
 Controllers keep the last 4,000 cancellations and revocations, sealed and numbered, and a recovered ledger repeats them before it serves
 anyone. Holding every job instead is the fallback, for when no controller has them all. Running jobs still cannot carry on from a later

@@ -96,3 +96,44 @@ def test_failovers_drop_no_usage_and_count_none_twice():
     pool.wait(2)
     (ada,) = pool.core.meter.report(pool.core.accounts.get("ada"), None, None).users
     assert ada.slot_seconds == 30 + 70 + 5 + 2
+
+
+def test_a_withdrawal_is_given_back_even_after_the_administrator_has_gone_on_without_it():
+    pool = Witnessed()
+    stamp = pool.withdraw_and_restore()
+    pool.core.doubts.accept()
+    assert pool.core.accounts.authenticate("ada-token")
+    pool.connect("north", stamp=stamp)
+    refused(Code.UNAUTHENTICATED, pool.core.accounts.authenticate, "ada-token")
+    assert pool.record(pool.unwanted).state is JobState.CANCELLED
+
+
+def start_from_disk_with_new_controllers(pool):
+    stamp = pool.core.stamp()
+    pool.restart()
+    pool.core.doubts.begin(copied=False)
+    for campus in ("north", "south"):
+        hello = site.SiteHello(f"{campus}:1", stamp, is_new=True)
+        pool.links[campus] = pool.core.sites.connect(f"{campus}-site", hello)
+    pool.wait(60)
+
+
+def test_controllers_that_started_from_disk_too_do_not_vouch_without_a_host():
+    pool = Pool()
+    start_from_disk_with_new_controllers(pool)
+    assert "needs a host" in refused(Code.UNAVAILABLE, pool.submit)
+    pool.report("north", "north-a1")
+    pool.wait(1)
+    refused(Code.UNAVAILABLE, pool.submit)
+    pool.wait(3)
+    assert pool.submit()
+
+
+def test_a_ledger_from_before_any_controller_joined_does_not_vouch_for_itself():
+    pool = Pool()
+    pool.ledger = {key: value for key, value in pool.ledger.items() if not key.endswith("-site")}
+    pool.ledger = {key: value for key, value in pool.ledger.items() if not key.startswith("posting/")}
+    pool.restart()
+    pool.core.doubts.begin(copied=False)
+    pool.wait(60)
+    refused(Code.UNAVAILABLE, pool.submit)

@@ -3,6 +3,7 @@
 import os
 import shutil
 import sqlite3
+import ssl
 import subprocess
 import sys
 from contextlib import closing, contextmanager, suppress
@@ -14,6 +15,7 @@ from tests.server.test_broker_faults import assert_refuses
 from tidepool.broker.recovery import recover
 from tidepool.client import Client
 from tidepool.local.plan import new_plan, regular_fleet
+from tidepool.model.errors import TidepoolError
 from tidepool.model.spec import JobSpec
 from tidepool.model.views import Role
 
@@ -134,6 +136,72 @@ def test_three_old_disks_give_out_no_used_id(brokers):
     assert lost not in pool.acknowledged.values()
 
 
+def roll_back_whole_disks(pool, old):
+    """As a snapshot of each machine would: nothing shows that its folder is a copy."""
+    pool.pool.kill(*old)
+    for name, copy in old.items():
+        pool.restore(name, copy)
+        (pool.folder(name).data / "origin.stat").unlink(missing_ok=True)
+
+
+def test_a_host_is_heard_before_snapshots_of_every_server_take_a_job(brokers):
+    pool = brokers(1, hosts=1)
+    old = {name: pool.photograph(name) for name in ("broker1", *controllers(pool))}
+    pool.submit(1)
+    with pool.client() as client:
+        client.wait(pool.acknowledged["job-0"])
+    (host,) = pool.pool.with_role(Role.HOST)
+    pool.pool.pause(host.name)
+    roll_back_whole_disks(pool, old)
+    earlier = pool.log("broker1").count("has connected")
+    pool.pool.start(*old)
+    pool.eventually(lambda: pool.log("broker1").count("has connected") > earlier)
+    assert_refuses(pool, "broker1", "needs a host")
+    pool.pool.resume(host.name)
+    pool.wait_until_it_says("broker1", "lost writes")
+
+
+def test_a_client_is_the_witness_when_every_node_has_gone_back(brokers):
+    pool = brokers(1)
+    old = {name: pool.photograph(name) for name in ("broker1", *controllers(pool))}
+    with Client(pool.pool.client_file) as client:
+        client.submit(JobSpec(("true",)))
+    roll_back_whole_disks(pool, old)
+    pool.pool.start(*old)
+    pool.wait_until_ready()
+    with (
+        Client(pool.pool.client_file, patience=0) as client,
+        pytest.raises(TidepoolError, match="lost writes"),
+    ):
+        client.submit(JobSpec(("true",)))
+
+
+def test_one_recovery_of_a_copy_is_enough_though_its_witness_comes_later(brokers):
+    pool = brokers(1)
+    old = pool.photograph("broker1")
+    with Client(pool.pool.client_file) as client:
+        lost = client.submit(JobSpec(("true",)))
+    pool.pool.kill("broker1", *controllers(pool))
+    pool.restore("broker1", old)
+    recover(pool.folder("broker1"))
+    pool.pool.start("broker1")
+    with Client(pool.pool.client_file, patience=20) as client:
+        assert client.submit(JobSpec(("true",))) != lost
+
+
+@pytest.mark.parametrize("role", list(Role))
+def test_a_node_does_not_start_on_a_damaged_certificate(brokers, tidepool, role):
+    pool = brokers(1, hosts=1)
+    name = pool.pool.with_role(role)[0].name
+    pool.pool.kill(name)
+    path = pool.folder(name).credentials.certificate
+    label, begin, rest = path.read_text().partition("-----BEGIN")
+    content = bytearray(ssl.PEM_cert_to_DER_cert(begin + rest))
+    content[-1] ^= 1  # in its signature, so that it still loads
+    path.write_text(label + ssl.DER_cert_to_PEM_cert(bytes(content)))
+    assert "is damaged" in tidepool(role, "run", pool.folder(name).path, check=False).stderr
+
+
 def test_a_lone_broker_takes_jobs_again_once_a_controller_has_vouched_for_its_disk(brokers):
     pool = brokers(1)
     pool.submit(1)
@@ -199,6 +267,7 @@ def test_one_jobs_results_do_not_stop_another_users(mount, brokers, tidepool, tm
     with Client(ada) as greedy, pool.client() as other:
         large = greedy.submit(JobSpec(("sh", "-c", "head -c 45000000 /dev/urandom > out")))
         pool.eventually(lambda: "left for all users" in greedy.status(large).reason)
+        assert "owner's quota" not in (reason := greedy.status(large).reason) and "larger quota" not in reason
         small = other.submit(JobSpec(("sh", "-c", "head -c 9000000 /dev/urandom > out; echo done")))
         pool.eventually(lambda: other.status(small).state == "succeeded")
 

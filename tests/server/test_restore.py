@@ -44,8 +44,8 @@ def restore(pool, backup, path):
             return dict(await read_all(await ledger.take()))
 
     pool.ledger = asyncio.run(restored())
+    del pool.ledger["doubt/pool"]  # as controllers do. An administrator's word skips ids by itself.
     pool.restart()
-    pool.core.doubts.accept()
 
 
 def test_restores_that_know_nothing_of_each_other_share_no_id_and_no_era(broker, tmp_path):

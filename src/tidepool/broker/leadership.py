@@ -52,6 +52,11 @@ class Leadership:
     def doubt(self) -> str:
         return self._reign.doubt if self._reign else ""
 
+    @property
+    def stamp(self) -> Stamp | None:
+        """Of the latest durable write."""
+        return self._reign.stamp if self._reign else None
+
     def reign(self) -> Reign:
         if self._reign is None:
             raise TidepoolError(Code.UNAVAILABLE, "This broker does not lead at present. Try again.")
@@ -122,18 +127,25 @@ class Leadership:
     async def _lead(
         self, term: Term, prepare: Callable[[BrokerCore], None], on_durable: Callable[[Stamp], None]
     ) -> None:
+        async def load() -> Reign:
+            log.info("Reading the ledger for term %s", term.id)
+            core = await asyncio.to_thread(self._build_core, await read_all(term), term.id)
+            loaded = Reign(core, term, on_durable)
+            loaded.apply(prepare)
+            return loaded
+
         was_asked = self._notes.wants_recovery()
-        is_accepted = was_asked and not await _recover(term)
-        log.info("Reading the ledger for term %s", term.id)
-        records = await read_all(term)
-        reign = Reign(await asyncio.to_thread(self._build_core, records, term.id), term, on_durable)
-        reign.apply(prepare)
-        if is_accepted:
-            reign.apply(lambda core: core.doubts.accept())
+        reign = await load()
         if was_asked:
+            has_halted = reign.halted is not None
+            # A copy may lack writes whose witnesses come only later, and one word must be enough for those.
+            if has_halted or reign.apply(lambda core: core.doubts.is_copy):
+                await _recover(term, has_halted=has_halted)
+                reign = await load()
+            reign.apply(lambda core: core.doubts.accept_recovered() if has_halted else core.doubts.accept())
+            log.warning("The ledger is accepted as it stands")
             self._notes.clear_recovery()
-        log.info("Leading in term %s, with %d records", term.id, len(records))
-        del records
+        log.info("Leading in term %s", term.id)
         self._reign = reign
         self._began.set()
         try:
@@ -149,19 +161,14 @@ class Leadership:
             self._began.clear()
 
 
-async def _recover(term: Term) -> bool:
-    """False if it has not halted."""
+async def _recover(term: Term, *, has_halted: bool) -> None:
     records = await read_all(term)
-    try:
-        batches = await asyncio.to_thread(recover, records)
-    except TidepoolError:
-        log.warning("The broker has not halted. The ledger is accepted as it stands.")
-        return False
-    batches[-1].update(review_of(records, is_logged=last_term_was_checked(records)))
+    batches = await asyncio.to_thread(recover, records, even_if_running=True)
+    if has_halted:
+        batches[-1].update(review_of(records, is_logged=last_term_was_checked(records)))
     for writes in batches:
         await term.write(writes)
-    log.warning("Recovered: the ledger is accepted as it stands")
-    return True
+    log.warning("Recovered: no number that a lost write may have used will be given out")
 
 
 async def _trim_heap() -> NoReturn:

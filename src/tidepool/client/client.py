@@ -12,7 +12,7 @@ from msgspec import structs
 from tidepool.client.admin import Admin
 from tidepool.client.calls import Caller, batches
 from tidepool.client.checkpoints import exported
-from tidepool.client.config import ClientConfig
+from tidepool.client.config import ClientConfig, client_file
 from tidepool.client.inputs import data_sources, input_sources
 from tidepool.client.progress import Progress, ignore
 from tidepool.client.transport import FOREVER, PATIENCE_SECONDS, Transport
@@ -67,8 +67,11 @@ class Client:
         on_outage: Callable[[str], None] = ignore,
         as_user: UserName | None = None,
     ) -> None:
-        self.config = config if isinstance(config, ClientConfig) else ClientConfig.load(config)
-        self._transport = Transport(self.config, patience=patience, on_outage=on_outage, as_user=as_user)
+        file = None if isinstance(config, ClientConfig) else client_file(config)
+        self.config = config if isinstance(config, ClientConfig) else ClientConfig.load(file)
+        self._transport = Transport(
+            self.config, patience=patience, on_outage=on_outage, as_user=as_user, client_file=file
+        )
         self._call = Caller(self._transport)
         self.admin = Admin(self._call, self.config)
 

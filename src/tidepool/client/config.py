@@ -15,6 +15,10 @@ VARIABLE = "TIDEPOOL_CONFIG"
 DEFAULT_PATH = "~/.config/tidepool/client.toml"
 
 
+def client_file(path: Path | str | None) -> Path:
+    return Path(path or os.environ.get(VARIABLE) or DEFAULT_PATH).expanduser()
+
+
 class ClientConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     brokers: Annotated[tuple[HostAndPort, ...], msgspec.Meta(min_length=1)]
     token: str
@@ -30,7 +34,7 @@ class ClientConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     @classmethod
     def load(cls, path: Path | str | None = None) -> "ClientConfig":
         """Read `path`, or else the file that TIDEPOOL_CONFIG names, or else the default one."""
-        file = Path(path or os.environ.get(VARIABLE) or DEFAULT_PATH).expanduser()
+        file = client_file(path)
         if not file.exists():
             raise TidepoolError(
                 Code.INVALID,

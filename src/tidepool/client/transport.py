@@ -14,18 +14,20 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable, Mapping
+from pathlib import Path
 from typing import Any, NamedTuple
 
 import msgspec
 
 from tidepool import linux
 from tidepool.client.config import ClientConfig
+from tidepool.client.last_stamp import LastStamp
 from tidepool.client.progress import ignore
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address, UserName
 from tidepool.model.limits import check_name
 from tidepool.model.problem import Problem
-from tidepool.model.routes import ACT_AS_HEADER
+from tidepool.model.routes import ACT_AS_HEADER, STAMP_HEADER
 from tidepool.net.addresses import LEADER_HEADER
 from tidepool.net.identity import Role, tls_name
 from tidepool.net.tls import visitor_context
@@ -89,7 +91,9 @@ class Transport:
         patience: float = PATIENCE_SECONDS,
         on_outage: Callable[[str], None] = ignore,
         as_user: UserName | None = None,
+        client_file: Path | None = None,
     ) -> None:
+        self._last_stamp = LastStamp(client_file)
         self._brokers = list(config.brokers)  # the most promising first
         self._context = _trusting(config.ca)
         self._authorization = {"Authorization": f"Bearer {config.token}"}
@@ -118,7 +122,7 @@ class Transport:
         an overload.
         """
         patience = self._patience if patience is None else patience
-        all_headers = {**self._authorization, **(headers or {})}
+        all_headers = {**self._authorization, **self._last_stamp.headers(), **(headers or {})}
         started, outage_began = time.monotonic(), None
         deadline, pause = FIRST_DEADLINE_SECONDS, 0.01
         while True:
@@ -176,6 +180,7 @@ class Transport:
         self._prefer(answer.headers.get(LEADER_HEADER))
         if response.status < 400:
             self._told = False
+            self._last_stamp.keep(answer.headers.get(STAMP_HEADER))
             return response
         error = _error_in(response)
         if error.code is Code.UNAVAILABLE:

@@ -99,7 +99,9 @@ class ControllerCore:
 
     def greet_broker(self) -> SiteHello:
         """The first message of each connection to the leader."""
-        return SiteHello(self._address, self._stamp or self._shown, can_deputise=True)
+        return SiteHello(
+            self._address, self._stamp or self._shown, can_deputise=True, is_new=not self._sessions
+        )
 
     def broker_lost(self, now: float) -> None:
         self._generations.clear()
@@ -319,6 +321,7 @@ class ControllerCore:
         earlier = self._sessions.get(host.name)
         if earlier and earlier.is_open and host.in_touch and host.run != hello.run:
             host.rival_copies.update((each.job, copy) for each in hello.holdings for copy in each.copies)
+            host.rival_heard_at = now
             return self._turn_rival_away(earlier, now)
         return None
 

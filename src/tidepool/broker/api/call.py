@@ -8,6 +8,7 @@ from tidepool.broker.core import BrokerCore
 from tidepool.broker.leadership import Leadership
 from tidepool.broker.vault.service import Vault
 from tidepool.model.ids import UserName
+from tidepool.model.job import Stamp
 from tidepool.net.calls import Reach
 
 T = TypeVar("T")
@@ -24,6 +25,7 @@ class Call:
     needs_admin: bool
     as_user: UserName | None
     subject: str  # the job or the name in the path
+    stamp: Stamp | None  # that the client was given earlier
 
     async def run(self, use: Use[T]) -> T:
         return await self.leadership.call(lambda core: use(core, self._user(core)))
@@ -37,4 +39,7 @@ class Call:
         )
 
     def _user(self, core: BrokerCore) -> UserName:
+        if self.stamp:
+            core.sites.witness(self.stamp)
+            core.require_running()
         return core.accounts.acting_user(self.token, self.as_user, self.needs_admin)

@@ -8,11 +8,11 @@ from aiohttp import web
 from tidepool.broker.api.call import Call
 from tidepool.broker.api.handlers import HANDLERS
 from tidepool.broker.api.openapi import describe_api
-from tidepool.broker.api.requests import acting_as, arguments_of, subject_of
+from tidepool.broker.api.requests import acting_as, arguments_of, stamp_shown, subject_of
 from tidepool.broker.api.throttle import Throttle
 from tidepool.broker.leadership import Leadership
 from tidepool.broker.vault.service import Vault
-from tidepool.model.routes import ROUTES, Route
+from tidepool.model.routes import ROUTES, STAMP_HEADER, Route
 from tidepool.net.calls import Reach
 from tidepool.net.http import bearer_token, json_response
 
@@ -28,8 +28,12 @@ def api_routes(leadership: Leadership, vault: Reach[Vault]) -> list[web.RouteDef
         async def handle(request: web.Request) -> web.Response:
             token = bearer_token(request)
             with throttle.admit(token, time.monotonic()):
-                call = Call(leadership, vault, token, route.admin, acting_as(request), subject_of(request))
-                return json_response(await handler(call, await arguments_of(request, route)))
+                who, subject, shown = acting_as(request), subject_of(request), stamp_shown(request)
+                call = Call(leadership, vault, token, route.admin, who, subject, shown)
+                response = json_response(await handler(call, await arguments_of(request, route)))
+            if route.method != "GET" and (stamp := leadership.stamp):
+                response.headers[STAMP_HEADER] = f"{stamp.sequence}/{stamp.term}/{stamp.seal}"
+            return response
 
         return web.route(route.method, route.path, handle)
 

@@ -1,13 +1,15 @@
 """Reads an HTTP request into its route's types, or refuses it."""
 
 import asyncio
+import re
 
 import msgspec
 from aiohttp import web
 
 from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.job import Stamp
 from tidepool.model.limits import check_job_id, check_name
-from tidepool.model.routes import ACT_AS_HEADER, MAX_BODY_BYTES, A, Q, Route
+from tidepool.model.routes import ACT_AS_HEADER, MAX_BODY_BYTES, STAMP_FORM, STAMP_HEADER, A, Q, Route
 
 BODY_SECONDS = 30.0
 
@@ -17,6 +19,11 @@ def acting_as(request: web.Request) -> str | None:
     if name is not None:
         check_name("user name", name)
     return name
+
+
+def stamp_shown(request: web.Request) -> Stamp | None:
+    parts = re.fullmatch(STAMP_FORM, request.headers.get(STAMP_HEADER, ""))
+    return Stamp(int(parts[1]), parts[2], parts[3]) if parts else None
 
 
 def subject_of(request: web.Request) -> str:

@@ -2,13 +2,14 @@
 
 | After | Until | Refused meanwhile |
 |---|---|---|
-| Any start from disk | Controllers have shown their stamps | New jobs |
-| A start from a copy of a folder | An administrator accepts it | Everything |
+| Any start from disk | Controllers have shown their stamps, and hosts too if those are new | New jobs |
+| A start from a copy of a folder | An administrator has it recovered | Everything |
 | A restore or a recovery | Every controller has shown the withdrawals it lost | All but the administrator |
 """
 
 from collections.abc import Iterable
 from contextlib import suppress
+from dataclasses import dataclass, field
 from math import inf
 
 import msgspec
@@ -24,12 +25,14 @@ from tidepool.broker.core.settings import Clock
 from tidepool.broker.core.storage import UPLOAD_COUNTER
 from tidepool.broker.notary import Notary
 from tidepool.model.errors import TidepoolError
+from tidepool.model.fleet import HostInfo
 from tidepool.model.job import Stamp
 from tidepool.model.site_messages import SiteHello
 from tidepool.model.views import Role, UserRequest
-from tidepool.model.withdrawals import Withdrawal, Withdrawn
+from tidepool.model.withdrawals import KEPT_WITHDRAWALS, Withdrawal, Withdrawn
 
-OTHER_WITNESSES_SECONDS = 1.5  # once one controller has been heard
+OTHER_CONTROLLERS_SECONDS = 1.5  # once one has been heard
+OTHER_HOSTS_SECONDS = 3.0
 LEAST_SKIP = 10**6
 MAY_BE_CANCELLED = (
     "the pool went back to an earlier ledger, and this job may have been cancelled since. "
@@ -59,6 +62,23 @@ def review_of(records: list[tuple[str, bytes]], *, is_logged: bool) -> dict[str,
     return {_KEY: msgspec.msgpack.encode(Doubt(review=review))}
 
 
+@dataclass
+class _RollCall:
+    """Of the members of one role. Once one has answered, the rest have only so long."""
+
+    patience: float
+    heard: set[str] = field(default_factory=set)
+    ends_at: float = inf
+
+    def hear(self, names: Iterable[str], now: float) -> None:
+        self.heard.update(names)
+        self.ends_at = min(self.ends_at, now + self.patience)
+
+    def is_over(self, enrolled: set[str], now: float) -> bool:
+        """Never for want of members, since an old ledger may be from before any had joined."""
+        return now >= self.ends_at or (bool(self.heard) and enrolled <= self.heard)
+
+
 class Doubts:
     def __init__(
         self,
@@ -75,21 +95,26 @@ class Doubts:
         self._control = control
         self._notary = notary
         self._clock = clock
-        self._heard: set[str] = set()
-        self._believe_at = inf
+        self._controllers = _RollCall(OTHER_CONTROLLERS_SECONDS)
+        self._hosts = _RollCall(OTHER_HOSTS_SECONDS)
+        self._hosts_are_spoken_for = False  # by a controller that had them before this ledger was read
 
     @property
     def is_grave(self) -> bool:
         """Then no controller is given a campus or a stamp."""
         return self._outbox.doubt.copied or self._outbox.doubt.review is not None
 
+    @property
+    def is_copy(self) -> bool:
+        return self._outbox.doubt.copied
+
     def explain(self) -> str:
         return self._outbox.doubt.explain()
 
     def begin(self, *, copied: bool) -> None:
         """The ledger has just been read from a lone broker's disk."""
-        doubt = self._outbox.doubt
-        self._settle(replace(doubt, unwitnessed=True, copied=copied or doubt.copied))
+        doubt, is_read = self._outbox.doubt, not self._outbox.began_empty
+        self._settle(replace(doubt, unwitnessed=is_read, copied=copied or doubt.copied))
 
     def witness(self, stamp: Stamp | None) -> None:
         if stamp:
@@ -103,13 +128,22 @@ class Doubts:
     def hear(self, name: str, hello: SiteHello) -> None:
         """Of a controller whose stamp has not halted the broker."""
         stamp = hello.stamp if hello.stamp and self._notary.made_stamp(hello.stamp) else None
-        if stamp:
-            self._heard.add(name)
-        self._believe_at = min(self._believe_at, self._clock.now + OTHER_WITNESSES_SECONDS)
+        self._controllers.hear([name] if stamp else [], self._clock.now)
+        self._hosts_are_spoken_for |= not hello.is_new
+        if not self._enrolled(Role.HOST):  # any that it has no record of get the same time to call
+            self._hosts.hear([], self._clock.now)
+        shown = None
+        if hello.withdrawals is not None and self._outbox.has_recovered:
+            shown = self._repeat_lost(hello.withdrawals)
         doubt = self._outbox.doubt
         if doubt.review:
-            doubt = replace(doubt, review=self._reviewed(doubt.review, name, stamp, hello.withdrawals))
+            doubt = replace(doubt, review=_reviewed(doubt.review, name, stamp, shown))
         self._settle(doubt)
+
+    def hear_hosts(self, lines: Iterable[HostInfo]) -> None:
+        """A controller passes on a host's stamp before it reports that host."""
+        if self._outbox.doubt.unwitnessed and (names := [each.name for each in lines if each.state.in_touch]):
+            self._hosts.hear(names, self._clock.now)
 
     def tick(self) -> None:
         if self._outbox.doubt.unwitnessed or self._outbox.doubt.review:
@@ -128,10 +162,21 @@ class Doubts:
             self._control.hold_all(MAY_BE_CANCELLED)
         self._settle(Doubt())
 
+    def accept_recovered(self) -> None:
+        """It may well be a copy, but the recovery has allowed for all that it lacks, except withdrawals."""
+        self._settle(Doubt(review=self._outbox.doubt.review))
+
+    def _enrolled(self, role: Role) -> set[str]:
+        return {each.name for each in self._members.of_role(role) if not each.revoked}
+
     def _settle(self, doubt: Doubt) -> None:
         """Stores what is left of it."""
-        controllers = {each.name for each in self._members.of_role(Role.SITE) if not each.revoked}
-        if controllers <= self._heard or self._clock.now >= self._believe_at:
+        controllers, now = self._enrolled(Role.SITE), self._clock.now
+        if (
+            doubt.unwitnessed
+            and self._controllers.is_over(controllers, now)
+            and (self._hosts_are_spoken_for or self._hosts.is_over(self._enrolled(Role.HOST), now))
+        ):
             doubt = replace(doubt, unwitnessed=False)
         if review := doubt.review:
             awaited = tuple(sorted(controllers.difference(review.heard)))
@@ -145,19 +190,16 @@ class Doubts:
             else:
                 self._outbox.put(_KEY, doubt)
 
-    def _reviewed(
-        self, review: Review, name: str, stamp: Stamp | None, shown: Iterable[Withdrawal] | None
-    ) -> Review:
-        later = (each for each in shown or () if each.number > review.last_withdrawal)
-        lost = sorted(filter(self._notary.made_withdrawal, later), key=lambda each: each.number)
-        for withdrawal in lost:
-            if withdrawal.number not in self._outbox.withdrawals:
+    def _repeat_lost(self, shown: Iterable[Withdrawal]) -> list[int]:
+        """However late a controller shows them. Returns the numbers of all that are genuine."""
+        genuine = sorted(filter(self._notary.made_withdrawal, shown), key=lambda each: each.number)
+        logged = self._outbox.withdrawals
+        forgotten_below = min(logged) if len(logged) >= KEPT_WITHDRAWALS else 0
+        for withdrawal in genuine:
+            if withdrawal.number > forgotten_below and withdrawal.number not in logged:
                 with self._outbox.repeating(withdrawal), suppress(TidepoolError):
                     self._repeat(withdrawal)
-        has_no_gap = not lost or lost[-1].number - review.last_withdrawal == len(lost)
-        was_there = review.sequence is not None and stamp is not None and stamp.sequence >= review.sequence
-        is_covered = review.is_covered or (shown is not None and has_no_gap and was_there)
-        return replace(review, heard=tuple(sorted({*review.heard, name})), is_covered=is_covered)
+        return [each.number for each in genuine]
 
     def _repeat(self, withdrawal: Withdrawal) -> None:
         name = withdrawal.name
@@ -173,3 +215,11 @@ class Doubts:
                 self._accounts.revoke(name)
             case Withdrawn.ADMIN_ROLE:
                 self._accounts.set_user(UserRequest(self._accounts.get(name).name, admin=False))
+
+
+def _reviewed(review: Review, name: str, stamp: Stamp | None, shown: list[int] | None) -> Review:
+    lost = [number for number in shown or () if number > review.last_withdrawal]
+    has_no_gap = not lost or lost[-1] - review.last_withdrawal == len(lost)
+    was_there = review.sequence is not None and stamp is not None and stamp.sequence >= review.sequence
+    is_covered = review.is_covered or (shown is not None and has_no_gap and was_there)
+    return replace(review, heard=tuple(sorted({*review.heard, name})), is_covered=is_covered)

@@ -70,6 +70,7 @@ class Outbox:
         self._sequence = max(self.floors.sequence, *self._terms.values(), 0)
         self._sealed: list[Batch] = []
         self._begin_batch()
+        self.began_empty = snapshot.is_empty
         if snapshot.is_empty:
             self.put_encoded(FORMAT_KEY, str(Format.LEDGER.version).encode())
         if not self.halt:
@@ -178,7 +179,7 @@ class Outbox:
         """Halts the broker for good if the stamp is genuine and the ledger lacks its write."""
         known = max(self._terms.get(stamp.term, 0), self.floors.sequence)
         if stamp.sequence > known and self._notary.made_stamp(stamp):
-            evidence = f"a node showed it write {stamp.sequence} of term {stamp.term}, which the ledger lacks"
+            evidence = f"it was shown write {stamp.sequence} of term {stamp.term}, which the ledger lacks"
             self.stop(stamp.sequence, evidence)
 
     @property

@@ -25,14 +25,17 @@ RECORDS_PER_BATCH = (900 << 10) // MAX_REPORTED_BYTES
 REASON = "the ledger was recovered after losing writes"
 
 
-def recover(pairs: Iterable[tuple[str, bytes]]) -> list[dict[str, bytes | None]]:
+def recover(
+    pairs: Iterable[tuple[str, bytes]], *, even_if_running: bool = False
+) -> list[dict[str, bytes | None]]:
     """Batches to commit in order. Only the last lifts the halt, so a recovery can be repeated."""
     snapshot = Snapshot(pairs)
     halt = snapshot.row(Table.HALT, ONLY, Halt)
-    if halt is None:
+    if halt is None and not even_if_running:
         raise TidepoolError(Code.CONFLICT, "The broker has not halted, so there is nothing to recover.")
+    shown = halt.shown_sequence if halt else 0
     sequences = (sequence for _, sequence in snapshot.rows(Table.TERM, int))
-    era = max(halt.shown_sequence, snapshot.floors().sequence, *sequences) // SEQUENCES_PER_ERA + 1
+    era = max(shown, snapshot.floors().sequence, *sequences) // SEQUENCES_PER_ERA + 1
     floors = Floors(
         era * SEQUENCES_PER_ERA, era * NUMBERS_PER_ERA, era * EPOCHS_PER_ERA, era * NUMBERS_PER_ERA
     )

@@ -103,7 +103,8 @@ class Doubt(Struct, frozen=True):
         if self.unwitnessed:
             return (
                 "The ledger has just been read from disk, and takes no job until a controller has confirmed "
-                f"that it is the latest. Start one, or {accept}."
+                "that it is the latest. One that has just started needs a host for that. "
+                f"Start them, or {accept}."
             )
         return ""
 

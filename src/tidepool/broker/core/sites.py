@@ -73,7 +73,7 @@ class Sites:
                 self._members.add(Member(name, Role.SITE, campus))
             else:
                 self._outbox.stop(0, f"it has no record of {name}, which has this pool's certificate")
-                self._witness(None)
+                self.witness(None)
 
     def connect(self, name: str, hello: SiteHello) -> LinkId:
         """A link that is refused for a halt or a doubt, or replaced by this one, is in `Batch.closes`."""
@@ -82,7 +82,7 @@ class Sites:
             self._close(replaced.link)
         link = self._last_link = self._last_link + 1
         self._names[link] = name
-        self._witness(hello.stamp)
+        self.witness(hello.stamp)
         if not self._outbox.halt:
             self._doubts.hear(name, hello)
             if self._doubts.is_grave or (self._members.get(name) or member).revoked:
@@ -109,6 +109,14 @@ class Sites:
             if link in self._names and not self._outbox.halt and (serves or isinstance(item, Stranger)):
                 self._handle(message.campus, item)
 
+    def witness(self, stamp: Stamp | None) -> None:
+        if stamp:
+            self._outbox.witness(stamp)
+        if self._outbox.halt:
+            self._postings.connected.clear()
+            for link in list(self._names):
+                self._close(link)
+
     def ask_tail(self, user: UserName, job: JobId, question: str, stream: Stream, after: int) -> bool:
         """Whether there is a runner to ask. Its answer, if one comes, is in `Batch.tails` under that id."""
         runner = self._storage.for_owner(user, job).runner
@@ -123,6 +131,7 @@ class Sites:
             case Change():
                 self._changes.apply(campus, item)
             case site_messages.Directory():
+                self._doubts.hear_hosts(item.hosts)
                 reported = (self._directory.report(campus, line) for line in item.hosts)
                 self._share(tuple(line for line in reported if line), but_not_with=campus)
                 self._dispatcher.wake()
@@ -136,7 +145,7 @@ class Sites:
                 if self._looks_after(campus, item.job):
                     self._storage.invite(item.host, item.job)
             case Witness():
-                self._witness(item.stamp)
+                self.witness(item.stamp)
             case Stranger():
                 self._readmit(campus, item)
             case _:
@@ -144,7 +153,7 @@ class Sites:
 
     def _readmit(self, campus: CampusName, stranger: Stranger) -> None:
         """A recovery takes back the hosts whose enrolment was lost, so that nobody need visit them."""
-        self._witness(stranger.stamp)
+        self.witness(stranger.stamp)
         if self._outbox.has_recovered and not self._outbox.halt and not self._members.get(stranger.host):
             with suppress(TidepoolError):  # its name, or its lab's, has since been given to something else
                 self._members.add(Member(stranger.host, Role.HOST, campus, stranger.lab))
@@ -172,14 +181,6 @@ class Sites:
     def _looks_after(self, campus: CampusName, job: JobId) -> bool:
         record = self._storage.record(job)
         return record is not None and looked_after_by(record) == campus
-
-    def _witness(self, stamp: Stamp | None) -> None:
-        if stamp:
-            self._outbox.witness(stamp)
-        if self._outbox.halt:
-            self._postings.connected.clear()
-            for link in list(self._names):
-                self._close(link)
 
     def _close(self, link: LinkId) -> None:
         del self._names[link]

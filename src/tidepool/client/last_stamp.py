@@ -1,0 +1,28 @@
+"""A client is the one witness of its own submissions that does not lose power with the pool (rule 15)."""
+
+import re
+from contextlib import suppress
+from pathlib import Path
+
+from tidepool.model.routes import STAMP_FORM, STAMP_HEADER
+
+
+class LastStamp:
+    """Kept beside the client file, if there is one and that can be done. A damaged one fails its seal."""
+
+    def __init__(self, client_file: Path | None) -> None:
+        self._path = client_file and client_file.with_name(f".{client_file.name}.stamp")
+        self._stamp = ""
+        if self._path:
+            with suppress(OSError, ValueError):
+                self._stamp = self._path.read_text()
+
+    def headers(self) -> dict[str, str]:
+        return {STAMP_HEADER: self._stamp} if re.fullmatch(STAMP_FORM, self._stamp) else {}
+
+    def keep(self, stamp: str | None) -> None:
+        if stamp and stamp != self._stamp:
+            self._stamp = stamp
+            if self._path:
+                with suppress(OSError):
+                    self._path.write_text(stamp)
