@@ -72,7 +72,7 @@ def test_a_file_that_is_cut_short_under_the_loop_ends_nothing():
     (cutter := threading.Thread(target=cut)).start()
     try:
         while errors.count(errno.ENODATA) < 200:
-            task = native.Task(-1, b"", file, address(mapped), 128, count=128)
+            task = native.Task(b"", file, address(mapped), 128, count=128)
             task.rows, task.prints, task.slots = map(address, (blocks.rows, blocks.prints, blocks.slots))
             errors.append(native.calls().scan(byref(native.Pass(address(key.bytes))), byref(task)))
     finally:

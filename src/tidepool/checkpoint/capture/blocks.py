@@ -53,9 +53,8 @@ class Blocks:
 class Files:
     """Where some blocks are read from."""
 
-    folder: int
     names: bytes  # each ends in a zero byte
-    force_open: Callable[[bytes], int]
+    force_open: Callable[[int, bytes], int]
     mapping: Mapping | None = None
 
 
@@ -84,6 +83,9 @@ class Readers:
         self._numbers, self._own = count(), threading.local()
         self._naming = threading.Lock()  # threads that hash at once mostly hand the interpreter to and fro
         native.calls().catch_bus_errors()
+
+    def begin(self, work: Callable[[], None]) -> Future[None]:
+        return self._threads.submit(work)
 
     def read(self, blocks: Blocks, files: Files) -> list[Future[None]]:
         left = blocks.rows["size"] - blocks.rows["position"].astype(np.uint64) * BLOCK
@@ -118,7 +120,7 @@ class Readers:
 
     def _read(self, whole: Blocks, span: slice, files: Files) -> None:
         blocks = whole.take(span)
-        task = native.Task(files.folder, files.names, -1, count=len(blocks.rows))
+        task = native.Task(files.names, -1, count=len(blocks.rows))
         task.rows, task.prints, task.slots = map(address, (blocks.rows, blocks.prints, blocks.slots))
         if files.mapping:
             task.mapped, task.mapped_blocks = files.mapping.address, files.mapping.blocks
@@ -127,7 +129,7 @@ class Readers:
                 self._own.scratch = self._held.scratch(next(self._numbers))
             task.scratch = self._own.scratch
         while (error := self._scan(task)) == errno.EACCES:
-            self._read_by_force(task, blocks.rows["name"], files)
+            self._read_by_force(task, blocks.rows, files)
         native.check(error)
         if is_tight:
             present, changed = blocks.rows["present"], blocks.rows["changed"]
@@ -138,11 +140,13 @@ class Readers:
     def _is_tight(self) -> bool:
         return self._held.memory_left < self._expected + MAX_THREADS * SCRATCH_PAGES
 
-    def _read_by_force(self, task: native.Task, names: Array, files: Files) -> None:
-        start, count = int(names[task.done]), task.count
-        task.file = files.force_open(files.names[start : files.names.index(0, start)])
+    def _read_by_force(self, task: native.Task, rows: Array, files: Files) -> None:
+        start, count = int(rows["name"][task.done]), task.count
+        task.file = files.force_open(
+            int(rows["folder"][task.done]), files.names[start : files.names.index(0, start)]
+        )
         try:
-            task.count = int(np.flatnonzero(names == start)[-1]) + 1
+            task.count = int(np.flatnonzero(rows["name"] == start)[-1]) + 1
             native.check(self._scan(task))
         finally:
             os.close(task.file)

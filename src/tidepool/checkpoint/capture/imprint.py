@@ -38,13 +38,13 @@ class Formers:
         files = files[np.lexsort((~np.array(times)[files], manifest.sizes[files]))]  # the newest first
         self._by_size, self._sizes = files.data, manifest.sizes[files].data
 
-    def namesakes(self, folder: int, names: list[bytes], joined: bytes) -> Array:
+    def namesakes(self, folder: int, names: list[bytes]) -> array[int]:
         """For each name, its entry in that directory, or -1."""
         known, entries = self._folders.get(folder, (b"", array("i")))
-        if known == joined:
-            return np.array(entries, np.int64)
+        if known == b"\0".join([*names, b""]):
+            return entries
         by_name = dict(zip(bytes(known).split(b"\0"), entries, strict=False))
-        return np.array([by_name.get(name, -1) for name in names], np.int64)
+        return array("i", [by_name.get(name, -1) for name in names])
 
     def of_like_size(self, size: int) -> int:
         """For a large file with a new name: the newest of about that size."""

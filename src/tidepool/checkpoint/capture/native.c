@@ -165,14 +165,13 @@ typedef struct {
     int32_t former;    /* its row in the last capture, or -1 */
     int32_t owner;
     uint16_t present, changed; /* a bit for each page */
-    uint32_t unused;
+    int32_t folder;    /* the descriptor of its file's folder */
 } Row;
 
 enum { HOLD_NONE, HOLD_CHANGED, HOLD_ALL };
 typedef struct { const Key *key; const Print (*formers)[PAGES]; Pool *pool; int64_t hold; } Pass;
 
 typedef struct {
-    int64_t folder;
     const char *names;
     int64_t file;       /* if not -1, the rows' one file, already open */
     const char *mapped; /* if not null, the first `mapped_blocks` of the rows' one file */
@@ -283,7 +282,7 @@ int scan(const Pass *pass, Task *task) {
         if (task->file < 0 && (own < 0 || opened != row->name)) {
             if (own >= 0) close(own);
             opened = row->name;
-            own = openat(task->folder, task->names + opened, O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_NOCTTY | O_CLOEXEC);
+            own = openat(row->folder, task->names + opened, O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_NOCTTY | O_CLOEXEC);
             if (own < 0) return errno;
         }
         if ((error = move(0, task->file < 0 ? own : task->file, buffer, size, at))) break;
@@ -297,10 +296,10 @@ int scan(const Pass *pass, Task *task) {
 typedef struct { int64_t mode, size, allocated, links, seconds, nanoseconds; uint64_t device, inode; } Status;
 
 /* The status of each of some names, which end in zero bytes. Returns 0 or an errno. */
-int look(int folder, const char *names, const uint32_t *starts, size_t count, Status *found) {
+int look(const int *folders, const char *names, const uint32_t *starts, size_t count, Status *found) {
     for (size_t i = 0; i < count; i++) {
         struct stat it;
-        if (fstatat(folder, names + starts[i], &it, AT_SYMLINK_NOFOLLOW)) return errno;
+        if (fstatat(folders[i], names + starts[i], &it, AT_SYMLINK_NOFOLLOW)) return errno;
         found[i] = (Status){it.st_mode, it.st_size, it.st_blocks * 512, it.st_nlink,
                             it.st_mtim.tv_sec, it.st_mtim.tv_nsec, it.st_dev, it.st_ino};
     }

@@ -16,7 +16,7 @@ HOLD_NONE, HOLD_CHANGED, HOLD_ALL = range(3)
 KEY_BYTES = PAGE + 192 + 160  # before the fingerprint of zeros
 ROW = [
     *(("size", "u8"), ("anchor", "u8"), ("name", "u4"), ("position", "u4"), ("former", "i4")),
-    *(("owner", "i4"), ("present", "u2"), ("changed", "u2"), ("unused", "u4")),
+    *(("owner", "i4"), ("present", "u2"), ("changed", "u2"), ("folder", "i4")),
 ]
 STATUS = [
     *((field, "i8") for field in ("mode", "size", "allocated", "links", "seconds", "nanoseconds")),
@@ -38,7 +38,7 @@ class Pass(Structure):
 
 class Task(Structure):
     _fields_ = (
-        *(("folder", c_int64), ("names", c_char_p), ("file", c_int64)),
+        *(("names", c_char_p), ("file", c_int64)),
         *(("mapped", c_void_p), ("mapped_blocks", c_uint64), ("scratch", c_uint64)),
         *(("rows", c_void_p), ("prints", c_void_p), ("slots", c_void_p)),
         *(("count", c_uint64), ("done", c_uint64)),
@@ -51,7 +51,7 @@ def calls() -> ctypes.CDLL:
     loaded.fingerprint.argtypes = c_void_p, c_void_p, c_size_t, c_void_p
     loaded.find_anchors.argtypes = c_void_p, c_size_t, c_void_p, c_int, c_void_p, c_size_t
     loaded.gather.argtypes = c_void_p, c_void_p, c_size_t, c_void_p
-    loaded.look.argtypes = c_int, c_char_p, c_void_p, c_size_t, c_void_p
+    loaded.look.argtypes = c_void_p, c_char_p, c_void_p, c_size_t, c_void_p
     loaded.madvise.argtypes = c_void_p, c_size_t, c_int  # libc's, since `mmap`'s keeps the lock
     loaded.use_vectors(1)
     return loaded

@@ -1,7 +1,8 @@
 """The part of a checkpoint that the job waits for: one pass over its still directory.
 
 Only content is compared, never times, because a write through `mmap` need not change them. One thread lists
-the folders while the others read their files. Entries are made of the listings once the job runs again.
+the folders while the others look at their names and read their files.
+Entries are made of the listings once the job runs again.
 """
 
 from __future__ import annotations
@@ -10,11 +11,13 @@ import errno
 import os
 import stat
 import threading
+from array import array
+from bisect import bisect_right
 from collections import deque
 from collections.abc import Iterator
 from concurrent.futures import Future
 from dataclasses import dataclass, field
-from functools import partial
+from functools import lru_cache, partial
 from itertools import islice
 from pathlib import Path
 
@@ -35,16 +38,24 @@ _KINDS = {
     stat.S_IFIFO: Kind.FIFO,
 }
 _TYPE_BITS = 0o170000
-_NAMES_AT_ONCE = 2048
-_OPEN_FOLDERS = 32
+_NAMES_AT_ONCE = 1024
+_FOLDERS_AT_ONCE = 24
+_OPEN_BATCHES = 4
+_FOLDER = os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW
+
+_Subfolder = tuple[bytes, int, int]  # its name, its number, and its entry in the last checkpoint
 
 
 @dataclass
-class _Listing:
-    first: int  # its names are numbered from here, in the order of listing
-    names: bytes  # sorted, and each ends in a zero byte
-    found: Array  # of `native.STATUS`
-    targets: dict[int, bytes] = field(default_factory=dict)
+class _Batch:
+    """Names that are looked at together. All names are numbered in the order of listing."""
+
+    first: int
+    names: list[bytes] = field(default_factory=list)
+    folders: array[int] = field(default_factory=lambda: array("i"))  # a descriptor for each
+    formers: array[int] = field(default_factory=lambda: array("i"))
+    descriptors: list[int] = field(default_factory=list)
+    tasks: list[Future[None]] = field(default_factory=list)
 
 
 def require_few(entries: int = 0, blocks: int = 0) -> None:
@@ -57,31 +68,34 @@ def require_few(entries: int = 0, blocks: int = 0) -> None:
 class Scan:
     def __init__(self, readers: Readers, formers: Formers | None, mapped: Mappings | None) -> None:
         self._readers, self._formers, self._mapped = readers, formers, mapped
+        self._batches = deque([_Batch(1)])  # the last is still being filled
+        self._contents: dict[int, range] = {}  # the numbers of each folder's names, sorted by name
+        self._found: dict[int, tuple[bytes, Array]] = {}  # each batch's names and their `native.STATUS`
+        self._targets: dict[int, bytes] = {}
         self._parts: list[Blocks] = []
-        self._listings: dict[int, _Listing] = {}  # by the number of the folder's name
-        self._reading: deque[tuple[int, list[Future[None]]]] = deque()
         self._linked: dict[Identity, int] = {}  # the name under which a file with several was read
-        self._modes = threading.Lock()  # held while a file has been made readable
+        self._true_modes: dict[Identity, int] = {}  # of files that were made readable for a moment
+        self._lock = threading.Lock()
         self._count, self._block_count, self._name_bytes = 1, 0, 0
 
     def run(self, top: Path) -> None:
         self._top = top.lstat()
         with Cursor(top, READ_AND_SEARCH) as cursor:
             try:
-                pending = [self._list(cursor.descriptor, 0, 0, self._top.st_mode)]
+                pending = [iter(self._list(cursor.descriptor, 0, 0, self._top.st_mode))]
                 while pending:
-                    for name, number, former, mode in pending[-1]:
-                        cursor.enter(name)
-                        pending.append(self._list(cursor.descriptor, number, former, mode))
-                        break
+                    for subfolder in pending[-1]:
+                        if (subfolders := self._visit(cursor, *subfolder)) is not None:
+                            pending.append(iter(subfolders))
+                            break
                     else:
                         pending.pop()
                         cursor.leave()
-                self._wait(0)
+                self._hand_over(0)
             except BaseException:
                 self._readers.stop()
-                for folder, _ in self._reading:
-                    os.close(folder)
+                for batch in self._batches:
+                    _close_all(batch.descriptors)
                 raise
 
     def finish(self) -> tuple[Iterator[Entry], Blocks]:
@@ -91,108 +105,145 @@ class Scan:
 
     def _entries(self, blocks: Blocks) -> Iterator[Entry]:
         yield Entry(0, b"", Kind.DIRECTORY, self._top.st_mode & MODE_BITS, _clamped(self._top.st_mtime_ns))
-        indices, count = np.zeros(self._count, np.int32), 1
+        indices, count = array("i", bytes(4 * self._count)), 1
         first_names: dict[Identity, int] = {}
-        pending = [self._contents(0)]
+        firsts = sorted(self._found)
+
+        @lru_cache(4)
+        def batch(first: int) -> list[tuple[bytes, tuple[int, ...]]]:
+            return list(zip(self._found[first][0].split(b"\0"), self._found[first][1].tolist(), strict=False))
+
+        pending = [iter(self._contents[0])]
         while pending:
-            for number, name, target, (mode, size, _, links, seconds, nanoseconds, *inode) in pending[-1]:
+            for number in pending[-1]:
+                first = firsts[bisect_right(firsts, number) - 1]
+                name, (mode, size, _, links, seconds, nanoseconds, device, inode) = batch(first)[
+                    number - first
+                ]
                 if (kind := _KINDS.get(mode & _TYPE_BITS)) is None:
                     continue
-                index, count = count, count + 1
+                index, count, owner = count, count + 1, number
                 if links > 1 and kind is not Kind.DIRECTORY:
-                    identity = inode[0], inode[1]
-                    if (first := first_names.setdefault(identity, index)) != index:
-                        yield Entry(len(pending), name, Kind.HARD_LINK, same_as=first)
+                    if (same_as := first_names.setdefault((device, inode), index)) != index:
+                        yield Entry(len(pending), name, Kind.HARD_LINK, same_as=same_as)
                         continue
-                    number = self._linked.get(identity, number)
-                indices[number] = index
+                    owner = self._linked.get((device, inode), number)
+                    mode = self._true_modes.get((device, inode), mode)
+                indices[owner] = index
                 time, size = _clamped(seconds * 10**9 + nanoseconds), size if kind is Kind.FILE else 0
-                yield Entry(len(pending), name, kind, mode & MODE_BITS, time, size, 0, target)
+                yield Entry(
+                    len(pending), name, kind, mode & MODE_BITS, time, size, 0, self._targets.get(number, b"")
+                )
                 if kind is Kind.DIRECTORY:
-                    pending.append(self._contents(number))
+                    pending.append(iter(self._contents.get(number, ())))
                     break
             else:
                 pending.pop()
-        blocks.rows["owner"] = indices[blocks.rows["owner"]]
+        self._found.clear()
+        blocks.rows["owner"] = np.frombuffer(indices, np.int32)[blocks.rows["owner"]]
 
-    def _contents(self, folder: int) -> Iterator[tuple[int, bytes, bytes, tuple[int, ...]]]:
-        listing = self._listings.pop(folder)
-        for index, name in enumerate(listing.names.split(b"\0")[:-1]):
-            yield listing.first + index, name, listing.targets.get(index, b""), listing.found.item(index)
+    def _visit(self, cursor: Cursor, name: bytes, number: int, former: int) -> list[_Subfolder] | None:
+        """If it returns any list, the cursor has entered the folder. Most have no need of that."""
+        mode = os.lstat(name, dir_fd=cursor.descriptor).st_mode
+        if mode & READ_AND_SEARCH != READ_AND_SEARCH:
+            self._hand_over(0)  # so that its own mode has been seen
+            cursor.enter(name)
+            return self._list(cursor.descriptor, number, former, mode)
+        folder = os.open(name, _FOLDER, dir_fd=cursor.descriptor)
+        try:
+            subfolders = self._list(folder, number, former, mode)
+        finally:
+            os.close(folder)
+        if subfolders:
+            cursor.enter(name)
+        return subfolders or None
 
-    def _list(
-        self, folder: int, number: int, former: int, mode: int
-    ) -> Iterator[tuple[bytes, int, int, int]]:
-        """Has its files read, and returns its folders."""
+    def _list(self, folder: int, number: int, former: int, mode: int) -> list[_Subfolder]:
+        found, inner = [], set()
         with os.scandir(folder) as scan:
-            found = [each.name for each in islice(scan, MAX_ENTRIES - self._count + 1)]
-        require_few(entries=self._count + len(found))
+            for each in islice(scan, MAX_ENTRIES - self._count + 1):
+                found.append(each.name)
+                if each.is_dir(follow_symlinks=False):
+                    inner.add(os.fsencode(each.name))
+        first, self._count = self._count, self._count + len(found)
+        require_few(entries=self._count)
+        self._contents[number] = range(first, self._count)
         names = sorted(os.fsencode("\0".join(found)).split(b"\0")) if found else []
-        joined = b"\0".join([*names, b""])
-        listing = self._listings[number] = _Listing(self._count, joined, np.empty(len(names), native.STATUS))
-        self._count += len(names)
-        formers = self._formers.namesakes(former, names, joined) if self._formers else np.full(len(names), -1)
-        ends = np.flatnonzero(np.frombuffer(b"\0" + joined, np.uint8) == 0).astype(np.uint32)
+        formers = self._formers.namesakes(former, names) if self._formers else array("i", [-1]) * len(names)
         for start in range(0, len(names), _NAMES_AT_ONCE):
-            span = slice(start, min(start + _NAMES_AT_ONCE, len(names)))
-            self._look(folder, listing, span, names[span], ends[span], formers[span])
-        types = listing.found["mode"] & _TYPE_BITS
-        self._name_bytes += len(joined)
-        for index in np.flatnonzero(types == stat.S_IFLNK).tolist():
-            listing.targets[index] = os.readlink(names[index], dir_fd=folder)
-            self._name_bytes += len(listing.targets[index])
-            require_fits(self._name_bytes)
+            batch, some = self._batches[-1], names[start : start + _NAMES_AT_ONCE]
+            batch.descriptors.append(os.dup(folder))
+            batch.names += some
+            batch.folders += array("i", batch.descriptors[-1:]) * len(some)
+            batch.formers += formers[start : start + _NAMES_AT_ONCE]
+            if len(batch.names) >= _NAMES_AT_ONCE or len(batch.descriptors) >= _FOLDERS_AT_ONCE:
+                self._hand_over(_OPEN_BATCHES)
         if mode & READ_AND_SEARCH != READ_AND_SEARCH:  # it can be searched only until the cursor leaves it
-            self._wait(0)
-        folders = np.flatnonzero(types == stat.S_IFDIR).tolist()
-        modes = listing.found["mode"]
-        return iter([(names[at], listing.first + at, int(formers[at]), int(modes[at])) for at in folders])
+            self._hand_over(0)
+        return (
+            [(name, first + at, formers[at]) for at, name in enumerate(names) if name in inner]
+            if inner
+            else []
+        )
 
-    def _look(
-        self, folder: int, listing: _Listing, span: slice, names: list[bytes], starts: Array, formers: Array
-    ) -> None:
-        found, first = listing.found[span], listing.first + span.start
-        with self._modes:
-            error = native.calls().look(folder, listing.names, address(starts), len(found), address(found))
-        native.check(error)
-        sizes = found["size"] * (found["mode"] & _TYPE_BITS == stat.S_IFREG)
+    def _hand_over(self, left_open: int) -> None:
+        """Gives the threads the last batch, and waits until no more than so many are under way."""
+        if (batch := self._batches[-1]).names:
+            self._batches.append(_Batch(batch.first + len(batch.names)))
+            batch.tasks.insert(0, self._readers.begin(partial(self._look, batch)))
+        while len(self._batches) - 1 > left_open:
+            for task in self._batches[0].tasks:  # the first adds the others
+                task.result()
+            _close_all(self._batches.popleft().descriptors)
+
+    def _look(self, batch: _Batch) -> None:
+        names, folders = b"\0".join([*batch.names, b""]), np.frombuffer(batch.folders, np.int32)
+        starts = np.flatnonzero(np.frombuffer(b"\0" + names, np.uint8) == 0).astype(np.uint32)
+        found = np.empty(len(folders), native.STATUS)
+        native.check(
+            native.calls().look(address(folders), names, address(starts), len(found), address(found))
+        )
+        self._found[batch.first] = names, found
+        self._count_up(name_bytes=len(names))
+        types = found["mode"] & _TYPE_BITS
+        for at in np.flatnonzero(types == stat.S_IFLNK).tolist():
+            self._targets[batch.first + at] = target = os.readlink(batch.names[at], dir_fd=batch.folders[at])
+            self._count_up(name_bytes=len(target))
+        sizes = found["size"] * (types == stat.S_IFREG)
         for at in np.flatnonzero((sizes > 0) & (found["links"] > 1)).tolist():
-            sizes[at] *= self._linked.setdefault(_identity(found[at]), first + at) == first + at
-        if not sizes.any():
-            return
+            sizes[at] *= self._linked.setdefault(_identity(found[at]), batch.first + at) == batch.first + at
+        formers = np.array(batch.formers, np.int64)
         if self._formers:
             for at in np.flatnonzero((sizes > BLOCK) & (formers < 0)).tolist():
                 formers[at] = self._formers.of_like_size(int(sizes[at]))
-        self._wait(_OPEN_FOLDERS)
-        folder, tasks = os.dup(folder), list[Future[None]]()
-        self._reading.append((folder, tasks))
-        force_open = partial(self._force_open, folder)
 
         def read(owners: Array, positions: Array, mapping: mappings.Mapping | None = None) -> None:
             self._parts.append(blocks := Blocks.blank(len(owners)))
             rows = blocks.rows
-            rows["size"], rows["name"], rows["owner"] = sizes[owners], starts[owners], first + owners
-            rows["position"] = positions
+            rows["folder"], rows["name"], rows["size"] = folders[owners], starts[owners], sizes[owners]
+            rows["owner"], rows["position"] = batch.first + owners, positions
             rows["former"] = self._formers.rows(formers[owners], positions) if self._formers else -1
-            tasks.extend(self._readers.read(blocks, Files(folder, listing.names, force_open, mapping)))
+            batch.tasks.extend(self._readers.read(blocks, Files(names, self._force_open, mapping)))
 
         counts = -(-sizes // BLOCK)
         is_sparse = (sizes > BLOCK) & (2 * found["allocated"] < sizes)
         for at in np.flatnonzero(is_sparse | (sizes >= mappings.MIN_BYTES)).tolist():
-            size, open_it = int(sizes[at]), partial(force_open, names[at])
+            size, open_it = int(sizes[at]), partial(self._force_open, batch.folders[at], batch.names[at])
             positions = self._positions(open_it(), size) if is_sparse[at] else None
-            self._count_blocks(int(counts[at]) if positions is None else len(positions))
+            self._count_up(blocks=int(counts[at]) if positions is None else len(positions))
             positions = np.arange(counts[at]) if positions is None else positions
             mapping = self._mapped.of(_identity(found[at]), size, open_it) if self._mapped else None
             read(np.full(len(positions), at), positions, mapping)
             counts[at] = 0
         if total := int(counts.sum()):
-            self._count_blocks(total)
+            self._count_up(blocks=total)
             owners = np.repeat(np.arange(len(counts)), counts)
             read(owners, np.arange(total) - (np.cumsum(counts) - counts)[owners])
 
     def _force_open(self, folder: int, name: bytes) -> int:
-        with self._modes:
+        with self._lock:
+            status = os.lstat(name, dir_fd=folder)  # another of its names may be looked at meanwhile
+            self._true_modes[status.st_dev, status.st_ino] = status.st_mode
             return open_file(folder, name, force=True)
 
     def _positions(self, file: int, size: int) -> Array:
@@ -209,15 +260,17 @@ class Scan:
         positions: Array = np.repeat(offsets, lengths) + np.arange(blocks)
         return positions
 
-    def _count_blocks(self, more: int) -> None:
-        self._block_count += more
+    def _count_up(self, blocks: int = 0, name_bytes: int = 0) -> None:
+        with self._lock:
+            self._block_count += blocks
+            self._name_bytes += name_bytes
         require_few(blocks=self._block_count // 2)  # up to half of them may turn out to be holes
+        require_fits(self._name_bytes)
 
-    def _wait(self, folders_left: int) -> None:
-        while len(self._reading) > folders_left:
-            for task in self._reading[0][1]:
-                task.result()
-            os.close(self._reading.popleft()[0])
+
+def _close_all(descriptors: list[int]) -> None:
+    for descriptor in descriptors:
+        os.close(descriptor)
 
 
 def _identity(status: Array) -> Identity:
