@@ -11,13 +11,14 @@ from aiohttp.test_utils import TestServer
 from tidepool.host import pipe
 from tidepool.host.instance.output import Spool
 from tidepool.host.lending import owner
-from tidepool.host.memory import Known, Memory, remember
+from tidepool.host.memory import Known, Memory
 from tidepool.host.runtime.spool_file import SpoolFile
 from tidepool.host.tasks import in_thread
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.host_messages import MAX_TAIL_BYTES, Welcome
 from tidepool.model.job import Head, Output, SegmentReceipt, Stamp, Stream
 from tidepool.net.pacer import Pacer
+from tidepool.node.checked_file import write_checked
 
 
 class FlakyVault:
@@ -166,7 +167,7 @@ async def test_a_pipe_to_a_vanished_peer_fails_after_giving_what_arrived(monkeyp
 
 def test_no_flipped_bit_of_a_state_file_is_believed(tmp_path):
     known, path = Known(15, Stamp(9, "term", "seal"), ("site:1",)), tmp_path / "known.json"
-    remember(path, known)
+    write_checked(path, known)
     content = path.read_bytes()
     for bit in range(8 * len(content)):
         path.write_bytes((int.from_bytes(content) ^ 1 << bit).to_bytes(len(content)))

@@ -2,28 +2,24 @@
 
 import asyncio
 import logging
-import re
-import zlib
 from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 
-import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from tidepool.durable import write_file
 from tidepool.host.tasks import in_thread
 from tidepool.model.host_messages import Welcome
 from tidepool.model.ids import Address
 from tidepool.model.job import Stamp
+from tidepool.node.checked_file import read_checked, write_checked
 
 log = logging.getLogger(__name__)
 
 Kept = TypeVar("Kept")
 
 WRITE_EVERY_SECONDS = 5.0  # a slightly old stamp only weakens a last defence, so writes are batched
-_CHECKED = re.compile(rb'(.*),"checksum":([0-9]+)}', re.DOTALL)
 
 
 class Known(Struct, frozen=True):
@@ -68,28 +64,19 @@ class Memory:
         known = self.known
         if known != self._written:
             try:
-                await in_thread(remember, self.path, known)
+                await in_thread(write_checked, self.path, known)
                 self._written = known
             except OSError as error:
                 log.warning("Cannot write %s: %s", self.path, error)
 
 
-def remember(path: Path, kept: object) -> None:
-    """As a JSON object, whose last field is a checksum of all that comes before it."""
-    fields = msgspec.json.encode(kept).removesuffix(b"}")
-    write_file(path, b'%b,"checksum":%d}' % (fields, zlib.crc32(fields)))
-
-
 def recall(path: Path, kind: type[Kept], on_damage: Callable[[str], None]) -> Kept:
     """What an earlier run wrote, or else the defaults, as on a new disk. 0.3.0 wrote no checksum."""
     try:
-        content = path.read_bytes()
-        if not (checked := _CHECKED.fullmatch(content)) or zlib.crc32(checked[1]) == int(checked[2]):
-            return msgspec.json.decode(content, type=kind)
+        return read_checked(path, kind)
     except FileNotFoundError:
         return kind()
     except ValueError:
-        pass
-    on_damage(path.name)
-    path.unlink()
-    return kind()
+        on_damage(path.name)
+        path.unlink()
+        return kind()

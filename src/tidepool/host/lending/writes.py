@@ -11,8 +11,9 @@ from pathlib import Path
 from tidepool import process_tree
 from tidepool.host.core import events
 from tidepool.host.core.wear import Diary
-from tidepool.host.memory import recall, remember
+from tidepool.host.memory import recall
 from tidepool.host.tasks import Tell, in_thread
+from tidepool.node.checked_file import write_checked
 
 log = logging.getLogger(__name__)
 
@@ -57,7 +58,7 @@ class WriteMeter:
         self._unrecorded += fresh
         if self._unrecorded > forgettable:
             try:
-                remember(self._path, self._diary)
+                write_checked(self._path, self._diary)
                 self._unrecorded = 0
             except OSError as error:
                 log.warning("Cannot write %s: %s", self._path, error)
