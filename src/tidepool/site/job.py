@@ -96,6 +96,7 @@ class Save:
         self.holders: list[Host] = []  # the hosts that are to hold its checkpoints
         self.replica: Host | None = None  # on another campus; no save waits for it
         self.neighbour: Host | None = None  # in the runner's lab, for drafts
+        self.no_drafts_until = -inf  # since no peer had the memory for one
 
     @property
     def is_rescue(self) -> bool:
@@ -108,6 +109,9 @@ class Save:
 
     def begin(self, capture: Capture, phase: SavePhase) -> None:
         self.capture, self.phase = capture, phase
+
+    def pause_drafts(self, until: float) -> None:
+        self.no_drafts_until, self.neighbour = until, None
 
     def stop(self) -> None:
         self.capture, self.phase = None, SavePhase.IDLE

@@ -47,6 +47,8 @@ class Copies:
         return len(job.save.holders) >= HOLDERS
 
     def send_draft(self, job: Job, capture: Capture, runner: Host, peer: Host) -> bool:
+        if self._state.clock.now < job.save.no_drafts_until:
+            return False
         sources = self._state.sources(job, capture.proposal.checkpoint)
         near = [runner] if runner in sources and _has_base(job, capture, peer) else sources
         return self._send(job, capture, near, runner, peer, Priority.SAVE, in_memory=peer.streams)

@@ -132,7 +132,7 @@ class Pacer:
             pace.interval, pace.slowed_by = affordable, tightest
         sparing = pace.disk_weight * max((disk.pressure for disk in pace.disks), default=0.0)
         pace.interval = max(pace.interval, min(sparing, asked or sparing))
-        if not runner.is_limited:
+        if not runner.is_limited and self._state.clock.now >= job.save.no_drafts_until:
             self._set_draft_interval(job, runner, wanted, cost)
 
     def _set_draft_interval(self, job: Job, runner: Host, wanted: float, cost: float) -> None:

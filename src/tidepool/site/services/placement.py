@@ -169,12 +169,15 @@ class Placement:
         def will_do(host: Host) -> bool:
             return host.lab is runner.lab and not host.is_limited and self._takes_copy(job, host, runner)
 
+        if self._state.clock.now < job.save.no_drafts_until:
+            return None
         if job.save.neighbour and will_do(job.save.neighbour):
             return job.save.neighbour
         returned = (host for host in self._state.present.get(job.id, ()) if host.has_base(job.id))
         if known := next(filter(will_do, returned), None):
             return known
-        return min(self._draw(runner.lab.hosts, will_do), key=lambda host: len(host.holdings), default=None)
+        drawn = self._draw(runner.lab.hosts, will_do)
+        return max(drawn, key=lambda host: host.room.free.memory / (1 + len(host.holdings)), default=None)
 
     def _best_holder(
         self,
