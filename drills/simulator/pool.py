@@ -110,6 +110,13 @@ class Pool:
         record = self._observer.records.get(job)
         return record.checkpoint if record else None
 
+    def protected(self, job: str) -> Checkpoint:
+        """What a restore would go on from."""
+        record = self._observer.records.get(job)
+        return (record and ((record.drafted_at and record.draft) or record.checkpoint)) or Checkpoint(
+            0, 0, "0"
+        )
+
     def hear(self, desktop: Desktop, report: Holding | Vitals | TransferFailed) -> None:
         if isinstance(report, TransferFailed):
             self.accounts.refusals[report.fault.value] += 1

@@ -1,0 +1,145 @@
+"""What saving costs a job and its host's owner, for Tidepool and the baselines alike."""
+
+from pathlib import Path
+
+import pytest
+from click.testing import CliRunner
+from msgspec.structs import replace
+
+from drills.scenario import Action, Churn, ClassChanges, Fault, Hosts, Load, read_scenario
+from drills.simulator import sweep, tables
+from drills.simulator.accounts import Part
+from drills.simulator.baselines.plans import PLANS
+from drills.simulator.clock import Clock
+from drills.simulator.costs import Costs
+from drills.simulator.figures import play
+from drills.simulator.slices import Slice, new_pool, play_slice
+from drills.simulator.streams import Load as Bytes
+from drills.simulator.streams import Stream
+from drills.simulator.wires import Wire
+from drills.trace import outages
+from tidepool.policy.tuning import Tuning
+
+CALM = replace(read_scenario(Path(__file__).with_name("tiny.toml")), churn=Churn(), faults=())
+HOSTS = sum(lab.hosts for lab in CALM.labs)
+both = pytest.mark.parametrize("policy", [Tuning(), PLANS["campus"]], ids=["tidepool", "campus"])
+
+
+def simulate(scenario, policy):
+    pool = new_pool(scenario, 1, policy, Costs())
+    return pool.accounts, play(pool, scenario, drain=False, each_hour=int)
+
+
+def lost(accounts, part):
+    return sum(hour.lost[part] for hour in accounts.hours)
+
+
+def with_jobs(scenario, **changes):
+    return replace(scenario, jobs=(replace(scenario.jobs[0], **changes),))
+
+
+def with_memory(scenario, memory):
+    labs = (tuple(replace(lab, memory=memory) for lab in campus.labs) for campus in scenario.campuses)
+    return replace(
+        scenario,
+        campuses=tuple(replace(c, labs=each) for c, each in zip(scenario.campuses, labs, strict=True)),
+    )
+
+
+@both
+def test_a_program_pays_for_its_own_saving_and_is_saved_less_often(policy):
+    plain, slow = simulate(CALM, policy)[0], simulate(with_jobs(CALM, save_time=5.0), policy)[0]
+    assert lost(plain, Part.OWN) == 0
+    assert lost(slow, Part.OWN) == pytest.approx(5 * (slow.saves + slow.drafts), rel=0.1)
+    assert slow.saves + slow.drafts < (plain.saves + plain.drafts) / 2
+
+
+@both
+def test_jobs_lose_the_agents_cpu_where_no_core_is_spare(policy):
+    spare, tight = (simulate(replace(CALM, hosts=Hosts(cores=cores)), policy)[0] for cores in (4, 1))
+    assert lost(tight, Part.CPU) > 10 * lost(spare, Part.CPU) > 0
+
+
+@both
+def test_two_holders_write_each_first_copy(policy):
+    scenario = replace(with_jobs(CALM, working_set=1, input_size=0), duration=900.0)
+    accounts, figures = simulate(
+        scenario, policy if isinstance(policy, Tuning) else replace(policy, local_copy=False, sends="delta")
+    )
+    assert 2 <= accounts.written / (len(accounts.jobs) * CALM.jobs[0].state[0]) < 3.2  # and perhaps a replica
+    assert figures["written_gb_a_host_a_day"]["mean"] == pytest.approx(accounts.written / 1e9 / HOSTS * 96)
+
+
+def test_a_directory_that_no_memory_holds_stalls_a_job_that_rewrites_it():
+    heavy = replace(with_jobs(CALM, change_time=3.0, memory=100 << 20), duration=600.0)
+    roomy, tight = (simulate(with_memory(heavy, memory), Tuning())[1] for memory in (1 << 30, 100 << 20))
+    assert roomy["lost_percent"] < 15 and tight["lost_percent"] > 80
+
+
+def test_a_draft_that_finds_no_memory_is_not_offered_again_at_once():
+    scenario = with_memory(with_jobs(CALM, working_set=190 << 20, change_time=1e4), CALM.jobs[0].memory)
+    accounts, _ = simulate(replace(scenario, duration=600.0, load=Load(backlog=1)), Tuning())
+    assert 0 < accounts.refusals["full"] < 10 * HOSTS
+
+
+def test_two_streams_share_one_load():
+    clock, arrived = Clock(), []
+    load = Bytes(clock, 100.0, lambda: arrived.append(clock.now))
+    first, second = (Stream(load, [Wire(name, 10.0, 1.0)]) for name in "ab")
+    first.pace(10)
+    clock.at(4.0, second.pace, 5)
+    clock.run(20.0, int)
+    assert (arrived, first.rate, second.rate) == ([pytest.approx(8.0)], 0, 0)
+
+
+def test_a_baselines_trial_does_not_wait_for_a_host_that_is_off():
+    scenario = replace(CALM, duration=900.0, faults=(Fault(600.0, Action.POWER_OFF, "north", 200.0),))
+    hosts = tuple(replace(scenario.faults[0], target=lab.name) for lab in CALM.campuses[0].labs[:1])
+    quick, slow = (
+        simulate(replace(scenario, faults=hosts), replace(PLANS["server"], trials=trials))[0]
+        for trials in (True, False)
+    )
+    assert lost(quick, Part.DETECTION) < 4 * len(quick.restores) < lost(slow, Part.DETECTION) / 10
+
+
+def test_a_ragged_class_change_takes_the_same_hosts_a_little_later():
+    sharp = ClassChanges(600.0, 600.0, 3600.0, 1.0, 0.5)
+    first, second = (
+        {each.nodes: each.at for each in outages(replace(CALM, churn=Churn(classes=classes)), 1)}
+        for classes in (sharp, replace(sharp, spread=300.0))
+    )
+    assert first.keys() == second.keys() and set(first.values()) == {600.0}
+    assert len(set(second.values())) == len(second) and all(600 < at < 900 for at in second.values())
+
+
+def test_a_blackout_takes_all_the_hosts_of_one_campus_twice_a_week():
+    scenario = replace(sweep.scenario_of("blackout", 167), churn=Churn())
+    campus_of = {node.name: node.campus for node in scenario.nodes() if node.lab}
+    blackouts = [each for each in outages(scenario, 1) if each.cause == "any-campus"]
+    assert [each.until - each.at for each in blackouts] == pytest.approx([7200, 7200])
+    for each in blackouts:
+        assert set(each.nodes) == {name for name in campus_of if campus_of[name] == campus_of[each.nodes[0]]}
+
+
+@both
+def test_a_slice_begins_with_the_faults_that_are_in_force(policy):
+    scenario = replace(
+        CALM, duration=4 * 3600.0, faults=(Fault(60.0, Action.POWER_OFF, "north-1", 4 * 3600.0),)
+    )
+    books = play_slice(Slice(scenario, 1, policy, Costs(), 2, 3, 1))
+    assert books.lent_in_window == pytest.approx((HOSTS - 4) * 3600)
+    assert books.kept_in_window > 7.5 * 3600 and not books.restores
+
+
+def test_the_machines_of_a_sweep_cover_each_hour_once(tmp_path, monkeypatch):
+    monkeypatch.setattr(sweep, "scenario_of", lambda variant, hours: replace(CALM, duration=5 * 3600.0))
+    monkeypatch.setattr(sweep.os, "environ", dict(sweep.os.environ))
+    options = "--variant small --policy tidepool --policy server --hours 2 --warm-up 0 --cores 1 --machines 3"
+    for machine in "012":
+        result = CliRunner().invoke(
+            sweep.main, [str(tmp_path / machine), *options.split(), "--machine", machine]
+        )
+        assert result.exit_code == 0, result.output
+    assert len(list(tmp_path.glob("*/*.books"))) == 3
+    rows = [[cell.strip() for cell in line.split("|")] for line in tables.of([tmp_path]).splitlines()[2:4]]
+    assert {(row[2], row[3]) for row in rows} == {("tidepool", "2"), ("server", "2")}
