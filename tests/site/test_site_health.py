@@ -228,3 +228,13 @@ def test_a_job_s_own_failures_elsewhere_are_no_evidence_that_it_cannot_start(end
     for machine in pool.machines.values():
         machine.has_been_broken = True
     pool.finish(job)
+
+
+def test_a_job_that_failed_once_on_the_only_sound_host_does_not_try_only_a_broken_lab(endings):
+    pool = Pool((*lab("north-a", 20), *lab("north-b", 1)))
+    spoil(pool, "north-a", Cause.CANNOT_START)
+    endings["north-b0"] = Outcome(Cause.KILLED)
+    job = pool.submit(SHORT)
+    pool.until(lambda: any(run.machine.node == "north-b0" for run in pool.starts(job)))
+    endings.clear()
+    pool.until_state(job, "succeeded", 60)

@@ -1,6 +1,6 @@
 """The run of a job that has a runner: healthy, moving, ended, or gone silent."""
 
-from tidepool.model.host_messages import InstanceReport, Phase
+from tidepool.model.host_messages import Ask, InstanceReport, Phase
 from tidepool.model.job import Cause, Ending, JobState, Outcome, Placement
 from tidepool.model.site_messages import End, Note
 from tidepool.site.fleet import Host
@@ -49,7 +49,7 @@ class Running:
         else:
             self._restoring.enter(job, RunPhase.RUNNING if job.run.move_after is None else RunPhase.MOVING)
         if is_at_work:
-            self._prove(job, runner, instance.epoch)
+            self._prove(job, runner, instance)
         if job.record.trial:
             state.change(job, Note(shown, "", void_trial=True))
             return
@@ -67,13 +67,19 @@ class Running:
         trouble, link = "" if has_ended else instance.trouble, self._saving.held_up_by(job)
         state.note(job, shown, *reasons.why_unsaved(job, runner, trouble, link, state))
 
-    def _prove(self, job: Job, runner: Host, epoch: int) -> None:
-        run, health = job.run, self._state.health
-        if run.proved_epoch == epoch or run.started_at is None:
+    def _prove(self, job: Job, runner: Host, instance: InstanceReport) -> None:
+        """Only the host's own word will do, since the report of an early end may be on its way."""
+        state, run = self._state, job.run
+        if run.proved_epoch == instance.epoch or run.started_at is None:
             return
-        if self._state.clock.reached(run.started_at + health.proof_seconds(job, runner)):
-            run.proved_epoch = epoch
-            health.ran_well(job, runner)
+        needed = state.health.proof_seconds(job, runner) if state.health.awaits_proof(job, runner) else None
+        if needed is None:
+            run.proved_epoch = instance.epoch
+        elif instance.ran_seconds >= needed:
+            run.proved_epoch = instance.epoch
+            state.health.ran_well(job, runner)
+        elif state.clock.reached(run.started_at + needed):
+            state.order(runner, Ask(job.id))
 
     def _move_or_order_save(self, job: Job, placement: Placement, runner: Host) -> None:
         """A move is a save at once, and then a restore from it."""

@@ -186,6 +186,10 @@ class Health:
         self._release(host)
         self._convict(job, (each for each in self._failures(job) if each.host is not host))
 
+    def awaits_proof(self, job: Job, host: Host) -> bool:
+        """Whether anything is held against the job, the host or its lab."""
+        return host in self._hosts or host.lab in self._labs or bool(self._failures(job))
+
     def proof_seconds(self, job: Job, host: Host) -> float:
         """How long an instance must run to show that job and host work: well past where either failed."""
         on_host = self._hosts[host].accused.values() if host in self._hosts else ()
