@@ -3,7 +3,7 @@
 import pytest
 
 from tests.broker_core.harness import Pool
-from tidepool.broker.core.uplinks import CLAIM_SECONDS, Way
+from tidepool.broker.core.uplinks import CATCH_UP_LEASE_SECONDS, CLAIM_SECONDS, Way
 from tidepool.model.fleet import CampusPlan
 from tidepool.model.site_messages import Load
 from tidepool.model.views import Member, Role
@@ -38,3 +38,19 @@ def test_vaults_halve_a_way_only_while_both_use_it(pool):
 def test_vaults_make_way_for_checkpoints_but_never_stop(pool):
     pool.say("north", Load(0, 0, 0, {}, uplink_granted=(900, 300)))
     assert rates(pool, "one", OUT, IN) == (50, 500)
+
+
+def test_a_ledger_s_catch_up_is_booked_at_both_ends_until_it_is_no_longer_renewed(pool):
+    postings = pool.core.uplinks._postings
+
+    def reserved():
+        (controller, *_) = postings.connected.values()
+        return {each.campus: each.reserved for each in postings._roster(controller).postings}
+
+    assert pool.core.uplinks.book_catch_up("two") == 400
+    assert reserved()["north"] == (400, 0)
+    pool.core.uplinks.book_catch_up("one")
+    assert reserved()["north"] == (0, 400)
+    pool.wait(CATCH_UP_LEASE_SECONDS + 1)
+    rates(pool, "one")
+    assert reserved()["north"] == (0, 0)

@@ -92,3 +92,14 @@ def test_a_guest_s_booking_lapses_even_if_its_job_has_since_come_to_this_campus(
     campus.adopt_held_job()
     campus.hear(seconds=30)
     assert not campus.core.host(TARGET).bookings
+
+
+def test_a_ledger_that_catches_up_takes_its_rate_of_the_uplink_first():
+    campus = Campus()
+    budget = int(campus.core.state.fleet.uplink.outward.budget)
+    campus.hear(guest("2", "copy"))
+    campus.core.reserve_for_ledger((budget - 2 * MIB, 0))
+    assert campus.hear()["copy"].rate <= max(2 * MIB, budget // 10)
+    assert campus.core._gauge.granted[0] >= budget - MIB
+    campus.core.reserve_for_ledger((0, 0))
+    assert campus.hear()["copy"].rate == 8 * MIB

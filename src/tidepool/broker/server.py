@@ -28,11 +28,14 @@ from tidepool.broker.recovery import Notes
 from tidepool.broker.replication.keeper import Keeper
 from tidepool.broker.replication.process import NEEDS_ETCD, client_endpoint, has_etcd, make_credentials
 from tidepool.broker.replication.storage import Storage
+from tidepool.broker.replication.throttle import Throttle
 from tidepool.broker.room import is_lack_of_room
 from tidepool.broker.tasks import first_of, until
 from tidepool.broker.vault.authority import Oracle, voters
 from tidepool.broker.vault.process import VaultProcess
+from tidepool.broker.vault.questions import BookCatchUp
 from tidepool.broker.vault.routes import routes as vault_routes
+from tidepool.broker.vault.service import Vault
 from tidepool.broker.web.routes import page_routes
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address
@@ -185,7 +188,9 @@ class Broker:
         credentials = await self._make_credentials()
         tls, source_ip = client_context(credentials), self._folder.source_ip
         async with client_session(tls, source_ip) as session:
-            keeper = Keeper(self._folder, self._storage, self._peers, credentials, session)
+            keeper = Keeper(
+                self._folder, self._storage, self._peers, credentials, session, Throttle(self._book_catch_up)
+            )
             ledger = EtcdLedger(
                 Gateway(session, self._endpoints),
                 partial(open_gateway, tls, source_ip, self._endpoints),
@@ -194,6 +199,9 @@ class Broker:
                 self._peers.refuses_connections,
             )
             await first_of(keeper.run(), self._lead_while_enrolled(ledger, keeper))
+
+    async def _book_catch_up(self) -> int:
+        return (await self._vault.reach(Vault.ask, BookCatchUp(self._folder.name))).rate
 
     async def _make_credentials(self) -> Credentials:
         (host, _), secret = split_address(self._folder.address), self._folder.pool_keys().secret

@@ -222,6 +222,7 @@ class Posting(Message, frozen=True):
     yours: bool
     deputy: Address | None = field(default=None, name="standby")  # the controller that would be given it next
     brokers: tuple[Address, ...] = ()  # those that stand on the campus
+    reserved: tuple[int, int] = (0, 0)  # of its uplink, out and in, while a broker's ledger catches up
 
 
 class Roster(Message, frozen=True):

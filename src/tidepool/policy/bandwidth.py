@@ -34,12 +34,16 @@ Band: TypeAlias = tuple[int, int]  # lower goes first
 Rank: TypeAlias = tuple[Band, float, int]
 
 
+def _nothing() -> None:
+    pass
+
+
 class Flow:
     """Callers set what they need before `request`, and afterwards only read."""
 
     __slots__ = (
+        "bypasses_vault",
         "ceiling",
-        "is_checkpoint",
         "is_fixed",
         "is_small",
         "links",
@@ -55,7 +59,12 @@ class Flow:
     )
 
     def __init__(
-        self, links: list[Link], size: int, priority: Priority, since: float, on_change: Callable[[], None]
+        self,
+        links: list[Link],
+        size: int,
+        priority: Priority,
+        since: float,
+        on_change: Callable[[], None] = _nothing,
     ) -> None:
         self.links = links
         self.size = size
@@ -65,7 +74,7 @@ class Flow:
         self.on_change: Callable[[], None] | None = on_change  # of its rate; None once it is closed
         self.ceiling = inf  # set by something other than these links
         self.is_fixed = False  # its host takes no second rate
-        self.is_checkpoint = False  # other bytes pass through a vault, or stay on the campus
+        self.bypasses_vault = False  # so the vaults must leave it room on an uplink
         self.is_small = True  # its size is trusted, so it is not given more than it could use
         self.rate = 0  # 0 until it starts, and never again
         self.told = 0

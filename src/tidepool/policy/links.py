@@ -5,10 +5,7 @@ from typing import Protocol
 
 from tidepool.model.fleet import CampusPlan, LabPlan
 from tidepool.model.ids import CampusName, LabName
-
-PAYLOAD_SHARE = 0.9  # the rest of a shared link's budget is for headers, acknowledgements, beats and output
-VAULTS_SHARE = 0.8  # of an uplink's budget, with checkpoints; the rest is for headers, bursts and late news
-VAULTS_LEAST_SHARE = 0.05  # out of what is never granted, so that checkpoints cannot starve them
+from tidepool.policy.tuning import LEDGER_SHARE, PAYLOAD_SHARE, VAULTS_LEAST_SHARE, VAULTS_SHARE
 
 
 class Link:
@@ -71,6 +68,10 @@ def left_for_vaults(plan: CampusPlan, granted: float) -> float:
     """Of one direction of that campus's uplink, while checkpoints are granted that rate on it."""
     budget = plan.uplink * plan.share
     return max(budget * VAULTS_SHARE - granted, budget * VAULTS_LEAST_SHARE)
+
+
+def rate_for_ledger(plan: CampusPlan) -> int:
+    return int(plan.uplink * plan.share * LEDGER_SHARE)
 
 
 class Plans:

@@ -2,6 +2,12 @@
 
 from msgspec import Struct
 
+# Shares of a link's budget. Brokers go by these too, so no one controller can change them.
+PAYLOAD_SHARE = 0.9  # is granted; the rest is for headers, acknowledgements, beats and output
+VAULTS_SHARE = 0.8  # of an uplink, with checkpoints; the rest is for headers, bursts and late news
+VAULTS_LEAST_SHARE = 0.05  # their floor, out of what is never granted
+LEDGER_SHARE = 0.4  # of the thinnest uplink that has a broker, while one of them catches up
+
 
 class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     # Pacing

@@ -98,6 +98,9 @@ class CampusCore:
         self.state.clock.now = now
         self._remote.dismiss_all_of(campus)
 
+    def reserve_for_ledger(self, rates: tuple[int, int]) -> None:
+        self._gauge.reserve(rates)
+
     def witness(self, stamp: Stamp) -> None:
         self.state.to_broker.append(Witness(stamp))
 

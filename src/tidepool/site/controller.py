@@ -294,6 +294,7 @@ class ControllerCore:
         for posting in self._roster.postings:
             if campus := self._campuses.get(posting.campus):
                 campus.state.fleet.has_broker = bool(posting.brokers)
+                campus.reserve_for_ledger(posting.reserved)
 
     def _may_serve(self, campus: CampusName) -> bool:
         return any(

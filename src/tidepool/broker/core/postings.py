@@ -70,6 +70,7 @@ class Postings:
         self._awaited_since = 0.0
         self._reviewed_at = clock.now
         self._woke_at = -inf
+        self._reserved: dict[CampusName, tuple[int, int]] = {}
 
     def arrive(self, controller: Controller) -> None:
         if not self.connected:
@@ -109,6 +110,12 @@ class Postings:
         if not self._awaited:  # or each controller's return to a new leader would move thousands of hosts
             announce |= self._name_deputies()
         if announce:
+            self._announce()
+
+    def reserve(self, rates: dict[CampusName, tuple[int, int]]) -> None:
+        """See `Posting.reserved`."""
+        if rates != self._reserved:
+            self._reserved = rates
             self._announce()
 
     def plans(self) -> tuple[CampusPlan, ...]:
@@ -210,6 +217,7 @@ class Postings:
                 each.controller == reader.name,
                 each.deputy,
                 self._members.brokers(campus),
+                self._reserved.get(campus, (0, 0)),
             )
             for campus, each in sorted(self.appointments.items())
         )

@@ -1,4 +1,4 @@
-"""Divides among the brokers' vaults what checkpoints leave of each campus's uplink."""
+"""The brokers' part of each uplink: a booking for a ledger that catches up, and what is left for vaults."""
 
 from collections import Counter
 from math import inf
@@ -12,10 +12,11 @@ from tidepool.broker.core.postings import Postings
 from tidepool.broker.core.settings import Clock
 from tidepool.model.ids import CampusName
 from tidepool.model.views import Role
-from tidepool.policy.links import left_for_vaults
+from tidepool.policy.links import left_for_vaults, rate_for_ledger
 
 ASK_SECONDS = 0.25  # how often a vault asks for its shares while it uses any
 CLAIM_SECONDS = 4 * ASK_SECONDS
+CATCH_UP_LEASE_SECONDS = 3.0
 
 
 class Way(NamedTuple):
@@ -37,10 +38,23 @@ class UplinkDivider:
         self._dispatcher = dispatcher
         self._clock = clock
         self._claims: dict[str, tuple[float, tuple[Way, ...]]] = {}
+        self._catch_up_until = -inf
+
+    def book_catch_up(self, broker: str) -> int:
+        """Has the controllers keep a rate free, from each other broker's campus to that one's. 0 for none."""
+        campuses = self._campuses()
+        if (home := campuses.get(broker)) is None or not (others := set(campuses.values()) - {home}):
+            return 0
+        rate = min(rate_for_ledger(self._members.plan(campus)) for campus in campuses.values())
+        self._catch_up_until = self._clock.now + CATCH_UP_LEASE_SECONDS
+        self._postings.reserve({home: (0, rate)} | dict.fromkeys(others, (rate, 0)))
+        return rate
 
     def share(self, broker: str, using: tuple[Way, ...]) -> Shares:
         """The vaults that use a way get equal parts. One that does not is told the part that it would get."""
-        campuses = {member.name: member.campus for member in self._members.of_role(Role.BROKER)}
+        if self._clock.now > self._catch_up_until:
+            self._postings.reserve({})
+        campuses = self._campuses()
         self._claims[broker] = (self._clock.now, using)
         rivals: Counter[Way] = Counter()
         for name in campuses.keys() - {broker}:
@@ -54,3 +68,6 @@ class UplinkDivider:
                 left = left_for_vaults(self._members.plan(campus), taken[way.inward])
                 rates.append((way, int(left / (1 + rivals[way]))))
         return Shares(tuple(rates), campuses)
+
+    def _campuses(self) -> dict[str, CampusName]:
+        return {member.name: member.campus for member in self._members.of_role(Role.BROKER)}

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import secrets
 import sqlite3
+from asyncio.subprocess import Process
 from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager, suppress
 from functools import partial
@@ -32,6 +33,7 @@ from tidepool.broker.replication.process import (
     running_etcd,
 )
 from tidepool.broker.replication.storage import Salvage, Storage
+from tidepool.broker.replication.throttle import Throttle
 from tidepool.broker.replication.upkeep import Upkeep
 from tidepool.broker.replication.watch import Watch
 from tidepool.broker.room import NoRoom
@@ -56,7 +58,9 @@ class Keeper:
         peers: BrokerPeers,
         credentials: Credentials,
         session: aiohttp.ClientSession,
+        throttle: Throttle,
     ) -> None:
+        self._throttle = throttle
         self._folder = folder
         self._me = folder.address
         self._storage = storage
@@ -133,18 +137,24 @@ class Keeper:
             self._stand(Standing())
             raise
         names = ",".join(f"{_member_name(member.broker)}={member.peer_urls[0]}" for member in members)
-        async with self._member({"INITIAL_CLUSTER_STATE": "existing", "INITIAL_CLUSTER": names}, members):
+        settings = {"INITIAL_CLUSTER_STATE": "existing", "INITIAL_CLUSTER": names}
+        async with self._member(settings, members) as process:
             async with asyncio.timeout(CATCH_UP_SECONDS):
-                await self._catch_up(cluster, next(each for each in members if each.broker == self._me))
+                throttle = self._throttle
+                await first_of(self._draw_level(cluster), throttle.keep_booked(), throttle.hold(process))
+                await self._take_seat(cluster, next(each for each in members if each.broker == self._me))
             await self._vote()
 
-    async def _catch_up(self, cluster: Cluster, me: Member) -> None:
+    async def _draw_level(self, cluster: Cluster) -> None:
         goal = (await cluster.status()).raft_index
         while True:
             with suppress(Unanswered):
                 if (await self._own.status()).raft_applied_index >= goal:
-                    break
+                    return
             await asyncio.sleep(STEP_SECONDS)
+
+    async def _take_seat(self, cluster: Cluster, me: Member) -> None:
+        await self._draw_level(cluster)  # with what was written while it was held back
         await self._audit.scrub()  # etcd sent it a copy of its leader's file, with any damage in that
         self._storage.may_vote()
         await cluster.take_seat(self._me, self._folder.name)
@@ -210,17 +220,17 @@ class Keeper:
         raise AssertionError("none returns")
 
     @asynccontextmanager
-    async def _member(self, settings: Mapping[str, str], members: list[Member]) -> AsyncIterator[None]:
+    async def _member(self, settings: Mapping[str, str], members: list[Member]) -> AsyncIterator[Process]:
         """Runs a new member on an empty directory, for as long as that is any use."""
         place = {"NAME": _member_name(self._me), **listening(self._folder.listen, self._me)}
         try:
             await self._storage.new_member(self._peers.standing.generation)
             async with (
-                running_etcd(self._storage.etcd, self._credentials, {**place, **settings}),
+                running_etcd(self._storage.etcd, self._credentials, {**place, **settings}) as process,
                 asyncio.TaskGroup() as tasks,
             ):
                 tasks.create_task(Watch(self._me, self._own, self._peers, self._notes).run(members))
-                yield
+                yield process
         finally:
             self._stand(Standing())
 

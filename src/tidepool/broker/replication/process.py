@@ -117,7 +117,7 @@ def listening(listen: Address, advertise: Address) -> dict[str, str]:
 @asynccontextmanager
 async def running_etcd(
     directory: Path, credentials: Credentials, settings: Mapping[str, str]
-) -> AsyncIterator[None]:
+) -> AsyncIterator[asyncio.subprocess.Process]:
     """Runs etcd for the length of the block, and ends the block with `MemberStopped` if it exits first."""
     tls = _tls_settings(credentials, await asyncio.to_thread(etcd_version))
     process = await asyncio.create_subprocess_exec(
@@ -132,7 +132,7 @@ async def running_etcd(
     exited.add_done_callback(lambda _: scope.reschedule(0) if inside else None)
     try:
         async with scope:
-            yield
+            yield process
     except TimeoutError:
         if not scope.expired():
             raise

@@ -40,6 +40,7 @@ class Answer(Struct, frozen=True):
     refusal: Problem | None = None
     brokers: Brokers = {}  # as the leader knows them; a write needs a majority of these
     shares: Shares | None = None
+    rate: int = 0
 
 
 class _Question(Struct, frozen=True, tag=True):
@@ -179,6 +180,13 @@ class ShareUplinks(_Question, frozen=True):
         return Answer(shares=core.uplinks.share(self.broker, self.using))
 
 
+class BookCatchUp(_Question, frozen=True):
+    broker: str
+
+    def put_to(self, core: BrokerCore) -> Answer:
+        return Answer(rate=core.uplinks.book_catch_up(self.broker))
+
+
 Question: TypeAlias = (
     WriteForJob
     | ReadInputs
@@ -192,6 +200,7 @@ Question: TypeAlias = (
     | FinishInputs
     | Fates
     | ShareUplinks
+    | BookCatchUp
 )
 
 

@@ -1,8 +1,8 @@
-"""How much of the campus's uplink is granted to checkpoints. The vaults pace themselves by the rest."""
+"""Shares the uplink with the brokers: books a rate for their ledger, and tells what is left for vaults."""
 
 from math import ceil, inf
 
-from tidepool.policy.bandwidth import LinkScheduler
+from tidepool.policy.bandwidth import Flow, LinkScheduler, Priority
 from tidepool.policy.links import Duplex, Link
 
 STEPS = 10  # of the budget, so that few changes are worth a message
@@ -14,8 +14,19 @@ class UplinkGauge:
         self._uplink = uplink
         self._links = links
         self._changed_at = -inf
+        self._reserved: list[Flow] = []
         self.granted = (0, 0)  # bytes a second, out and in
         self.next_wake = inf
+
+    def reserve(self, rates: tuple[int, int]) -> None:
+        """Out and in, ahead of all else."""
+        while self._reserved:
+            self._links.close(self._reserved.pop())
+        for link, rate in zip((self._uplink.outward, self._uplink.inward), rates, strict=True):
+            if rate:
+                flow = Flow([link], 0, Priority.RESTORE, -inf)
+                flow.ceiling, flow.is_small, flow.bypasses_vault = float(rate), False, True
+                self._reserved.append(self._links.request(flow))
 
     def has_moved(self, now: float) -> bool:
         shown = actual = (self._read(self._uplink.outward), self._read(self._uplink.inward))
@@ -29,5 +40,5 @@ class UplinkGauge:
     def _read(self, link: Link) -> int:
         if not link.granted:
             return 0
-        rate = sum(flow.rate for flow in self._links.moving(link) if flow.is_checkpoint)
+        rate = sum(flow.rate for flow in self._links.moving(link) if flow.bypasses_vault)
         return int(ceil(rate / link.budget * STEPS) * link.budget / STEPS)

@@ -46,7 +46,7 @@ class RemoteBookings:
             links = _home_links(*state.named((order.source.name, order.target.name)))
             changed = partial(self._changed, booking, host)
             booking.flow = flow = Flow(links, order.size, priority, state.clock.now - order.age, changed)
-            flow.ceiling, flow.is_checkpoint, flow.is_small = float(order.rate), True, False
+            flow.ceiling, flow.bypasses_vault, flow.is_small = float(order.rate), True, False
             state.links.request(flow)
         before = booking.flow.told
         state.links.grant()
@@ -68,7 +68,7 @@ class RemoteBookings:
         self.dismiss(order.job)
         size, now = sum(bundle.size for bundle in order.spec.bundles()), state.clock.now
         self._bookings[order.job] = booking = _Booking(order, sender, now)
-        booking.flow = flow = Flow(state.fleet.path_from_vault(host), size, Priority.RESTORE, now, _nothing)
+        booking.flow = flow = Flow(state.fleet.path_from_vault(host), size, Priority.RESTORE, now)
         flow.ceiling, flow.is_fixed = float(order.input_rate), True
         state.links.request(flow)
         state.links.grant()
@@ -121,7 +121,3 @@ class RemoteBookings:
 def _home_links(source: Host, target: Host) -> list[Link]:
     crossed = path(source, target)
     return (crossed[0::2] if source.local else []) + (crossed[1::2] if target.local else [])
-
-
-def _nothing() -> None:
-    pass

@@ -126,7 +126,7 @@ class Transfers:
             leg = Leg(f"{self._id_prefix}-{next(self._numbers)}", source, is_relay)
             granted = partial(self._granted, shipment, leg)
             leg.flow = flow = Flow(path(source, target), size, shipping.priority, since, granted)
-            flow.is_checkpoint, flow.owed, flow.ceiling = True, size // len(chosen), self._ceiling(job, leg)
+            flow.bypasses_vault, flow.owed, flow.ceiling = True, size // len(chosen), self._ceiling(job, leg)
             state.links.request(flow)
             shipment.legs.append(leg)
             state.watch(job, source)
