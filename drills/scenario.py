@@ -184,6 +184,7 @@ class Scenario(Struct, frozen=True):
     lab_link: Rate | None = None  # replaces every lab's link
     disk_rate: Rate = 200 * MB  # only a simulation can impose it
     hosts: Hosts = Hosts()
+    shared_power: tuple[tuple[Name, ...], ...] = ()  # groups of labs, as `power` names them in a fleet file
     campuses: tuple[CampusEntry, ...] = field(default=(), name="campus")
     sentinels: Name | None = None  # the only class of jobs that saves often enough to time a stall by
     load: Load = Load()
@@ -225,7 +226,14 @@ def read_scenario(path: Path) -> Scenario:
     hosts = scenario.hosts
     every_lab = {"link": scenario.lab_link, "slots": hosts.slots, "memory": hosts.memory, "disk": hosts.disk}
     given = {key: value for key, value in every_lab.items() if value}
-    scenario = structs.replace(scenario, campuses=tuple(_with(each, given) for each in scenario.campuses))
+    power = {lab: {"power": group[0]} for group in scenario.shared_power for lab in group}
+    campuses = (
+        structs.replace(
+            each, labs=tuple(structs.replace(lab, **given, **power.get(lab.name, {})) for lab in each.labs)
+        )
+        for each in scenario.campuses
+    )
+    scenario = structs.replace(scenario, campuses=tuple(campuses))
     if problem := _problem_with(scenario):
         raise TidepoolError(Code.INVALID, f"{path}: {problem}")
     return scenario
@@ -247,10 +255,6 @@ def _read_with_bases(path: Path, extended_by: tuple[Path, ...]) -> Scenario:
     return structs.replace(base, **given | {"faults": base.faults + own.faults})
 
 
-def _with(campus: CampusEntry, every_lab: dict[str, int]) -> CampusEntry:
-    return structs.replace(campus, labs=tuple(structs.replace(lab, **every_lab) for lab in campus.labs))
-
-
 def _problem_with(scenario: Scenario) -> str | None:
     if not scenario.labs:
         return "there is no fleet. Add [[campus]] and [[campus.lab]] tables."
@@ -265,6 +269,10 @@ def _problem_with(scenario: Scenario) -> str | None:
     known = set(names)
     if len(known) < len(names):
         return f"the name {next(name for name in names if names.count(name) > 1)} is taken. Choose another."
+    if unknown := {lab for group in scenario.shared_power for lab in group} - {
+        lab.name for lab in scenario.labs
+    }:
+        return f"`shared_power` names {min(unknown)}, and no lab has that name."
     servers = [node.name for node in scenario.nodes() if not node.lab]
     for fault in scenario.faults:
         if fault.target not in known:

@@ -50,14 +50,17 @@ VARIANTS = {
     "thin": Variant("thin"),
     "reboot": Variant("reboot"),
     "three-labs": Variant("surprise-building"),
+    "shared-power": Variant("shared-power"),
     "blackout": Variant("blackout"),
     "full": Variant("full", 2.0, 24),
     "whole": Variant("whole", 4.0, 24),
+    "whole-14": Variant("whole-14", 4.0, 24),
     "surprise": Variant("surprise"),
     "small": Variant("small", 0.15),
     "small-whole": Variant("small-whole", 0.7, 24),
+    "small-whole-14": Variant("small-whole-14", 0.7, 24),
 }
-USUAL = list(VARIANTS)[:9]
+USUAL = list(VARIANTS)[:11]
 
 
 class Task(NamedTuple):

@@ -32,6 +32,7 @@ OUTAGES = {
     "reboot": Group.HOSTS,
     "surprise": Group.BIGGEST_LAB,
     "three-labs": LABS_AT_ONCE,
+    "shared-power": LABS_AT_ONCE,
     "blackout": Group.ANY_CAMPUS,
 }
 Row = dict[str, str]
@@ -65,8 +66,14 @@ def of(folders: Iterable[Path]) -> str:
         name, found = {"Variant": variant, "Policy": policy}, _figures(results)
         lost.append(name | _lost(found, results))
         others.append(name | _others(found, results[0].scenario))
-        if after := found["restores"].get(OUTAGES.get(variant)):
-            outages.append(name | _outage(after))
+        if after := found["restores"].get(cause := OUTAGES.get(variant)):
+            times = {
+                (each.seed, hit.outage_at)
+                for each in results
+                for hit in each.books.restores
+                if hit.cause == cause
+            }
+            outages.append(name | {"Outages": str(len(times))} | _outage(after))
     hours = sum(result.seconds for results in groups.values() for result in results) / HOUR
     return "\n\n".join(
         [*(_table(rows) for rows in (lost, others, outages) if rows), f"{hours:.2f} core hours"]
@@ -113,7 +120,6 @@ def _others(found: dict[str, Any], scenario: Scenario) -> Row:
 
 def _outage(after: dict[str, Any]) -> Row:
     return {
-        "Outages": str(after["outages"]),
         "Jobs hit": str(after["count"]),
         "Stranded": str(after["stranded"]),
         "Down, s: median; p99": _numbers(after[f"down_seconds_p{rank}"] for rank in (50, 99)),
