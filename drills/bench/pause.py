@@ -88,7 +88,7 @@ class Bench:
         print(row, *latest, file=sys.stderr, flush=True)
 
     async def _ask(self) -> None:
-        self.worker.do(effects.SetDue(JOB, TICKET, None))
+        self.worker.do(effects.SetDue(JOB, TICKET))
         due = self.worker.place.folder / "scratch/control/due"
         while not due.exists() and self._heard[events.SafePoint].empty():
             await asyncio.sleep(0.002)

@@ -275,6 +275,21 @@ def test_a_capture_that_was_given_up_cannot_be_sealed(runner, work, base):
         capture.seal(1, 2)
 
 
+def test_an_interrupted_capture_stops_and_leaves_nothing(runner, work, base, monkeypatch):
+    monkeypatch.setattr(blocks, "SCRATCH_PAGES", 64)
+    follower, scan_part, parts = tracker_of(runner, work), blocks.Readers._scan, []
+
+    def interrupting(*arguments):
+        parts.append(follower.interrupt())
+        return scan_part(*arguments)
+
+    monkeypatch.setattr(blocks.Readers, "_scan", interrupting)
+    with pytest.raises(NoCopy):
+        follower.capture(None)
+    assert len(parts) <= blocks.MAX_THREADS  # of 32
+    assert follower.held.memory_bytes == 0
+
+
 def test_a_first_captures_memory_goes_when_it_is_saved_with_no_help_from_the_collector(runner, holder, work):
     (work / "state").write_bytes(noise(SIZE))
     gc.disable()

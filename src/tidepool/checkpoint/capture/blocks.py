@@ -15,7 +15,7 @@ from tidepool.checkpoint.capture import native
 from tidepool.checkpoint.capture.held import MAX_THREADS, SCRATCH_PAGES, HeldPages
 from tidepool.checkpoint.capture.mappings import Mapping
 from tidepool.checkpoint.capture.native import IN_FILE, address
-from tidepool.checkpoint.errors import BadCopy
+from tidepool.checkpoint.errors import BadCopy, NoCopy
 from tidepool.checkpoint.tables.arrays import BLOCK, BLOCK_PAGES, PAGE, Array, batches, np, to_flags
 from tidepool.checkpoint.tables.manifest import DIGEST_BYTES, NAME_BYTES, hash_blocks
 
@@ -102,6 +102,7 @@ class Readers:
         counts, slots = present.sum(axis=1), blocks.slots[rows][present]
         stops, digests = np.cumsum(counts), []
         for some in batches(np.arange(len(rows)), counts, _NAMED_PAGES, _NAMED_PAGES):
+            self._go_on()
             its = slots[stops[some[0]] - counts[some[0]] : stops[some[-1]]]
             if its.max() < IN_FILE:
                 pages = self._held.view(its, self._own.buffer)
@@ -119,6 +120,7 @@ class Readers:
         self._threads.shutdown(cancel_futures=True)
 
     def _read(self, whole: Blocks, span: slice, files: Files) -> None:
+        self._go_on()
         blocks = whole.take(span)
         task = native.Task(files.names, -1, count=len(blocks.rows))
         task.rows, task.prints, task.slots = map(address, (blocks.rows, blocks.prints, blocks.slots))
@@ -136,6 +138,10 @@ class Readers:
             with self._naming:
                 self.name(blocks, np.flatnonzero((changed != 0) & (present & ~changed != 0)))
             blocks.slots *= to_flags(changed)
+
+    def _go_on(self) -> None:
+        if self._held.is_closing:
+            raise NoCopy("The capture has been given up.")
 
     def _is_tight(self) -> bool:
         return self._held.memory_left < self._expected + MAX_THREADS * SCRATCH_PAGES

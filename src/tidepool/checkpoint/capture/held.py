@@ -47,6 +47,7 @@ class HeldPages:
     def __init__(self, folder: Path) -> None:
         self.kept = 0  # so many slots stay in memory though they are free, for the next capture
         self.is_damaged = False  # so the next capture must not build on what is held
+        self.is_closing = False
         self._most = os.sysconf("SC_PHYS_PAGES")
         flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | _MAP_NORESERVE
         self._memory = mmap.mmap(-1, (_FIRST_SLOT + self._most) * PAGE, flags)

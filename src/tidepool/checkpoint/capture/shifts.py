@@ -7,6 +7,7 @@ in the dictionary that the receiver will use.
 
 from __future__ import annotations
 
+import os
 from collections.abc import Callable
 from functools import cached_property
 
@@ -77,7 +78,7 @@ class ShiftFinder:
             dictionary[start + known[row][0]], is_unknown[start + known[row][0]] = known[row][1], False
         for _ in range(3):
             # A match may run on into the filling by chance. Then the opposite filling gives other bytes.
-            filling = np.frombuffer(np.random.default_rng().bytes(PAGE), np.uint8)
+            filling = np.frombuffer(os.urandom(PAGE), np.uint8)
             dictionary[is_unknown] = filling
             patch = _patch(content, dictionary)
             dictionary[is_unknown] = ~filling

@@ -63,7 +63,7 @@ class Tracker:
 
     def __init__(self, job: JobId, directory: Path, overflow: Path) -> None:
         """Pages that do not fit in memory go to an unnamed file in the folder `overflow`."""
-        np.unique(np.random.default_rng().random(1))  # loads what would otherwise lengthen the first pause
+        np.unique(np.zeros(1))  # loads what would otherwise lengthen the first pause
         self.job, self.directory = job, directory
         self.key, self.held, self.mappings = native.Key(), HeldPages(overflow), Mappings()
         self.latest: _Latest | None = None
@@ -119,8 +119,14 @@ class Tracker:
         """Those whose snapshots are still in use."""
         return [snapshot.manifest.checkpoint for snapshot in self.snapshots]
 
+    def interrupt(self) -> None:
+        """Any capture, now or later, soon fails with `NoCopy`. It does not block."""
+        self.held.is_closing = True
+
     def close(self) -> None:
         """Lets go of the job's files, and of all memory that no snapshot needs."""
+        for ancestor in self.latest.ancestors if self.latest else ():
+            ancestor.holding = None
         self.latest, self.held.kept = None, 0
         self.mappings.close()
         self.held.trim()

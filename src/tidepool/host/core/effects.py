@@ -33,8 +33,6 @@ class Start(InstanceEffect, frozen=True):
 class SetDue(InstanceEffect, frozen=True):
     """Tell the job that a checkpoint is wanted. The next `Capture` takes that back."""
 
-    base: Checkpoint | None
-
 
 class Continue(InstanceEffect, frozen=True):
     """Answer the safe point, or start the command again after its exit 85."""

@@ -221,7 +221,7 @@ class HostCore:
             return
         match event:
             case events.SafePoint():
-                instance.safe_point(record, share.copies.kept, now, event.piles)
+                instance.safe_point(record, now, event.piles)
             case events.OutputPiledUp():
                 instance.piled_up()
             case events.RewritesMuch():

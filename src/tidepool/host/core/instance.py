@@ -162,7 +162,7 @@ class Instance:
     def piled_up(self) -> None:
         self._is_piled_up = True
 
-    def safe_point(self, record: JobRecord, _: object, now: float, piles: int) -> None:
+    def safe_point(self, record: JobRecord, now: float, piles: int) -> None:
         if self.phase is not Phase.RUNNING:
             return
         self._is_piled_up |= piles > 0 and not self._capturing
@@ -261,7 +261,7 @@ class Instance:
             self._due_shown = self._has_come(self._wanted_at(), now)
             if self._due_shown:
                 self._shown_at = now
-                self._effects.append(SetDue(self.job, self.ticket, record.checkpoint))
+                self._effects.append(SetDue(self.job, self.ticket))
 
     def _lead(self, limit: float) -> float:
         """Only the safe point need come before the limit. The end is recorded once that has been saved."""

@@ -9,6 +9,7 @@ from typing import assert_never
 
 from tidepool.checkpoint.capture.tracker import Tracker
 from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom
+from tidepool.checkpoint.tables.manifest import Manifest
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.core import effects, events
 from tidepool.host.instance.cost import CostMeter
@@ -39,6 +40,7 @@ class Worker:
         self._sandbox: Sandbox | None = None
         self._killing: asyncio.Future[None] | None = None
         self._tracker: Tracker | None = None
+        self._tracking: asyncio.Task[None] | None = None
         self._prepared = self._due = self._killed = False
         self._paused_at = 0.0
         saved = place.order.record.saved
@@ -73,6 +75,8 @@ class Worker:
                 self._begin(self._kill)
             case effects.Remove():
                 self._killed = True
+                if self._tracker:
+                    self._tracker.interrupt()
                 for task in self._tasks:
                     task.cancel()
                 self._services.spawn(self._remove())
@@ -114,9 +118,22 @@ class Worker:
             await services.runtime.lay_inputs(
                 place.order.spec, place.directory, lambda into: services.inputs.unpack(place.order, into)
             )
-        self._tracker = await in_thread(begin_tracking, place, manifest)
+        if manifest:
+            await self._track(manifest)
+        else:  # the job need not wait for that
+            self._tracking = self._begin(self._track)
         self._prepared = True
         services.tell(events.Prepared(place.job, place.ticket))
+
+    async def _track(self, origin: Manifest | None = None) -> None:
+        self._tracker = await in_thread(begin_tracking, self.place, origin)
+
+    async def _begin_save(self, order: effects.Capture) -> Save:
+        if self._tracking and not self._tracker:
+            await asyncio.wait([self._tracking])
+        if not self._tracker:
+            raise OSError("The directory's checkpoints cannot be tracked")
+        return Save(self.place, self._tracker, order)
 
     async def _run(self, epoch: int) -> None:
         sandbox = await uninterrupted(self._start(epoch))
@@ -193,9 +210,9 @@ class Worker:
             self._ask(self._sandbox)
 
     async def _save(self, order: effects.Capture) -> None:
-        assert self._sandbox and self._tracker
+        assert self._sandbox is not None
         self._sandbox.set_due(False)
-        with Save(self.place, self._tracker, order) as save:
+        with await self._begin_save(order) as save:
             if task := asyncio.current_task():
                 self._saving = save, task
             await save.take_frozen(self._sandbox, self._point)
@@ -205,9 +222,8 @@ class Worker:
             await save.finish(self._meter.taken(time.monotonic() - self._paused_at))
 
     async def _save_end(self, order: effects.Capture) -> None:
-        assert self._tracker
         await self._kill()
-        with Save(self.place, self._tracker, order) as save:
+        with await self._begin_save(order) as save:
             await save.take(self.place.spool.positions())
             await save.finish(self._meter.at_end())
 

@@ -1,0 +1,1 @@
+# One pass, and no copy on the runner
