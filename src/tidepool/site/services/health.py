@@ -5,6 +5,7 @@ host. It becomes the host's fault when the host says so, or when the job then do
 the job's fault when it repeats in several labs.
 """
 
+from collections import Counter
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from enum import Enum, auto
@@ -146,7 +147,10 @@ class Health:
         return max(known.failures.values(), key=lambda each: each.at, default=None) if known else None
 
     def has_untried_host(self, job: Job) -> bool:
-        tried, closed = self.failed_on(job), self._closed_labs(job)
+        """Outside the labs where its failures are a pattern."""
+        tried = self.failed_on(job)
+        closed = {lab for lab, count in Counter(host.lab for host in tried).items() if count >= REPEATED}
+        closed |= self._closed_labs(job)
         return any(host not in tried and host.lab not in closed for host in self._eligible(job))
 
     def has_failed_everywhere(self, job: Job, outcome: Outcome) -> bool:
