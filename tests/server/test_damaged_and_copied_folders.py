@@ -179,14 +179,21 @@ def test_a_client_is_the_witness_when_every_node_has_gone_back(brokers):
 def test_one_recovery_of_a_copy_is_enough_though_its_witness_comes_later(brokers):
     pool = brokers(1)
     old = pool.photograph("broker1")
-    with Client(pool.pool.client_file) as client:
-        lost = client.submit(JobSpec(("true",)))
-    pool.pool.kill("broker1", *controllers(pool))
+    (site,) = controllers(pool)
+    pool.pool.kill("broker1")
+    pool.pool.start("broker1")  # in a term that the copy lacks
+    term = pool.eventually(lambda: pool.log("broker1").split("Leading in term ")[2:])[0][:16]
+    stamp = pool.folder(site).data / "stamp.json"
+    pool.eventually(lambda: stamp.exists() and term in stamp.read_text())
+    pool.pool.kill("broker1", site)
     pool.restore("broker1", old)
     recover(pool.folder("broker1"))
     pool.pool.start("broker1")
-    with Client(pool.pool.client_file, patience=20) as client:
-        assert client.submit(JobSpec(("true",))) != lost
+    pool.submit(1)
+    earlier = pool.log("broker1").count("has connected")
+    pool.pool.start(site)
+    pool.eventually(lambda: pool.log("broker1").count("has connected") > earlier)
+    pool.submit(1)
 
 
 @pytest.mark.parametrize("role", list(Role))
