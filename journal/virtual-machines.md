@@ -63,7 +63,13 @@ One zeroed page, or a lost `devices` file, fails it.
 | Nehalem with AVX | A triple fault. I first blamed the loader's GDT, then CPUID's level. It is the emulator: XCR0 reads 7 after `xsetbv`, and 1 after the next exit to KVM. The trial rightly refused KVM. |
 | Nehalem | Saved, restored and exact, and KVM was offered. |
 
-The scene goes on to kill the hosts of a Linux guest under KVM. That part has not been run to its end.
+The scene goes on to kill the hosts of a Linux guest under KVM. That part has not been run to its end. Three more tries:
+
+| Try | Result |
+|---|---|
+| 1 | The host's service did not start: systemd passes `%%` in a mount's options on as it is. Mended. |
+| 2 | The trial was exact. Then two Python processes died in numpy's `argsort`, at a gather of AVX2 whose index is `ymm4`. We take that for a fault of the outer QEMU 7.2, and the drill now has no AVX2. Emulated jobs never had it. |
+| 3 | At a load average of 88 on 32 cores, the trial guest did not resume within its 60 s, and the host fell back to emulation. We do not know whether it was slow or stuck. |
 
 ## Software and data
 9p cannot be migrated while it is mounted, and a drive that each host builds for itself may differ in its bytes under a guest's cache. So the submitter makes
