@@ -17,7 +17,7 @@ bells from the first hour, seed 2, over three bells.
 **Why a third lab fails.** Every job saves just before the bell, so that is when the lab links are fullest. In the first design 1,500
 first copies of 3 GB had three minutes. In the second the bases did arrive, and a listing at the bell showed half the differences still
 queued behind the saves. Putting them ahead would make every job save earlier, and so redo more, to spare one job in 500 a wait.
-It runs as `python -m experiments.policies third-lab`.
+It ran as `python -m experiments.policies third-lab`, on the controller of 0.3.0 (21a54f8).
 
 **Our wrong guess** was that a copy is worth little in a lab that already has one. That is so for a power-off. But a class takes only
 60% of a lab, so each neighbour cuts the risk by 40%, and three cut it to a fifth in theory. They cross no lab link, and so work for heavy

@@ -46,7 +46,7 @@ the roots of the deltas, so the interval that fills it has a closed form. Its fl
 It is flat, since what a shorter interval gains is lost in the queue. We kept 0.7.
 
 ## Trade-offs, both sides built
-Seed 2, with the measured costs. Each loser still runs, as `python -m experiments.policies NAME` or by the option shown.
+Seed 2, with the measured costs. Each loser runs in 0.3.0 (21a54f8), as `python -m experiments.policies NAME` or by the option shown.
 
 | Design | Lost | Worst 1% of 2-4 / 4-12 h jobs | Verdict |
 |---|--:|--:|---|

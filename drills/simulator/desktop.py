@@ -305,7 +305,7 @@ class Desktop:
         changed = int(batch.delta(work - float(effect.base.root))) if effect.base else state
         worked = work - run.captured_work
         base = None if state <= costs.always_whole_bytes else effect.base
-        fresh = batch.delta(worked) if effect.base else float(state)
+        fresh = batch.delta(worked) if effect.base or self.store.holds_all(run.job) else float(state)
         pause, seal = costs.pause(float(state), fresh), costs.seal(float(state), fresh)
         restart = batch.kind.start_time if batch.kind.exits else 0.0
         self.hardware.capture(run, costs.capture(float(state), fresh))

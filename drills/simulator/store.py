@@ -43,6 +43,11 @@ class Store:
             max(each.memory.values()) for name, each in self.shelves.items() if each.memory and name != job
         )
 
+    def holds_all(self, job: str) -> bool:
+        """Whether a capture that is still here holds every page, so that the next need copy only changes."""
+        shelf = self.shelves.get(job)
+        return shelf is not None and any(each not in shelf.bases for each in shelf.memory)
+
     def on_disk(self, job: str, checkpoint: Checkpoint | None) -> bool:
         shelf = self.shelves.get(job)
         copy = shelf.copies.get(checkpoint) if shelf and checkpoint else None

@@ -3,18 +3,9 @@
 import sys
 
 from drills.simulator.__main__ import main
-from experiments.policies import abroad, clear_links, switches, third_lab
+from experiments.policies import switches
 
-DESIGNS = {
-    "abroad": abroad.install,
-    "clear-links": clear_links.install,
-    "direct": switches.direct,
-    "no-rushes": switches.no_rushes,
-    "no-trials": switches.no_trials,
-    "spare-slots": switches.spare_slots,
-    "third-lab": third_lab.install,
-    "three-holders": switches.three_holders,
-}
+DESIGNS = {"no-trials": switches.no_trials, "spare-slots": switches.spare_slots}
 
 if __name__ == "__main__":
     if len(sys.argv) < 2 or sys.argv[1] not in DESIGNS:
