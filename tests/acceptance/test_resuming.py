@@ -106,8 +106,10 @@ def test_an_array_that_is_cancelled_while_its_hosts_are_away_resumes_from_the_la
         world.saved(f"{job}.{task}")
     world.local("kill", *world.hosts)
     world.run("cancel", job)
-    for host in world.hosts[1:]:
-        shutil.rmtree(world.node(host) / "data" / "copies")
+    for task in range(3):
+        folders = [world.node(host) / f"data/copies/jobs/{job}.{task}" for host in world.hosts]
+        _, other = (folder for folder in folders if any(folder.glob("*.version")))
+        shutil.rmtree(other)
     world.local("start", *world.hosts)
     world.run("fetch", "--checkpoint", job, tmp_path / "saved")
     steps = [step_in(tmp_path / "saved" / f"{job}.{task}") for task in range(3)]
