@@ -122,3 +122,13 @@ def test_a_finished_job_leaves_no_invitation(pool):
 )
 def test_a_deputy_is_sent_and_stored_by_the_name_that_older_versions_know(record, name, value):
     assert msgspec.to_builtins(record)[name] == value
+
+
+def test_a_new_leader_waits_only_a_second_for_the_last_controller(pool):
+    before = postings(pool)["north"][0]
+    pool.restart()
+    connect(pool, "south", "west")
+    pool.wait(0.9)
+    assert postings(pool)["north"][0] == before
+    pool.wait(0.2)
+    assert postings(pool)["north"][0] != before

@@ -80,6 +80,10 @@ class Postings:
             self._patient_until = self._clock.now + self._settings.controller_grace_seconds
         self._awaited.discard(controller.name)
         self.connected[controller.name] = controller
+        self._notice_pause()
+        now, settings = self._clock.now, self._settings
+        if len(self._awaited) == 1 and now >= self._woke_at + settings.controller_grace_seconds:
+            self._patient_until = min(self._patient_until, now + settings.last_controller_seconds)
         self.review(announce=True)
 
     def leave(self, name: str) -> None:
