@@ -107,8 +107,9 @@ class Agent(Shell):
         self.tell(events.Persisted(*key, copy))
 
     def _give_up_drafts(self) -> None:
-        """As if they were large."""
-        for key in [key for key in self.in_memory if key not in self.bases]:
+        """As if they were large. A runner's own captures go only with its directory."""
+        staying = {worker.run.job for worker in self.workers.values()}
+        for key in [key for key in self.in_memory if key[0] not in staying]:
             del self.in_memory[key]
             self.world.note("a reclaim took a draft's memory")
             self.tell(events.CopyDamaged(*key))
