@@ -12,6 +12,7 @@ from drills.chaos.broker import Broker
 from drills.chaos.network import End
 from drills.chaos.process import Reply, sleep
 from drills.chaos.stage import Stage
+from drills.chaos.verdict import require
 from tidepool.model.host_messages import Beat, FromHost, Hello, TurnAway
 from tidepool.model.site_messages import SITE_BEAT_SECONDS, SITE_SILENCE_SECONDS, FromCampus, FromSite, ToSite
 from tidepool.site.controller import ControllerCore, Probe, ToConnection
@@ -67,7 +68,10 @@ class Controller:
         if planned_at != self._drain_at:
             return
         now, self._drain_at = self.process.now, inf
-        for effect in self.core.drain(now, self._world.wall(self.name)):
+        effects = self.core.drain(now, self._world.wall(self.name))
+        overruns = sum(campus.overruns for campus in self.core._campuses.values())
+        require(not overruns or self._world.may_overrun, "hang", f"{self.name} went round in circles")
+        for effect in effects:
             match effect:
                 case ToConnection(connection, message):
                     self._world.send(cast(End, connection), message)

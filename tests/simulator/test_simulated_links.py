@@ -67,7 +67,7 @@ def test_three_brokers_keep_their_copies_and_their_guests_within_the_budget():
 def test_a_large_arrays_small_inputs_cross_an_uplink_once():
     sweep = replace(UPLINKS.jobs[1], result_size=0)
     scenario = replace(UPLINKS, jobs=(sweep,))
-    pool = Pool(scenario, 1, Tuning(), Costs())
+    pool = Pool(scenario, 1, Tuning(replica_share=0.0), Costs())
     assert play(pool, scenario, drain=True, each_hour=lambda now: None)["unfinished"] == 0
     carried = {wire.name: wire.carried for wire in pool.wires.uplinks}
     assert [carried[f"{campus} in"] for campus in ("beacon", "dune")] == pytest.approx([sweep.input_size] * 2)

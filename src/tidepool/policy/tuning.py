@@ -78,7 +78,6 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     wear_weight: float = 0.1  # of the time by which a shared disk delays saves, as drafts make up the rest
     draws: int = 12  # hosts of a lab that are compared
     noise: float = 0.15
-    uplink_backlog_seconds: float = 300.0  # a campus that saves across its uplink takes no more first copies
 
     # Starting and restoring
     retry_seconds: float = 3.0  # whatever crosses the broker to another campus may be lost, and is repeated
@@ -90,6 +89,16 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     longest_trial_seconds: float = 600.0
     quick_move_seconds: float = 5.0  # a restore goes to another campus if its copy gets there this soon
     move_backlog_seconds: float = 10.0  # no restore joins a longer queue for an uplink
+    shortest_life_seconds: float = 3600.0  # added to a job's run time, when its wait is weighed against that
+
+    # Replicas on other campuses
+    replica_share: float = 0.5  # of an uplink's budget, for keeping them current
+    replica_refreshes_a_second: float = 20.0  # at most, for one campus
+    replica_life_seconds: float = 7 * 3600.0  # until its host leaves or its job ends
+    seed_margin: float = 2.5  # times what a first copy would take with the whole link
+    send_ahead_seconds: float = 3 * 3600.0  # of a lab's closing, if its jobs will not fit on the campus
+    ready_restores: float = 1.0  # that wait on each other campus with their copies there,
+    slots_a_ready_restore: float = 200.0  # and one more for every so many of its slots
 
     # Moving
     evacuate_seconds: float = 1800.0  # jobs and copies leave a lab over this long before it closes

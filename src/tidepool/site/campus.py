@@ -3,6 +3,7 @@
 Hand it events, each with the time, and then call `drain` for what to send. Call `drain` at `next_wake` too.
 """
 
+import logging
 from math import inf
 from random import Random
 from typing import NamedTuple, assert_never
@@ -55,6 +56,9 @@ from tidepool.site.state import CampusState
 
 CHORES_SECONDS = 2.0
 RESYNC_SECONDS = 300.0
+MOST_ROUNDS = 200  # of reconciling, for one batch of events
+
+log = logging.getLogger(__name__)
 
 
 class Mail(NamedTuple):
@@ -73,6 +77,7 @@ class CampusCore:
         self._reconciler = Reconciler(state, self._transfers, self._pacer)
         self._records = Records(state, self._membership, self._reconciler, self._pacer)
         self._remote_slots: dict[tuple[Host, JobId], float] = {}
+        self.overruns = 0
         self._jobs_seen = 0
         self._load: Load | None = None
         self._link_use: dict[str, float] = {}
@@ -97,6 +102,7 @@ class CampusCore:
         """Another campus's controller is gone, and will never give back what it booked here."""
         self.state.clock.now = now
         self._remote.dismiss_all_of(campus)
+        self._resync_at = -inf  # its successor must learn of the replicas here
 
     def reserve_for_ledger(self, rates: tuple[int, int]) -> None:
         self._gauge.reserve(rates)
@@ -186,7 +192,7 @@ class CampusCore:
 
     def _settle(self) -> None:
         state = self.state
-        while True:
+        for _ in range(MOST_ROUNDS):
             self._membership.review_quarantines()
             if not (state.dirty or state.has_free_slot):
                 state.links.grant()
@@ -199,6 +205,13 @@ class CampusCore:
             for job in sorted(dirty, key=_is_new) if len(dirty) > 1 else dirty:
                 if state.jobs.get(job.id) is job:
                     state.wake(job, self._reconciler.reconcile(job))
+        # A bug, but one that must not keep the controller from its hosts and its other jobs.
+        self.overruns += 1
+        if self.overruns.bit_count() == 1:
+            log.error("These jobs did not settle, and are put off: %s", [job.id for job in state.dirty][:10])
+        for job in state.dirty:
+            state.wake(job, state.clock.now + state.tuning.quick_retry_seconds)
+        state.dirty = {}
 
     def _offer_slots(self) -> None:
         """Before any other job is looked at."""
@@ -296,6 +309,7 @@ class CampusCore:
         state.has_free_slot = True  # an uplink may have cleared for a waiting restore
         self._measure_links()
         state.health.expire()
+        self._reconciler.replicas.plan()
         self._remote.dismiss_lapsed()
         for host, job in [key for key, until in self._remote_slots.items() if until < state.clock.now]:
             del self._remote_slots[host, job]

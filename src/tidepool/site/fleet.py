@@ -19,6 +19,26 @@ def is_empty(holding: Holding) -> bool:
     return not (holding.instance or holding.copies or holding.in_memory)
 
 
+class Campus:
+    def __init__(self, name: CampusName, uplink: Duplex) -> None:
+        self.name = name
+        self.uplink = uplink
+        self.labs: list[Lab] = []
+
+    @property
+    def slots(self) -> int:
+        return sum(lab.slots for lab in self.labs)
+
+    @property
+    def free_slots(self) -> int:
+        return sum(lab.free_slots for lab in self.labs)
+
+    @property
+    def can_save_at_home(self) -> bool:
+        """It has a lab for a runner, and two more for the holders."""
+        return sum(lab.in_touch > 0 for lab in self.labs) >= 3
+
+
 class Lab:
     def __init__(self, name: LabName, campus: CampusName, link: Duplex, uplink: Duplex) -> None:
         self.name = name
@@ -156,6 +176,7 @@ class Fleet:
         self.labs: dict[LabName, Lab] = {}
         self.home_labs: list[Lab] = []
         self.other_labs: list[Lab] = []
+        self.other_campuses: dict[CampusName, Campus] = {}
         self._uplinks: dict[CampusName, Duplex] = {}
         self.uplink = self._uplink(campus)
         self.has_broker = False
@@ -242,4 +263,6 @@ class Fleet:
             self.labs[name] = lab = Lab(name, campus, link, self._uplink(campus))
             lab.power = self.plans.lab(name).power
             (self.home_labs if campus == self.campus else self.other_labs).append(lab)
+            if campus != self.campus:
+                self.other_campuses.setdefault(campus, Campus(campus, lab.uplink)).labs.append(lab)
         return self.labs[name]

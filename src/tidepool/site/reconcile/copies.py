@@ -163,6 +163,9 @@ class Copies:
         # A drained host may have been called empty. If its copy is needed, it is still found.
         found = [host for host in found if not host.drained or host.name in record.holders] or found
         holders = [host for host in found if host.name != running]
+        at_home = [host for host in holders if host is not job.save.replica]
+        if _span_two_labs(_counted(job, at_home, runner)):
+            holders = at_home  # or each save would need a second write to name the replica
         staying = [host for host in _counted(job, holders, runner) if not host.drained]
         if _span_two_labs(staying):
             holders = [host for host in holders if host in staying or host is runner]

@@ -1,8 +1,9 @@
-"""The jobs of this campus that wait for a slot. Restores go first (rule 13), each kind oldest first."""
+"""The jobs of this campus that wait for a slot. Restores go first (rule 13)."""
 
 from dataclasses import dataclass
 from math import inf
 
+from tidepool.model.ids import CampusName
 from tidepool.model.job import Cause
 from tidepool.site.job import Job
 from tidepool.site.state import CampusState
@@ -18,6 +19,7 @@ class SlotQueue:
     def __init__(self, state: CampusState) -> None:
         self._state = state
         self._waiters: dict[Job, _Waiter] = {}
+        self._has_staged = False
 
     def join(self, job: Job) -> float:
         """Returns when it first did."""
@@ -25,27 +27,49 @@ class SlotQueue:
         waiter = self._waiters.setdefault(job, _Waiter(self._state.clock.now))
         last = health.last_failure(job)
         # One that hosts refuse must not keep their slots from the jobs behind it.
-        waiter.claims_slot = not (last and last.outcome.cause is Cause.NO_ROOM) and health.has_untried_host(
-            job
-        )
+        is_refused = last is not None and last.outcome.cause is Cause.NO_ROOM
+        waiter.claims_slot = not is_refused and health.has_untried_host(job)
         return waiter.since
 
     def leave(self, job: Job) -> None:
         self._waiters.pop(job, None)
 
     def in_order(self) -> list[Job]:
-        return sorted(self._waiters, key=lambda job: not job.is_restore)
+        """Our own slots go first to the restores that can use no other."""
+        staged = {job for job in self._waiters if self.also_waits_on(job)}
+        self._has_staged = bool(staged)
+        return sorted(self._waiters, key=lambda job: (not job.is_restore, job in staged, -self.urgency(job)))
 
     def claims(self) -> list[Job]:
         """Those that will take a slot when one comes free."""
         return [job for job, waiter in self._waiters.items() if waiter.claims_slot]
 
+    def urgency(self, job: Job) -> float:
+        """Its wait as a share of its life, so that short jobs do not lose most and no job starves."""
+        record, tuning = job.record, self._state.tuning
+        waited = self._state.clock.now - self._waiters[job].since
+        life = record.ran_seconds + (record.saved.ran_seconds if record.saved and record.runner else 0.0)
+        return (waited + tuning.recheck_seconds) / (life + tuning.shortest_life_seconds)
+
+    def also_waits_on(self, job: Job) -> CampusName | None:
+        """The other campus that has its saved checkpoint."""
+        replica = job.save.replica
+        is_ready = (
+            replica is not None and replica.in_touch and replica.has_copy(job.id, job.record.checkpoint)
+        )
+        return replica.lab.campus if replica and is_ready else None
+
+    def wait_of_last(self, waiting: int) -> float:
+        """If so many wait for this campus's slots."""
+        freed = self._state.fleet.slots_freed_at
+        return waiting * (self._state.clock.now - freed[0]) / len(freed) if freed else inf
+
     def patience(self, job: Job) -> float:
-        """How long the last in line would wait for a slot here, and so how long a move elsewhere may take."""
+        """How long its copy may take to reach a free slot on another campus."""
         state = self._state
         if not (job.is_restore or state.health.last_failure(job)):
             return 0.0
-        freed, now = state.fleet.slots_freed_at, state.clock.now
-        between_slots = (now - freed[0]) / len(freed) if freed else inf
-        waited = now - self._waiters[job].since if job in self._waiters else 0.0
-        return max(between_slots * (len(self._waiters) + 1), waited, state.tuning.quick_move_seconds)
+        if self._has_staged and self._waiters and job.record.saved:  # their copies are there already
+            return state.tuning.quick_move_seconds
+        waited = state.clock.now - self._waiters[job].since if job in self._waiters else 0.0
+        return max(self.wait_of_last(len(self._waiters) + 1), waited, state.tuning.quick_move_seconds)

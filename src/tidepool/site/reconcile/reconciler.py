@@ -15,6 +15,7 @@ from tidepool.site.reconcile.candidates import Candidates
 from tidepool.site.reconcile.copies import Copies
 from tidepool.site.reconcile.holders import Holders
 from tidepool.site.reconcile.queue import SlotQueue
+from tidepool.site.reconcile.replicas import Replicas
 from tidepool.site.reconcile.restoring import Restoring
 from tidepool.site.reconcile.running import Running
 from tidepool.site.reconcile.saving import Saving
@@ -32,6 +33,7 @@ class Reconciler:
         self.exports = Exports(state)
         self.prefetch = Prefetch(state, inputs)
         self._results = Results(state)
+        self.replicas = Replicas(state, placement, self.queue, transfers)
         self._holders = Holders(state, placement, pacer, transfers)
         self._copies = Copies(state, self._holders, transfers)
         self._candidates = Candidates(state, placement, transfers, inputs)
@@ -52,7 +54,14 @@ class Reconciler:
 
     def forget(self, job: Job) -> None:
         self._restoring.enter(job, RunPhase.IDLE)
-        for part in (self._results, self.exports, self._holders, self.prefetch, self._transfers):
+        for part in (
+            self._results,
+            self.exports,
+            self.replicas,
+            self._holders,
+            self.prefetch,
+            self._transfers,
+        ):
             part.forget(job)
 
     def _step(self, job: Job) -> None:
@@ -67,6 +76,8 @@ class Reconciler:
             self._restoring.step(job, None, is_dead=True)
         if record.saved and not job.save.capture:
             self._copies.repair(job, record.saved.checkpoint, self._next_runner(job, runner))
+            if job.run.phase is RunPhase.RUNNING:
+                self.replicas.refresh(job)
         self.prefetch.tend(job, runner)
         self._ask_remote_hosts(job)
 

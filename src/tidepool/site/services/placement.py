@@ -13,7 +13,7 @@ from math import inf
 from tidepool.policy.cadence import affordable_interval, weight_of
 from tidepool.policy.links import Link
 from tidepool.policy.timetable import DAY
-from tidepool.site.fleet import Host, Lab
+from tidepool.site.fleet import Campus, Host, Lab
 from tidepool.site.job import Job
 from tidepool.site.state import CampusState
 
@@ -58,11 +58,13 @@ class Placement:
             unfit = state.tuning.failure_loss_seconds * (host in failed)
             return state.tuning.restore_chance * spoilt + self._throttled(job, host) + unfit
 
-        # A holder needs no fetch, which outweighs whatever else its lab is like, unless that is a hazard.
-        ready = [host for host in holders if will_do(host) and host not in failed]
-        if ready:
-            return min(ready, key=lambda h: self._hazard(job, h.lab, ()) + self._away(h.lab) + loss_on(h))
-        best, least = None, inf
+        def loss_on_holder(host: Host) -> float:
+            return self._hazard(job, host.lab, ()) + self._away(host.lab) + loss_on(host)
+
+        best = min((h for h in holders if will_do(h) and h not in failed), key=loss_on_holder, default=None)
+        if best and best.local:  # it needs no fetch, which outweighs whatever its lab's link is like
+            return best
+        least = loss_on_holder(best) if best else inf
         for lab_loss, lab in self._labs_to_run(job, holders, patience, failed):
             if lab_loss >= least:
                 break
@@ -162,6 +164,19 @@ class Placement:
         ]
         tiers = ([lab] for lab in sorted(sooner, key=lambda lab: lab.link.inward.backlog_seconds))
         return self._best_holder(job, runner, beside, tiers, lambda host: self._takes_copy(job, host, runner))
+
+    def replica(self, job: Job, campus: Campus) -> Host | None:
+        """A host on that campus, for a copy that no save waits for."""
+
+        def will_do(host: Host) -> bool:
+            is_able = not host.is_limited and host.could_run(job.spec, job.record.needs)
+            return is_able and host not in job.save.holders and self._takes_copy(job, host, None)
+
+        labs = [lab for lab in campus.labs if lab.in_touch and not self.is_closing(lab)]
+        for lab in sorted(labs, key=lambda lab: (not lab.free, self._state.random.random() / len(lab.hosts))):
+            if drawn := self._draw(lab.hosts, will_do):
+                return max(drawn, key=lambda host: (host in lab.free, host.unbooked.free.disk))
+        return None
 
     def neighbour(self, job: Job, runner: Host) -> Host | None:
         """Another host in the runner's lab, for drafts: the same as last time, if it will do."""

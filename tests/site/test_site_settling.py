@@ -1,0 +1,48 @@
+"""One event never keeps a controller busy for ever."""
+
+import pytest
+
+from drills.chaos.layout import grid
+from drills.chaos.watchdog import watchdog
+from tests.chaos.scripted import Pool
+from tidepool.model.views import ReleaseRequest
+from tidepool.site.reconcile.reconciler import Reconciler
+
+
+def campus_of(pool):
+    [campus] = pool.controllers["north-site"].core._campuses.values()
+    return campus
+
+
+@pytest.mark.parametrize("gap", [0.0, 0.05, 1.0])
+def test_a_job_that_is_held_and_released_at_once_runs_again(gap):
+    """Its old runner has its checkpoint in memory, and is chosen to hold it on disk."""
+    pool = Pool(grid("north", 3, 1))
+    pool.streaming_share = 1.0
+    for machine in pool.machines.values():
+        machine.kill()
+        machine.start()
+    pool.run(10)
+    job = pool.saved_job()
+    with watchdog(10):
+        for _ in range(5):
+            pool.call(lambda core: core.control.hold("ada", job))
+            pool.run(gap)
+            pool.call(lambda core: core.control.release("ada", job, ReleaseRequest()))
+            pool.until_saved(job)
+
+
+def test_a_job_that_never_settles_does_not_stop_the_others(monkeypatch):
+    pool = Pool(grid("north", 3, 1))
+    restless, other = pool.saved_job(), pool.saved_job()
+    reconcile, pool.may_overrun = Reconciler.reconcile, True
+
+    def ask_for_more(self, job):
+        if job.id == restless:
+            self._state.mark(job)
+        return reconcile(self, job)
+
+    monkeypatch.setattr(Reconciler, "reconcile", ask_for_more)
+    with watchdog(20):
+        pool.until_saved(other, 10)
+    assert campus_of(pool).overruns
