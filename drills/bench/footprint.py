@@ -5,7 +5,8 @@
 Tables grow with the number of 64 KiB blocks, so the state is a sparse file with one page in each: it has
 the tables of that many GiB, and needs disk for a third of them. Its holes fill the page cache, so do not
 put it on tmpfs. A process with an agent's modules plays runner and holder at once, so its push has
-the memory of both ends. It has no memory to spare for held pages.
+the memory of both ends. It has no memory to spare for held pages. The figure is anonymous memory,
+sampled 20 times a second: the job's own files are mapped too, which takes none.
 """
 
 import argparse
@@ -50,14 +51,13 @@ def _write(work: Path, blocks: int, files: Iterator[str], share: float) -> None:
 
 class _Gauge:
     def __init__(self) -> None:
-        self._lag = 0.0
+        self._lag = self._peak = 0.0
 
     @contextmanager
     def __call__(self, step: str) -> Iterator[None]:
-        Path("/proc/self/clear_refs").write_text("5")  # resets the peak
-        self._lag, began = 0.0, time.monotonic()
+        self._lag, self._peak, began = 0.0, 0.0, time.monotonic()
         yield
-        peak, seconds = resident_mib(os.getpid(), "VmHWM"), time.monotonic() - began
+        peak, seconds = max(self._peak, resident_mib(os.getpid(), "RssAnon")), time.monotonic() - began
         more = f"at most {self._lag * 1000:.0f} ms late"
         print(f"{step:16} {peak:4.0f} MiB {seconds:6.1f} s, {more}", flush=True)
 
@@ -66,6 +66,7 @@ class _Gauge:
             began = time.monotonic()
             await asyncio.sleep(0.05)
             self._lag = max(self._lag, time.monotonic() - began - 0.05)
+            self._peak = max(self._peak, resident_mib(os.getpid(), "RssAnon"))
 
 
 async def measure(top: Path, blocks: int, files: int, per_folder: int, name_bytes: int) -> None:

@@ -122,6 +122,7 @@ def test_whatever_a_job_does_every_holder_gets_exactly_its_files(work, tmp_path,
     monkeypatch.setattr(mappings, "MIN_BYTES", rng.choice([BLOCK, BLOCK, 2**40]))
     monkeypatch.setattr(scan, "_NAMES_AT_ONCE", rng.choice([2, 2048]))
     monkeypatch.setattr(blocks, "SCRATCH_PAGES", rng.choice([64, 2048]))
+    monkeypatch.setattr(blocks, "_ALONE_PAGES", rng.choice([-1, 300]))
     runner, holder, peer = (new_store(tmp_path / name) for name in ("runner", "holder", "peer"))
     job, follower, saved, truths = Job(rng, work), Tracker(JOB, work, tmp_path), None, {}
     for number in range(1, 15):

@@ -9,6 +9,7 @@ import threading
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 from itertools import count
 
 from tidepool.checkpoint.capture import native
@@ -20,7 +21,8 @@ from tidepool.checkpoint.tables.arrays import BLOCK, BLOCK_PAGES, PAGE, Array, b
 from tidepool.checkpoint.tables.manifest import DIGEST_BYTES, NAME_BYTES, hash_blocks
 
 _NAMED_PAGES = 128  # at a time, which stay in a core's cache
-_FILE_COST = 3  # opening one takes as long as reading this many pages
+_ALONE_PAGES = 10_000
+_FILE_COST = 15  # opening one takes as long as reading this many pages
 
 
 @dataclass
@@ -80,19 +82,26 @@ class Readers:
         known = None if formers is None else address(formers)
         self._pass = native.Pass(address(key.bytes), known, ctypes.addressof(held.pool), hold)
         self._threads = ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), MAX_THREADS), "capture")
+        self._pages = 0
         self._numbers, self._own = count(), threading.local()
         self._naming = threading.Lock()  # threads that hash at once mostly hand the interpreter to and fro
         native.calls().catch_bus_errors()
 
     def begin(self, work: Callable[[], None]) -> Future[None]:
-        return self._threads.submit(work)
+        """The first few milliseconds of work are done here. On a busy host, waking a thread takes longer."""
+        if self._pages > _ALONE_PAGES:
+            return self._threads.submit(work)
+        work()
+        (done := Future[None]()).set_result(None)
+        return done
 
     def read(self, blocks: Blocks, files: Files) -> list[Future[None]]:
         left = blocks.rows["size"] - blocks.rows["position"].astype(np.uint64) * BLOCK
         pages = np.where(left < BLOCK, left // PAGE + 1 + _FILE_COST, BLOCK_PAGES).astype(np.int32)
         parts = batches(np.arange(len(pages)), pages, SCRATCH_PAGES - 2 * BLOCK_PAGES, SCRATCH_PAGES)
         spans = [slice(int(part[0]), int(part[-1]) + 1) for part in parts]
-        return [self._threads.submit(self._read, blocks, span, files) for span in spans]
+        self._pages += int(pages.sum())
+        return [self.begin(partial(self._read, blocks, span, files)) for span in spans]
 
     def name(self, blocks: Blocks, rows: Array) -> None:
         """Names rows whose pages are all held."""
