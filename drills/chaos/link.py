@@ -142,7 +142,7 @@ class Visit:
         self._deadline: float | None = None
         end.on_message, end.on_close = self._hear, lambda: link.part_with(self, TurnAway(""))
         hello = agent.core.hello(1, agent.known.generation, agent.known.stamp, self._process.now)
-        end.send(replace(hello, can_stock=True, streams=agent.streams))
+        end.send(replace(hello, streams=agent.streams))
         self._expect(WELCOME_SECONDS)
 
     def keep_up(self) -> None:

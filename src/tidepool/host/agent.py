@@ -116,7 +116,6 @@ class Agent:
         return replace(
             hello,
             offer=replace(hello.offer, features=offered_features()),
-            can_stock=True,
             streams=True,
             advertise=self.advertise,
         )

@@ -44,7 +44,6 @@ class InstanceReport(Struct, frozen=True):
     proposal: Proposal | None = None
     ending: Ending | None = None  # set exactly when it has ended
     trouble: str = ""  # why its latest capture failed, until one succeeds
-    can_draft: bool = False  # always sent as true, for a controller of 0.3.0
     draft: Proposal | None = None  # the one so given up, which a new controller may yet have to save
 
 
@@ -86,7 +85,6 @@ class Hello(Message, frozen=True):
     holdings: tuple[Holding, ...]
     generation: int  # the highest that it has been welcomed with
     stamp: Stamp | None  # the highest that it has seen
-    can_stock: bool = False  # always sent as true, for a controller of 0.3.0
     transfers: tuple[tuple[JobId, str], ...] = ()  # under way, by job and id
     advertise: Address | None = None  # where peers reach it instead
     streams: bool = False  # it understands `Persist` and `Transfer.in_memory`, and relays while it receives

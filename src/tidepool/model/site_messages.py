@@ -170,7 +170,6 @@ class Assign(Message, frozen=True):
     plans: tuple[CampusPlan, ...]  # of every campus
     hosts: tuple[HostInfo, ...]  # every enrolled host of the pool
     jobs: tuple["JobNews", ...]  # every job that this campus looks after
-    takes_drafts: bool = False
 
 
 class Plans(Message, frozen=True):

@@ -238,4 +238,4 @@ class Postings:
             for job, family in self._jobs.on_campus[campus].items()
             if (record := self._jobs.record(family, task_of(job)))
         )
-        return Assign(self.plans(), tuple(self._directory.lines.values()), jobs, takes_drafts=True)
+        return Assign(self.plans(), tuple(self._directory.lines.values()), jobs)

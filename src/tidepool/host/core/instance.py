@@ -129,7 +129,6 @@ class Instance:
             self.proposal,
             ending,
             self.trouble,
-            can_draft=True,
             draft=self.draft,
         )
 

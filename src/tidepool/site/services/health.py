@@ -175,7 +175,9 @@ class Health:
         known.first_at = min(known.first_at, self._clock.now)
         known.exits += kind is Kind.EXIT
         self._count(known, host)
-        if kind in (Kind.SET_UP, Kind.START, Kind.EXIT):
+        saved = job.record.saved
+        got_somewhere = kind is Kind.EXIT and saved is not None and saved.checkpoint.epoch == instance.epoch
+        if kind in (Kind.SET_UP, Kind.START, Kind.EXIT) and not got_somewhere:
             self._hosts.setdefault(host, _HostHealth()).accused[job.id] = failure
 
     def ran_well(self, job: Job, host: Host) -> None:
