@@ -115,6 +115,19 @@ async def test_the_pacer_keeps_to_a_rate_that_changes(pacers_clock):
     assert pacers_clock.now == pytest.approx(20, abs=0.1)
 
 
+async def test_the_pacer_takes_up_a_higher_rate_at_once(pacers_clock):
+    pacer, sleep = Pacer(10), pacers_clock.sleep
+    await pacer.admit(100)
+
+    async def sleep_while_it_rises(seconds):
+        pacer.rate = 1_000_000
+        await sleep(seconds)
+
+    pacers_clock.sleep = sleep_while_it_rises
+    await pacer.admit(100)
+    assert pacers_clock.now < 0.03
+
+
 class VanishedPeer:
     """Sends one message, and then neither reads nor writes."""
 

@@ -6,7 +6,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 
 PIECE_BYTES = 64 << 10
 _OVERSLEEP_SECONDS = 0.02
-_RATE_CHECK_SECONDS = 0.25
+_RATE_CHECK_SECONDS = 0.02  # a transfer may make way for only a tenth of a second, and often
 
 
 class Pacer:
