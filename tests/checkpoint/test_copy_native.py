@@ -82,6 +82,16 @@ def test_a_file_that_is_cut_short_under_the_loop_ends_nothing():
     assert set(errors) <= {0, errno.ENODATA}
 
 
+def test_a_forked_child_may_free_its_parents_held_pages_and_keep_its_own(tmp_path):
+    program = (
+        "import os, sys, numpy; from tidepool.checkpoint.capture.held import HeldPages\n"
+        "inherited = HeldPages(sys.argv[1])\n"
+        "if os.fork(): sys.exit(os.wait()[1] != 0)\n"
+        "own = HeldPages(sys.argv[1]); del inherited; own.read([0], numpy.empty((1, 4096), 'u1'))"
+    )
+    subprocess.run([sys.executable, "-c", program, tmp_path], check=True)
+
+
 def test_any_other_bus_error_still_ends_the_process():
     program = (
         "import mmap, os, resource; from tidepool.checkpoint.capture import native\n"

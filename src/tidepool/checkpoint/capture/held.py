@@ -25,7 +25,7 @@ from tidepool.checkpoint.tables.arrays import PAGE, Array, np
 SCRATCH_PAGES = 2048  # for each thread
 MAX_THREADS = 8
 _FIRST_SLOT = 1 + MAX_THREADS * SCRATCH_PAGES  # after a page of zeros, and the scratch space
-_MAP_NORESERVE = 0x4000
+_MAP_NORESERVE, _MADV_WIPEONFORK = 0x4000, 18
 _CHUNK = 256  # pages that are given back together
 
 
@@ -51,7 +51,7 @@ class HeldPages:
         self._most = os.sysconf("SC_PHYS_PAGES")
         flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | _MAP_NORESERVE
         self._memory = mmap.mmap(-1, (_FIRST_SLOT + self._most) * PAGE, flags)
-        self._memory.madvise(mmap.MADV_DONTFORK)  # or starting a sandbox would make every page fault again
+        self._memory.madvise(_MADV_WIPEONFORK)  # or starting a sandbox would make every page fault again
         self._memory.madvise(mmap.MADV_DONTDUMP)
         with tempfile.TemporaryFile(dir=folder) as file:
             self.pool = native.Pool(address(np.frombuffer(self._memory, np.uint8)), os.dup(file.fileno()))
