@@ -9,6 +9,7 @@ The two live and die together.
 
 import asyncio
 import socket
+import time
 from collections.abc import Callable, Mapping
 from typing import NamedTuple, NoReturn
 
@@ -36,6 +37,7 @@ BEAT_SECONDS = 0.1
 # Counted in beats, not seconds, so that a pause of both processes condemns neither.
 DOUBTED_AFTER_BEATS = 10
 DEAD_AFTER_BEATS = 150
+LONGEST_SLEEP_BEATS = 3  # on a busy machine every sleep is late, and that time counts
 
 
 class _Lines(NamedTuple):
@@ -71,11 +73,14 @@ class VaultProcess:
         while True:
             beat = asyncio.create_task(self.reach(Vault.learn_brokers, brokers()))
             try:
-                for beats in range(DEAD_AFTER_BEATS):
+                beats = 0.0
+                while beats < DEAD_AFTER_BEATS:
+                    began = time.monotonic()
                     await asyncio.sleep(BEAT_SECONDS)
                     if beat.done():
                         break
-                    if beats == DOUBTED_AFTER_BEATS:
+                    beats += min((time.monotonic() - began) / BEAT_SECONDS, LONGEST_SLEEP_BEATS)
+                    if beats > DOUBTED_AFTER_BEATS:
                         self.level = frozenset()
                 else:
                     return
