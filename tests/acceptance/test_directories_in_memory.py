@@ -1,6 +1,9 @@
 """Where a job's directory lives."""
 
+import subprocess
 from pathlib import Path
+
+import pytest
 
 from tidepool.host import memory_folders
 
@@ -56,7 +59,9 @@ def test_a_job_that_fits_lives_in_memory_and_gives_it_back(up):
     assert world.run("logs", job).stdout.splitlines() == ["one in memory", "two in memory"]
 
 
-def test_a_job_that_rewrites_much_moves_into_memory_and_out_when_it_outgrows_it(up):
+def test_a_job_that_rewrites_much_moves_into_memory_and_out_when_it_outgrows_it(up, tmp_path):
+    if subprocess.check_output(["stat", "-fc%T", tmp_path], text=True).strip() == "tmpfs":
+        pytest.skip("its hosts need a disk: set TMPDIR")
     world = up(labs=['memory = "512MB"'] * 3)
     flags = ("--memory=64MB", "--checkpoint-every=1s", "--results=steps")
     job = world.submit(*flags, "--", "python3", "-c", PROGRAM + REWRITES)
