@@ -14,7 +14,7 @@ from drills.history.errands.scene import TIDEPOOL, Scene, run
 from drills.history.testimony import Backup
 from drills.real.network import Namespace
 from drills.real.processes import NodeProcess
-from tidepool.client import Client, JobState, TidepoolError
+from tidepool.client import Client, ClientConfig, JobState, TidepoolError
 
 log = logging.getLogger(__name__)
 
@@ -45,8 +45,9 @@ def _try_out(scene: Scene, backup: Path, taken: float) -> Backup:
         address = scene.nodes("broker")[0].address.partition(":")[0]
         network.run("ip -batch -", [*network.ip, f"address add {address}/32 dev lo"])
         copy, restored = shutil.copytree(backup, Path(name, "backup")), Path(name, "broker")
-        for arguments in (["verify", copy], ["restore", copy, restored]):
-            done = subprocess.run([TIDEPOOL, "backup", *map(str, arguments)], capture_output=True, text=True)
+        steps = ["backup", "verify", copy], ["backup", "restore", copy, restored]
+        for arguments in (*steps, ["broker", "recover", restored]):  # as the manual says, with no controller
+            done = subprocess.run([TIDEPOOL, *map(str, arguments)], capture_output=True, text=True)
             if done.returncode:
                 return Backup(taken, done.stderr, {})
         broker = NodeProcess([TIDEPOOL, "broker", "run", str(restored)], scene.folder / "logs/restored.log")
@@ -62,7 +63,7 @@ def _try_out(scene: Scene, backup: Path, taken: float) -> Backup:
 def _download_everything(scene: Scene, results: Path) -> dict[str, bytes]:
     outputs = {}
     for user in sorted(scene.folder.glob("users/*.toml")):
-        with Client(user) as pool:
+        with Client(ClientConfig.load(user)) as pool:  # which keeps no stamp to show to the live pool
             for submission in pool.jobs():
                 for job in pool.tasks(submission.id) if submission.counts else [submission]:
                     outputs[job.id] = b"".join(pool.logs(job.id))
