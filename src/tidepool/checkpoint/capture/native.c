@@ -188,7 +188,7 @@ static int hold(const Pass *pass, Task *task, const char *block, const Row *row,
     unsigned kept = task->scratch && pass->hold != HOLD_ALL ? row->present & row->changed : row->present;
     uint32_t taken[PAGES], *next = taken;
     int count = __builtin_popcount(kept);
-    if (!take(&pool->in_memory, count, 0, taken) && !take(&pool->in_file, count, IN_FILE, taken)) return ENOSPC;
+    if (!take(&pool->in_memory, count, 0, taken) && !take(&pool->in_file, count, IN_FILE, taken)) return EFBIG;
     for (int page = 0; page < PAGES; page++)
         slots[page] = kept >> page & 1 ? *next++ : row->present >> page & 1 ? task->scratch++ : 0;
     for (size_t page = 0, run; page < PAGES; page += run) {

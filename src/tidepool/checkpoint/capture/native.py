@@ -9,6 +9,7 @@ from ctypes import Structure, c_char_p, c_int, c_int64, c_size_t, c_uint64, c_vo
 from functools import cache
 
 from tidepool.checkpoint.capture.building import library
+from tidepool.checkpoint.errors import NoRoom
 from tidepool.checkpoint.tables.arrays import PAGE, Array, np
 
 IN_FILE = 2**31
@@ -60,6 +61,8 @@ def calls() -> ctypes.CDLL:
 def check(error: int) -> None:
     if error == errno.ENODATA:
         raise OSError("A file changed while it was being read")
+    if error == errno.EFBIG:
+        raise NoRoom("The checkpoint does not fit in the memory and disk that this host lends.")
     if error:
         raise OSError(error, os.strerror(error))
 
