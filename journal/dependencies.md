@@ -92,3 +92,12 @@ such a fault.
 | A cold start waits for every broker; a wiped vault takes writes while it catches up | Left. The first costs only time, and the second serves nothing that it has not verified. |
 | `--always`, `--overwrite`, `--yes`, `recover`, `--without`, importing the authority into a browser | Left. None is a default, and each says what it gives up. |
 | Warnings that a file cannot be written, folded or removed, or that a time zone is unknown | Left. Each costs space or time, and none changes what is saved. |
+
+## Things written more than once
+
+Four hand-made LRU caches became `model/lru.py`, of 30 lines. These stay apart, because they differ in what they promise:
+
+| | Why |
+|---|---|
+| Hedged requests to vaults, and to etcd | One tries a finite list, waits for stragglers and merges their refusals. The other repeats until its patience ends, discounts its own pauses, and runs its first attempt inline because it is on every commit. |
+| Directory walkers | `checkpoint/tree.py` reaches any depth and mode of a tree that is held still. `host/runtime/folders.py` tolerates one that a job is changing, and must change no mode. `files/tree.py` enforces a bundle's limits, in a package below both. |
