@@ -30,6 +30,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [directories-in-memory](directories-in-memory.md), [interval](interval.md) | Where a job's files live, and how often it is saved |
 | | [save-roofline](save-roofline.md), [one-pass](one-pass.md) | The least that a save can cost, and a capture with no copy on the runner |
 | | [delta-format](delta-format.md), [copy-store](copy-store.md), [pause](pause.md) | Capturing, sending and keeping a checkpoint |
+| | [page-log](page-log.md) | A holder that writes each page once, relays, and keeps no standby |
 | | [save-latency](save-latency.md), [standbys](standbys.md) | Quicker saves, and restores that are ready beforehand |
 | Speed | [lost-time](lost-time.md), [baselines](baselines.md) | The scheduling policies, and their rivals |
 | | [two-levels](two-levels.md), [class-changes](class-changes.md) | Copies within a lab: drafts, and neighbours before a rush |

@@ -61,3 +61,6 @@ classes qualify and its 2 GB writers do not. They were not tuned.
 - A job that rewrites most of its state, or keeps it in small files, restores as slowly as before.
 - A standby that has left the page cache takes the 15 s to check. The simulator takes it to be cached.
 - A discarded candidate takes the standby with it, and the next save builds it again.
+
+## Later
+Standbys were taken out once jobs' directories moved into memory. [page-log.md](page-log.md) has the figures, and `experiments/standbys.py` now compares just that.

@@ -53,6 +53,7 @@ class Version:
     claim: Claim = field(default_factory=Claim)
     size: int = 0  # on the disk, if it were the only one
     added: int = 0  # to the disk, when it was written
+    is_first: bool = False  # there was no other then
     delta: Delta | None = None
     held: tuple[Manifest, Table, spill.Watch] | None = None  # in place of a record
 
@@ -144,6 +145,7 @@ class JobShelf:
                 version = Version(Standing.IN_MEMORY, delta=delta, held=(manifest, table, draft.watch))
             else:
                 version = Version(Standing.VERIFIED, added=draft.written_bytes, delta=delta)
+                version.is_first = not self.listed(Standing.VERIFIED)
             self._list(version, draft, manifest, table)
             for bad in self.listed(Standing.SET_ASIDE):
                 if bad.number <= checkpoint.number and not draft.in_memory:
@@ -179,11 +181,11 @@ class JobShelf:
     def read_ahead(self, checkpoint: Checkpoint) -> None:
         """Does now the reading back that the next save would wait for, if that is likely to share much."""
         version = self.versions.get(checkpoint)
-        if version and version.size > read_back.SMALL_COPY_BYTES and not version.held:
-            is_first = len(self.versions) == 1
-            if is_first or version.added < version.size * 3 // 4:
-                with self.open(checkpoint) as reader, self.guarding(checkpoint):
-                    reader.read_back(reader.manifest, reader.table, reader.is_stale(reader.manifest))
+        if not version or version.held or version.size <= read_back.SMALL_COPY_BYTES:
+            return
+        if version.is_first or version.added < version.size * 3 // 4:
+            with self.open(checkpoint) as reader, self.guarding(checkpoint):
+                reader.read_back(reader.manifest, reader.table, reader.is_stale(reader.manifest))
 
     def credit(self, checkpoint: Checkpoint) -> bool:
         """Call once a version has been read whole. Says whether it is listed."""
