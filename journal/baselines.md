@@ -12,7 +12,7 @@ python -m drills.simulator.picture day.svg Tidepool=t.json Server=out/server-ref
 
 ## Results
 Lost time in percent, for a week and until its last job ends, on seeds 1 and 2. These runs predate the quicker sealing, and counted a job
-only from its start. [The manual](../docs/simulator.md#results) has later ones, with the same settings, which were not tuned again.
+only from its start. [0.3.0's results](simulated-0.3.0.md) are later ones, with the same settings, which were not tuned again.
 
 | Policy | Reference | Full | Reboot | Surprise | Thin |
 |---|---|---|---|---|---|

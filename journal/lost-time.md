@@ -119,7 +119,7 @@ from 120 s to about 70 s. Drafts took the lab links out of the heavy writers' re
 another 16 s off a quarter of the jobs' saves, or about 0.01 of a point, and we did not build it.
 
 ## Earlier results at full size
-These are with seed 41. [The manual](../docs/simulator.md#results) has those of a6f59f2, with seed 5904. The mean hardly moved. Both commit and seed
+These are with seed 41. [0.3.0's results](simulated-0.3.0.md) are those of a6f59f2, with seed 5904. The mean hardly moved. Both commit and seed
 differ, so these changes cannot be put down to either:
 
 | | 30e6f8f | a6f59f2 |
