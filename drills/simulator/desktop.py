@@ -38,6 +38,7 @@ from tidepool.model.job import Cause, Checkpoint, Ending, Outcome, Output, Propo
 from tidepool.model.spec import Bundle
 
 NO_OUTPUT = Output()
+PROCESS_BYTES = 16 << 20  # of a job's memory, beside its mapped state
 SHARED_MEMORY_BYTES = 1 << 60  # a host's service has a /dev/shm of its own
 INPUTS_SHARE_OF_DISK = 10  # as in host/agent.py
 
@@ -275,7 +276,7 @@ class Desktop:
         if rate < wanted:
             run.hold_up(Part.DISK, seconds * (1 - rate / wanted), now)
         if rate * age > max(LEAST_REWRITTEN_BYTES, LEAST_REWRITE_RATE * age):
-            self.handle(events.RewritesMuch(run.job, run.ticket, run.account.task.state))
+            self.handle(events.RewritesMuch(run.job, run.ticket, run.account.task.state + PROCESS_BYTES))
         seconds = min(max(LOOK_SECONDS[0], LOOK_SHARE_OF_AGE * age), LOOK_SECONDS[1])
         self.later(seconds, self._write_back, run, seconds)
 

@@ -34,6 +34,11 @@ class CampusPlan(Struct, frozen=True):
         return host.lab in self.drained or host.name in self.drained
 
 
+def least_room(footprint: int) -> int:
+    """The memory that a job of that footprint must be given, for its directory to live there."""
+    return footprint + footprint // 10
+
+
 class Offer(Struct, frozen=True):
     """What a host lends when nothing is on it."""
 

@@ -225,8 +225,8 @@ class HostCore:
             case events.OutputPiledUp():
                 instance.piled_up()
             case events.RewritesMuch():
-                free = self._capacity.room().free.memory + instance.memory_bytes
-                if not record.footprint and self._memory_room(instance, event.footprint, free):
+                most = self.offer.total.memory  # if others have that now, it is restored on another host
+                if not record.footprint and self._memory_room(instance, event.footprint, most):
                     instance.move_into_memory(event.footprint)
             case events.Captured():
                 instance.captured(event.proposal)

@@ -5,14 +5,14 @@ directory cannot move while its job runs, so one that outgrows its memory costs 
 
 - If the job's `memory` and whole `disk` fit its share of the host, it lives in memory, and cannot outgrow it.
 - Otherwise only a job with a footprint does: a VM, or one that has been seen to rewrite much. Both are saved.
+  It may take more than its share. That can idle a slot, which costs less than a job that is stalled.
 """
 
-from tidepool.model.fleet import Offer
+from tidepool.model.fleet import Offer, least_room
 from tidepool.model.job import JobRecord
 from tidepool.model.spec import VM, JobSpec, Resources
 
-LEAST_SLACK = 1.1  # times the footprint
-MOST_SLACK = 2
+MOST_SLACK = 2  # times the footprint
 VM_OVERHEAD_BYTES = 384 << 20  # QEMU itself, and the first writes to the guest's disk
 
 
@@ -29,6 +29,6 @@ def memory_room(needs: Resources, footprint: int, offer: Offer, free_memory: int
     share = min(max(needs.memory, slots_share), free_memory)
     if needs.memory + needs.disk <= share:
         return needs.memory + needs.disk
-    if 0 < footprint * LEAST_SLACK <= share:
-        return min(share, max(needs.memory, MOST_SLACK * footprint))
+    if 0 < least_room(footprint) <= free_memory:
+        return max(least_room(footprint), min(share, max(needs.memory, MOST_SLACK * footprint)))
     return 0

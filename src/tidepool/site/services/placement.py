@@ -10,6 +10,7 @@ from enum import IntEnum
 from itertools import chain, islice
 from math import inf
 
+from tidepool.model.fleet import least_room
 from tidepool.policy.cadence import affordable_interval, weight_of
 from tidepool.policy.links import Link
 from tidepool.policy.timetable import DAY
@@ -56,21 +57,26 @@ class Placement:
             others = len(host.holder_of) - (job.id in host.holder_of)  # each loses a place to be restored
             spoilt = others * self._fetch_seconds(job, host) / state.tuning.jobs_a_free_slot
             unfit = state.tuning.failure_loss_seconds * (host in failed)
-            return state.tuning.restore_chance * spoilt + self._throttled(job, host) + unfit
+            return (
+                state.tuning.restore_chance * spoilt
+                + self._throttled(job, host)
+                + self._cramped(job, host)
+                + unfit
+            )
 
         def loss_on_holder(host: Host) -> float:
             return self._hazard(job, host.lab, ()) + self._away(host.lab) + loss_on(host)
 
         best = min((h for h in holders if will_do(h) and h not in failed), key=loss_on_holder, default=None)
-        if best and best.local:  # it needs no fetch, which outweighs whatever its lab's link is like
-            return best
+        if best and best.local and not self._cramped(job, best):
+            return best  # it needs no fetch, which outweighs whatever its lab's link is like
         least = loss_on_holder(best) if best else inf
         for lab_loss, lab in self._labs_to_run(job, holders, patience, failed):
             if lab_loss >= least:
                 break
             if drawn := self._draw(list(lab.free), will_do):
                 host = min(drawn, key=loss_on)
-                if (loss := lab_loss + self._throttled(job, host)) < least:
+                if (loss := lab_loss + self._throttled(job, host) + self._cramped(job, host)) < least:
                     best, least = host, loss
         return best
 
@@ -101,6 +107,11 @@ class Placement:
         if any(link.backlog_seconds > self._state.tuning.move_backlog_seconds for link in links):
             return inf
         return max((link.owed_bytes + job.size) / link.budget for link in links)
+
+    def _cramped(self, job: Job, host: Host) -> float:
+        free, tuning = host.unbooked.free, self._state.tuning
+        loss = tuning.write_back_loss_seconds * (least_room(job.record.footprint) > free.memory)
+        return loss + tuning.last_core_loss_seconds * _is_crowded(host, job.record.needs.cores)
 
     def _away(self, lab: Lab) -> float:
         """On another campus a job takes a slot that is promised there, and needs new holders."""
@@ -248,7 +259,10 @@ class Placement:
         fetches += not host.has_slot_for(job.spec, job.record.needs)
         wait = fetches * self._fetch_seconds(job, host)
         worn = weight_of(job.pace.changed_size or job.size) * host.disk.weight * DAY / tuning.daily_save_bytes
-        return tuning.restore_chance * (wait + tuning.wear_weight * worn) + self._throttled(job, host)
+        crowded = tuning.last_core_loss_seconds * _is_crowded(host, 0)
+        return tuning.restore_chance * (wait + tuning.wear_weight * worn + crowded) + self._throttled(
+            job, host
+        )
 
     def _tiers(
         self, job: Job, runner: Host | None, taken: set[Lab], better_than: Place
@@ -327,6 +341,11 @@ class Placement:
 
     def _noisy(self, value: float) -> float:
         return value * (1 + self._state.tuning.noise * self._state.random.random())
+
+
+def _is_crowded(host: Host, more_cores: int) -> bool:
+    """One that lends a single slot is taken to keep other cores back."""
+    return host.offer is not None and host.offer.slots > 1 and host.unbooked.free.cores <= more_cores
 
 
 def _rivals(host: Host, runner: Host | None) -> int:
