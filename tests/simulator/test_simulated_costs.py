@@ -143,3 +143,25 @@ def test_the_machines_of_a_sweep_cover_each_hour_once(tmp_path, monkeypatch):
     assert len(list(tmp_path.glob("*/*.books"))) == 3
     rows = [[cell.strip() for cell in line.split("|")] for line in tables.of([tmp_path]).splitlines()[2:4]]
     assert {(row[2], row[3]) for row in rows} == {("tidepool", "2"), ("server", "2")}
+
+
+def four_slots(running, memory):
+    labs = (
+        tuple(replace(lab, hosts=1, slots=4, memory=memory) for lab in campus.labs)
+        for campus in CALM.campuses
+    )
+    campuses = tuple(replace(campus, labs=each) for campus, each in zip(CALM.campuses, labs, strict=True))
+    return replace(CALM, campuses=campuses[:1], duration=900.0, load=Load(running=running))
+
+
+def test_a_directory_that_is_larger_than_its_slots_share_takes_the_hosts_free_memory():
+    scenario = with_jobs(four_slots(6, 600 << 20), change_time=3.0, memory=100 << 20)
+    accounts, _ = simulate(scenario, Tuning())
+    assert [hour.lost[Part.DISK] for hour in accounts.hours] < [6 * 300.0]
+    assert min(job.kept for job in accounts.jobs) > 500
+
+
+def test_jobs_leave_a_core_to_spare_while_they_can():
+    pool = new_pool(four_slots(9, 32 << 30), 1, Tuning(), Costs())
+    pool.run(60.0)
+    assert [len(desktop.runs) for desktop in pool.desktops.values()] == [3, 3, 3]

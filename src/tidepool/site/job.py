@@ -97,6 +97,7 @@ class Save:
         self.replica: Host | None = None  # on another campus; no save waits for it
         self.neighbour: Host | None = None  # in the runner's lab, for drafts
         self.no_drafts_until = -inf  # since no peer had the memory for one
+        self.draft_pause = 0.0
 
     @property
     def is_rescue(self) -> bool:
@@ -110,8 +111,11 @@ class Save:
     def begin(self, capture: Capture, phase: SavePhase) -> None:
         self.capture, self.phase = capture, phase
 
-    def pause_drafts(self, until: float) -> None:
-        self.no_drafts_until, self.neighbour = until, None
+    def pause_drafts(self, now: float, least: float, most: float) -> None:
+        """Twice as long as the last time, if that was not long ago."""
+        is_repeat = now < self.no_drafts_until + most
+        self.draft_pause = min(2 * self.draft_pause, most) if is_repeat else least
+        self.no_drafts_until, self.neighbour = now + self.draft_pause, None
 
     def stop(self) -> None:
         self.capture, self.phase = None, SavePhase.IDLE
@@ -143,7 +147,7 @@ class Pace:
         self.drafts_leave_lab = False  # they go to its first holder, and not to a neighbour
         self.affordable = 0.0  # the shortest interval that its links allow
         self.slowed_by: Link | None = None  # the link that keeps `interval` above what is wanted
-        self.ordered: tuple[int, int, bool, bool] | None = None  # what its runner was last told
+        self.ordered: tuple[int, int, bool, bool, bool] | None = None  # what its runner was last told
         self.route: list[Link] = []
         self.route_from: Host | None = None  # the runner for which that was worked out
         self.weight = 0.0

@@ -184,7 +184,10 @@ class Transfers:
             retry_at = state.clock.now + state.random.uniform(0.25, 1) * rest
             self._refusals[job.id] = _Refusal(times, retry_at, leg.flow.since)
         elif fault is TransferFault.FULL and shipment.in_memory:  # its disk may have room all the same
-            job.save.pause_drafts(state.clock.now + state.tuning.longest_backoff_seconds)
+            tuning = state.tuning
+            job.save.pause_drafts(
+                state.clock.now, tuning.transfer_backoff_seconds, tuning.longest_interval_seconds
+            )
         elif leg.is_relay and fault in _OF_ITS_FEED and (feed := self.of(job).get(leg.source)):
             feed.may_relay = False  # the fault may be its feed's, so nobody is blamed
         else:

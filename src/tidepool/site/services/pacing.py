@@ -50,9 +50,8 @@ class Pacer:
         if job.record.saved is None:  # a first capture copies everything, so its pause says nothing
             pace.cost_seconds = cost.own + cost.restart or None
             return
-        pace.cost_seconds = (
-            cost.seconds if pace.cost_seconds is None else (pace.cost_seconds + cost.seconds) / 2
-        )
+        # It falls at once and rises slowly, since an instance's second pause is several times the later ones.
+        pace.cost_seconds = min(cost.seconds, ((pace.cost_seconds or cost.seconds) + cost.seconds) / 2)
         if not (is_draft and pace.delta_size):
             pace.delta_size, pace.changed_size = proposal.delta_size, proposal.changed or proposal.delta_size
             self.route(job, runner)
@@ -89,9 +88,10 @@ class Pacer:
 
     def order_next(self, job: Job, epoch: int, runner: Host, *, at_once: bool, whole: bool) -> None:
         pace, number = job.pace, job.record.next_number
-        if pace.ordered == (epoch, number, at_once, whole):
+        order = (epoch, number, at_once, whole, self._state.clock.reached(job.save.no_drafts_until))
+        if pace.ordered == order:
             return
-        pace.ordered = (epoch, number, at_once, whole)
+        pace.ordered = order
         self._set_interval(job, runner)
         after = 0.0 if at_once else max(0.0, self._due_at(job) - self._state.clock.now)
         self._state.order(
