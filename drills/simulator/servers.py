@@ -18,6 +18,7 @@ from tidepool.policy.tuning import Tuning
 from tidepool.site.campus import CampusCore
 
 TICK_SECONDS = 1.0
+MOST_ROUNDS = 100_000  # at one moment
 
 
 class Servers:
@@ -92,9 +93,11 @@ class Servers:
 
     def settle(self) -> None:
         """Pass messages until nobody has more to say at this moment."""
-        now = self._clock.now
+        now, rounds = self._clock.now, 0
         while self.stirred or self._broker_stirred:
             while self.stirred:
+                rounds += 1
+                assert rounds < MOST_ROUNDS, f"messages go round for ever at {now} s"
                 self._drain_campus(self.stirred.popitem()[0], now)
             if self._broker_stirred:
                 self._drain_broker(now)

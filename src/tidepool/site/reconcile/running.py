@@ -78,7 +78,7 @@ class Running:
         elif instance.ran_seconds >= needed:
             run.proved_epoch = instance.epoch
             state.health.ran_well(job, runner)
-        elif state.clock.reached(run.started_at + needed):
+        elif state.clock.reached(run.started_at + 1.001 * needed):  # or rounding could have it ask for ever
             state.order(runner, Ask(job.id))
 
     def _move_or_order_save(self, job: Job, placement: Placement, runner: Host) -> None:
