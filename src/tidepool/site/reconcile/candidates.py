@@ -2,6 +2,9 @@
 
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
+from tidepool.model.fleet import least_room
 from tidepool.model.host_messages import Discard, InstanceReport, Phase
 from tidepool.model.job import Outcome
 from tidepool.model.reasons import Reason
@@ -41,7 +44,8 @@ class Candidates:
         )
         if host:
             job.run.candidate = Candidate(host, record.checkpoint)
-            state.book(host, job.id, record.needs)
+            room = min(least_room(record.footprint), host.unbooked.free.memory)
+            state.book(host, job.id, replace(record.needs, memory=max(record.needs.memory, room)))
             state.watch(job, host)
         return host is not None
 
