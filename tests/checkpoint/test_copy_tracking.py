@@ -263,9 +263,11 @@ def test_a_large_state_stays_in_memory_only_while_xor_pays(runner, holder, work,
 
 def test_memory_that_is_given_back_is_not_sent(runner, holder, work, base):
     write_at(work / "state", 0, noise(SIZE, 1))
-    checkpoint, held = lend(runner, work, 2, base).checkpoint, tracker_of(runner, work).held
+    checkpoint, held = lend(runner, work, 2, base, Limits(SIZE)).checkpoint, tracker_of(runner, work).held
     assert held.memory_bytes >= SIZE
-    held.revoke()
+    assert not tracker_of(runner, work).close(most_left=SIZE)
+    assert held.memory_bytes == SIZE
+    assert tracker_of(runner, work).close(most_left=MIB)
     assert held.memory_bytes == 0
     assert attempt(runner, holder, checkpoint)[1] is TransferFault.BAD_SOURCE
 

@@ -12,7 +12,7 @@ import os
 import tempfile
 import threading
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 from weakref import WeakSet, finalize
@@ -20,12 +20,13 @@ from weakref import WeakSet, finalize
 from tidepool.checkpoint.capture import native
 from tidepool.checkpoint.capture.native import IN_FILE, address
 from tidepool.checkpoint.errors import NoCopy
-from tidepool.checkpoint.tables.arrays import PAGE, Array, np
+from tidepool.checkpoint.tables.arrays import PAGE, Array, in_parallel, np
 
 SCRATCH_PAGES = 2048  # for each thread
 MAX_THREADS = 8
 _FIRST_SLOT = 1 + MAX_THREADS * SCRATCH_PAGES  # after a page of zeros, and the scratch space
 _MAP_NORESERVE, _MADV_WIPEONFORK = 0x4000, 18
+_FREED_AT_ONCE = 8192
 _CHUNK = 256  # pages that are given back together
 
 
@@ -123,21 +124,23 @@ class HeldPages:
             return self.read(slots, buffer)
         return np.frombuffer(self._memory, np.uint8, len(slots) * PAGE, first * PAGE).reshape(-1, PAGE)
 
+    def used_bytes(self) -> int:
+        """The memory and disk that would be left if all that is free were given back."""
+        in_memory, in_file = self._in_use()
+        return (len(np.unique(np.flatnonzero(in_memory) // _CHUNK)) * _CHUNK + len(in_file)) * PAGE
+
     def revoke(self) -> None:
         """Gives everything back at once. Whoever is still reading gets `NoCopy`."""
         with self._lock:
             self._is_revoked, self.kept = True, 0
             self._holdings.clear()
-            self.trim()
+            self.trim(MAX_THREADS)
 
-    def trim(self) -> None:
+    def trim(self, threads: int = 1) -> None:
         with self._lock:
             if self._captures:
                 return
             in_memory, in_file = self._in_use()
-            if self._file_pages > len(in_file):  # or it might wait for a busy disk for nothing
-                os.ftruncate(self.pool.file, len(in_file) * PAGE)
-                self._file_pages = len(in_file)
             used = np.zeros(len(self._touched) * _CHUNK, bool)
             used[: len(in_memory)] = in_memory
             used[: self.kept] = True
@@ -145,9 +148,18 @@ class HeldPages:
             self._touched &= ~idle
             edges = np.flatnonzero(np.diff(idle, prepend=False, append=False)) * _CHUNK + _FIRST_SLOT
             scratch = [] if self.kept else [(1, _FIRST_SLOT)]
-            for start, stop in [*scratch, *edges.reshape(-1, 2).tolist()]:
-                at = self.pool.memory + start * PAGE
-                native.calls().madvise(at, (stop - start) * PAGE, mmap.MADV_DONTNEED)
+            runs = [range(*run) for run in [*scratch, *edges.reshape(-1, 2).tolist()]]
+            parts = [
+                run[at : at + _FREED_AT_ONCE] for run in runs for at in range(0, len(run), _FREED_AT_ONCE)
+            ]
+            in_parallel(self._give_back, parts, threads)
+            if self._file_pages > len(in_file):  # or it might wait for a busy disk for nothing
+                with suppress(OSError):  # it goes with the instance anyway
+                    os.ftruncate(self.pool.file, len(in_file) * PAGE)
+                self._file_pages = len(in_file)
+
+    def _give_back(self, slots: range) -> None:
+        native.calls().madvise(self.pool.memory + slots.start * PAGE, len(slots) * PAGE, mmap.MADV_DONTNEED)
 
     def _in_use(self) -> tuple[Array, Array]:
         """Flags for the slots in memory and in the file, each up to the last that is in use."""

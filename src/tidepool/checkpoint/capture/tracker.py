@@ -6,6 +6,7 @@ import threading
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
+from math import inf
 from pathlib import Path
 from weakref import WeakSet, ref
 
@@ -13,7 +14,7 @@ import msgspec
 
 from tidepool.checkpoint.capture import native, outlook
 from tidepool.checkpoint.capture.blocks import Blocks, Readers
-from tidepool.checkpoint.capture.held import HeldPages, Holding, Limits
+from tidepool.checkpoint.capture.held import MAX_THREADS, HeldPages, Holding, Limits
 from tidepool.checkpoint.capture.imprint import Formers, Imprint
 from tidepool.checkpoint.capture.mappings import Mappings
 from tidepool.checkpoint.capture.overlay import merge
@@ -123,13 +124,18 @@ class Tracker:
         """Any capture, now or later, soon fails with `NoCopy`. It does not block."""
         self.held.is_closing = True
 
-    def close(self) -> None:
-        """Lets go of the job's files, and of all memory that no snapshot needs."""
+    def close(self, most_left: float = inf) -> bool:
+        """Lets go of all that no snapshot needs. If they need more, it revokes them, and says so."""
+        self.held.kept = 2**62  # so that all is freed at once, and not by each holding as it goes
         for ancestor in self.latest.ancestors if self.latest else ():
             ancestor.holding = None
-        self.latest, self.held.kept = None, 0
+        self.latest = None
         self.mappings.close()
-        self.held.trim()
+        if is_revoked := self.held.used_bytes() > most_left:
+            self.held.revoke()
+        self.held.kept = 0
+        self.held.trim(MAX_THREADS)
+        return is_revoked
 
 
 class Capture(ExitStack):

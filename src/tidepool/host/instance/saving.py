@@ -47,9 +47,7 @@ def begin_tracking(place: Workplace, origin: Manifest | None) -> Tracker:
 
 async def end_tracking(place: Workplace, tracker: Tracker) -> None:
     """A small capture can still be saved afterwards. A large one is given up, for the owner's sake."""
-    await in_thread(tracker.close)
-    if tracker.held.memory_bytes > RECLAIMED_BYTES:
-        await in_thread(tracker.held.revoke)
+    if await in_thread(tracker.close, RECLAIMED_BYTES):
         _withdraw(place, tracker)
 
 
