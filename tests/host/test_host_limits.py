@@ -24,6 +24,14 @@ LIMIT = 100 * GIB
 IN_RESERVE, SPENT = events.Written(90 * GIB), events.Written(LIMIT)
 
 
+def test_with_no_limit_the_controller_hears_of_writes_by_the_gib_and_then_by_the_twentieth():
+    host, told = Script(), []
+    for written in (1, 2, 100, 104, 106):
+        host.tell(events.Written(written * GIB))
+        told.append(host.vitals.written // GIB)
+    assert told == [0, 2, 100, 100, 106]
+
+
 def test_the_controller_hears_what_is_left_when_it_has_moved_by_a_twentieth():
     host, told = Script(daily_writes=LIMIT), []
     for written in (0, 4, 6, 89, 90, 30):

@@ -28,6 +28,11 @@ _OF_A_CAMPUS: dict[str, tuple[str, Callable[[CampusView], float]]] = {
     "busy_slots": ("Slots of ready hosts that are in use", lambda c: c.busy_slots),
     "waiting_restores": ("Restores that found no slot", lambda c: c.waiting_restores),
 }
+_OF_DISKS = {
+    "damaged_hosts": "Hosts whose disks have damaged a file",
+    "daily_written_bytes": "Written to all hosts' disks in the last 24 hours",
+    "most_daily_written_bytes": "The most of one host",
+}
 
 
 @dataclass(frozen=True, slots=True)
@@ -46,21 +51,22 @@ class Reading:
     exposure: Exposure
     ledger_writes: int
     brokers: Brokers
-    damaged_hosts: Mapping[str, int]  # by campus
+    disks: Sequence[Mapping[str, int]]  # each of `_OF_DISKS`, by campus
 
     @classmethod
     def of(cls, core: BrokerCore, brokers: Brokers) -> "Reading":
-        damaged = core.reports.damaged_hosts()
+        disks = core.reports.disks()
         return cls(
-            core.reports.pool(), core.surveyor.survey().exposure, core.stamp().sequence, brokers, damaged
+            core.reports.pool(), core.surveyor.survey().exposure, core.stamp().sequence, brokers, disks
         )
 
     def collect(self) -> Iterator[Metric]:
         yield from _of_queue(self.pool)
         yield from _of_checkpoints(self.exposure)
         yield from _of_campuses(self.pool.campuses)
-        damaged = (([campus.name], self.damaged_hosts.get(campus.name, 0)) for campus in self.pool.campuses)
-        yield _gauges("damaged_hosts", "Hosts whose disks have damaged a file", ["campus"], damaged)
+        for (name, meaning), counts in zip(_OF_DISKS.items(), self.disks, strict=True):
+            samples = (([campus.name], counts.get(campus.name, 0)) for campus in self.pool.campuses)
+            yield _gauges(name, meaning, ["campus"], samples)
         yield from _of_brokers(self.brokers)
         yield CounterMetricFamily("tidepool_ledger_writes", "Writes to the ledger", self.ledger_writes)
 

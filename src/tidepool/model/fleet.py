@@ -109,6 +109,7 @@ class HostInfo(Struct, frozen=True):
     room: Room | None = None
     damaged: int = 0  # how often its agent has found something damaged on its disk since it started
     damage: str = ""  # the latest
+    written: int = 0  # bytes, to its disk in the last 24 hours; to within a twentieth, or 1 GiB
 
 
 class Peer(Struct, frozen=True):

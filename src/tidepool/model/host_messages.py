@@ -73,6 +73,7 @@ class Vitals(Message, frozen=True):
     writes_left: int | None = None  # of `Offer.daily_writes`, before it stops lending
     damaged: int = 0  # how often this run has found something damaged on its disk
     damage: str = ""  # the latest
+    written: int = 0  # bytes, to its disk in the last 24 hours
 
 
 class Hello(Message, frozen=True):

@@ -76,7 +76,7 @@ class Host:
         self.wear: Link | None = None  # its owner's limit on writes, which stretches intervals as a link does
         self.disk = Link(name, 0.0)  # likewise, the pool's own budget for writes. Pacing sets it.
         self.writes_left = inf
-        self.damaged, self.damage = 0, ""
+        self.damaged, self.damage, self.written = 0, "", 0
         self.room = NO_ROOM  # as it reported it, without the bookings
         self.bookings: dict[JobId, Resources] = {}  # slots promised that its reports do not show yet
         self.holdings: dict[JobId, Holding] = {}
@@ -137,6 +137,7 @@ class Host:
             room,
             self.damaged,
             self.damage,
+            self.written,
         )
 
     def could_run(self, spec: JobSpec, needs: Resources) -> bool:

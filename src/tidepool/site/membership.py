@@ -127,7 +127,7 @@ class Membership:
         vitals = self._vitals[host]
         host.room = vitals.room
         host.writes_left = inf if vitals.writes_left is None else vitals.writes_left
-        host.damaged, host.damage = vitals.damaged, vitals.damage[:200]
+        host.damaged, host.damage, host.written = vitals.damaged, vitals.damage[:200], vitals.written
         if not vitals.fit:
             self._set_state(host, HostState.BENCHED, vitals.reason)
         elif not vitals.lending:

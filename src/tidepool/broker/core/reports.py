@@ -168,8 +168,14 @@ class Reports:
             return (), None
         return _page(range(start, len(tasks)), limit, view, lambda position: family.job_id(tasks[position]))
 
-    def damaged_hosts(self) -> Counter[CampusName]:
-        return Counter(line.campus for line in self._directory.lines.values() if line.damaged)
+    def disks(self) -> tuple[Counter[CampusName], Counter[CampusName], Counter[CampusName]]:
+        """For each campus: its damaged hosts, and the bytes written in a day by all and by the busiest."""
+        damaged, written, most = Counter[CampusName](), Counter[CampusName](), Counter[CampusName]()
+        for line in self._directory.lines.values():
+            damaged[line.campus] += line.damaged > 0
+            written[line.campus] += line.written
+            most[line.campus] = max(most[line.campus], line.written)
+        return damaged, written, most
 
     def host_lines(self) -> list[HostInfo]:
         return list(self._directory.lines.values())

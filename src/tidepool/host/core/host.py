@@ -389,7 +389,7 @@ class HostCore:
             or told.fit == bool(self._unfit)
             or told.reason != self.reason
             or told.damaged != self._damaged
-            or self._wear.is_news(told.writes_left)
+            or self._wear.is_news(told.written)
         )
 
     def _new_vitals(self, room: Room) -> Vitals:
@@ -404,6 +404,7 @@ class HostCore:
             self._wear.left,
             self._damaged,
             self._damage,
+            self._wear.written,
         )
 
     def _holding(self, share: Share, now: float) -> Holding:

@@ -16,6 +16,7 @@ from tidepool.model.job import Cause, Outcome
 WORN = "it has written as much as its owner allows in a day"
 RESERVE_FRACTION = 10
 NEWS_FRACTION = 20
+_LEAST_SCALE_BYTES = 20 * 2**30  # with no limit, a change of under 1 GiB is never news
 _HOUR_SECONDS = 3600
 _HOURS_KEPT = 25  # a day touches this many
 
@@ -42,7 +43,7 @@ class Diary(Struct):
 class Wear:
     def __init__(self, limit: int | None) -> None:
         self._limit = limit
-        self._written = 0
+        self.written = 0
         self._last_saves: dict[Ticket, int] = {}  # the checkpoint after which each runner leaves
         self.left: int | None = None  # before the reserve
         self.count(0)
@@ -56,17 +57,18 @@ class Wear:
         return not self.affords(1)
 
     def count(self, written: int) -> None:
-        self._written = written
+        self.written = written
         if self._limit is not None:
             self.left = max(self._limit - self._limit // RESERVE_FRACTION - written, 0)
         if self.left:
             self._last_saves.clear()
 
     def affords(self, size: int) -> bool:
-        return self._written + size <= (inf if self._limit is None else self._limit)
+        return self.written + size <= (inf if self._limit is None else self._limit)
 
-    def is_news(self, told: int | None) -> bool:
-        return bool(self._limit and abs((self.left or 0) - (told or 0)) * NEWS_FRACTION > self._limit)
+    def is_news(self, told: int) -> bool:
+        """Given the bytes written that were last reported."""
+        return abs(self.written - told) * NEWS_FRACTION > (self._limit or max(told, _LEAST_SCALE_BYTES))
 
     def wind_down(self, share: Share, now: float) -> None:
         if self.is_spent:
