@@ -23,7 +23,7 @@ def read_checked(path: Path, kind: type[T]) -> T:
     fields = msgspec.json.decode(path.read_bytes(), type=dict[str, Any])
     if _FIELD in fields and fields.pop(_FIELD) != _checksum(fields):
         raise ValueError("it does not match its checksum")
-    return msgspec.convert(fields, kind)
+    return msgspec.convert(fields, kind, str_keys=True)
 
 
 def _checksum(fields: dict[str, Any]) -> str:
