@@ -38,6 +38,7 @@ class End(Protocol):
 class Carriage:
     def __init__(self, order: Transfer) -> None:
         self.order = order
+        self.rate = order.rate  # the source's word counts
         self.source: End | None = None
         self.target: End | None = None
         self.arrival: Arrival | None = None
@@ -78,7 +79,7 @@ class Transfers:
         carriage = self._carriages.get(order.id) or Carriage(order)
         end.carriages[order.id] = self._carriages[order.id] = carriage
         if end.name == order.source.name:
-            carriage.source = end
+            carriage.source, carriage.rate = end, order.rate
         else:
             carriage.target = end
         if carriage.source and carriage.target:
@@ -86,7 +87,10 @@ class Transfers:
 
     def set_rate(self, end: End, transfer_id: str, rate: int) -> None:
         carriage = end.carriages.get(transfer_id)
-        if carriage and carriage.source is end and carriage.target and carriage.stream:
+        if carriage is None or carriage.source is not end:
+            return
+        carriage.rate = rate
+        if carriage.target and carriage.stream:
             is_awake = end.paused_at is None and carriage.target.paused_at is None
             carriage.stream.pace(min(rate, self._disk_rate) if is_awake else 0)
 
@@ -146,7 +150,7 @@ class Transfers:
         arrival.carriages.append(carriage)
         carriage.arrival = arrival
         carriage.stream = Stream(arrival.load, self._wires.between(order.source.name, order.target.name))
-        carriage.stream.pace(min(order.rate, self._disk_rate))
+        carriage.stream.pace(min(carriage.rate, self._disk_rate))
 
     def _complete(self, arrival: Arrival) -> None:
         if arrival.is_complete or not (arrival.load and arrival.load.has_arrived):
