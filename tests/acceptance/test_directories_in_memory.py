@@ -80,3 +80,20 @@ def _directories(world, host):
         for line in Path(f"/proc/{pid}/mountinfo").read_text().splitlines():
             if (fields := line.split())[4] == "/work":
                 yield memory_folders.ROOT / fields[3].lstrip("/")
+
+
+def test_a_young_job_that_maps_a_large_file_starts_again_in_memory_at_once(up):
+    world = up()
+    maps = """
+with open("state", "w+b") as file:
+    os.posix_fallocate(file.fileno(), 0, 300 << 20)
+    state = mmap.mmap(file.fileno(), 0)
+while where != "tmpfs":
+    guest.due()
+    time.sleep(0.05)
+step("mapped")
+"""
+    job = world.submit("--memory=64MB", "--results=steps", "--", "python3", "-c", PROGRAM + maps)
+    world.status(job, lambda view: view.is_over)
+    assert world.run("logs", job).stdout == "mapped in memory\n"
+    assert [each.resumed_from for each in world.instances(job)] == [0, 0]

@@ -30,6 +30,7 @@ class CostMeter:
         self._start = origin.restart if origin else 0.0
         self._so_far = origin.so_far if origin else 0.0
         self._cost = SaveCost()
+        self.can_be_saved = False  # it has looked for TIDEPOOL_DUE, or offered a safe point
 
     def falls_due(self) -> None:
         """Call just before the job is told."""
@@ -38,6 +39,7 @@ class CostMeter:
 
     def safe_point(self, exited: bool) -> None:
         """A job that saves unasked would do so whether or not the pool took the checkpoint."""
+        self.can_be_saved = True
         self._cost, now = SaveCost(), time.monotonic()
         if self._due_at is None:
             self._offers_unasked = True
@@ -73,6 +75,7 @@ class CostMeter:
     async def _next_look(self, began: float) -> float | None:
         while self._due_at is None and (age := time.monotonic() - began) < LONGEST_START_SECONDS:
             if (looked_at := self._looks.first()) is not None:
+                self.can_be_saved = True
                 return looked_at
             await asyncio.sleep(max(SHORTEST_POLL_SECONDS, POLL_SHARE * age))
         return None

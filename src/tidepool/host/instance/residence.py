@@ -4,6 +4,7 @@ import asyncio
 import time
 
 from tidepool.host.core import events
+from tidepool.host.instance.cost import CostMeter
 from tidepool.host.instance.workplace import Workplace
 from tidepool.host.runtime.host_memory import OUT_OF_MEMORY
 from tidepool.model.job import Cause, Outcome
@@ -11,17 +12,21 @@ from tidepool.model.job import Cause, Outcome
 # A job that writes more than both, beyond what it keeps, rewrites much. The rate is 86 GB a day.
 LEAST_REWRITTEN_BYTES = 256 << 20
 LEAST_REWRITE_RATE = 1e6
-LOOK_SECONDS = (2.0, 60.0)  # least and most
+LOOK_SECONDS = (1.0, 60.0)  # least and most
 LOOK_SHARE_OF_AGE = 1 / 8
 OUTGROWN = "its files outgrew the memory that its host had for them"
 
 
-async def watch_writes(place: Workplace) -> None:
+async def watch_writes(place: Workplace, meter: CostMeter) -> None:
+    """A large writable mapping shows it within seconds, long before the kernel has written anything back."""
     began, use, (least, most) = time.monotonic(), place.use, LOOK_SECONDS
     while not (place.memory_room or place.order.record.footprint):
         age = time.monotonic() - began
-        if use.written - use.directory > max(LEAST_REWRITTEN_BYTES, LEAST_REWRITE_RATE * age):
-            place.services.tell(events.RewritesMuch(place.job, place.ticket, use.memory + use.directory))
+        maps_much = min(use.mapped, use.directory) > LEAST_REWRITTEN_BYTES
+        rewrites = use.written - use.directory > max(LEAST_REWRITTEN_BYTES, LEAST_REWRITE_RATE * age)
+        if meter.can_be_saved and (maps_much or rewrites):
+            footprint = use.memory + max(use.directory, min(use.mapped, 2 * use.directory))
+            place.services.tell(events.RewritesMuch(place.job, place.ticket, footprint))
         await asyncio.sleep(min(max(least, LOOK_SHARE_OF_AGE * age), most))
 
 

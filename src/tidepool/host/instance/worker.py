@@ -139,7 +139,7 @@ class Worker:
         sandbox = await uninterrupted(self._start(epoch))
         self._paused_at = time.monotonic()
         self._begin(self._watch_output)
-        self._begin(lambda: watch_writes(self.place))
+        self._begin(lambda: watch_writes(self.place, self._meter))
         while not self._killed:
             event = await sandbox.next_event()
             if self._killed:

@@ -8,7 +8,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from tidepool.host import memory_folders
-from tidepool.host.runtime.host_disk import HostDisk
+from tidepool.host.runtime.host_disk import FASTEST_MEMORY_FILL_BYTES_A_SECOND, HostDisk
 from tidepool.host.runtime.interface import Launch, Runtime, Sandbox
 from tidepool.host.runtime.process import ProcessRuntime
 from tidepool.host.runtime.vm.runtime import VmRuntime
@@ -22,7 +22,7 @@ class Runtimes:
 
     def __init__(self, vms: Vms, disk: HostDisk) -> None:
         self._disk = disk
-        self._shared_memory = HostDisk(memory_folders.ROOT)
+        self._shared_memory = HostDisk(memory_folders.ROOT, fill_rate=FASTEST_MEMORY_FILL_BYTES_A_SECOND)
         self._vms = vms
         self._process = ProcessRuntime()
         self._vm = VmRuntime(kvm=vms is Vms.KVM and not os.environ.get("TIDEPOOL_NO_KVM"))

@@ -27,6 +27,7 @@ from tidepool.model.units import format_size
 RESERVE_BYTES = 64 << 20
 RESERVE_INODES = 4096
 FASTEST_FILL_BYTES_A_SECOND = 100 * GIB  # ten times any disk's writes; `fallocate` can be faster yet
+FASTEST_MEMORY_FILL_BYTES_A_SECOND = 20 * GIB  # there even `fallocate` must find each page
 FASTEST_INODES_A_SECOND = 2_000_000
 SAMPLE_SECONDS = (0.002, 2.0)  # least and most
 RECHECK_SECONDS = 0.25  # after a false alarm
@@ -59,7 +60,14 @@ class HostDisk:
     Without `promises` no job's `disk` need be free, and only a full disk is noticed.
     """
 
-    def __init__(self, folder: Path, overcommitted_slots: int = 0, promises: bool = True) -> None:
+    def __init__(
+        self,
+        folder: Path,
+        overcommitted_slots: int = 0,
+        promises: bool = True,
+        fill_rate: int = FASTEST_FILL_BYTES_A_SECOND,
+    ) -> None:
+        self._fill_rate = fill_rate
         self._promises = promises
         self._folder = folder
         self._overcommitted_slots = overcommitted_slots
@@ -139,7 +147,7 @@ class HostDisk:
             with suppress(OSError):  # which `check` meets too, and reports
                 space = self._sample()
                 inodes = inf if space.inodes is None else space.inodes / FASTEST_INODES_A_SECOND
-                gap = min(max(min(space.beyond(1) / FASTEST_FILL_BYTES_A_SECOND, inodes), least), most)
+                gap = min(max(min(space.beyond(1) / self._fill_rate, inodes), least), most)
                 for each in self._guarded:
                     if self._is_in_doubt(each, space.free):
                         each.alert()

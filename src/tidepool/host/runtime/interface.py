@@ -37,6 +37,7 @@ class Use:
 
     memory: int = 0  # without the directory's
     directory: int = 0
+    mapped: int = 0  # of the directory's files, for writing
     written: int = 0  # to the disk, by the processes that run now
 
 

@@ -1,6 +1,7 @@
 """Measures a sandbox against its limits. All of it blocks."""
 
 import os
+import re
 import shutil
 import stat
 import subprocess
@@ -15,7 +16,7 @@ from tidepool.host.runtime import looks
 from tidepool.host.runtime.folders import walk
 from tidepool.host.runtime.interface import Launch
 from tidepool.model.job import Cause, Outcome
-from tidepool.model.job_paths import SOFTWARE
+from tidepool.model.job_paths import SOFTWARE, WORK
 from tidepool.model.limits import MAX_FILES
 
 MIB = 1 << 20
@@ -26,6 +27,7 @@ _AS_READER_OF_ALL = (
     *("--new-session", "--die-with-parent", "--chdir", "/"),
 )
 _UNMEASURED = "it has a folder that this host may not read, and so cannot measure. Keep folders readable."
+_WRITABLE_MAPPING = re.compile(rf"^(\w+)-(\w+) rw.s \S+ \S+ \d+ +{WORK}/".encode(), re.MULTILINE)
 
 Entry = tuple[int, int, int, str]  # a device and inode, its 512-byte blocks, and its path if that is known
 
@@ -43,6 +45,16 @@ def check_memory(pids: list[int], launch: Launch) -> Outcome | None:
             return None
     detail = f"used {used // MIB} MB of memory, over its limit of {limit // MIB} MB"
     return Outcome(Cause.MEMORY_LIMIT, detail=detail)
+
+
+def mapped_for_writing(pids: list[int]) -> int:
+    """The most of the directory's files that one process shares with the disk."""
+    most = 0
+    for pid in pids:
+        with suppress(OSError):
+            ranges = _WRITABLE_MAPPING.findall(Path(f"/proc/{pid}/maps").read_bytes())
+            most = max(most, sum(int(end, 16) - int(start, 16) for start, end in ranges))
+    return most
 
 
 def written(pids: list[int]) -> int:

@@ -13,6 +13,7 @@ GAP_OF_AGE = 1 / 8  # a job that is far too large mostly shows it as it starts
 DISK_CHECK_SHARE = 0.0003  # of a core, which spaces out the walks of a large directory
 YOUNG_DISK_CHECK_SHARE = 0.02
 MAX_DISK_CHECK_GAP_SECONDS = 60.0
+MAPPING_SECONDS = 60.0  # after that, its writes tell enough
 SEARCH_SECONDS = 300.0  # for a killer, among all the host's processes
 LEAST_SLEEP_SECONDS = 0.1
 # The kernel freezes every thread for it, which cuts blocked writes short.
@@ -39,6 +40,7 @@ class Watch:
         verdict = verdict or self._check_disk(pids)
         if not launch.memory_room:
             launch.use.written = usage.written(pids)
+            launch.use.mapped = usage.mapped_for_writing(pids) if self._age() < MAPPING_SECONDS else 0
         return verdict or self.check_host() or (self._set_gap() if pids else None)
 
     def check_host(self) -> Outcome | None:
