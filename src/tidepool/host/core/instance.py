@@ -44,6 +44,7 @@ LAST_SAVE_SECONDS = (
     30.0,
 )  # the least and the most ahead of a time limit, for a job that answers at once
 
+YOUNG_SECONDS = 20.0  # a move that loses no more than this does not wait for a checkpoint
 MOVING_INTO_MEMORY = "it rewrites its files so fast that they are being moved into memory"
 
 _FINAL_CAUSES = frozenset({Cause.EXITED, Cause.MISSING_RESULT, Cause.TIME_LIMIT})
@@ -254,7 +255,7 @@ class Instance:
         if limit is not None and self._is_past(self._started_at + limit - record.ran_seconds, now):
             self._effects.append(Kill(self.job, self.ticket))
             self._finish(Outcome(Cause.TIME_LIMIT), now)
-        elif self._move and self._may_move:
+        elif self._move and (self._may_move or (self.is_runner and self._ran(now) < YOUNG_SECONDS)):
             self.abandon(self._move, now)
         elif not self._due_shown and self._can_capture(now):
             self._due_shown = self._has_come(self._wanted_at(), now)

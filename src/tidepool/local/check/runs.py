@@ -19,13 +19,14 @@ from tidepool.files.bundle import Entry, Kind, read_index
 from tidepool.files.pack import Packed
 from tidepool.files.results import pack_results
 from tidepool.files.unpack import unpack
+from tidepool.host.instance.cost import CostMeter
 from tidepool.host.instance.saving import lay_over
 from tidepool.host.runtime.host_disk import HostDisk
 from tidepool.host.runtime.interface import Launch, OutputPositions, Runtime, SafePoint, Sandbox
 from tidepool.host.runtime.safe_points import Declined
 from tidepool.host.tasks import in_thread
 from tidepool.local.check import logs
-from tidepool.model.job import Cause, Outcome
+from tidepool.model.job import Cause, Outcome, SaveCost
 from tidepool.model.spec import JobSpec
 
 JOB = "1"
@@ -46,7 +47,7 @@ class Subject(NamedTuple):
 class Saved(NamedTuple):
     sealed: Sealed
     positions: OutputPositions
-    pause_seconds: float
+    cost: SaveCost
     offers: int  # of safe points, up to this one
     heads: logs.Heads
 
@@ -166,10 +167,13 @@ class Runner:
         sandbox = HostDisk(run.folder, promises=False).guard(
             await self._subject.runtime.start(launch), launch
         )
+        self._meter = CostMeter(launch.scratch, launch.spec)
+        timing = asyncio.create_task(self._meter.time_start())
         try:
             sandbox.set_wanted(True)  # so that every offer is counted
             yield sandbox
         finally:
+            timing.cancel()
             run.seconds = time.monotonic() - began
             run.all_seconds += run.seconds
             await sandbox.kill()
@@ -181,6 +185,7 @@ class Runner:
                 if isinstance(event, SafePoint):
                     self._run.offers += event is not self._point
                     self._point = event
+                    self._meter.safe_point(event.exited)
                     return True
                 self._run.outcome = event
         return False
@@ -193,6 +198,7 @@ class Runner:
         saves = self._run.saves
         count = len(saves)
         while len(saves) == count:
+            self._meter.falls_due()
             sandbox.set_due(True)
             if not await self._reaches_safe_point(sandbox, deadline):
                 break
@@ -224,7 +230,7 @@ class Runner:
                 await in_thread(lay_over, capture, folder)
             snapshot, sealed = await in_thread(capture.seal, len(run.restores) + 1, len(run.saves) + 1)
             await in_thread(keep, store, JOB, snapshot)
-            run.saves.append(Saved(sealed, positions, pause, offers, heads))
+            run.saves.append(Saved(sealed, positions, self._meter.taken(pause), offers, heads))
             run.declined = ""
 
     async def _outcome_of(

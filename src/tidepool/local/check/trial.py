@@ -25,6 +25,7 @@ from tidepool.local.check import verdict
 from tidepool.local.check.comparison import compare
 from tidepool.local.check.runs import JOB, Run, Runner, Subject
 from tidepool.local.check.verdict import Answer, Verdict
+from tidepool.model.costs import describe_cost
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.spec import DATA_ENTRY, VM
 from tidepool.model.units import format_duration, format_size
@@ -144,11 +145,13 @@ def _report(run: Run, say: Say) -> None:
     for number, saved in enumerate(run.saves, 1):
         sealed = saved.sealed
         delta = f", delta {format_size(sealed.delta_size)}" if number > 1 else ""
-        pause = f"pause {saved.pause_seconds * 1000:,.0f} ms"
+        pause = f"pause {saved.cost.pause * 1000:,.0f} ms"
         say("Saved", f"checkpoint {number}: {pause}, size {format_size(sealed.size)}{delta}")
         for restored in run.restores:
             if restored.saved is saved:
                 say("Killed", f"and restored from checkpoint {number} in {restored.seconds * 1000:,.0f} ms")
+    if run.saves:
+        say("Each save", describe_cost(run.saves[-1].cost))
     if run.restores:
         say("Resumed", _describe(run))
 
