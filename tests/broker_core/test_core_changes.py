@@ -289,3 +289,11 @@ def test_a_takeover_ends_the_old_runners_draft(pool, job):
     assert pool.record(job).has_outlived(draft)
     assert pool.save(job, checkpoint=draft)
     assert not pool.save(job)
+
+
+def test_a_job_that_is_over_shows_no_copies_since_hosts_keep_none(pool):
+    job = pool.running()
+    assert not pool.save(job)
+    assert pool.status(job).holders
+    assert not pool.end(job)
+    assert not pool.status(job).holders

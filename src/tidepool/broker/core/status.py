@@ -92,7 +92,7 @@ class Viewer:
             campus=record.campus,
             saved_checkpoint=saved.checkpoint.number if saved else 0,
             saved_at=saved.at if saved else None,
-            holders=tuple(map(self._holder, record.holders)),
+            holders=() if record.is_settled else tuple(map(self._holder, record.holders)),
             output_bytes=record.output.stdout.length + record.output.stderr.length,
             output=record.output,
             results=record.results,
