@@ -5,6 +5,7 @@ import mmap
 import os
 import random
 import shutil
+import threading
 import time
 import weakref
 from pathlib import Path
@@ -276,6 +277,34 @@ def test_a_capture_that_was_given_up_cannot_be_sealed(runner, work, base):
     (capture := tracker_of(runner, work).capture(base)).close()
     with pytest.raises(NoCopy):
         capture.seal(1, 2)
+
+
+def test_every_thread_and_the_caller_have_scratch_space_of_their_own(
+    runner, holder, work, tmp_path, monkeypatch
+):
+    """A small file is read by the caller, and then each of the most threads takes a part of a large one."""
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: range(64))
+    monkeypatch.setattr(blocks, "SCRATCH_PAGES", 64)
+    monkeypatch.setattr(blocks, "_ALONE_PAGES", 100)
+    monkeypatch.setattr(scan, "_NAMES_AT_ONCE", 1)
+    (work / "a").write_bytes(noise(BLOCK, 1))
+    (work / "b").write_bytes(noise(blocks.MAX_THREADS * 2 * BLOCK))
+    push(runner, holder, base := lend(runner, work, 1).checkpoint)
+    tracker_of(runner, work).shrink()
+    runner.drop(JOB, base)
+    for path in work.iterdir():
+        for at in range(0, path.stat().st_size, BLOCK):
+            flip(path, at)
+    scan_part, all_at_work = blocks.Readers._scan, threading.Barrier(blocks.MAX_THREADS, timeout=60)
+
+    def together(*arguments):
+        if threading.current_thread() is not threading.main_thread():
+            all_at_work.wait()
+        return scan_part(*arguments)
+
+    monkeypatch.setattr(blocks.Readers, "_scan", together)
+    push(runner, holder, checkpoint := lend(runner, work, 2, base, Limits(MIB)).checkpoint)
+    assert describe(restored(holder, checkpoint, tmp_path)) == describe(work)
 
 
 def test_an_interrupted_capture_stops_and_leaves_nothing(runner, work, base, monkeypatch):

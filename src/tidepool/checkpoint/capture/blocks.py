@@ -15,12 +15,12 @@ from itertools import count
 from tidepool.checkpoint.capture import native
 from tidepool.checkpoint.capture.held import MAX_THREADS, SCRATCH_PAGES, HeldPages
 from tidepool.checkpoint.capture.mappings import Mapping
-from tidepool.checkpoint.capture.native import IN_FILE, address
+from tidepool.checkpoint.capture.native import address
 from tidepool.checkpoint.errors import BadCopy, NoCopy
 from tidepool.checkpoint.tables.arrays import BLOCK, BLOCK_PAGES, PAGE, Array, batches, np, to_flags
 from tidepool.checkpoint.tables.manifest import DIGEST_BYTES, NAME_BYTES, hash_blocks
 
-_NAMED_PAGES = 128  # at a time, which stay in a core's cache
+_NAMED_PAGES = 192  # at a time, which stay in a core's cache
 _ALONE_PAGES = 10_000
 _FILE_COST = 15  # opening one takes as long as reading this many pages
 
@@ -60,13 +60,13 @@ class Files:
     mapping: Mapping | None = None
 
 
-def verified(held: HeldPages, key: native.Key, slots: Array, prints: Callable[[], Array], to: Array) -> Array:
-    """Reads held pages, and checks any that have been on the disk."""
+def verified(held: HeldPages, key: native.Key, read: Callable[[], Array], prints: Array) -> Array:
+    """Reads held pages, and checks them against their fingerprints."""
     try:
-        pages = held.read(slots, to)
-        if not (slots >= IN_FILE).any() or (key.fingerprints(pages) == prints()).all():
+        pages = read()
+        if np.array_equal(key.fingerprints(pages), prints):
             return pages
-        fault = "The disk has changed a captured page."
+        fault = "A captured page has changed, in memory or on the disk."
     except OSError as error:
         fault = f"The disk cannot read a captured page: {error}"
     held.is_damaged = True
@@ -104,7 +104,7 @@ class Readers:
         return [self.begin(partial(self._read, blocks, span, files)) for span in spans]
 
     def name(self, blocks: Blocks, rows: Array) -> None:
-        """Names rows whose pages are all held."""
+        """Names rows whose pages are all held. They are checked, so a name is always of what was read."""
         present = to_flags(blocks.rows["present"][rows])
         if not hasattr(self._own, "buffer"):
             self._own.buffer = np.empty((_NAMED_PAGES + BLOCK_PAGES, PAGE), np.uint8)
@@ -113,11 +113,8 @@ class Readers:
         for some in batches(np.arange(len(rows)), counts, _NAMED_PAGES, _NAMED_PAGES):
             self._go_on()
             its = slots[stops[some[0]] - counts[some[0]] : stops[some[-1]]]
-            if its.max() < IN_FILE:
-                pages = self._held.view(its, self._own.buffer)
-            else:
-                prints = blocks.prints[rows[some]][present[some]]
-                pages = verified(self._held, self._key, its, prints.view, self._own.buffer)
+            prints = blocks.prints[rows[some]][present[some]]
+            pages = verified(self._held, self._key, partial(self._held.view, its, self._own.buffer), prints)
             digests += hash_blocks(pages, counts[some])
         blocks.names[rows, :DIGEST_BYTES] = np.frombuffer(b"".join(digests), np.uint8).reshape(
             -1, DIGEST_BYTES

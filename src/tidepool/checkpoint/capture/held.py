@@ -24,7 +24,8 @@ from tidepool.checkpoint.tables.arrays import PAGE, Array, in_parallel, np
 
 SCRATCH_PAGES = 2048  # for each thread
 MAX_THREADS = 8
-_FIRST_SLOT = 1 + MAX_THREADS * SCRATCH_PAGES  # after a page of zeros, and the scratch space
+_SCRATCH_SPACES = MAX_THREADS + 1  # their caller reads too
+_FIRST_SLOT = 1 + _SCRATCH_SPACES * SCRATCH_PAGES  # after a page of zeros, and those
 _MAP_NORESERVE, _MADV_WIPEONFORK = 0x4000, 18
 _FREED_AT_ONCE = 8192
 _CHUNK = 256  # pages that are given back together
@@ -105,6 +106,7 @@ class HeldPages:
                 self.trim()
 
     def scratch(self, thread: int) -> int:
+        assert thread < _SCRATCH_SPACES
         return 1 + thread * SCRATCH_PAGES
 
     def read(self, slots: Array, buffer: Array) -> Array:
