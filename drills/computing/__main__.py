@@ -11,7 +11,7 @@ from pathlib import Path
 
 import click
 
-from drills.computing import machines, measure
+from drills.computing import machines, measure, report
 from drills.computing.programs import PROGRAMS, build
 
 _PATH = click.Path(resolve_path=True, path_type=Path)
@@ -29,9 +29,7 @@ def main() -> None:
 @click.option("--pool", type=_PATH, metavar="CLIENT.toml", help="By default, a local pool is started.")
 @click.option("--warm-up", default=240.0, show_default=True, help="Seconds that are not measured.")
 @click.option("--seconds", default=900.0, show_default=True)
-@click.option(
-    "--outside", default=120.0, show_default=True, help="Seconds for each program, on this machine."
-)
+@click.option("--outside", default=120.0, show_default=True, help="Seconds for each program, here; or 0.")
 def run(jobs: tuple[str, ...], pool: Path | None, warm_up: float, seconds: float, outside: float) -> None:
     """Print each job's expected lost time, as a line of JSON."""
     wanted = [job.partition("@")[::2] for job in jobs]
@@ -47,16 +45,40 @@ def run(jobs: tuple[str, ...], pool: Path | None, warm_up: float, seconds: float
             stack.callback(measure.tidepool, "local", "down", str(folder / "pool"))
         os.environ["TIDEPOOL_CONFIG"] = str(pool or folder / "pool" / "client.toml")
         one_at_a_time = stack.enter_context(ThreadPoolExecutor(1))
-        shares = {name: one_at_a_time.submit(measure.share_outside, name, binary, outside) for name in names}
+        shares = {
+            name: one_at_a_time.submit(measure.share_outside, name, binary, outside)
+            for name in names
+            if outside
+        }
         runs = [measure.submit(name, label, binary) for name, label in wanted]
         since = time.time() + warm_up
         until = since + seconds
         measure.watch(runs, since, until)
         measure.restore_and_cancel(runs)
         for each in runs:
-            figures = each.figures(since, until, shares[each.program].result())
+            figures = each.figures(since, until, shares[each.program].result() if outside else None)
             click.echo(json.dumps(figures | {"since": since, "until": until}))
     sys.exit(any(each.restored != "exact" for each in runs if PROGRAMS[each.program].verifies_itself))
+
+
+@main.command("outside")
+@click.argument("host")
+@click.argument("names", metavar="PROGRAM...", nargs=-1, required=True, type=click.Choice(list(PROGRAMS)))
+@click.option("--seconds", default=120.0, show_default=True)
+def run_outside(host: str, names: tuple[str, ...], seconds: float) -> None:
+    """Run programs together on the machine that is to be HOST, whose noise is not the pool's doing."""
+    with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(len(names)) as threads:
+        binary = build(Path(folder))
+        shares = threads.map(lambda name: measure.share_outside(name, binary, seconds), names)
+        for name, share in zip(names, shares, strict=True):
+            click.echo(json.dumps({"host": host, "program": name, "outside": share}))
+
+
+@main.command("report")
+@click.argument("files", metavar="FILE...", nargs=-1, required=True, type=_PATH)
+def print_report(files: tuple[Path, ...]) -> None:
+    """Print one table from all that `run`, `outside` and `lend` printed."""
+    click.echo(report.table([json.loads(line) for file in files for line in file.read_text().splitlines()]))
 
 
 @main.command()
@@ -82,7 +104,7 @@ def serve(kit: Path, folder: Path, address: str) -> None:
 @click.argument("lab")
 @click.argument("flags", metavar="[FLAG OF host join]...", nargs=-1)
 def lend(kit: Path, folder: Path, lab: str, flags: tuple[str, ...]) -> None:
-    """Run a host, and print what it costs its machine."""
+    """Run the host LAB-host, with the label LAB, and print what it costs its machine."""
     machines.lend(kit, folder, lab, flags)
 
 

@@ -35,10 +35,25 @@ def serve(kit: Path, folder: Path, address: str) -> None:
 def lend(kit: Path, folder: Path, lab: str, flags: Sequence[str]) -> None:
     """Prints the agent's CPU seconds, and the bytes that reached the machine's disks, as they grow."""
     token = _token(kit, "host", "--lab", lab)
-    tidepool("host", "join", str(folder), token, "--always", "--vms=off", *flags)
+    tidepool(
+        "host",
+        "join",
+        str(folder),
+        token,
+        f"--name={lab}-host",
+        f"--label={lab}",
+        "--always",
+        "--vms=off",
+        *flags,
+    )
     with _running("host", folder) as agent:
         while agent.poll() is None:
-            sample = {"at": time.time(), "agent_cpu": _cpu_seconds(agent.pid), "written": _written()}
+            sample = {
+                "host": f"{lab}-host",
+                "at": time.time(),
+                "agent_cpu": _cpu_seconds(agent.pid),
+                "written": _written(),
+            }
             print(json.dumps(sample), flush=True)
             time.sleep(REPORT_SECONDS)
 

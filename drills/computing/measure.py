@@ -26,6 +26,10 @@ def tidepool(*arguments: str) -> str:
     return subprocess.run(["tidepool", *arguments], check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
+def expected_lost(useful: float, outside: float, mean_age: float) -> float:
+    return 1 - useful / outside + HAZARD * mean_age + RESTORES_AND_PAUSES
+
+
 @dataclass
 class Run:
     program: str
@@ -42,18 +46,18 @@ class Run:
         if is_measured:
             self.ages.append(status.get("draft_age_seconds") or status["at_risk_seconds"])
 
-    def figures(self, since: float, until: float, outside: float) -> dict[str, Any]:
-        lost = 1 - useful_share(self.output, since, until) / outside
+    def figures(self, since: float, until: float, outside: float | None) -> dict[str, Any]:
+        useful, age = useful_share(self.output, since, until), fmean(self.ages)
         pauses = [line["took"] for line in lines_of(self.output, "saved") if since <= line["at"] <= until]
         first_due = next((line["at"] for line in lines_of(self.output, "due")), None)
         return {
             "program": self.program,
             "host": self.status["host"],
             "epoch": self.status["epoch"],
-            "expected_lost": lost + HAZARD * fmean(self.ages) + RESTORES_AND_PAUSES,
-            "lost": lost,
-            "lost_outside": 1 - outside,
-            "mean_age": fmean(self.ages),
+            "expected_lost": expected_lost(useful, outside, age) if outside else None,
+            "useful": useful,
+            "useful_outside": outside,
+            "mean_age": age,
             "checkpoints": len(pauses),
             "mean_pause": fmean(pauses) if pauses else None,
             "reported": self.status.get("save_cost"),

@@ -5,6 +5,7 @@ import errno
 import logging
 import time
 from collections.abc import Awaitable, Callable
+from math import inf
 from typing import assert_never
 
 from tidepool.checkpoint.capture.tracker import Tracker
@@ -27,6 +28,8 @@ log = logging.getLogger(__name__)
 
 _HOST_IS_FULL = (errno.ENOSPC, errno.EDQUOT, errno.ENOMEM)
 _TOO_LONG = "a name or a link's target is too long for this host's file system (XFS takes 1,023 bytes)"
+FREQUENT_SECONDS = 0.25  # between offers
+PASSING_SECONDS = 2.0
 PILE_SHARE_OF_DISK = 8  # output that takes an eighth of the job's disk brings a save forward
 MAX_PILE_BYTES = 2**30
 PILE_LOOK_SECONDS = (1.0, 5.0)  # least, and most for a job that has long printed little
@@ -150,17 +153,28 @@ class Worker:
             self._point = event
             if self._saving and self._saving[0].is_dropped:  # for the sake of this safe point
                 await asyncio.wait([self._saving[1]])
-            self._paused_at = time.monotonic()
+            previous, self._paused_at = self._paused_at, time.monotonic()
             self._meter.safe_point(event.exited)
             piles = self.place.spool.waiting_bytes() // self._pile_bytes
             self._may_go_on.clear()
             self._services.tell(events.SafePoint(self.place.job, self.place.ticket, piles))
             await self._may_go_on.wait()
+            if self._paused_at - previous < FREQUENT_SECONDS and self._is_output_quiet():
+                self._pass_offers(sandbox)
             if not self._killed:
                 await sandbox.resume()
                 if event.exited:
                     self._time_start()
         await self._kill()
+
+    def _is_output_quiet(self) -> bool:
+        return self.place.spool.waiting_bytes() < self._pile_bytes / 100
+
+    def _pass_offers(self, sandbox: Sandbox) -> None:
+        """The core wants only rare offers, and due ones. The runtime answers the rest far more cheaply."""
+        seconds = min(PASSING_SECONDS, (self.place.order.spec.checkpoint_every or inf) / 4)
+        sandbox.set_wanted(False)
+        asyncio.get_running_loop().call_later(seconds, sandbox.set_wanted, True)
 
     async def _watch_output(self) -> None:
         """For a job that offers a safe point only when it is asked."""
