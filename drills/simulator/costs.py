@@ -12,14 +12,14 @@ Amount = TypeVar("Amount", float, NDArray[np.float64])
 
 
 class Costs(Struct, frozen=True, forbid_unknown_fields=True):
-    """CPU seconds, unless a name says otherwise. The rates are those of journal/save-roofline.md."""
+    """CPU seconds, unless a name says otherwise. journal/simulated-costs.md has the measurements."""
 
     # A capture, on the runner
     pause_floor: float = 0.012
-    scan_per_gb: float = 0.06  # of the whole state
-    copy_per_gb: float = 0.08  # of the blocks that have a changed page
-    new_memory_per_gb: float = 0.9  # if it holds everything
-    hash_per_gb: float = 0.27  # of those blocks, after the pause
+    scan_per_gb: float = 0.18  # of the whole state
+    copy_per_gb: float = 0.105  # of the blocks that have a changed page
+    new_memory_per_gb: float = 1.75  # if it holds everything
+    hash_per_gb: float = 0.47  # of those blocks, after the pause
     capture_threads: int = 4
     seal_floor: float = 0.02
     always_whole_bytes: int = 64 << 20  # a runner holds all of so small a state
@@ -28,7 +28,7 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     handshake_seconds: float = 0.03
     talk_per_end: float = 0.015  # a connection, and the reports around it
     wire_per_gb: float = 1.52  # at each end
-    check_per_gb: float = 1.15  # to rebuild and hash the blocks that have a changed page
+    check_per_gb: float = 2.0  # to rebuild and hash the blocks that have a changed page
     tables_per_gb: float = 0.015  # of the whole state
     write_per_gb: float = 0.23
     written_per_byte_changed: float = 1.25  # compaction included
@@ -40,7 +40,7 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     # A restore
     start_floor: float = 0.08
     restore_per_gb: float = 1.2
-    restore_seconds_per_gb: float = 0.62  # from the page cache, with its fingerprints
+    restore_seconds_per_gb: float = 1.0  # from the page cache, with its fingerprints
     agent_start: float = 1.0
 
     # Who pays for the agent's CPU
