@@ -55,9 +55,9 @@ class Outlook:
         if is_first:
             self.changed_pages = state_pages // 2
 
-    def keep_memory(self, staged_pages: int, held_pages: int, memory: int) -> None:
-        """Enough for the like of the last few captures, while the one before is still held."""
-        self._demands.append(staged_pages + 2 * held_pages)
+    def keep_memory(self, pages: int, memory: int) -> None:
+        """A capture has needed so many, with what was held before it. The most of the last few stay."""
+        self._demands.append(pages)
         self._held.kept = max(min(max(self._demands), memory // PAGE), 1)
 
     def _gain(self, blocks: Blocks, changed: Array) -> float:

@@ -201,7 +201,9 @@ class Capture(ExitStack):
             )
             holding = Holding(tracker.held, self._slots_of(blocks, wanted))
             if self._latest:
-                tracker.outlook.keep_memory(staged, len(holding.used), self._limits.memory)
+                pending = len(self._inherited.used) if self._inherited and not self._latest.kept else 0
+                beside = 2 * len(holding.used) if is_kept else pending
+                tracker.outlook.keep_memory(staged + beside, self._limits.memory)
             snapshot = Snapshot(imprint, holding, ancestors, tracker.held, tracker.key)
             size, tracker.outlook.packing = snapshot.size(tracker.outlook.packing)
             delta_size, changed = snapshot.delta_size(self._saved), snapshot.changed_bytes(self._saved)

@@ -260,8 +260,9 @@ class Worker:
             if self._tasks:
                 await asyncio.wait(self._tasks)
             await self._kill()  # it may have been starting
-            if self._tracker:
-                await end_tracking(self.place, self._tracker)
+            if self._tracker:  # its memory is freed while the directory is
+                await in_thread(self._tracker.mappings.close)
+                self._services.spawn(end_tracking(self.place, self._tracker))
             await in_thread(remove_tree, self.place.folder)
         except OSError as error:
             log.warning("Job %s: cannot remove %s: %s", self.place.job, self.place.folder, error)
