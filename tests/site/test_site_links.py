@@ -115,3 +115,25 @@ def test_a_restore_fetches_from_two_holders_at_once():
     lost.start()
     pool.finish(job)
     pool.until_clean()
+
+
+def test_a_host_that_loses_what_it_is_sending_is_not_served_by_its_own_target():
+    """The first holder has the checkpoint and is passing it on, when its copy turns out damaged."""
+    pool = thin_pool(3, 1, relays=False)
+    job = pool.submit(LARGE)
+    others = lambda: [each for each in pool.machines.values() if each is not pool.runner(job)]  # noqa: E731
+    pool.until(lambda: any(each.disk.synced for each in pool.machines.values()), 2 * COPY_SECONDS)
+    pool.run(1)
+    (first,) = (each for each in others() if each.disk.synced)
+    (second,) = (each for each in others() if each is not first)
+    for controller in pool.controllers.values():
+        for campus in controller.core._campuses.values():
+            (shipment,) = campus._transfers.of(campus.state.jobs[job]).values()
+            shipment.may_relay = True
+    (key,) = first.disk.written
+    first.disk.corrupt(key)
+    first.agent.read(key)
+    pool.run(1)
+    sources = {each.order.source.name for each in first.port.sessions.values() if not each.is_sending}
+    assert sources == {pool.runner(job).node} != {second.node}
+    pool.until_saved(job, 4 * COPY_SECONDS)

@@ -109,7 +109,8 @@ class Transfers:
                 if shipping.priority < leg.flow.priority:
                     state.links.rerank(leg.flow, shipping.priority, leg.flow.size)
             return True
-        sources = [each for each in sources if each is not target and (each.address or target.address)]
+        waiting = self._waiting_for(job, shipping.checkpoint, target)
+        sources = [each for each in sources if each not in waiting and (each.address or target.address)]
         if not sources:
             return False
         size, since = max(shipping.size, self._needs.get(job.id, 0)), shipping.since
@@ -292,6 +293,19 @@ class Transfers:
                 state.links.limit(relay.flow, self._ceiling(job, relay))
             else:
                 self._close(onward, [relay])
+
+    def _waiting_for(self, job: Job, checkpoint: Checkpoint, host: Host) -> list[Host]:
+        """It, and those who are to get the checkpoint by way of it. It may since have lost its copy."""
+        hosts = [host]
+        for each in hosts:
+            hosts += [
+                target
+                for target, shipment in self.of(job).items()
+                if target not in hosts
+                and not target.can_send(job.id, checkpoint)
+                and any(leg.source is each for leg in shipment.legs)
+            ]
+        return hosts
 
     def _forgive(self, job: Job) -> None:
         self._needs.pop(job.id, None)
