@@ -52,6 +52,11 @@ The first two pairs were at a load of 18, and the others at 70 to 150. The price
 | Relaying while receiving | One hop of a first copy, 17 s at 1 Gbit/s, by arithmetic. |
 | Drafts in memory | They write nothing. Saving the last of twelve wrote each page once. |
 
+## In a real pool
+Three hosts on one machine at a load of 52, with links of 1 Gbit/s and no limit on the disk. One job kept 2,000 MiB of noise in a mapped file and changed 5.0 MB for each save.
+Its first checkpoint was saved 18 s after its capture. Each of the last six saves cost the three agents 0.75 to 1.04 CPU s together, and each holder wrote 6.3 MB. The runner's agent wrote nothing.
+That leaves out the scrub, which is about 1 s on each holder every 25 minutes. The first copy cost 9 to 16 s on each host, against a roofline of 3 to 6.
+
 ## The wire
 1 GiB of noise between two processes over TLS on loopback, paced to 1 Gbit/s. The variants ran side by side at a load of about 30. CPU seconds, median of three.
 
@@ -78,6 +83,7 @@ So one sends forwards and the other backwards, and they meet wherever their spee
 - *Compaction only moves bytes.* A page that had rotted would get a sound sum at its new place. So its block is verified first.
 - *A host that can send a checkpoint has it.* A former runner holds only a delta. The fault simulation found a controller that ordered a copy to such a host,
   took it to have arrived, and ordered it again for ever. The host would also have gone on offering the delta in place of the whole copy.
+- *A relay cannot go round in a circle,* since it starts from a host that has the checkpoint. One seed in 2,500 had that host find its copy damaged, and be served by its own target.
 
 ## What is left
 - A changed page still has its whole block read and hashed on each holder. [save-roofline.md](save-roofline.md) says why.

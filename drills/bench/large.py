@@ -71,7 +71,7 @@ def main() -> None:
     parser.add_argument("--mb", type=int, default=8000, help="the size of each state")
     parser.add_argument("--random-mb", type=int, default=3000, help="how much of it will not compress")
     parser.add_argument("--fill", choices=("text", "holes"), default="text", help="what the rest is")
-    parser.add_argument("--saves", type=int, default=3, help="before the kill; standbys begin at the second")
+    parser.add_argument("--saves", type=int, default=3, help="before the kill")
     options = parser.parse_args()
     if min(options.jobs, options.saves) < 1 or not 2 <= options.random_mb <= options.mb:
         parser.error("--jobs and --saves must be at least 1, and --random-mb from 2 to --mb")
