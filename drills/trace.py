@@ -15,6 +15,7 @@ from drills.scenario import DAY, Action, Fault, Group, JobClass, Scenario
 
 FOUND_AT_RUN_TIME = (Group.LEADER, Group.FOLLOWER, Group.RUNNER, Group.HOLDERS)
 LABS_AT_ONCE = "labs-at-once"
+FILLING_SECONDS = 1800.0
 
 
 class Outage(Struct, frozen=True):
@@ -101,9 +102,10 @@ class Arrivals:
     """Says what to submit. The batches and their order depend on the seed alone; the pool sets the pace."""
 
     def __init__(self, scenario: Scenario, seed: int, begin: float = 0.0) -> None:
-        """In a run that begins later than the scenario, the first jobs are part of the way through."""
+        """In a run that begins later than the scenario, the pool fills with jobs that are part done."""
         self._scenario = scenario
         self._midway = _stream(seed, "midway", begin) if begin else None
+        self._begin = begin
         self._users = users(scenario)
         self._activity = [(rank + 1) ** -scenario.load.skew for rank in range(len(self._users))]
         self._timed = [
@@ -125,13 +127,16 @@ class Arrivals:
         batches: list[Batch] = []
         while self._timed and self._timed[0].kind.at <= now:
             batches.append(self._timed.pop(0))
+        wanted = float(self._scenario.unfinished_jobs)
+        if self._midway:
+            wanted *= min(1.0, (now - self._begin) / FILLING_SECONDS)
         # An array goes in once half of it fits, so that the number in the pool is right on average.
-        while self._next and unfinished + len(self._next.tasks) // 2 < self._scenario.unfinished_jobs:
+        while self._next and unfinished + len(self._next.tasks) // 2 < wanted:
             batches.append(self._next)
             unfinished += len(self._next.tasks)
             self._next = next(self._mix, None)
         if chance := self._midway:
-            self._midway = None
+            self._midway = chance if now < self._begin + FILLING_SECONDS else None
             return [Batch(b.user, b.kind, tuple(_rest(chance, b.kind) for _ in b.tasks)) for b in batches]
         return batches
 

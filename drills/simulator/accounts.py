@@ -100,6 +100,8 @@ class Accounts:
         self.hour(now).lost[part] += seconds
 
     def write(self, now: float, totals: ArrayLike) -> None:
+        if self._totals and (latest := next(reversed(self._totals))) % HOUR:
+            del self._totals[latest]
         self._totals[now] = np.array(totals, float)
 
     def open_at(self, now: float) -> None:

@@ -74,7 +74,7 @@ def figures(accounts: Accounts, scenario: Scenario, *, drained: bool) -> dict[st
         if drained or (job.finished_at and job.is_whole)
     ]
     job_seconds = sum(hour.job_seconds for hour in accounts.hours)
-    window = accounts.hours[: ceil(accounts.seconds / HOUR)]
+    window = accounts.hours[: ceil(accounts.seconds / HOUR)] if drained else accounts.hours
     kept_hours = sum(job.kept_in_books for job in accounts.jobs) / HOUR
     return {
         "jobs": sum(job.is_whole for job in jobs),

@@ -18,7 +18,7 @@ from drills.simulator.servers import Servers
 from drills.simulator.transfers import Transfers
 from drills.simulator.vaults import Vaults
 from drills.simulator.wires import Wires
-from drills.trace import Arrivals, Outage, Outages, outages, timeline
+from drills.trace import FILLING_SECONDS, Arrivals, Outage, Outages, outages, timeline
 from tidepool.config.fleet_file import LabEntry
 from tidepool.host.core import events
 from tidepool.model.errors import Code, TidepoolError
@@ -41,6 +41,7 @@ from tidepool.policy.tuning import Tuning
 from tidepool.site.fleet import Host
 
 SAMPLE_SECONDS = 30.0
+FILLING_STEP_SECONDS = 10
 RESUBMIT_SECONDS = 0.5  # for a user to see a job's end and submit the next
 POWER_OFF_HOSTS = 20  # an outage of this many at once is followed up by itself
 
@@ -87,7 +88,8 @@ class Pool:
             self._lending.note(desktop.name, begin, absent=bool(self._outages.on(desktop.name)))
             self._boot(desktop, 0)
         self._plan_next_fault()
-        for at in sorted({0.0, *(kind.at for kind in scenario.jobs)}):
+        filling = range(int(begin), int(begin + FILLING_SECONDS) + 1, FILLING_STEP_SECONDS) if begin else ()
+        for at in sorted({0.0, *filling, *(kind.at for kind in scenario.jobs)}):
             self.clock.at(at, self._submit)
         if scenario.load.backlog:
             self.clock.at(scenario.duration, self._withdraw_backlog)

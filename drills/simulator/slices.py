@@ -23,7 +23,8 @@ from drills.simulator.figures import Simulation, advance
 from drills.simulator.pool import Pool
 from tidepool.policy.tuning import Tuning
 
-WARM_UP_HOURS = 2
+WARM_UP_HOURS = 1
+STEP_SECONDS = HOUR / 12
 GC_THRESHOLD = 1_000_000  # a run makes almost no cycles, and each collection walks the whole pool
 Settings = TypeVar("Settings", Tuning, Plan, Costs)
 
@@ -57,17 +58,17 @@ def new_pool(
 
 
 def play_slice(piece: Slice, seconds: float = inf) -> Accounts | None:
-    """There is no drain. It begins no hour that would take it past so many seconds, and so may have none."""
+    """There is no drain. It stops after about so many seconds, and so may have no books."""
     gc.set_threshold(GC_THRESHOLD)
-    hour, deadline = max(0, piece.first_hour - piece.warm_up_hours), time.monotonic() + seconds
-    pool, took = new_pool(piece.scenario, piece.seed, piece.policy, piece.costs, hour * HOUR), 0.0
-    while hour < piece.end_hour and (began := time.monotonic()) + took < deadline:
-        if hour == piece.first_hour:
-            pool.accounts.open_at(hour * HOUR)
-        hour += 1
-        advance(pool, hour * HOUR, lambda now: None)
-        took = time.monotonic() - began
-    if hour <= piece.first_hour:
+    opens, deadline = piece.first_hour * HOUR, time.monotonic() + seconds
+    now = max(0.0, opens - piece.warm_up_hours * HOUR)
+    pool = new_pool(piece.scenario, piece.seed, piece.policy, piece.costs, now)
+    while now < piece.end_hour * HOUR and time.monotonic() < deadline:
+        if now == opens:
+            pool.accounts.open_at(now)
+        now += STEP_SECONDS
+        advance(pool, now, lambda now: None)
+    if now <= opens:
         return None
     pool.accounts.close_window()
     pool.close()

@@ -90,7 +90,7 @@ def scenario_of(variant: str, hours: int) -> Scenario:
     "--policy", "policies", multiple=True, type=click.Choice([TIDEPOOL, *PLANS]), default=[TIDEPOOL]
 )
 @click.option("--seed", "seeds", multiple=True, default=[1])
-@click.option("--from", "first", default=WARM_UP_HOURS, help="The first seed's first hour.")
+@click.option("--from", "first", default=WARM_UP_HOURS + 1, help="The first seed's first hour.")
 @click.option(
     "--hours", type=click.IntRange(1), help="Of each seed. By default a week, or a day of Full and Whole."
 )

@@ -90,7 +90,7 @@ def _lost(found: dict[str, Any], results: list[Result]) -> Row:
     by_seed = [_figures([each for each in results if each.seed == seed])["lost_percent"] for seed in seeds]
     parts, written = found["lost_percent_by_part"], found["written_gb_a_host_a_day"]
     return {
-        "Hours": str(len(found["hours"])),
+        "Hours": f"{sum(each.books.seconds for each in results) / HOUR:.0f}",
         "Lost, %": f"{found['lost_percent']:.3f}",
         "By seed": " ".join(f"{each:.2f}" for each in by_seed),
         **{name: f"{sum(parts[part] for part in each):.3f}" for name, each in CAUSES.items()},

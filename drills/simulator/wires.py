@@ -4,7 +4,7 @@ from collections import deque
 from itertools import cycle
 
 from drills.scenario import Scenario
-from drills.simulator.accounts import Hour
+from drills.simulator.accounts import HOUR, Hour
 
 WINDOW_SECONDS = 10.0
 
@@ -94,8 +94,12 @@ class Wires:
             wire.change(0, now)
             carried[wire] = wire.carried - self._read.get(wire, 0.0)
             self._read[wire] = wire.carried
-        hour.lab_use = [carried[wire] / (now - began) / wire.budget for wire in self.labs]
-        hour.uplink_use = [carried[wire] / (now - began) / wire.budget for wire in self.uplinks]
+        earlier = began % HOUR
+        for use, wires in ((hour.lab_use, self.labs), (hour.uplink_use, self.uplinks)):
+            use[:] = [
+                (before * earlier + carried[wire] / wire.budget) / (earlier + now - began)
+                for before, wire in zip(use or [0.0] * len(wires), wires, strict=True)
+            ]
         hour.uplink_bytes += sum(carried[wire] for wire in self.uplinks[::2])
         for kind, wires in (("labs", self.labs), ("uplinks", self.uplinks)):
             hour.worst_use[kind] = max(hour.worst_use.get(kind, 0.0), *(wire.worst for wire in wires))
