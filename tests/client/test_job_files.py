@@ -9,7 +9,7 @@ import pytest
 from tidepool.client import TidepoolError
 from tidepool.client.inputs import input_sources
 from tidepool.client.job_file import JobFile, read_job_file
-from tidepool.client.slips import slips_in
+from tidepool.client.lint import lint
 from tidepool.model.spec import GIB, JobSpec
 
 FULL = """\
@@ -153,8 +153,8 @@ def test_a_slip_that_would_show_only_on_a_host_is_pointed_out(read, tmp_path, in
     for name, script in scripts.items():
         (tmp_path / f"{name}.sh").write_bytes(script.encode())
         (tmp_path / f"{name}.sh").chmod(0o644 if name == "plain" else 0o755)
-    slips = list(slips_in(read(f"inputs = {inputs}\n{text}")))
-    assert [warning in slip for slip in slips] == ([True] if warning else [])
+    problems = list(lint(read(f"inputs = {inputs}\n{text}")))
+    assert [warning in problem for problem in problems] == ([True] if warning else [])
 
 
 @pytest.mark.parametrize(("written", "advice"), [("*.dat", "no wildcards"), ("data\\a.dat", "with /")])

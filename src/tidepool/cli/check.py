@@ -8,7 +8,7 @@ import click
 from tidepool.cli.options import DURATION
 from tidepool.cli.text import fields, note, printable
 from tidepool.client.job_file import read_job_file
-from tidepool.client.slips import slips_in
+from tidepool.client.lint import lint
 from tidepool.model.units import format_duration
 
 EXIT_UNKNOWN = 4
@@ -35,8 +35,8 @@ def check(file: Path, within: float, task: int, kvm: bool) -> None:
     if within < SHORTEST_SECONDS:
         raise click.UsageError("Give --within at least 1s.")
     job = read_job_file(file)
-    for slip in slips_in(job):
-        note(f"Warning: {slip}")
+    for problem in lint(job):
+        note(f"Warning: {problem}")
     note(f"Checking it for at most {format_duration(within)}.")
     signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))  # which cleans up
     verdict = uvloop.run(trial.check(job, task, within, lambda *row: click.echo(fields([row])), kvm))

@@ -10,7 +10,7 @@ from tidepool.cli.options import DURATION, SIZE, Parsed, connect, json_option
 from tidepool.cli.progress import progress_bar
 from tidepool.cli.text import note, print_json
 from tidepool.client.job_file import JobFile, read_job_file, signal_name
-from tidepool.client.slips import slips_in
+from tidepool.client.lint import lint
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.spec import HOST_ARCHITECTURE, VM, architecture_name
 
@@ -90,8 +90,8 @@ def submit(
     """
     job = _job_file(files).overridden_by(_given(flags, ctx.meta[_COMMAND]))
     spec, software = job.spec(), job.software_folder()
-    for slip in slips_in(job):
-        note(f"Warning: {slip}")
+    for problem in lint(job):
+        note(f"Warning: {problem}")
     client = connect()
     if spec.runtime == VM and software is None:
         from tidepool.cli.image import provide_default_image

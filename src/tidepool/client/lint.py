@@ -1,4 +1,4 @@
-"""Slips in a job that can be seen before it waits its turn, and that a host could only report obscurely."""
+"""Mistakes in a job that can be seen before it is queued, and that a host could only report obscurely."""
 
 import os
 from collections.abc import Iterator
@@ -11,7 +11,7 @@ _SHELLS = ("sh", "bash", "dash", "zsh")
 _FIRST_LINE_BYTES = 4096
 
 
-def slips_in(job: JobFile) -> Iterator[str]:
+def lint(job: JobFile) -> Iterator[str]:
     """Each with its remedy. They are warnings, since an odd job may mean it."""
     for variable in job.env:
         if variable in JobFile.__struct_fields__:
