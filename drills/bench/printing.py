@@ -19,8 +19,8 @@ from drills.bench.imitation import PAUSE_SECONDS, ImitatedHost, Kind, Outfit
 from tidepool.files import blobs
 from tidepool.files.pack import pack_inputs
 from tidepool.host.core import effects, events
-from tidepool.host.insisting import insist
 from tidepool.host.instance.output import Spool
+from tidepool.host.retry import with_retries
 from tidepool.host.runtime.spool_file import SpoolFile
 from tidepool.host.vault import VaultClient
 from tidepool.model.errors import Code, TidepoolError
@@ -123,7 +123,7 @@ class PrintingHost(ImitatedHost):
     async def _prepare(self, effect: effects.MakeCandidate) -> None:
         job, inputs = effect.job, effect.order.spec.inputs
         if inputs and not effect.order.record.saved:
-            download = insist(job, lambda: self._vault.download_inputs(job, inputs, _BlobsInMemory()))
+            download = with_retries(job, lambda: self._vault.download_inputs(job, inputs, _BlobsInMemory()))
             await self._timed("inputs", job, download)
         super()._imitate(effect)
 
@@ -160,7 +160,9 @@ class PrintingHost(ImitatedHost):
             output, receipts = await self._timed("output", job, upload)
         (instance.folder / RESULT_FILE).write_bytes(result_of(job, output.stdout.length))
         packed = pack_inputs([(RESULT_FILE, instance.folder / RESULT_FILE)])
-        sending = insist(job, lambda: self._vault.upload_results(job, order.epoch, packed, uploaded=output))
+        sending = with_retries(
+            job, lambda: self._vault.upload_results(job, order.epoch, packed, uploaded=output)
+        )
         results = await self._timed("results", job, sending)
         self._tell(events.EndUploaded(job, order.ticket, Ending(order.outcome, output, receipts, results)))
 

@@ -11,9 +11,9 @@ from drills.chaos.vault import NOTARY
 from tidepool.broker.core import BrokerCore
 from tidepool.broker.vault.questions import Answer, ReadInputs, WriteForJob
 from tidepool.host.core import effects, events
-from tidepool.host.insisting import PASSING_CODES, RETRY_SECONDS
 from tidepool.host.instance.ending import QUOTA_RETRY_SECONDS
 from tidepool.host.instance.worker import cause_of
+from tidepool.host.retry import PASSING_CODES, RETRY_SECONDS
 from tidepool.model.errors import TidepoolError
 from tidepool.model.job import Cause, Checkpoint, Ending, Outcome, Output, Proposal, SegmentReceipt
 from tidepool.model.spec import Bundle

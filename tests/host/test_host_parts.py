@@ -43,7 +43,7 @@ def append(spool, content):
 
 
 async def test_output_goes_up_once_and_receipts_start_at_the_committed_head(tmp_path, monkeypatch):
-    monkeypatch.setattr("tidepool.host.insisting.RETRY_SECONDS", 0)
+    monkeypatch.setattr("tidepool.host.retry.RETRY_SECONDS", 0)
     start, vault = Output(Head(100, "earlier")), FlakyVault([Code.UNAVAILABLE] * 3)
     spool = Spool("7", tmp_path, start, vault)
     first, _ = await spool.upload(1, append(spool, b"one"), start)

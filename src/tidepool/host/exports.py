@@ -10,7 +10,7 @@ from pathlib import Path
 from tidepool.checkpoint.errors import NoCopy, NoRoom
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.files.pack import pack_whole
-from tidepool.host.insisting import insist
+from tidepool.host.retry import with_retries
 from tidepool.host.shelf import HostShelf
 from tidepool.host.tasks import Spawn, in_thread, uninterrupted
 from tidepool.host.vault import VaultClient
@@ -95,7 +95,7 @@ class Exports:
             with self._shelf.noticing_damage(order.job):
                 await in_thread(store.materialise, order.job, order.checkpoint, directory)
             packed = await in_thread(pack_whole, directory)
-            await insist(order.job, lambda: self._vault.upload_checkpoint(order.job, packed, pacer))
+            await with_retries(order.job, lambda: self._vault.upload_checkpoint(order.job, packed, pacer))
             return Origin(packed.bundle, order.checkpoint.number)
         finally:
             self.disk_bytes -= size

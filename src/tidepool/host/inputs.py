@@ -18,8 +18,8 @@ from tidepool.checkpoint.tree import remove_tree
 from tidepool.files.blobs import DAMAGED_SUFFIX, MAX_BLOB_BYTES, BlobFolder
 from tidepool.files.bundle import Entry, read_index
 from tidepool.files.unpack import survey, unpack
-from tidepool.host.insisting import insist
 from tidepool.host.lending.throttle import Throttle
+from tidepool.host.retry import with_retries
 from tidepool.host.runtime.bubblewrap import give_to_jobs
 from tidepool.host.tasks import Spawn, in_thread
 from tidepool.host.vault import VaultClient
@@ -208,7 +208,7 @@ class Inputs:
             return None
 
         async with cached.filling:
-            await insist(
+            await with_retries(
                 order.job,
                 lambda: self._vault.download_inputs(
                     order.job,

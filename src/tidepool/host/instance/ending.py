@@ -7,8 +7,8 @@ from contextlib import AsyncExitStack
 from tidepool.files.pack import Packed
 from tidepool.files.results import pack_results
 from tidepool.host.core import effects, events
-from tidepool.host.insisting import insist
 from tidepool.host.instance.workplace import Workplace
+from tidepool.host.retry import with_retries
 from tidepool.host.tasks import in_thread
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job import Cause, Ending, Outcome, Output, ResultsReceipt
@@ -36,7 +36,7 @@ async def _upload_results(place: Workplace, epoch: int, packed: Packed, output: 
     services = place.services
     while True:
         try:
-            return await insist(
+            return await with_retries(
                 place.job,
                 lambda: services.vault.upload_results(
                     place.job, epoch, packed, uploaded=output, pacer=place.results_pacer

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from tidepool.host.insisting import insist
+from tidepool.host.retry import with_retries
 from tidepool.host.runtime import spool_file
 from tidepool.host.runtime.interface import OutputPositions
 from tidepool.host.tasks import in_thread
@@ -89,7 +89,7 @@ class Spool:
                     self._job, epoch, stream, head, path, begin, end, uploaded=self._uploaded, seen=see
                 )
 
-            receipts = await insist(self._job, send)
+            receipts = await with_retries(self._job, send)
             # Without their receipts, the segments can never be committed.
             mark = await in_thread(spool_file.find_mark, path, end, checksum, self._next_marks[stream])
             if mark is None:

@@ -19,7 +19,7 @@ RETRY_SECONDS = 1.0
 PASSING_CODES = frozenset({Code.UNAVAILABLE, Code.OVERLOADED, Code.CONFLICT})
 
 
-async def insist(job: JobId, call: Callable[[], Awaitable[Result]]) -> Result:
+async def with_retries(job: JobId, call: Callable[[], Awaitable[Result]]) -> Result:
     """Repeats a call to the vault for as long as the servers are away (rule 11)."""
     complaint, pause = "", FIRST_RETRY_SECONDS
     while True:
