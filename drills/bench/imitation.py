@@ -46,7 +46,7 @@ from tidepool.model.host_messages import (
 from tidepool.model.ids import Address, HostName, JobId, LabName, Ticket
 from tidepool.model.job import Cause, Checkpoint, Ending, Outcome, Output, Proposal, SegmentReceipt
 from tidepool.model.spec import GIB, JobSpec, Resources
-from tidepool.net.doorway import MAX_WAITING
+from tidepool.net.acceptor import MAX_WAITING
 from tidepool.net.http import client_session
 from tidepool.net.tls import Credentials, client_context
 from tidepool.node.authority import new_key, public_key_of

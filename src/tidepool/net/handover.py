@@ -50,7 +50,7 @@ class Sender:
 
 
 class Receiver:
-    """An entrance for a `Doorway`."""
+    """An entrance for an `Acceptor`."""
 
     def __init__(self, line: socket.socket) -> None:
         self._line = line

@@ -16,8 +16,8 @@ from aiohttp import web
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address
 from tidepool.net import handover
+from tidepool.net.acceptor import MAX_WAITING, Acceptor, Entrance, Listener
 from tidepool.net.addresses import split_address
-from tidepool.net.doorway import MAX_WAITING, Doorway, Entrance, Listener
 from tidepool.net.identity import Identity, Role, identity_in
 
 KEEP_ALIVE_SECONDS = 600.0  # longer than between a job's saves, or each would cost a handshake
@@ -53,15 +53,15 @@ async def serve_entrance(
     await runner.setup()
     assert runner.server is not None
     try:
-        doorway = asyncio.create_task(Doorway(entrance, tls, runner.server).run())
-        doorway.add_done_callback(_stop_owner_on_failure())
+        acceptor = asyncio.create_task(Acceptor(entrance, tls, runner.server).run())
+        acceptor.add_done_callback(_stop_owner_on_failure())
         try:
             yield
         finally:
-            doorway.cancel()
-            await asyncio.wait([doorway])
-            if not doorway.cancelled():
-                doorway.result()
+            acceptor.cancel()
+            await asyncio.wait([acceptor])
+            if not acceptor.cancelled():
+                acceptor.result()
     finally:
         shut()
         await runner.cleanup()

@@ -7,7 +7,7 @@ import pytest
 from aiohttp import web
 
 from tidepool.model.errors import TidepoolError
-from tidepool.net.doorway import Doorway, Listener
+from tidepool.net.acceptor import Acceptor, Listener
 from tidepool.net.http import serve
 
 TLS = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
@@ -26,8 +26,8 @@ async def test_the_newest_diallers_go_first_and_those_who_left_get_no_handshake(
         for dialler in crowd[1::2]:
             dialler.close()
         patient = [dialler.getsockname() for dialler in crowd[::2]]
-        doorway = asyncio.create_task(Doorway(Listener(listener), TLS, asyncio.Protocol).run())
-        stack.callback(doorway.cancel)
+        acceptor = asyncio.create_task(Acceptor(Listener(listener), TLS, asyncio.Protocol).run())
+        stack.callback(acceptor.cancel)
         assert [await greeted.get() for _ in patient] == patient[::-1]
 
 

@@ -57,7 +57,7 @@ class Listener:
         return self._sender.sift(found) if self._sender else found
 
 
-class Doorway:
+class Acceptor:
     def __init__(
         self, entrance: Entrance, tls: ssl.SSLContext, make_protocol: Callable[[], asyncio.Protocol]
     ) -> None:
