@@ -7,7 +7,7 @@ from typing import Any
 from drills.chaos.network import End
 from drills.chaos.process import Process, Reply, sleep
 from drills.chaos.stage import Stage
-from drills.chaos.vault import NOTARY
+from drills.chaos.vault import SIGNER
 from tidepool.broker.core import Batch, BrokerCore, LinkId
 from tidepool.broker.reign import TICK_SECONDS
 from tidepool.model.errors import Code, TidepoolError
@@ -62,7 +62,7 @@ class Reign:
         self.core = BrokerCore(
             world.ledger.pairs.items(),
             self.term,
-            NOTARY,
+            SIGNER,
             world.layout.settings,
             now=process.now,
             wall=world.wall(process.node),

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from drills.chaos.vault import NOTARY
+from drills.chaos.vault import SIGNER
 from tidepool.broker.core import Batch, BrokerCore
 
 
@@ -19,7 +19,7 @@ class Ledger:
 
     def reread(self) -> BrokerCore:
         """What a new leader would know."""
-        return BrokerCore(self.pairs.items(), "reader", NOTARY, now=0.0, wall=0.0)
+        return BrokerCore(self.pairs.items(), "reader", SIGNER, now=0.0, wall=0.0)
 
     def write(self, term: str, batch: Batch) -> bool:
         if term != self.term or (self.is_full and batch.writes):

@@ -9,7 +9,7 @@ from drills.chaos.layout import MIDNIGHT, Layout
 from drills.chaos.oracle import Oracle
 from drills.chaos.process import Process, Reply
 from drills.chaos.stage import Stage
-from drills.chaos.vault import NOTARY
+from drills.chaos.vault import SIGNER
 from tidepool.broker.core import Batch, BrokerCore
 from tidepool.model.errors import TidepoolError
 from tidepool.model.site_messages import Change, FromCampus, ToCampus
@@ -76,7 +76,7 @@ class Servers(Stage):
 
     def _found_pool(self) -> None:
         layout = self.layout
-        core = BrokerCore((), "founding", NOTARY, now=0.0, wall=MIDNIGHT)
+        core = BrokerCore((), "founding", SIGNER, now=0.0, wall=MIDNIGHT)
         for user in USERS:
             core.accounts.set_user(UserRequest(user))
         core.members.apply_plans(layout.plans)

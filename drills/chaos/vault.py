@@ -1,11 +1,11 @@
 """Output as chains of immutable segments. The leader's core says who may write."""
 
 from drills.chaos.program import LINE_BYTES, Lines, digest_of
-from tidepool.broker.notary import SECRET_BYTES, Notary
+from tidepool.broker.signer import SECRET_BYTES, Signer
 from tidepool.model.ids import JobId
 from tidepool.model.job import Head, SegmentReceipt, Stream
 
-NOTARY = Notary(bytes(SECRET_BYTES))
+SIGNER = Signer(bytes(SECRET_BYTES))
 
 
 class Vault:
@@ -16,7 +16,7 @@ class Vault:
     def append(self, job: JobId, before: Head, lines: Lines) -> SegmentReceipt:
         after = Head(before.length + LINE_BYTES * len(lines), digest_of((before.digest, lines))[:16])
         self._streams[job, after] = self.read(job, before) + lines
-        return NOTARY.segment(job, Stream.STDOUT, before, after)
+        return SIGNER.segment(job, Stream.STDOUT, before, after)
 
     def read(self, job: JobId, head: Head) -> Lines:
         return self._streams[job, head] if head.length else ()

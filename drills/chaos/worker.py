@@ -7,7 +7,7 @@ from drills.chaos.process import Reply, Task, sleep
 from drills.chaos.program import LINE_BYTES, Lines, Program, State, digest_of
 from drills.chaos.run import Run
 from drills.chaos.shell import Shell
-from drills.chaos.vault import NOTARY
+from drills.chaos.vault import SIGNER
 from tidepool.broker.core import BrokerCore
 from tidepool.broker.vault.questions import Answer, ReadInputs, WriteForJob
 from tidepool.host.core import effects, events
@@ -173,7 +173,7 @@ class Worker:
             await sleep(QUOTA_RETRY_SECONDS)
         await sleep(run.program.results_seconds)
         await self._room(order.epoch)
-        results = NOTARY.results(run.job, Bundle(digest_of(run.lines), run.program.results_size))
+        results = SIGNER.results(run.job, Bundle(digest_of(run.lines), run.program.results_size))
         agent.tell(events.EndUploaded(*self._names, Ending(order.outcome, output, receipts, results)))
 
     async def _upload(

@@ -8,7 +8,7 @@ from drills.simulator.clock import Clock
 from drills.trace import Batch, users
 from tidepool.broker.core import BrokerCore, Settings
 from tidepool.broker.core.uplinks import Shares, Way
-from tidepool.broker.notary import SECRET_BYTES, Notary
+from tidepool.broker.signer import SECRET_BYTES, Signer
 from tidepool.model.host_messages import JobOrder
 from tidepool.model.job import JobRecord
 from tidepool.model.site_messages import FromCampus, JobNews, Roster, SiteHello, ToCampus
@@ -37,7 +37,7 @@ class Servers:
         self._broker = broker = BrokerCore(
             (),
             "term",
-            Notary(bytes(SECRET_BYTES)),
+            Signer(bytes(SECRET_BYTES)),
             Settings(default_quota=1 << 60),
             now=clock.now,
             wall=clock.now,

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from tidepool.broker.core import BrokerCore, Settings
-from tidepool.broker.notary import Notary
+from tidepool.broker.signer import Signer
 from tidepool.model import site_messages as site
 from tidepool.model.errors import TidepoolError
 from tidepool.model.fleet import HostInfo, HostState, Offer, Room
@@ -15,7 +15,7 @@ from tidepool.model.job import Cause, Checkpoint, Ending, Head, Outcome, Output,
 from tidepool.model.spec import GIB, JobSpec, Resources
 from tidepool.model.views import Member, Role, SubmitRequest, UserRequest
 
-NOTARY = Notary(b"s" * 32)
+SIGNER = Signer(b"s" * 32)
 OFFER = Offer(1, Resources(8 * GIB, 50 * GIB, 4), "x86_64")
 _unique = itertools.count()
 
@@ -28,7 +28,7 @@ def refused(code, call, *arguments, **options):
 
 
 def build(ledger, settings=None, now=0.0):
-    return BrokerCore(ledger.items(), f"term{next(_unique)}", NOTARY, settings, now=now, wall=now)
+    return BrokerCore(ledger.items(), f"term{next(_unique)}", SIGNER, settings, now=now, wall=now)
 
 
 def commit(ledger, writes):
@@ -207,7 +207,7 @@ class Pool:
         record = self.record(job)
         before = record.output.stdout
         after = Head(before.length + written, f"head{before.length + written}") if written else before
-        receipts = (NOTARY.segment(job, Stream.STDOUT, before, after),) if written else ()
+        receipts = (SIGNER.segment(job, Stream.STDOUT, before, after),) if written else ()
         checkpoint = Checkpoint(record.epoch, (record.checkpoint.number if record.saved else 0) + 1, "root")
         return replace(Proposal(checkpoint, Output(after), receipts, 100, 10, 0.01, 5.0), **changes)
 

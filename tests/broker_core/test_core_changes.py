@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from tests.broker_core.harness import NOTARY, OFFER, Pool
+from tests.broker_core.harness import OFFER, SIGNER, Pool
 from tidepool.model import site_messages as site
 from tidepool.model.host_messages import AskTail, Holding, Tail
 from tidepool.model.job import Cause, Checkpoint, Ending, Head, JobState, Outcome, Output, Stream
@@ -65,9 +65,9 @@ def test_output_must_chain_exactly_from_the_committed_head(pool, job):
         (),
         (*first.receipts, good),
         (replace(good, seal="forged"),),
-        (NOTARY.segment("99", Stream.STDOUT, good.before, good.after),),
-        (NOTARY.segment(job, Stream.STDOUT, Head(10, "another history"), good.after),),
-        (NOTARY.segment(job, Stream.STDERR, Head(), good.after),),
+        (SIGNER.segment("99", Stream.STDOUT, good.before, good.after),),
+        (SIGNER.segment(job, Stream.STDOUT, Head(10, "another history"), good.after),),
+        (SIGNER.segment(job, Stream.STDERR, Head(), good.after),),
     ):
         assert pool.save(job, receipts=receipts)
     assert pool.save(job, written=0, output=Output())
@@ -168,8 +168,8 @@ def test_a_save_past_the_quota_commits_and_holds(pool, job):
 def test_an_end_may_repeat_receipts_that_a_save_has_committed(pool, job):
     first = pool.proposal(job)
     pool.save(job)
-    results = NOTARY.results(job, Bundle("f" * 64, 7))
-    assert pool.end(job, results=NOTARY.results("99", results.bundle))
+    results = SIGNER.results(job, Bundle("f" * 64, 7))
+    assert pool.end(job, results=SIGNER.results("99", results.bundle))
     assert pool.end(job, output=Output(), receipts=())
     assert not pool.end(job, receipts=first.receipts + pool.proposal(job).receipts, results=results)
     view = pool.status(job)

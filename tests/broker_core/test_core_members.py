@@ -5,7 +5,7 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
-from tests.broker_core.harness import NOTARY, Pool, build, commit, refused
+from tests.broker_core.harness import SIGNER, Pool, build, commit, refused
 from tidepool.broker.core import recover
 from tidepool.broker.core.accounts import hash_token
 from tidepool.broker.core.schema import Table
@@ -212,7 +212,7 @@ def test_recovery_reuses_nothing_even_if_a_recovery_was_lost_too(pool):
         fresh = (int(pool.submit()), record.epoch, record.version, pool.routes["north"][1])
         assert all(new > old for new, old in zip(fresh, used, strict=True))
         used = fresh
-    assert NOTARY.made_stamp(stamp)
+    assert SIGNER.made_stamp(stamp)
 
 
 @pytest.mark.parametrize("ledger", [{"format": b"2"}, {"job/1": b""}])

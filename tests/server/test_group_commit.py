@@ -8,7 +8,7 @@ import pytest
 from tidepool.broker.core import BrokerCore
 from tidepool.broker.leadership import Leadership
 from tidepool.broker.ledger.interface import TermLost
-from tidepool.broker.notary import Notary
+from tidepool.broker.signer import Signer
 from tidepool.broker.tasks import first_of, until
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.spec import JobSpec
@@ -66,7 +66,7 @@ class NoNotes:
 
 
 def build(records, term):
-    core = BrokerCore(records, term, Notary(bytes(32)), now=0, wall=0)
+    core = BrokerCore(records, term, Signer(bytes(32)), now=0, wall=0)
     core.accounts.set_user(UserRequest("ann"))
     return core
 

@@ -12,7 +12,7 @@ from aiohttp import web
 
 from tidepool.broker.api.errors import errors_as_json
 from tidepool.broker.core import BrokerCore, Settings
-from tidepool.broker.notary import Notary
+from tidepool.broker.signer import Signer
 from tidepool.broker.vault import pack
 from tidepool.broker.vault.authority import Oracle, voters
 from tidepool.broker.vault.disk import Disk
@@ -62,8 +62,8 @@ class Vaults:
         self.path = path
         self.pem, key = new_authority("test")
         self.authority = Authority(self.pem, key)
-        self.notary = Notary(bytes(32))
-        self.core = BrokerCore([], "term", self.notary, Settings(), now=0, wall=0)
+        self.signer = Signer(bytes(32))
+        self.core = BrokerCore([], "term", self.signer, Settings(), now=0, wall=0)
         self.now = 0
         self.leader = "b1"
         self.members = {}
@@ -161,7 +161,7 @@ class Vaults:
 
         oracle = Here(Oracle(call, lambda: voters(name, brokers(), len(self.members) >= 3)))
         session = self.session(Role.BROKER, name)
-        vault = self.running[name] = Vault(Disk(self.path / name), name, self.notary, oracle, Lines(session))
+        vault = self.running[name] = Vault(Disk(self.path / name), name, self.signer, oracle, Lines(session))
         vault.peers.brokers = brokers
         self.awake[name] = asyncio.Event()
         self.awake[name].set()

@@ -42,7 +42,7 @@ async def test_a_receipt_means_a_majority_has_the_segment(three):
     job = three.run_job()
     [receipt] = await three.print(three.host(via=["b2"]), job, b"hello")
     assert holders(three, receipt.after.digest) == {"b1", "b2"}
-    assert three.notary.made_segment(job, receipt)
+    assert three.signer.made_segment(job, receipt)
 
 
 @pytest.mark.usefixtures("either_way")

@@ -22,7 +22,6 @@ from tidepool.broker.ledger.etcd import SILENCE_SECONDS, EtcdLedger
 from tidepool.broker.ledger.gateway import Gateway, open_gateway
 from tidepool.broker.ledger.interface import LedgerDamaged, Record
 from tidepool.broker.lone import LoneLeader
-from tidepool.broker.notary import Notary
 from tidepool.broker.origin import Origin
 from tidepool.broker.recovery import Notes
 from tidepool.broker.replication.keeper import Keeper
@@ -30,6 +29,7 @@ from tidepool.broker.replication.process import NEEDS_ETCD, client_endpoint, has
 from tidepool.broker.replication.storage import Storage
 from tidepool.broker.replication.throttle import Throttle
 from tidepool.broker.room import is_lack_of_room
+from tidepool.broker.signer import Signer
 from tidepool.broker.tasks import first_of, until
 from tidepool.broker.vault.authority import Oracle, voters
 from tidepool.broker.vault.process import VaultProcess
@@ -71,7 +71,7 @@ class Broker:
     def __init__(self, folder: Folder, session: aiohttp.ClientSession, vault: VaultProcess) -> None:
         self._folder = folder
         self._retired = folder.pool_keys().retired
-        self._notary = Notary(folder.pool_keys().secret)
+        self._signer = Signer(folder.pool_keys().secret)
         self._peers = peers.BrokerPeers(folder, session)
         if (folder.brokers or self._peers.roster.replicated) and not has_etcd():
             raise TidepoolError(Code.UNFIT_MACHINE, NEEDS_ETCD)
@@ -151,7 +151,7 @@ class Broker:
     def _build_core(self, records: list[Record], term: str) -> BrokerCore:
         chosen = self._folder.broker
         settings = Settings(max_queued=chosen.max_queued, default_quota=chosen.default_quota)
-        core = BrokerCore(records, term, self._notary, settings, now=time.monotonic(), wall=time.time())
+        core = BrokerCore(records, term, self._signer, settings, now=time.monotonic(), wall=time.time())
         seed_new_pool(core, self._folder)
         return core
 

@@ -11,7 +11,7 @@ import aiohttp
 from tidepool.broker.core import BrokerCore
 from tidepool.broker.core.schema import Inputs, Snapshot, Table
 from tidepool.broker.ledger.interface import Record
-from tidepool.broker.notary import Notary
+from tidepool.broker.signer import Signer
 from tidepool.broker.vault.contents import Contents
 from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.peers import Lines, VaultPeers
@@ -38,7 +38,7 @@ class Inventory:
     """What a ledger holds, as a leader would show it."""
 
     def __init__(self, records: list[Record], keys: PoolKeys) -> None:
-        self.core = BrokerCore(records, "backup", Notary(keys.secret), now=0.0, wall=0.0)
+        self.core = BrokerCore(records, "backup", Signer(keys.secret), now=0.0, wall=0.0)
         self.needs = [
             Need(VaultShelf.of_job(job.user, job.id), job.output, _files_of(job))
             for job in self._jobs()

@@ -15,7 +15,7 @@ from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.schema import is_oversized
 from tidepool.broker.core.settings import Clock
 from tidepool.broker.core.storage import Storage
-from tidepool.broker.notary import Notary
+from tidepool.broker.signer import Signer
 from tidepool.model.fleet import HostInfo
 from tidepool.model.ids import CampusName, HostName
 from tidepool.model.job import (
@@ -68,7 +68,7 @@ class Changes:
         storage: Storage,
         exports: Exports,
         dispatcher: Dispatcher,
-        notary: Notary,
+        signer: Signer,
         clock: Clock,
     ) -> None:
         self._outbox = outbox
@@ -78,7 +78,7 @@ class Changes:
         self._storage = storage
         self._exports = exports
         self._dispatcher = dispatcher
-        self._notary = notary
+        self._signer = signer
         self._clock = clock
 
     def apply(self, campus: CampusName, change: Change) -> None:
@@ -237,7 +237,7 @@ class Changes:
         ending = end.ending
         if ending.output:
             self._check_chain(record, beyond(record.output, ending.receipts), ending.output)
-        if ending.results and not self._notary.made_results(record.id, ending.results):
+        if ending.results and not self._signer.made_results(record.id, ending.results):
             raise RefusedError("the vault has not vouched for the results")
         return replace(
             record,
@@ -252,7 +252,7 @@ class Changes:
         for receipt in receipts:
             if receipt.before != heads[receipt.stream]:
                 raise RefusedError("the output does not extend what is committed")
-            if not self._notary.made_segment(record.id, receipt):
+            if not self._signer.made_segment(record.id, receipt):
                 raise RefusedError("the vault has not vouched for the output")
             heads[receipt.stream] = receipt.after
         if heads[Stream.STDOUT] != goal.stdout or heads[Stream.STDERR] != goal.stderr:

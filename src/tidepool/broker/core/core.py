@@ -24,7 +24,7 @@ from tidepool.broker.core.storage import Storage
 from tidepool.broker.core.survey import Surveyor
 from tidepool.broker.core.uplinks import UplinkDivider
 from tidepool.broker.core.usage import Meter
-from tidepool.broker.notary import Notary
+from tidepool.broker.signer import Signer
 from tidepool.model.job import Stamp
 from tidepool.model.views import Role
 from tidepool.policy.fair_share import FairQueue
@@ -42,7 +42,7 @@ class BrokerCore:
         self,
         pairs: Iterable[tuple[str, bytes]],
         term: str,
-        notary: Notary,
+        signer: Signer,
         settings: Settings | None = None,
         *,
         now: float,
@@ -52,7 +52,7 @@ class BrokerCore:
         snapshot = Snapshot(pairs)
         queue: FairQueue[Demand] = FairQueue()
         clock = self._clock = Clock(now, wall)
-        outbox = self._outbox = Outbox(snapshot, term, notary, clock)
+        outbox = self._outbox = Outbox(snapshot, term, signer, clock)
         accounts = self.accounts = Accounts(snapshot, outbox, settings.default_quota, queue.set_shares)
         members = self.members = Members(snapshot, outbox)
         directory = Directory(snapshot, outbox, members.of_role(Role.HOST), members.drained)
@@ -62,14 +62,14 @@ class BrokerCore:
         exports = self.exports = Exports(snapshot, outbox, jobs, storage, clock)
         dispatcher = self._dispatcher = Dispatcher(outbox, jobs, queue, directory, clock, settings)
         postings = Postings(snapshot, outbox, members, directory, jobs, dispatcher, clock, settings)
-        changes = Changes(outbox, jobs, histories, directory, storage, exports, dispatcher, notary, clock)
+        changes = Changes(outbox, jobs, histories, directory, storage, exports, dispatcher, signer, clock)
         self._postings = postings
         self.storage = storage
         self.admission = Admission(
             outbox, jobs, queue, accounts, directory, storage, exports, clock, settings
         )
         self.control = Control(outbox, jobs, histories, directory, storage, exports)
-        doubts = self.doubts = Doubts(outbox, accounts, members, self.control, notary, clock)
+        doubts = self.doubts = Doubts(outbox, accounts, members, self.control, signer, clock)
         self.sites = Sites(
             outbox, members, directory, jobs, storage, dispatcher, postings, changes, doubts, clock
         )

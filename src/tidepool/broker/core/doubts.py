@@ -23,7 +23,7 @@ from tidepool.broker.core.outbox import WITHDRAWAL_COUNTER, Outbox
 from tidepool.broker.core.schema import ONLY, Doubt, Halt, Review, Snapshot, Table
 from tidepool.broker.core.settings import Clock
 from tidepool.broker.core.storage import UPLOAD_COUNTER
-from tidepool.broker.notary import Notary
+from tidepool.broker.signer import Signer
 from tidepool.model.errors import TidepoolError
 from tidepool.model.fleet import HostInfo
 from tidepool.model.job import Stamp
@@ -86,14 +86,14 @@ class Doubts:
         accounts: Accounts,
         members: Members,
         control: Control,
-        notary: Notary,
+        signer: Signer,
         clock: Clock,
     ) -> None:
         self._outbox = outbox
         self._accounts = accounts
         self._members = members
         self._control = control
-        self._notary = notary
+        self._signer = signer
         self._clock = clock
         self._controllers = _RollCall(OTHER_CONTROLLERS_SECONDS)
         self._hosts = _RollCall(OTHER_HOSTS_SECONDS)
@@ -127,7 +127,7 @@ class Doubts:
 
     def hear(self, name: str, hello: SiteHello) -> None:
         """Of a controller whose stamp has not halted the broker."""
-        stamp = hello.stamp if hello.stamp and self._notary.made_stamp(hello.stamp) else None
+        stamp = hello.stamp if hello.stamp and self._signer.made_stamp(hello.stamp) else None
         self._controllers.hear([name] if stamp else [], self._clock.now)
         self._hosts_are_spoken_for |= not hello.is_new
         if not self._enrolled(Role.HOST):  # any that it has no record of get the same time to call
@@ -192,7 +192,7 @@ class Doubts:
 
     def _repeat_lost(self, shown: Iterable[Withdrawal]) -> list[int]:
         """However late a controller shows them. Returns the numbers of all that are genuine."""
-        genuine = sorted(filter(self._notary.made_withdrawal, shown), key=lambda each: each.number)
+        genuine = sorted(filter(self._signer.made_withdrawal, shown), key=lambda each: each.number)
         logged = self._outbox.withdrawals
         forgotten_below = min(logged) if len(logged) >= KEPT_WITHDRAWALS else 0
         for withdrawal in genuine:

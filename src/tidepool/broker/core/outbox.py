@@ -12,7 +12,7 @@ import msgspec
 
 from tidepool.broker.core.schema import FORMAT_KEY, ONLY, Doubt, Halt, Snapshot, Table
 from tidepool.broker.core.settings import Clock
-from tidepool.broker.notary import Notary
+from tidepool.broker.signer import Signer
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
 from tidepool.model.host_messages import Tail
@@ -54,10 +54,10 @@ _Post: TypeAlias = Roster | _Parcel | tuple[Withdrawal, ...]
 
 
 class Outbox:
-    def __init__(self, snapshot: Snapshot, term: str, notary: Notary, clock: Clock) -> None:
+    def __init__(self, snapshot: Snapshot, term: str, signer: Signer, clock: Clock) -> None:
         self._clock = clock
         self._term = term
-        self._notary = notary
+        self._signer = signer
         self._terms = dict(snapshot.rows(Table.TERM, int))
         self._counters = dict(snapshot.rows(Table.COUNTER, int))
         self.floors = snapshot.floors()
@@ -102,7 +102,7 @@ class Outbox:
     def withdraw(self, kind: Withdrawn, name: str) -> None:
         """Logs a cancellation or a revocation, which controllers are sent as soon as it is durable."""
         if not self._is_repeating:
-            self._log(self._notary.withdrawal(self.issue(WITHDRAWAL_COUNTER), kind, name))
+            self._log(self._signer.withdrawal(self.issue(WITHDRAWAL_COUNTER), kind, name))
 
     @contextmanager
     def repeating(self, withdrawal: Withdrawal) -> Iterator[None]:
@@ -173,12 +173,12 @@ class Outbox:
 
     def stamp(self) -> Stamp:
         """Of the write that makes durable all that has been decided so far."""
-        return self._notary.stamp(self._sequence + bool(self._batch.writes), self._term)
+        return self._signer.stamp(self._sequence + bool(self._batch.writes), self._term)
 
     def witness(self, stamp: Stamp) -> None:
         """Halts the broker for good if the stamp is genuine and the ledger lacks its write."""
         known = max(self._terms.get(stamp.term, 0), self.floors.sequence)
-        if stamp.sequence > known and self._notary.made_stamp(stamp):
+        if stamp.sequence > known and self._signer.made_stamp(stamp):
             evidence = f"it was shown write {stamp.sequence} of term {stamp.term}, which the ledger lacks"
             self.stop(stamp.sequence, evidence)
 

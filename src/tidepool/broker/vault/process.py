@@ -16,7 +16,7 @@ from typing import NamedTuple, NoReturn
 from aiohttp import web
 
 from tidepool.broker.api.errors import errors_as_json
-from tidepool.broker.notary import Notary
+from tidepool.broker.signer import Signer
 from tidepool.broker.tasks import first_of
 from tidepool.broker.vault.authority import Oracle
 from tidepool.broker.vault.disk import Disk
@@ -96,7 +96,7 @@ async def _serve(folder: Folder, disk: Disk, lines: _Lines) -> None:
     )
     async with to_vaults, to_cores:
         vault = Vault(
-            disk, folder.name, Notary(folder.pool_keys().secret), oracle, Lines(to_vaults, to_cores)
+            disk, folder.name, Signer(folder.pool_keys().secret), oracle, Lines(to_vaults, to_cores)
         )
         app = web.Application(middlewares=[errors_as_json])
         app.add_routes(routes(Here(vault), vault.authority.answer, vault.peers.brokers))

@@ -8,7 +8,7 @@ from contextlib import aclosing
 from functools import partial
 from typing import Concatenate, ParamSpec, TypeVar
 
-from tidepool.broker.notary import Notary
+from tidepool.broker.signer import Signer
 from tidepool.broker.vault.authority import Authority, Oracle
 from tidepool.broker.vault.catch_up import CatchUp
 from tidepool.broker.vault.contents import Contents
@@ -50,8 +50,8 @@ log = logging.getLogger(__name__)
 
 
 class Vault:
-    def __init__(self, disk: Disk, name: str, notary: Notary, oracle: Reach[Oracle], lines: Lines) -> None:
-        self._notary = notary
+    def __init__(self, disk: Disk, name: str, signer: Signer, oracle: Reach[Oracle], lines: Lines) -> None:
+        self._signer = signer
         self._brokers: Mapping[str, Address] = {}
         self.peers = VaultPeers(name, lambda: self._brokers, lines)
         self.authority = Authority(oracle, self.peers)
@@ -161,7 +161,7 @@ class Vault:
         uncommitted = after.length + other_length - grant.committed
         _require_room("The job's output", uncommitted, grant.room + grant.disk)
         await self.replicas.write(grant.shelf, digest, blob, brokers)
-        return self._notary.segment(grant.shelf.name, stream, before, after)
+        return self._signer.segment(grant.shelf.name, stream, before, after)
 
     async def offer_results(
         self, grant: Grant, brokers: Brokers, digest: Digest, blob: bytes, output_length: int
@@ -170,7 +170,7 @@ class Vault:
         _require_room_for_results(grant, manifest.size, output_length)
         if parts := await self._offer(grant.shelf, brokers, digest, blob, manifest):
             return Wanted(parts)
-        return Wanted((), self._notary.results(grant.shelf.name, Bundle(digest, manifest.size)))
+        return Wanted((), self._signer.results(grant.shelf.name, Bundle(digest, manifest.size)))
 
     async def put_results_part(
         self, grant: Grant, brokers: Brokers, bundle: Digest, digest: Digest, blob: bytes, output_length: int

@@ -1,4 +1,4 @@
-"""Seals that only brokers can make, so that the core can trust what a host carries back to it."""
+"""MACs (`seal` on the wire) that only brokers can make. The core can trust what hosts bring back."""
 
 import hmac
 
@@ -13,21 +13,21 @@ from tidepool.model.withdrawals import Withdrawal, Withdrawn
 SECRET_BYTES = 32
 
 
-class Notary:
+class Signer:
     def __init__(self, pool_secret: bytes) -> None:
         self._secret = pool_secret
 
     def segment(self, job: JobId, stream: Stream, before: Head, after: Head) -> SegmentReceipt:
-        return SegmentReceipt(stream, before, after, self._seal("segment", job, stream, before, after))
+        return SegmentReceipt(stream, before, after, self._mac("segment", job, stream, before, after))
 
     def results(self, job: JobId, bundle: Bundle) -> ResultsReceipt:
-        return ResultsReceipt(bundle, self._seal("results", job, bundle))
+        return ResultsReceipt(bundle, self._mac("results", job, bundle))
 
     def stamp(self, sequence: int, term: str) -> Stamp:
-        return Stamp(sequence, term, self._seal("stamp", sequence, term))
+        return Stamp(sequence, term, self._mac("stamp", sequence, term))
 
     def withdrawal(self, number: int, kind: Withdrawn, name: str) -> Withdrawal:
-        return Withdrawal(number, kind, name, self._seal("withdrawal", number, kind, name))
+        return Withdrawal(number, kind, name, self._mac("withdrawal", number, kind, name))
 
     def made_withdrawal(self, shown: Withdrawal) -> bool:
         return _same(shown.seal, self.withdrawal(shown.number, shown.kind, shown.name).seal)
@@ -41,7 +41,7 @@ class Notary:
     def made_stamp(self, stamp: Stamp) -> bool:
         return _same(stamp.seal, self.stamp(stamp.sequence, stamp.term).seal)
 
-    def _seal(self, *facts: object) -> str:
+    def _mac(self, *facts: object) -> str:
         return blake3(msgspec.msgpack.encode(facts), key=self._secret).hexdigest(16)
 
 
