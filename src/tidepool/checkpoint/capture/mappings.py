@@ -33,7 +33,7 @@ class Mapping:
         self._bytes = np.frombuffer(mmap.mmap(file, size, prot=mmap.PROT_READ), np.uint8)
         self.address, self.blocks, self.watch = address(self._bytes), size // BLOCK, watch
         self.file = os.dup(file)
-        finalize(self, os.close, self.file)
+        finalize(self, os.close, self.file).atexit = False  # the watching thread may outlast that
 
 
 class Mappings:

@@ -255,6 +255,7 @@ class Worker:
         await uninterrupted(self._clear_away())
 
     async def _clear_away(self) -> None:
+        freeing = None
         try:
             await self._kill()
             if self._tasks:
@@ -262,12 +263,14 @@ class Worker:
             await self._kill()  # it may have been starting
             if self._tracker:  # its memory is freed while the directory is
                 await in_thread(self._tracker.mappings.close)
-                self._services.spawn(end_tracking(self.place, self._tracker))
+                freeing = asyncio.ensure_future(end_tracking(self.place, self._tracker))
             await in_thread(remove_tree, self.place.folder)
         except OSError as error:
             log.warning("Job %s: cannot remove %s: %s", self.place.job, self.place.folder, error)
-        self._services.shelf.tidy(self.place.job)
         await self.place.borrowed.aclose()
+        if freeing:
+            await freeing
+        self._services.shelf.tidy(self.place.job)
 
 
 def cause_of(error: TidepoolError | OSError, prepared: bool) -> Cause:
