@@ -8,8 +8,8 @@ from drills.chaos.network import End
 from drills.chaos.process import Process, Reply, sleep
 from drills.chaos.stage import Stage
 from drills.chaos.vault import SIGNER
+from tidepool.broker.commit_loop import TICK_SECONDS
 from tidepool.broker.core import Batch, BrokerCore, LinkId
-from tidepool.broker.reign import TICK_SECONDS
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.host_messages import Beat
 from tidepool.model.site_messages import SILENT_BEATS, SITE_BEAT_SECONDS, FromCampus, FromSite, SiteHello
@@ -23,18 +23,18 @@ UNAVAILABLE = TidepoolError(Code.UNAVAILABLE, "No leader answered.")
 class Broker:
     def __init__(self, world: Stage, name: str) -> None:
         self.name = name
-        self.reign: Reign | None = None
+        self.commit_loop: CommitLoop | None = None
         self._world = world
         self.start()
 
     def start(self) -> None:
-        self.reign = None
+        self.commit_loop = None
         self.process = self._world.new_process(self.name)
         self.process.spawn(self._campaign)
 
     def accept(self, end: End) -> None:
-        if self.reign:
-            self.reign.accept(end)
+        if self.commit_loop:
+            self.commit_loop.accept(end)
         else:
             end.close()
 
@@ -42,20 +42,20 @@ class Broker:
         world, ledger = self._world, self._world.ledger
         while True:
             await sleep(world.random.uniform(0.3, 0.7))
-            if self.reign and self.reign.is_over:
-                self.reign = None
+            if self.commit_loop and self.commit_loop.is_over:
+                self.commit_loop = None
             in_touch = world.network.joins(self.name, LEDGER)
-            if self.reign and in_touch and self.reign.term == ledger.term:
+            if self.commit_loop and in_touch and self.commit_loop.term == ledger.term:
                 ledger.lease_ends = world.clock.now + LEASE_SECONDS
-            elif self.reign and world.random.random() < 0.3:  # a deposed leader lives on for a while
-                self.reign.end()
-            elif not self.reign and in_touch and world.clock.now >= ledger.lease_ends:
+            elif self.commit_loop and world.random.random() < 0.3:  # a deposed leader lives on for a while
+                self.commit_loop.end()
+            elif not self.commit_loop and in_touch and world.clock.now >= ledger.lease_ends:
                 ledger.term, ledger.lease_ends = world.new_id("term"), world.clock.now + LEASE_SECONDS
                 world.note("a broker took the lead", self.name)
-                self.reign = Reign(world, self.process)
+                self.commit_loop = CommitLoop(world, self.process)
 
 
-class Reign:
+class CommitLoop:
     def __init__(self, world: Stage, process: Process) -> None:
         self.term = world.ledger.term
         self.is_over = False

@@ -119,7 +119,7 @@ class Controller:
             if self._leader:
                 self._awaiting_loss.append(Reply())
                 await self._awaiting_loss[-1]
-            if broker.reign or not broker.process.is_running:  # a follower refuses the handshake
+            if broker.commit_loop or not broker.process.is_running:  # a follower refuses the handshake
                 end = await network.dial(self.process, broker, SITE_SILENCE_SECONDS, _decode_up, _decode_down)
                 if end and self._leader:
                     end.close()

@@ -36,15 +36,15 @@ class Servers(Stage):
     def leader(self) -> BrokerCore | None:
         """The core of the broker that really leads."""
         for broker in self.brokers.values():
-            if broker.process.alive and broker.reign and broker.reign.term == self.ledger.term:
-                return None if broker.reign.is_over else broker.reign.core
+            if broker.process.alive and broker.commit_loop and broker.commit_loop.term == self.ledger.term:
+                return None if broker.commit_loop.is_over else broker.commit_loop.core
         return None
 
     def ask(self, process: Process, use: Callable[[BrokerCore], T]) -> Reply[T | TidepoolError]:
         """One request to any broker that believes that it leads. The request or its answer may be lost."""
         reply: Reply[T | TidepoolError] = Reply()
         network, here = self.network, process.node
-        leaders = [broker for broker in self.brokers.values() if broker.reign and broker.process.alive]
+        leaders = [broker for broker in self.brokers.values() if broker.commit_loop and broker.process.alive]
         if not leaders:
             process.after(0.1, reply.give, UNAVAILABLE)
             return reply
@@ -54,8 +54,8 @@ class Servers(Stage):
             if network.passes(broker.name, here):
                 process.after(network.delay(broker.name, here), reply.give, result)
 
-        if broker.reign and network.passes(here, broker.name):
-            broker.process.after(network.delay(here, broker.name), broker.reign.call, use, answer)
+        if broker.commit_loop and network.passes(here, broker.name):
+            broker.process.after(network.delay(here, broker.name), broker.commit_loop.call, use, answer)
         process.after(CALL_PATIENCE_SECONDS, reply.give, UNAVAILABLE)
         return reply
 

@@ -54,6 +54,6 @@ class Usage:
 
     def _served(self) -> set[str]:
         leader = self._world.leader
-        is_at_work = all(each.process.is_running for each in self._world.brokers.values() if each.reign)
+        is_at_work = all(each.process.is_running for each in self._world.brokers.values() if each.commit_loop)
         views = leader.reports.pool().campuses if leader and is_at_work else ()
         return {view.name for view in views if view.controller}

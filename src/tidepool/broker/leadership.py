@@ -9,12 +9,12 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import NoReturn, TypeVar
 
+from tidepool.broker.commit_loop import CommitLoop
 from tidepool.broker.core import BrokerCore, recover
 from tidepool.broker.core.doubts import review_of
 from tidepool.broker.ledger.checksum import CheckedTerm, last_term_was_checked
 from tidepool.broker.ledger.interface import Ledger, Record, Term, TermLost, read_all
 from tidepool.broker.recovery import Notes
-from tidepool.broker.reign import Reign
 from tidepool.broker.tasks import first_of, until
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.host_messages import Tail
@@ -37,43 +37,43 @@ class Leadership:
         """`build_core` is given the ledger's records and the term's id, on another thread."""
         self._build_core = build_core
         self._notes = notes
-        self._reign: Reign | None = None
-        self._began = asyncio.Event()  # set while there is a reign
+        self._commit_loop: CommitLoop | None = None
+        self._began = asyncio.Event()  # set while there is a commit loop
 
     @property
     def leading(self) -> bool:
-        return self._reign is not None
+        return self._commit_loop is not None
 
     @property
     def halted(self) -> str | None:
-        return self._reign.halted if self._reign else None
+        return self._commit_loop.halted if self._commit_loop else None
 
     @property
     def doubt(self) -> str:
-        return self._reign.doubt if self._reign else ""
+        return self._commit_loop.doubt if self._commit_loop else ""
 
     @property
     def stamp(self) -> Stamp | None:
         """Of the latest durable write."""
-        return self._reign.stamp if self._reign else None
+        return self._commit_loop.stamp if self._commit_loop else None
 
-    def reign(self) -> Reign:
-        if self._reign is None:
+    def commit_loop(self) -> CommitLoop:
+        if self._commit_loop is None:
             raise TidepoolError(Code.UNAVAILABLE, "This broker does not lead at present. Try again.")
-        return self._reign
+        return self._commit_loop
 
-    async def coming_reign(self) -> Reign:
-        """As `reign`, but it waits a moment for one to begin.
+    async def coming_commit_loop(self) -> CommitLoop:
+        """As `commit_loop`, but it waits a moment for one to begin.
 
         Those who are refused at once ask again at once, and so take the time that a new leader needs to load.
         """
-        if self._reign is None:
+        if self._commit_loop is None:
             with suppress(TimeoutError):
                 await asyncio.wait_for(self._began.wait(), LINGER_SECONDS)
-        return self.reign()
+        return self.commit_loop()
 
     async def call_when_leading(self, use: Callable[[BrokerCore], T]) -> T:
-        return await (await self.coming_reign()).call(use)
+        return await (await self.coming_commit_loop()).call(use)
 
     async def call(self, use: Callable[[BrokerCore], T]) -> T:
         """Run `use` on the core, and return once all that it wrote or read is durable and confirmed.
@@ -81,17 +81,17 @@ class Leadership:
         A `TidepoolError` that it raises is held back in the same way. On a broker that does not lead, or
         that stops leading meanwhile, this raises UNAVAILABLE. `use` must not return live parts of the core.
         """
-        return await self.reign().call(use)
+        return await self.commit_loop().call(use)
 
     async def watch(
         self, job: JobId, read: Callable[[BrokerCore], T], done: Callable[[T], bool], seconds: float
     ) -> T:
         """As `call`, again whenever the job or its array changes, until `done` or for `seconds` at most."""
-        reign, deadline = self.reign(), time.monotonic() + seconds
-        with reign.watching(job) as changed:
+        commit_loop, deadline = self.commit_loop(), time.monotonic() + seconds
+        with commit_loop.watching(job) as changed:
             while True:
                 changed.clear()
-                value = await reign.call(read)
+                value = await commit_loop.call(read)
                 if done(value) or time.monotonic() >= deadline:
                     return value
                 with suppress(TimeoutError):
@@ -99,14 +99,14 @@ class Leadership:
 
     async def tail(self, user: UserName, job: JobId, stream: Stream, after: int) -> Tail | None:
         """What the job's runner has written past `after`. None if it has no runner that answers."""
-        reign, question = self.reign(), secrets.token_hex(8)
-        answer = reign.tails[question] = asyncio.get_running_loop().create_future()
+        commit_loop, question = self.commit_loop(), secrets.token_hex(8)
+        answer = commit_loop.tails[question] = asyncio.get_running_loop().create_future()
         try:
-            if await reign.call(lambda core: core.sites.ask_tail(user, job, question, stream, after)):
+            if await commit_loop.call(lambda core: core.sites.ask_tail(user, job, question, stream, after)):
                 await asyncio.wait([answer], timeout=TAIL_SECONDS)
             return answer.result() if answer.done() else None
         finally:
-            del reign.tails[question]
+            del commit_loop.tails[question]
 
     async def run(
         self,
@@ -127,37 +127,39 @@ class Leadership:
     async def _lead(
         self, term: Term, prepare: Callable[[BrokerCore], None], on_durable: Callable[[Stamp], None]
     ) -> None:
-        async def load() -> Reign:
+        async def load() -> CommitLoop:
             log.info("Reading the ledger for term %s", term.id)
             core = await asyncio.to_thread(self._build_core, await read_all(term), term.id)
-            loaded = Reign(core, term, on_durable)
+            loaded = CommitLoop(core, term, on_durable)
             loaded.apply(prepare)
             return loaded
 
         was_asked = self._notes.wants_recovery()
-        reign = await load()
+        commit_loop = await load()
         if was_asked:
-            has_halted = reign.halted is not None
+            has_halted = commit_loop.halted is not None
             # A copy may lack writes whose witnesses come only later, and one word must be enough for those.
-            if has_halted or reign.apply(lambda core: core.doubts.is_copy):
+            if has_halted or commit_loop.apply(lambda core: core.doubts.is_copy):
                 await _recover(term, has_halted=has_halted)
-                reign = await load()
-            reign.apply(lambda core: core.doubts.accept_recovered() if has_halted else core.doubts.accept())
+                commit_loop = await load()
+            commit_loop.apply(
+                lambda core: core.doubts.accept_recovered() if has_halted else core.doubts.accept()
+            )
             log.warning("The ledger is accepted as it stands")
             self._notes.clear_recovery()
         log.info("Leading in term %s", term.id)
-        self._reign = reign
+        self._commit_loop = commit_loop
         self._began.set()
         try:
             await first_of(
-                reign.run(),
-                reign.keep_time(),
-                _report_halt(reign),
+                commit_loop.run(),
+                commit_loop.keep_time(),
+                _report_halt(commit_loop),
                 _trim_heap(),
                 until(self._notes.wants_recovery),
             )
         finally:
-            self._reign = None
+            self._commit_loop = None
             self._began.clear()
 
 
@@ -178,12 +180,12 @@ async def _trim_heap() -> NoReturn:
         await asyncio.to_thread(ctypes.CDLL(None).malloc_trim, 0)
 
 
-async def _report_halt(reign: Reign) -> NoReturn:
+async def _report_halt(commit_loop: CommitLoop) -> NoReturn:
     told = ""
     while True:
         await asyncio.sleep(CHECK_SECONDS)
-        if reign.doubt != told and (told := reign.doubt):
+        if commit_loop.doubt != told and (told := commit_loop.doubt):
             log.warning("%s", told)
-        if reign.halted:
-            log.critical("%s", reign.halted)
+        if commit_loop.halted:
+            log.critical("%s", commit_loop.halted)
             await asyncio.sleep(60)

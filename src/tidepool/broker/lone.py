@@ -70,7 +70,7 @@ class LoneLeader:
         while True:
             await until(lambda: self._is_new_start and self._leadership.leading)
             with suppress(TidepoolError, OSError):
-                await self._leadership.reign().committed()
+                await self._leadership.commit_loop().committed()
                 await asyncio.to_thread(self._origin.adopt)
                 self._is_new_start = False
             await asyncio.sleep(RETRY_SECONDS)

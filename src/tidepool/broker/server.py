@@ -121,7 +121,7 @@ class Broker:
         led = leading or any(report.leading for report in self._peers.reports.values())
         in_place = standing.voting if self._peers.roster.replicated else bool(self._peers.roster.brokers)
         problem = self._leadership.halted or self._peers.wrong_address or self._excuse()
-        doubt, is_trusted = self._leadership.doubt, not leading or self._leadership.reign().is_trusted
+        doubt, is_trusted = self._leadership.doubt, not leading or self._leadership.commit_loop().is_trusted
         role = "leading" if leading else "following" if led else "looking for a leader"
         ready, lagging = led and in_place and is_trusted and not problem, self._lagging()
         state, warnings = problem or doubt or role, self._peers.warnings()
@@ -171,10 +171,10 @@ class Broker:
 
     async def _announce(self) -> None:
         """A ledger that may be old announces nothing, or its list of brokers would pass for the latest."""
-        reign, roster = self._leadership.reign(), self._peers.roster
+        commit_loop, roster = self._leadership.commit_loop(), self._peers.roster
         if roster.replicated and self._is_lone:
-            reign.apply(lambda core: core.doubts.witness_brokers(roster.brokers))
-        if reign.is_trusted and reign.apply(_brokers_in) != roster.brokers:
+            commit_loop.apply(lambda core: core.doubts.witness_brokers(roster.brokers))
+        if commit_loop.is_trusted and commit_loop.apply(_brokers_in) != roster.brokers:
             brokers = await self._leadership.call(_brokers_in)
             if self._peers.roster == roster:
                 self._peers.announce(brokers)

@@ -6,9 +6,9 @@ from functools import partial
 
 from aiohttp import web
 
+from tidepool.broker.commit_loop import CommitLoop
 from tidepool.broker.core import BrokerCore, LinkId
 from tidepool.broker.leadership import Leadership
-from tidepool.broker.reign import Reign
 from tidepool.broker.tasks import first_of
 from tidepool.model.errors import TidepoolError
 from tidepool.model.host_messages import Beat
@@ -34,20 +34,20 @@ log = logging.getLogger(__name__)
 
 async def serve_site(leadership: Leadership, request: web.Request) -> web.StreamResponse:
     peer = require_member(request, Role.SITE)
-    reign = await leadership.coming_reign()
-    await reign.call(partial(_admit, peer))
-    if not reign.is_trusted:  # it will be heard and sent away, and would be back at once
+    commit_loop = await leadership.coming_commit_loop()
+    await commit_loop.call(partial(_admit, peer))
+    if not commit_loop.is_trusted:  # it will be heard and sent away, and would be back at once
         await asyncio.sleep(DOUBTFUL_SECONDS)
     async with accept(request, FromSite, LARGE_FRAME_BYTES) as channel:
-        await _Link(reign, channel).run()
-    if reign.is_trusted:
+        await _Link(commit_loop, channel).run()
+    if commit_loop.is_trusted:
         log.info("Controller %s is gone: %s", peer.name, channel.reason)
     return channel.response
 
 
 class _Link:
-    def __init__(self, reign: Reign, channel: Channel[FromSite, ToSite]) -> None:
-        self._reign = reign
+    def __init__(self, commit_loop: CommitLoop, channel: Channel[FromSite, ToSite]) -> None:
+        self._commit_loop = commit_loop
         self._channel = channel
         self._id: LinkId | None = None
         self._beats_unheard = 0
@@ -59,22 +59,22 @@ class _Link:
         except TidepoolError as error:
             self._channel.close(error.message)
         finally:
-            if self._id is not None and not self._reign.over:
-                del self._reign.links[self._id]
-                self._reign.apply(partial(_disconnect, self._id))
+            if self._id is not None and not self._commit_loop.over:
+                del self._commit_loop.links[self._id]
+                self._commit_loop.apply(partial(_disconnect, self._id))
 
     async def _listen(self) -> None:
         async for message in self._channel:
             self._beats_unheard = 0
-            self._reign.apply(partial(self._take, message))
+            self._commit_loop.apply(partial(self._take, message))
 
     def _take(self, message: FromSite, core: BrokerCore) -> None:
         match message:
             case SiteHello() if self._id is None:
                 self._id = core.sites.connect(self._channel.peer.name, message)
-                self._reign.links[self._id] = self._channel
+                self._commit_loop.links[self._id] = self._channel
                 self._show_stamp()
-                if self._reign.is_trusted:
+                if self._commit_loop.is_trusted:
                     log.info("Controller %s has connected", self._channel.peer.name)
             case FromCampus() if self._id is not None:
                 core.sites.receive(self._id, message)
@@ -93,8 +93,8 @@ class _Link:
 
     def _show_stamp(self) -> None:
         """Many writes, such as a queued job's, lead to no order that could carry their stamp (rule 15)."""
-        stamp = self._reign.stamp
-        if stamp and stamp != self._shown and self._id is not None and self._reign.is_trusted:
+        stamp = self._commit_loop.stamp
+        if stamp and stamp != self._shown and self._id is not None and self._commit_loop.is_trusted:
             self._shown = stamp
             self._channel.send(Witness(stamp))
 

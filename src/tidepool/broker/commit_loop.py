@@ -7,8 +7,8 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any, NamedTuple, NoReturn, TypeVar
 
+from tidepool.broker.batch_window import BatchWindow
 from tidepool.broker.core import Batch, BrokerCore, LinkId
-from tidepool.broker.gathering import Gathering
 from tidepool.broker.ledger.interface import WRITE_BYTES, WRITE_RECORDS, Term, TermLost
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.host_messages import Tail
@@ -32,7 +32,7 @@ class _Step(NamedTuple):
     stamp: Stamp | None = None
 
 
-class Reign:
+class CommitLoop:
     def __init__(self, core: BrokerCore, term: Term, on_durable: Callable[[Stamp], None]) -> None:
         self._on_durable = on_durable
         self.links: dict[LinkId, Channel[Any, ToSite]] = {}
@@ -46,7 +46,7 @@ class Reign:
         self._committing: list[asyncio.Future[None]] = []
         self._staged: _Step | None = None  # applied, and waiting for the next write to make it durable
         self._watchers: defaultdict[JobId, set[asyncio.Event]] = defaultdict(set)
-        self._gathering = Gathering(term.gather_seconds)
+        self._window = BatchWindow(term.gather_seconds)
         self._broken = False
 
     @property
@@ -67,7 +67,7 @@ class Reign:
             while not self._broken:
                 if not self._staged:
                     await self._work.wait()
-                    await self._gathering.wait(len(self._uncommitted))
+                    await self._window.wait(len(self._uncommitted))
                 self._work.clear()
                 await self._commit()
             raise TermLost("a request hit a fault, so the core is being rebuilt from the ledger")
@@ -128,7 +128,7 @@ class Reign:
         if not self.over:
             self._work.set()
             self._uncommitted.append(asyncio.get_running_loop().create_future())
-            self._gathering.note_arrival(len(self._uncommitted))
+            self._window.note_arrival(len(self._uncommitted))
             return await self._uncommitted[-1]
         raise _deposed()
 
@@ -167,7 +167,7 @@ class Reign:
         for batch in step.batches:
             self._speak(batch)
         self.stamp = step.stamp or self.stamp
-        self._gathering.note_answers(len(step.waiters), len(self._uncommitted))
+        self._window.note_answers(len(step.waiters), len(self._uncommitted))
         for waiter in step.waiters:
             if not waiter.done():
                 waiter.set_result(None)

@@ -9,7 +9,7 @@ import asyncio
 ENOUGH_CALLS = 12
 
 
-class Gathering:
+class BatchWindow:
     def __init__(self, seconds: float) -> None:
         self._seconds = seconds
         self._answered = 0  # since the last wait
