@@ -51,7 +51,7 @@ def durable_state(core):
         "members": [core.members.of_role(role) for role in Role],
         "plans": core.members.plans(),
         "offers": core.sites._directory.offers,
-        "appointments": core._postings.appointments,
+        "appointments": core._assignments.appointments,
         "families": {
             each.number: (each.submission, each.counts, each.removed, each.stored_bytes) for each in families
         },

@@ -4,6 +4,7 @@ from collections.abc import Iterable
 
 from tidepool.broker.core.accounts import Accounts
 from tidepool.broker.core.admission import Admission
+from tidepool.broker.core.assignments import Assignments
 from tidepool.broker.core.changes import Changes
 from tidepool.broker.core.control import Control
 from tidepool.broker.core.directory import Demand, Directory
@@ -15,7 +16,6 @@ from tidepool.broker.core.history import Histories
 from tidepool.broker.core.jobs import Jobs
 from tidepool.broker.core.members import Members
 from tidepool.broker.core.outbox import Batch, Outbox
-from tidepool.broker.core.postings import Postings
 from tidepool.broker.core.reports import Reports
 from tidepool.broker.core.schema import Snapshot
 from tidepool.broker.core.settings import Clock, Settings
@@ -61,9 +61,9 @@ class BrokerCore:
         storage = Storage(snapshot, outbox, jobs, accounts, directory, clock, settings.inputs_pin_seconds)
         exports = self.exports = Exports(snapshot, outbox, jobs, storage, clock)
         dispatcher = self._dispatcher = Dispatcher(outbox, jobs, queue, directory, clock, settings)
-        postings = Postings(snapshot, outbox, members, directory, jobs, dispatcher, clock, settings)
+        assignments = Assignments(snapshot, outbox, members, directory, jobs, dispatcher, clock, settings)
         changes = Changes(outbox, jobs, histories, directory, storage, exports, dispatcher, signer, clock)
-        self._postings = postings
+        self._assignments = assignments
         self.storage = storage
         self.admission = Admission(
             outbox, jobs, queue, accounts, directory, storage, exports, clock, settings
@@ -71,7 +71,7 @@ class BrokerCore:
         self.control = Control(outbox, jobs, histories, directory, storage, exports)
         doubts = self.doubts = Doubts(outbox, accounts, members, self.control, signer, clock)
         self.sites = Sites(
-            outbox, members, directory, jobs, storage, dispatcher, postings, changes, doubts, clock
+            outbox, members, directory, jobs, storage, dispatcher, assignments, changes, doubts, clock
         )
         self.reports = Reports(
             jobs,
@@ -82,13 +82,13 @@ class BrokerCore:
             directory,
             storage,
             dispatcher,
-            postings,
+            assignments,
             clock,
             settings,
         )
         self.surveyor = Surveyor(self.reports, jobs, histories, queue, accounts, directory, clock)
         self.drainer = Drainer(members, directory, jobs, dispatcher)
-        self.uplinks = UplinkDivider(members, postings, dispatcher, clock)
+        self.uplinks = UplinkDivider(members, assignments, dispatcher, clock)
         self.meter = Meter(snapshot, outbox, jobs, directory, clock)
         if not self.halted:
             self.control.finish_sweeps()
@@ -116,12 +116,12 @@ class BrokerCore:
 
     def note_lag(self) -> None:
         """The shell is behind with its work, so a controller's absence may be our own fault."""
-        self._postings.note_lag()
+        self._assignments.note_lag()
 
     def tick(self) -> None:
         if not self.halted:
             self.doubts.tick()
-            self._postings.review()
+            self._assignments.review()
             self._dispatcher.tick()
             self.storage.expire_pins()
             self.exports.expire()

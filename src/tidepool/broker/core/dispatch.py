@@ -32,7 +32,7 @@ class Intake:
     dispatched: int = 0  # since its `Assign`
     unseen: deque[Demand] = field(default_factory=deque)  # dispatched, and not yet counted in `load`
     fed: deque[int] = field(default_factory=lambda: deque(maxlen=64))  # submissions whose inputs it has
-    shunned: dict[Demand, float] = field(default_factory=dict)  # handed back; until when
+    backoffs: dict[Demand, float] = field(default_factory=dict)  # handed back; until when
     # While restores wait, queued jobs get only openings that stood free for a whole grace period (rule 13).
     ripe: int = 0
     ripening: int = 0  # the fewest openings so far in this period
@@ -90,7 +90,7 @@ class Dispatcher:
         self.wake()
 
     def handed_back(self, campus: CampusName, demand: Demand) -> None:
-        self.intakes[campus].shunned[demand] = self._clock.now + self._settings.hand_back_seconds
+        self.intakes[campus].backoffs[demand] = self._clock.now + self._settings.hand_back_seconds
 
     def tick(self) -> None:
         now = self._clock.now
@@ -98,8 +98,8 @@ class Dispatcher:
             self._begin_period(keep_ripened=True)
             self.wake()
         for intake in self.intakes.values():
-            for demand in [demand for demand, until in intake.shunned.items() if until <= now]:
-                del intake.shunned[demand]
+            for demand in [demand for demand, until in intake.backoffs.items() if until <= now]:
+                del intake.backoffs[demand]
                 self.wake()
 
     def run(self) -> None:
@@ -131,7 +131,7 @@ class Dispatcher:
         candidates = sorted(
             (self._pressure(campus, intake) - SIBLINGS_PULL * (number in intake.fed), campus)
             for campus, intake in self.intakes.items()
-            if self._allowance(intake) and demand not in intake.shunned
+            if self._allowance(intake) and demand not in intake.backoffs
         )
         return next((campus for _, campus in candidates if places.has(campus, demand)), None)
 

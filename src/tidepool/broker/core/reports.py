@@ -11,13 +11,13 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from tidepool.broker.core.accounts import Accounts
+from tidepool.broker.core.assignments import Assignments
 from tidepool.broker.core.directory import CampusHosts, Demand, Directory
 from tidepool.broker.core.dispatch import Dispatcher, Intake
 from tidepool.broker.core.family import Family
 from tidepool.broker.core.history import Histories
 from tidepool.broker.core.jobs import Jobs
 from tidepool.broker.core.members import Members
-from tidepool.broker.core.postings import Postings
 from tidepool.broker.core.settings import Clock, Settings
 from tidepool.broker.core.status import Viewer
 from tidepool.broker.core.storage import Storage
@@ -65,7 +65,7 @@ class Reports:
         directory: Directory,
         storage: Storage,
         dispatcher: Dispatcher,
-        postings: Postings,
+        assignments: Assignments,
         clock: Clock,
         settings: Settings,
     ) -> None:
@@ -77,7 +77,7 @@ class Reports:
         self._directory = directory
         self._storage = storage
         self._dispatcher = dispatcher
-        self._postings = postings
+        self._assignments = assignments
         self._settings = settings
         waits = Waits(directory, dispatcher, queue)
         self._viewer = partial(Viewer, histories, directory, dispatcher, waits, clock)
@@ -202,12 +202,12 @@ class Reports:
 
     def pool(self) -> PoolView:
         return PoolView(
-            tuple(map(self._campus, self._postings.plans())),
+            tuple(map(self._campus, self._assignments.plans())),
             _nonzero(self._jobs.counts),
             self._settings.max_queued,
             self._queue.users_waiting,
             self._members.brokers(),
-            self._postings.addresses(),
+            self._assignments.addresses(),
         )
 
     def user(self, name: UserName) -> UserView:
@@ -238,7 +238,7 @@ class Reports:
 
     def _campus(self, plan: CampusPlan) -> CampusView:
         hosts = self._directory.campuses.get(plan.name) or CampusHosts()
-        appointment = self._postings.appointments.get(plan.name)
+        appointment = self._assignments.appointments.get(plan.name)
         served = plan.name in self._dispatcher.intakes
         intake = self._dispatcher.intakes.get(plan.name) or Intake()
         states: Counter[str] = Counter()

@@ -5,6 +5,7 @@ from typing import assert_never
 
 from msgspec.structs import replace
 
+from tidepool.broker.core.assignments import Assignments, Controller
 from tidepool.broker.core.changes import Changes
 from tidepool.broker.core.directory import Directory
 from tidepool.broker.core.dispatch import Dispatcher
@@ -12,7 +13,6 @@ from tidepool.broker.core.doubts import Doubts
 from tidepool.broker.core.jobs import Jobs, looked_after_by
 from tidepool.broker.core.members import Members
 from tidepool.broker.core.outbox import LinkId, Outbox
-from tidepool.broker.core.postings import Controller, Postings
 from tidepool.broker.core.settings import Clock
 from tidepool.broker.core.storage import Storage
 from tidepool.model import site_messages
@@ -46,7 +46,7 @@ class Sites:
         jobs: Jobs,
         storage: Storage,
         dispatcher: Dispatcher,
-        postings: Postings,
+        assignments: Assignments,
         changes: Changes,
         doubts: Doubts,
         clock: Clock,
@@ -57,7 +57,7 @@ class Sites:
         self._jobs = jobs
         self._storage = storage
         self._dispatcher = dispatcher
-        self._postings = postings
+        self._assignments = assignments
         self._changes = changes
         self._doubts = doubts
         self._clock = clock
@@ -78,7 +78,7 @@ class Sites:
     def connect(self, name: str, hello: SiteHello) -> LinkId:
         """A link that is refused for a halt or a doubt, or replaced by this one, is in `Batch.closes`."""
         member = self._members.require(name, Role.SITE)
-        if replaced := self._postings.connected.get(name):
+        if replaced := self._assignments.connected.get(name):
             self._close(replaced.link)
         link = self._last_link = self._last_link + 1
         self._names[link] = name
@@ -93,7 +93,7 @@ class Sites:
             if member.address != hello.address:
                 self._members.add(replace(member, address=hello.address))
             now = self._clock.now
-            self._postings.arrive(
+            self._assignments.arrive(
                 Controller(name, member.campus, hello.address, link, now, hello.can_deputise)
             )
         return link
@@ -101,7 +101,7 @@ class Sites:
     def disconnect(self, link: LinkId) -> None:
         self._outbox.witnesses.discard(link)
         if name := self._names.pop(link, None):
-            self._postings.leave(name)
+            self._assignments.leave(name)
 
     def receive(self, link: LinkId, message: FromCampus) -> None:
         serves = self._outbox.routes.get(message.campus) == (link, message.generation)
@@ -113,7 +113,7 @@ class Sites:
         if stamp:
             self._outbox.witness(stamp)
         if self._outbox.halt:
-            self._postings.connected.clear()
+            self._assignments.connected.clear()
             for link in list(self._names):
                 self._close(link)
 
@@ -195,16 +195,16 @@ class Sites:
                     self._send_plans()
                 self._share((line,))
                 if campus_is_new:
-                    self._postings.review()
+                    self._assignments.review()
             case Role.SITE:
-                if member.revoked and (controller := self._postings.connected.get(member.name)):
+                if member.revoked and (controller := self._assignments.connected.get(member.name)):
                     self._close(controller.link)
-                    self._postings.leave(member.name)
+                    self._assignments.leave(member.name)
             case Role.BROKER:
-                self._postings.review(announce=True)
+                self._assignments.review(announce=True)
 
     def _send_plans(self) -> None:
-        plans = Plans(self._postings.plans())
+        plans = Plans(self._assignments.plans())
         for campus in self._outbox.routes:
             self._outbox.send(campus, plans)
 

@@ -6,9 +6,9 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
+from tidepool.broker.core.assignments import Assignments
 from tidepool.broker.core.dispatch import Dispatcher
 from tidepool.broker.core.members import Members
-from tidepool.broker.core.postings import Postings
 from tidepool.broker.core.settings import Clock
 from tidepool.model.ids import CampusName
 from tidepool.model.views import Role
@@ -32,9 +32,11 @@ class Shares(Struct, frozen=True):
 
 
 class UplinkDivider:
-    def __init__(self, members: Members, postings: Postings, dispatcher: Dispatcher, clock: Clock) -> None:
+    def __init__(
+        self, members: Members, assignments: Assignments, dispatcher: Dispatcher, clock: Clock
+    ) -> None:
         self._members = members
-        self._postings = postings
+        self._assignments = assignments
         self._dispatcher = dispatcher
         self._clock = clock
         self._claims: dict[str, tuple[float, tuple[Way, ...]]] = {}
@@ -47,13 +49,13 @@ class UplinkDivider:
             return 0
         rate = min(rate_for_ledger(self._members.plan(campus)) for campus in campuses.values())
         self._catch_up_until = self._clock.now + CATCH_UP_LEASE_SECONDS
-        self._postings.reserve({home: (0, rate)} | dict.fromkeys(others, (rate, 0)))
+        self._assignments.reserve({home: (0, rate)} | dict.fromkeys(others, (rate, 0)))
         return rate
 
     def share(self, broker: str, using: tuple[Way, ...]) -> Shares:
         """The vaults that use a way get equal parts. One that does not is told the part that it would get."""
         if self._clock.now > self._catch_up_until:
-            self._postings.reserve({})
+            self._assignments.reserve({})
         campuses = self._campuses()
         self._claims[broker] = (self._clock.now, using)
         rivals: Counter[Way] = Counter()
@@ -61,7 +63,7 @@ class UplinkDivider:
             at, ways = self._claims.get(name, (-inf, ()))
             rivals.update(ways if self._clock.now < at + CLAIM_SECONDS else ())
         rates = []
-        for campus in sorted({*campuses.values(), *(plan.name for plan in self._postings.plans())}):
+        for campus in sorted({*campuses.values(), *(plan.name for plan in self._assignments.plans())}):
             intake = self._dispatcher.intakes.get(campus)
             taken = intake.load.uplink_granted if intake else (0, 0)
             for way in (Way(campus, False), Way(campus, True)):

@@ -41,7 +41,7 @@ def _least_loaded(controllers: Iterable[Controller], loads: Counter[str]) -> Con
     return min(controllers, key=lambda each: (loads[each.name], each.name))
 
 
-class Postings:
+class Assignments:
     def __init__(
         self,
         snapshot: Snapshot,
@@ -213,7 +213,7 @@ class Postings:
                 self._outbox.send(campus, self._assign(campus))
 
     def _roster(self, reader: Controller) -> Roster:
-        postings = tuple(
+        assignments = tuple(
             Posting(
                 campus,
                 each.generation,
@@ -230,7 +230,9 @@ class Postings:
             a.controller: a.address for a in self.appointments.values() if a.controller in self._awaited
         }
         addresses |= {name: controller.address for name, controller in self.connected.items()}
-        return Roster(postings, tuple(addresses[name] for name in sorted(addresses)), self._members.brokers())
+        return Roster(
+            assignments, tuple(addresses[name] for name in sorted(addresses)), self._members.brokers()
+        )
 
     def _assign(self, campus: CampusName) -> Assign:
         jobs = tuple(
