@@ -14,8 +14,8 @@ from tidepool.broker.api.errors import errors_as_json
 from tidepool.broker.core import BrokerCore, Settings
 from tidepool.broker.signer import Signer
 from tidepool.broker.vault import pack
-from tidepool.broker.vault.authority import Oracle, voters
 from tidepool.broker.vault.disk import Disk
+from tidepool.broker.vault.leader_client import LocalCore, voters
 from tidepool.broker.vault.peers import Lines
 from tidepool.broker.vault.routes import routes
 from tidepool.broker.vault.service import Vault
@@ -159,14 +159,16 @@ class Vaults:
         def brokers():
             return self.rosters.get(name, self.members)
 
-        oracle = Here(Oracle(call, lambda: voters(name, brokers(), len(self.members) >= 3)))
+        local_core = Here(LocalCore(call, lambda: voters(name, brokers(), len(self.members) >= 3)))
         session = self.session(Role.BROKER, name)
-        vault = self.running[name] = Vault(Disk(self.path / name), name, self.signer, oracle, Lines(session))
+        vault = self.running[name] = Vault(
+            Disk(self.path / name), name, self.signer, local_core, Lines(session)
+        )
         vault.peers.brokers = brokers
         self.awake[name] = asyncio.Event()
         self.awake[name].set()
         app = web.Application(middlewares=[errors_as_json, unless_paused])
-        app.add_routes(routes(Here(vault), lambda question: vault.authority.answer(question), brokers))
+        app.add_routes(routes(Here(vault), lambda question: vault.leader_client.answer(question), brokers))
         stack = self._stacks[name] = AsyncExitStack()
         stack.push_async_callback(vault.replicas.close)
         tls = server_context(self.credentials(Role.BROKER, name), members_only=False)

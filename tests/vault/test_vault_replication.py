@@ -9,11 +9,11 @@ import pytest
 
 from tests.vault.conftest import TOKENS
 from tidepool.broker.tasks import cancel_all
-from tidepool.broker.vault import authority
+from tidepool.broker.vault import leader_client
+from tidepool.broker.vault.duty_cycle import DutyCycle
 from tidepool.broker.vault.peers import REQUESTS_PER_LANE
-from tidepool.broker.vault.questions import Authenticate, Fates
+from tidepool.broker.vault.questions import AskVerdicts, Authenticate
 from tidepool.broker.vault.replicas import Replicas
-from tidepool.broker.vault.rest import Rest
 from tidepool.broker.vault.service import OUTPUT_READS
 from tidepool.broker.vault.shelf import VaultShelf
 from tidepool.broker.vault.upkeep import scrub
@@ -23,7 +23,7 @@ from tidepool.files.results import pack_results
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job import Head
 
-NO_REST = Rest(0, 0, 0)
+NO_REST = DutyCycle(0, 0, 0)
 
 
 def rot(file, at=-1):
@@ -118,7 +118,7 @@ async def test_scrubbing_repairs_what_nobody_reads(three):
     file = three.blobs("b2")[receipt.after.digest]
     good = file.read_bytes()
     rot(file)
-    await scrub(three.running["b2"].replicas, rest=NO_REST)
+    await scrub(three.running["b2"].replicas, cycle=NO_REST)
     assert three.blobs("b2")[receipt.after.digest].read_bytes() == good
 
 
@@ -203,7 +203,7 @@ async def test_no_receipted_byte_is_lost_while_one_broker_at_a_time_fails(three,
         await three.start(victim)
         await print_and_read_back()
         await three.collect()
-        await scrub(three.running[victim].replicas, rest=NO_REST)
+        await scrub(three.running[victim].replicas, cycle=NO_REST)
         await three.catch_up()
     for name in ("b1", "b2"):
         await three.stop(name)
@@ -226,7 +226,7 @@ async def test_a_broker_on_an_old_disk_does_not_call_a_blob_lost_that_a_newer_br
     for lacking in ("b1", "b2"):
         three.blobs(lacking)[receipt.after.digest].unlink()
     three.rosters["b2"] = {name: three.members[name] for name in ("b1", "b2")}
-    await three.running["b2"].authority.ask(Fates(()))  # as every read begins with a question
+    await three.running["b2"].leader_client.ask(AskVerdicts(()))  # as every read begins with a question
     assert await three.read("b2", job, receipt.after) == b"hello"
 
 
@@ -269,9 +269,9 @@ async def test_requests_that_are_given_up_keep_their_connections(three):
 
 
 async def test_a_crowd_of_questions_waits_its_turn_and_is_answered(three):
-    follower, question = three.running["b2"].authority, Authenticate(TOKENS["ada"])
+    follower, question = three.running["b2"].leader_client, Authenticate(TOKENS["ada"])
     await follower.ask(question)
-    asking, most, answer = 0, 0, three.running["b1"].authority.answer
+    asking, most, answer = 0, 0, three.running["b1"].leader_client.answer
 
     async def slowly(question):
         nonlocal asking, most
@@ -281,26 +281,26 @@ async def test_a_crowd_of_questions_waits_its_turn_and_is_answered(three):
         asking -= 1
         return await answer(question)
 
-    three.running["b1"].authority.answer = slowly
-    await asyncio.gather(*(follower.ask(question) for _ in range(10 * authority.QUESTIONS_AT_ONCE)))
-    assert 1 < most <= authority.QUESTIONS_AT_ONCE
+    three.running["b1"].leader_client.answer = slowly
+    await asyncio.gather(*(follower.ask(question) for _ in range(10 * leader_client.QUESTIONS_AT_ONCE)))
+    assert 1 < most <= leader_client.QUESTIONS_AT_ONCE
 
 
 async def test_with_no_leader_the_whole_crowd_is_sent_elsewhere_after_one_try(three, monkeypatch):
-    monkeypatch.setattr(authority, "ASK_SECONDS", 0.1)
-    three.leader, follower, tries = None, three.running["b2"].authority, []
+    monkeypatch.setattr(leader_client, "ASK_SECONDS", 0.1)
+    three.leader, follower, tries = None, three.running["b2"].leader_client, []
     ask_any = follower._ask_any
     monkeypatch.setattr(follower, "_ask_any", lambda question: tries.append(question) or ask_any(question))
     crowd = [follower.ask(Authenticate("")) for _ in range(100)]
     refusals = await asyncio.gather(*crowd, return_exceptions=True)
     assert {refusal.code for refusal in refusals} == {Code.UNAVAILABLE}
-    assert len(tries) == authority.QUESTIONS_AT_ONCE
+    assert len(tries) == leader_client.QUESTIONS_AT_ONCE
 
 
 async def test_a_vault_that_was_paused_does_not_blame_the_leader_and_keeps_its_crowd(three, monkeypatch):
-    follower, question = three.running["b2"].authority, Authenticate(TOKENS["ada"])
+    follower, question = three.running["b2"].leader_client, Authenticate(TOKENS["ada"])
     await follower.ask(question)
-    monkeypatch.setattr(authority, "ASK_SECONDS", 1.0)
+    monkeypatch.setattr(leader_client, "ASK_SECONDS", 1.0)
     three.awake["b1"].clear()
     crowd = asyncio.gather(*(follower.ask(question) for _ in range(100)))
     while not three.waiting:
@@ -358,7 +358,7 @@ async def test_a_pack_that_cannot_be_opened_does_not_end_the_scrub(one, monkeypa
         raise PermissionError
 
     monkeypatch.setattr(replicas.disk, "damage_in_pack", refuse)
-    await scrub(replicas, rest=NO_REST)
+    await scrub(replicas, cycle=NO_REST)
     assert len(set(tried)) == 2
 
 

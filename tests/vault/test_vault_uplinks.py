@@ -234,7 +234,7 @@ async def test_a_vault_that_has_just_started_waits_for_its_shares_but_not_for_ev
 
 async def test_a_follower_gets_its_shares_from_the_leader(three):
     three.core.members.add(Member("b2", Role.BROKER, "south", address="b2:1"))
-    shares = await three.running["b2"].authority.shares((Way("south", True),))
+    shares = await three.running["b2"].leader_client.shares((Way("south", True),))
     assert shares.campuses == {"b2": "south"}
     assert {way for way, rate in shares.rates if rate > 0} == set(WAYS[:4])
 

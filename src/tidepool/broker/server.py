@@ -31,7 +31,7 @@ from tidepool.broker.replication.throttle import Throttle
 from tidepool.broker.room import is_lack_of_room
 from tidepool.broker.signer import Signer
 from tidepool.broker.tasks import first_of, until
-from tidepool.broker.vault.authority import Oracle, voters
+from tidepool.broker.vault.leader_client import LocalCore, voters
 from tidepool.broker.vault.process import VaultProcess
 from tidepool.broker.vault.questions import BookCatchUp
 from tidepool.broker.vault.routes import routes as vault_routes
@@ -81,7 +81,7 @@ class Broker:
         self._forwarder = Forwarder(folder.address, session, self._excuse)
         self._vault = vault
         self._is_lone = True  # it leads from SQLite, if at all
-        self._oracle = Oracle(self._leadership.call_when_leading, self._voters)
+        self._local_core = LocalCore(self._leadership.call_when_leading, self._voters)
 
     async def run(self, tls: NodeTls) -> None:
         async with serve(self._application(), self._folder.listen, tls.server, self._vault.handover):
@@ -89,7 +89,7 @@ class Broker:
                 self._keep_ledger(),
                 self._keep_in_step(),
                 self._peers.run(),
-                self._vault.run(self._oracle, self._peers.brokers),
+                self._vault.run(self._local_core, self._peers.brokers),
                 tls.keep_renewed_by(partial(renew_own, self._folder, lambda: self._peers.enrolled)),
             )
 
@@ -97,7 +97,7 @@ class Broker:
         app = web.Application(middlewares=[errors_as_json, self._pass_to_leader])
         app.add_routes(api_routes(self._leadership, self._vault.reach))
         app.add_routes(enrolment_routes(self._leadership, self._folder, self._peers.brokers))
-        app.add_routes(vault_routes(self._vault.reach, self._oracle.answer, self._peers.brokers))
+        app.add_routes(vault_routes(self._vault.reach, self._local_core.answer, self._peers.brokers))
         app.add_routes(metrics.routes(self._leadership, self._broker_health))
         app.add_routes(page_routes())
         app.router.add_get(HEALTH_PATH, self._status)

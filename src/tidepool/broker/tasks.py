@@ -25,8 +25,8 @@ async def first_of(*work: Coroutine[Any, Any, object]) -> None:
             raise outcome
 
 
-async def first_success(attempts: Iterable[Callable[[], Coroutine[Any, Any, T]]], head_start: float) -> T:
-    """Each attempt begins when the one before has failed or had its head start.
+async def first_success(attempts: Iterable[Callable[[], Coroutine[Any, Any, T]]], hedge: float) -> T:
+    """Each attempt begins when the one before has failed, or after `hedge` seconds.
 
     If all fail, the error is NOT_FOUND only if each of them said so.
     """
@@ -38,7 +38,7 @@ async def first_success(attempts: Iterable[Callable[[], Coroutine[Any, Any, T]]]
             if waiting:
                 running.add(asyncio.create_task(waiting.pop(0)()))
             done, _ = await asyncio.wait(
-                running, timeout=head_start if waiting else None, return_when=asyncio.FIRST_COMPLETED
+                running, timeout=hedge if waiting else None, return_when=asyncio.FIRST_COMPLETED
             )
             for task in done:
                 running.remove(task)

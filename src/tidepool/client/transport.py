@@ -37,7 +37,7 @@ FOREVER = math.inf
 FIRST_DEADLINE_SECONDS = 2.0
 LAST_DEADLINE_SECONDS = 30.0
 DEADLINE_GROWTH = 1.5
-HEAD_START_SECONDS = 0.1  # of one broker's handshake over the next one's
+HEDGE_SECONDS = 0.1  # between one broker's handshake and the next one's
 LONGEST_PAUSE_SECONDS = 0.5
 QUIET_SECONDS = 3.0  # how long an outage lasts before it is worth a word
 MAX_ANSWER_BYTES = 256 << 20
@@ -232,7 +232,7 @@ class Transport:
             if untried:
                 threading.Thread(target=dial, args=(untried.popleft(),), daemon=True).start()
             try:
-                outcome = outcomes.get(timeout=HEAD_START_SECONDS if untried else timeout)
+                outcome = outcomes.get(timeout=HEDGE_SECONDS if untried else timeout)
             except queue.Empty:
                 if untried:
                     continue

@@ -18,15 +18,15 @@ from math import inf
 from typing import TypeAlias
 
 from tidepool.broker.vault.disk import Disk
+from tidepool.broker.vault.duty_cycle import DutyCycle
 from tidepool.broker.vault.peers import Listing, Peer
 from tidepool.broker.vault.replicas import Replicas
-from tidepool.broker.vault.rest import Rest
 from tidepool.broker.vault.shelf import VaultShelf
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Digest
 
 ROUND_SECONDS = 1.0
-BETWEEN_FULL_COMPARISONS = Rest(factor=50, least_seconds=600, most_seconds=3600)
+BETWEEN_FULL_COMPARISONS = DutyCycle(factor=50, least_seconds=600, most_seconds=3600)
 MAX_NOTED_SHELVES = 100_000
 DIGESTS_IN_A_LISTING = 2_000
 PUSHES_AT_ONCE = 4

@@ -4,9 +4,9 @@ from collections.abc import Callable, Collection
 
 from aiohttp import web
 
-from tidepool.broker.vault.authority import Answering
 from tidepool.broker.vault.bodies import body_of, send_blob
 from tidepool.broker.vault.disk import Disk
+from tidepool.broker.vault.leader_client import Answering
 from tidepool.broker.vault.peers import CHAIN_HINTS, Listing
 from tidepool.broker.vault.questions import Question
 from tidepool.broker.vault.replicas import refusal_of_room

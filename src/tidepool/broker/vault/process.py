@@ -18,8 +18,8 @@ from aiohttp import web
 from tidepool.broker.api.errors import errors_as_json
 from tidepool.broker.signer import Signer
 from tidepool.broker.tasks import first_of
-from tidepool.broker.vault.authority import Oracle
 from tidepool.broker.vault.disk import Disk
+from tidepool.broker.vault.leader_client import LocalCore
 from tidepool.broker.vault.peers import Lines
 from tidepool.broker.vault.routes import routes
 from tidepool.broker.vault.service import Vault
@@ -60,8 +60,8 @@ class VaultProcess:
         self.handover = handover.Sender(VAULT_MARK, self._lines.connections)
         self.level: frozenset[str] = frozenset()  # the brokers known to have all that this vault has
 
-    async def run(self, oracle: Oracle, brokers: Callable[[], Mapping[str, Address]]) -> NoReturn:
-        await first_of(self.reach.run(), answer_calls(oracle, self._lines.questions), self._beat(brokers))
+    async def run(self, local_core: LocalCore, brokers: Callable[[], Mapping[str, Address]]) -> NoReturn:
+        await first_of(self.reach.run(), answer_calls(local_core, self._lines.questions), self._beat(brokers))
         raise TidepoolError(Code.UNAVAILABLE, "The vault's process has stopped. Start this broker again.")
 
     def end(self) -> None:
@@ -90,15 +90,17 @@ class VaultProcess:
 
 
 async def _serve(folder: Folder, disk: Disk, lines: _Lines) -> None:
-    tls, oracle = NodeTls(folder), There[Oracle](lines.questions)
+    tls, local_core = NodeTls(folder), There[LocalCore](lines.questions)
     to_vaults, to_cores = (
         client_session(each, folder.source_ip) for each in (tls.client_of_vault, tls.client)
     )
     async with to_vaults, to_cores:
         vault = Vault(
-            disk, folder.name, Signer(folder.pool_keys().secret), oracle, Lines(to_vaults, to_cores)
+            disk, folder.name, Signer(folder.pool_keys().secret), local_core, Lines(to_vaults, to_cores)
         )
         app = web.Application(middlewares=[errors_as_json])
-        app.add_routes(routes(Here(vault), vault.authority.answer, vault.peers.brokers))
+        app.add_routes(routes(Here(vault), vault.leader_client.answer, vault.peers.brokers))
         async with serve_entrance(app, handover.Receiver(lines.connections), tls.server):
-            await first_of(oracle.run(), answer_calls(vault, lines.calls), vault.run(), tls.follow_renewals())
+            await first_of(
+                local_core.run(), answer_calls(vault, lines.calls), vault.run(), tls.follow_renewals()
+            )

@@ -2,7 +2,7 @@
 
 from typing import TypeAlias
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from tidepool.broker.core import BrokerCore
 from tidepool.broker.core.uplinks import Shares, Way
@@ -16,7 +16,7 @@ from tidepool.model.spec import Bundle
 Brokers: TypeAlias = dict[str, Address]
 
 
-class Fate(Struct, frozen=True, omit_defaults=True):
+class CollectionVerdict(Struct, frozen=True, omit_defaults=True):
     """By default a shelf is kept whole. Either other verdict, once given, is true for ever."""
 
     gone: bool = False
@@ -36,7 +36,7 @@ class Grant(Struct, frozen=True):
 
 class Answer(Struct, frozen=True):
     grant: Grant | None = None
-    fates: tuple[Fate, ...] = ()
+    verdicts: tuple[CollectionVerdict, ...] = field(default=(), name="fates")
     refusal: Problem | None = None
     brokers: Brokers = {}  # as the leader knows them; a write needs a majority of these
     shares: Shares | None = None
@@ -165,11 +165,11 @@ class FinishInputs(_Question, frozen=True):
         return Answer()
 
 
-class Fates(_Question, frozen=True):
+class AskVerdicts(_Question, frozen=True, tag="Fates"):
     shelves: tuple[VaultShelf, ...]
 
     def put_to(self, core: BrokerCore) -> Answer:
-        return Answer(fates=tuple(_fate(core, shelf) for shelf in self.shelves))
+        return Answer(verdicts=tuple(_verdict(core, shelf) for shelf in self.shelves))
 
 
 class ShareUplinks(_Question, frozen=True):
@@ -198,7 +198,7 @@ Question: TypeAlias = (
     | OpenInputs
     | WriteInputs
     | FinishInputs
-    | Fates
+    | AskVerdicts
     | ShareUplinks
     | BookCatchUp
 )
@@ -211,10 +211,10 @@ def _inputs_shelf(core: BrokerCore, user: str, bundle: Digest) -> VaultShelf:
     return VaultShelf.of_inputs(user, bundle, number)
 
 
-def _fate(core: BrokerCore, shelf: VaultShelf) -> Fate:
+def _verdict(core: BrokerCore, shelf: VaultShelf) -> CollectionVerdict:
     if shelf.section is Section.INPUTS:
-        return Fate(gone=core.storage.inputs_dropped(shelf.user, *shelf.upload))
+        return CollectionVerdict(gone=core.storage.inputs_dropped(shelf.user, *shelf.upload))
     record = core.storage.record(shelf.name)
     if record and record.state in FINAL_STATES and record.user == shelf.user:
-        return Fate(final_output=record.output, results=record.results)
-    return Fate(gone=core.storage.was_removed(shelf.name))
+        return CollectionVerdict(final_output=record.output, results=record.results)
+    return CollectionVerdict(gone=core.storage.was_removed(shelf.name))

@@ -35,7 +35,7 @@ LARGE_SENDS_PER_PEER = 4  # besides those. They share a paced link, and each mus
 FETCHES_AT_ONCE = 16
 BACKLOG_BYTES = 256 << 20  # waiting for one peer; past this it is left to catch up later
 LEAST_CHARGE_BYTES = 64 << 10
-READ_HEAD_START_SECONDS = 0.5
+READ_HEDGE_SECONDS = 0.5
 LAST_VOTE_SECONDS = 0.3
 OVERDUE_SECONDS = 1.5
 
@@ -198,7 +198,7 @@ class Replicas:
 
         with suppress(TidepoolError, TimeoutError):
             while True:
-                async with asyncio.timeout(2 * READ_HEAD_START_SECONDS):
+                async with asyncio.timeout(2 * READ_HEDGE_SECONDS):
                     await first_success((partial(hear_from, peer) for peer in self.peers.current()), 0)
                 self.awaited_at = time.monotonic()
                 if not await self.off_loop(self.disk.lacking, shelf, [digest]):
@@ -208,7 +208,7 @@ class Replicas:
     async def is_sending(self, name: str, shelf: VaultShelf, digest: Digest) -> bool:
         """Whether that large blob was on its way to that broker. If so, it is given a moment to arrive."""
         if delivery := self._deliveries.get((name, shelf, digest)):
-            await asyncio.wait([delivery], timeout=READ_HEAD_START_SECONDS / 2)
+            await asyncio.wait([delivery], timeout=READ_HEDGE_SECONDS / 2)
         return delivery is not None
 
     async def fetch_ahead(self, shelf: VaultShelf, head: Head, length: int) -> None:
@@ -216,7 +216,7 @@ class Replicas:
         question = (shelf, head, length)
         attempts = (partial(peer.post, "chain", question, list[Head]) for peer in self._likeliest_first())
         with suppress(TidepoolError):
-            hints = await first_success(attempts, READ_HEAD_START_SECONDS)
+            hints = await first_success(attempts, READ_HEDGE_SECONDS)
             await self._fetch_lacking(shelf, [hint.digest for hint in hints if hint.length > length])
 
     async def refill(self, shelf: VaultShelf) -> bool:
@@ -248,7 +248,7 @@ class Replicas:
         peers = self._likeliest_first()
         try:
             attempts = (partial(self._fetch, peer, shelf, digest) for peer in peers)
-            blob = await first_success(attempts, READ_HEAD_START_SECONDS)
+            blob = await first_success(attempts, READ_HEDGE_SECONDS)
         except TidepoolError as error:
             if error.code is not Code.NOT_FOUND:
                 raise

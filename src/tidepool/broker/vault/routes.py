@@ -12,8 +12,8 @@ from typing import TypeVar
 from aiohttp import web
 
 from tidepool.broker.api.requests import acting_as
-from tidepool.broker.vault.authority import Answering
 from tidepool.broker.vault.bodies import body_of, length_of, send_blob
+from tidepool.broker.vault.leader_client import Answering
 from tidepool.broker.vault.peer_routes import peer_routes
 from tidepool.broker.vault.questions import (
     Authenticate,

@@ -9,10 +9,11 @@ from functools import partial
 from typing import Concatenate, ParamSpec, TypeVar
 
 from tidepool.broker.signer import Signer
-from tidepool.broker.vault.authority import Authority, Oracle
 from tidepool.broker.vault.catch_up import CatchUp
 from tidepool.broker.vault.contents import Contents
 from tidepool.broker.vault.disk import Disk
+from tidepool.broker.vault.duty_cycle import DutyCycle
+from tidepool.broker.vault.leader_client import LeaderClient, LocalCore
 from tidepool.broker.vault.peers import Lines, VaultPeers
 from tidepool.broker.vault.questions import (
     Answer,
@@ -24,7 +25,6 @@ from tidepool.broker.vault.questions import (
     Question,
 )
 from tidepool.broker.vault.replicas import Replicas
-from tidepool.broker.vault.rest import Rest
 from tidepool.broker.vault.shelf import VaultShelf
 from tidepool.broker.vault.upkeep import Collector, scrub
 from tidepool.files import blobs, segments
@@ -40,8 +40,8 @@ SMALL_BUNDLE_BYTES = 256 << 10  # results up to this size travel in one answer
 OUTPUT_PART_BYTES = 1 << 20  # reading stops at the first segment that reaches this
 OUTPUT_READS = 128  # at once. In a longer queue, readers would give up before their turn, and come again.
 QUICK_CHECK_BYTES = 64 << 10  # verified in less time than it takes to wake a thread
-BETWEEN_COLLECTIONS = Rest(factor=20, least_seconds=15, most_seconds=120)
-BETWEEN_SCRUBS = Rest(factor=0, least_seconds=15, most_seconds=15)  # a scrub rests as it goes
+BETWEEN_COLLECTIONS = DutyCycle(factor=20, least_seconds=15, most_seconds=120)
+BETWEEN_SCRUBS = DutyCycle(factor=0, least_seconds=15, most_seconds=15)  # a scrub rests as it goes
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -50,23 +50,25 @@ log = logging.getLogger(__name__)
 
 
 class Vault:
-    def __init__(self, disk: Disk, name: str, signer: Signer, oracle: Reach[Oracle], lines: Lines) -> None:
+    def __init__(
+        self, disk: Disk, name: str, signer: Signer, local_core: Reach[LocalCore], lines: Lines
+    ) -> None:
         self._signer = signer
         self._brokers: Mapping[str, Address] = {}
         self.peers = VaultPeers(name, lambda: self._brokers, lines)
-        self.authority = Authority(oracle, self.peers)
+        self.leader_client = LeaderClient(local_core, self.peers)
         self.catch_up = CatchUp(name)
         self.replicas = Replicas(disk, self.peers, self.catch_up.missed)
         self._output_reads = 0
         self._contents = Contents(self.replicas)
-        self.collector = Collector(self.replicas, self._contents, self.authority)
+        self.collector = Collector(self.replicas, self._contents, self.leader_client)
 
     async def run(self) -> None:
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self.catch_up.run(self.replicas))
                 tasks.create_task(_repeat(self.collector.round, BETWEEN_COLLECTIONS))
-                tasks.create_task(self.peers.uplinks.keep_shares(self.authority.shares))
+                tasks.create_task(self.peers.uplinks.keep_shares(self.leader_client.shares))
                 tasks.create_task(_repeat(partial(scrub, self.replicas, {}), BETWEEN_SCRUBS))
         finally:
             await self.replicas.close()
@@ -78,7 +80,7 @@ class Vault:
 
     async def ask(self, question: Question) -> Answer:
         """Of whichever broker leads."""
-        return await self.authority.ask(question)
+        return await self.leader_client.ask(question)
 
     async def grant(self, question: Question) -> tuple[Grant, Brokers]:
         answer = await self.ask(question)
@@ -242,10 +244,10 @@ def _require_room(what: str, needed: int, room: int) -> None:
         )
 
 
-async def _repeat(work: Callable[[], Awaitable[None]], rest: Rest) -> None:
+async def _repeat(work: Callable[[], Awaitable[None]], cycle: DutyCycle) -> None:
     took = 0.0
     while True:
-        await asyncio.sleep(rest.after(took))
+        await asyncio.sleep(cycle.after(took))
         began = time.process_time()  # or a pause, or a wait for a leader, would count as work
         try:
             await work()

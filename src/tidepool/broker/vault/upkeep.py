@@ -6,19 +6,19 @@ import time
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from tidepool.broker.vault.authority import Authority
 from tidepool.broker.vault.contents import Contents
 from tidepool.broker.vault.disk import Disk
-from tidepool.broker.vault.questions import Fate, Fates
+from tidepool.broker.vault.duty_cycle import DutyCycle
+from tidepool.broker.vault.leader_client import LeaderClient
+from tidepool.broker.vault.questions import AskVerdicts, CollectionVerdict
 from tidepool.broker.vault.replicas import Replicas
-from tidepool.broker.vault.rest import Rest
 from tidepool.broker.vault.shelf import VaultShelf
 from tidepool.model.errors import TidepoolError
 from tidepool.model.ids import Digest
 
 SHELVES_IN_A_QUESTION = 500
 SCRUB_TURN_SECONDS = 0.02
-BETWEEN_SCRUB_TURNS = Rest(factor=30, least_seconds=0, most_seconds=10)
+BETWEEN_SCRUB_TURNS = DutyCycle(factor=30, least_seconds=0, most_seconds=10)
 
 log = logging.getLogger(__name__)
 
@@ -26,29 +26,29 @@ log = logging.getLogger(__name__)
 class Collector:
     """Deletes only on the ledger's word, which is never taken back, so it needs no lock against a commit."""
 
-    def __init__(self, replicas: Replicas, contents: Contents, authority: Authority) -> None:
+    def __init__(self, replicas: Replicas, contents: Contents, leader_client: LeaderClient) -> None:
         self._replicas = replicas
         self._contents = contents
-        self._authority = authority
+        self._leader_client = leader_client
         self._trimmed: dict[VaultShelf, int] = {}  # and the extent that each had then
 
     async def round(self) -> None:
         shelves = await self._replicas.off_loop(lambda: tuple(self._replicas.disk.shelves(_log_unlisted)))
         for start in range(0, len(shelves), SHELVES_IN_A_QUESTION):
             batch = shelves[start : start + SHELVES_IN_A_QUESTION]
-            answer = await self._authority.ask(Fates(batch))
-            fates = dict(zip(batch, answer.fates, strict=True))
-            for shelf in await self._replicas.off_loop(self._due, fates):
+            answer = await self._leader_client.ask(AskVerdicts(batch))
+            verdicts = dict(zip(batch, answer.verdicts, strict=True))
+            for shelf in await self._replicas.off_loop(self._due, verdicts):
                 try:
-                    await self._apply(shelf, fates[shelf])
+                    await self._apply(shelf, verdicts[shelf])
                 except TidepoolError as error:
                     log.warning("Keeping all of %s for now: %s", shelf, error)
 
-    def _due(self, fates: dict[VaultShelf, Fate]) -> list[VaultShelf]:
+    def _due(self, verdicts: dict[VaultShelf, CollectionVerdict]) -> list[VaultShelf]:
         return [
             shelf
-            for shelf, fate in fates.items()
-            if fate.gone or (fate.final_output and not self._is_trimmed(shelf))
+            for shelf, verdict in verdicts.items()
+            if verdict.gone or (verdict.final_output and not self._is_trimmed(shelf))
         ]
 
     def _is_trimmed(self, shelf: VaultShelf) -> bool:
@@ -57,13 +57,13 @@ class Collector:
         except OSError:
             return False  # trimming it reports the trouble
 
-    async def _apply(self, shelf: VaultShelf, fate: Fate) -> None:
+    async def _apply(self, shelf: VaultShelf, verdict: CollectionVerdict) -> None:
         disk, off_loop = self._replicas.disk, self._replicas.off_loop
-        if fate.gone:
+        if verdict.gone:
             self._trimmed.pop(shelf, None)
             await off_loop(disk.remove, shelf)
-        elif fate.final_output:
-            keep = await self._contents.referred_to(shelf, fate.final_output, fate.results)
+        elif verdict.final_output:
+            keep = await self._contents.referred_to(shelf, verdict.final_output, verdict.results)
             before = await off_loop(disk.extent, shelf)
             await off_loop(disk.trim, shelf, keep)
             if await off_loop(disk.extent, shelf) == before:  # or it is seen to again, for a late arrival
@@ -80,7 +80,7 @@ class _Mended(NamedTuple):
 async def scrub(
     replicas: Replicas,
     known_damage: dict[VaultShelf, _Mended] | None = None,
-    rest: Rest = BETWEEN_SCRUB_TURNS,
+    cycle: DutyCycle = BETWEEN_SCRUB_TURNS,
 ) -> None:
     """Verify every blob once, and replace a damaged one from another broker.
 
@@ -95,7 +95,7 @@ async def scrub(
         worked = time.monotonic() - began
         for damage in filter(None, found):
             await _repair(replicas, damage, known_damage)
-        await asyncio.sleep(rest.after(worked))
+        await asyncio.sleep(cycle.after(worked))
 
 
 def _log_unlisted(error: OSError) -> None:

@@ -21,7 +21,7 @@ from tidepool.net.calls import Reach
 
 ASK_SECONDS = 4.0  # outlasts an election, so a crowd waits where it is. Then another broker may do better.
 OWN_PAUSE_SECONDS = 1.0  # a timeout that comes this late shows that the silence was ours
-HEAD_START_SECONDS = 0.1
+HEDGE_SECONDS = 0.1
 ASK_AGAIN_SECONDS = 0.2
 QUESTIONS_AT_ONCE = 24
 TRUST_SECONDS = 0.5  # since the leader last answered anyone; until then it is busy, and not gone
@@ -30,7 +30,7 @@ Call: TypeAlias = Callable[[Callable[[BrokerCore], Answer]], Awaitable[Answer]]
 Answering: TypeAlias = Callable[[Question], Awaitable[Answer]]
 
 
-class Oracle:
+class LocalCore:
     """This broker's own core, as a vault sees it. It stays in the broker's process."""
 
     def __init__(self, call: Call, voters: Callable[[], Brokers]) -> None:
@@ -54,9 +54,9 @@ def voters(me: str, brokers: Brokers, replicated: bool) -> Brokers:
     return dict(brokers) if replicated or me not in brokers else {me: brokers[me]}
 
 
-class Authority:
-    def __init__(self, oracle: Reach[Oracle], peers: VaultPeers) -> None:
-        self._oracle = oracle
+class LeaderClient:
+    def __init__(self, local_core: Reach[LocalCore], peers: VaultPeers) -> None:
+        self._local_core = local_core
         self._peers = peers
         self._leader = peers.me
         self._trusted_until = 0.0
@@ -64,7 +64,7 @@ class Authority:
         self._found_none_at = -inf
 
     async def answer(self, question: Question) -> Answer:
-        return await self._oracle(Oracle.answer, question)
+        return await self._local_core(LocalCore.answer, question)
 
     async def ask(self, question: Question) -> Answer:
         """Questions wait their turn, with no deadline while the leader is answering others.
@@ -104,7 +104,7 @@ class Authority:
             with suppress(TimeoutError):
                 async with asyncio.timeout(ASK_SECONDS):
                     attempts = (partial(self._keep_asking, name, way) for name, way in ways.items())
-                    return await first_success(attempts, HEAD_START_SECONDS)
+                    return await first_success(attempts, HEDGE_SECONDS)
             if time.monotonic() < due + OWN_PAUSE_SECONDS:
                 break
         if time.monotonic() > self._trusted_until:

@@ -3,7 +3,7 @@
 from typing import NamedTuple
 
 
-class Rest(NamedTuple):
+class DutyCycle(NamedTuple):
     """In proportion to the work, so that a large vault or a busy disk slows it.
 
     There is a longest rest because a pause, or a wait for a link, looks like work too.
