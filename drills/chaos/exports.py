@@ -56,7 +56,7 @@ class Exports:
         await sleep(agent.world.random.choice(UPLOAD_SECONDS))
         grant = (await self._ask(order, opening)).grant
         assert grant is not None
-        await self._ask(order, FinishInputs(grant.shelf))
+        await self._ask(order, FinishInputs(grant.namespace))
         return Origin(opening.bundle, order.checkpoint.number)
 
     async def _ask(self, order: Export, question: Question) -> Answer:

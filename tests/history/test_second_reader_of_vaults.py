@@ -6,7 +6,7 @@ import pytest
 
 from drills.history import shelves
 from tidepool.broker.vault.disk import Disk
-from tidepool.broker.vault.shelf import VaultShelf
+from tidepool.broker.vault.namespace import Namespace
 from tidepool.files import blobs
 
 
@@ -15,7 +15,7 @@ from tidepool.files import blobs
 def test_a_blob_is_found_until_a_bit_of_it_flips(tmp_path, size, at):
     content = Random(size).randbytes(size)
     digest, blob = blobs.encode(content)
-    Disk(tmp_path / "data/vault", reserve=0).put(VaultShelf.of_job("ada", "1"), digest, blob)
+    Disk(tmp_path / "data/vault", reserve=0).put(Namespace.of_job("ada", "1"), digest, blob)
     view = {"user": "ada", "id": "1", "output": [[size, digest], [0, ""]], "results": None}
     shelf = shelves.shelf_of(str(tmp_path), view)
     assert shelves.sound_blobs(shelf)[digest].content == content

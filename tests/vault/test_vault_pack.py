@@ -9,24 +9,24 @@ import pytest
 
 from tidepool.broker.vault import pack
 from tidepool.broker.vault.disk import Disk
-from tidepool.broker.vault.shelf import VaultShelf
+from tidepool.broker.vault.namespace import Namespace
 from tidepool.files import blobs
 from tidepool.files.blobs import BlobFolder
 
-SHELF = VaultShelf.of_job("ada", "1")
+NAMESPACE = Namespace.of_job("ada", "1")
 BLOBS = dict(blobs.encode(random.Random(size).randbytes(size)) for size in (1, 40, 300))
 
 
 def filled(path):
     disk = Disk(path, reserve=0)
     for digest, blob in BLOBS.items():
-        disk.put(SHELF, digest, blob)
-    return disk, path / "users" / str(SHELF) / pack.NAME
+        disk.put(NAMESPACE, digest, blob)
+    return disk, path / "users" / str(NAMESPACE) / pack.NAME
 
 
 def readable(path):
     disk = Disk(path, reserve=0)
-    return {digest: disk.get(SHELF, digest) for digest in disk.digests(SHELF)}
+    return {digest: disk.get(NAMESPACE, digest) for digest in disk.digests(NAMESPACE)}
 
 
 def test_a_crash_at_any_byte_of_an_append_spoils_neither_earlier_blobs_nor_later(tmp_path, monkeypatch):
@@ -36,7 +36,7 @@ def test_a_crash_at_any_byte_of_an_append_spoils_neither_earlier_blobs_nor_later
     for cut in range(1, len(BLOBS[torn]) + 12):
         for zeros in (0, cut):  # the length may have reached the disk without the bytes
             file.write_bytes(whole[:-cut] + bytes(zeros))
-            Disk(tmp_path, reserve=0).put(SHELF, later, blob)
+            Disk(tmp_path, reserve=0).put(NAMESPACE, later, blob)
             assert readable(tmp_path) == {digest: BLOBS[digest] for digest in earlier} | {later: blob}
 
 
@@ -63,8 +63,8 @@ def test_a_blob_whose_sync_failed_is_not_vouched_for(tmp_path, monkeypatch):
     (disk, _), (digest, blob) = filled(tmp_path), blobs.encode(b"in the cache alone")
     with monkeypatch.context() as patch, pytest.raises(OSError, match="I/O error"):
         patch.setattr(os, "fsync", fail)
-        disk.put(SHELF, digest, blob)
-    assert disk.vouch(SHELF, [*BLOBS, digest]) == [digest]
+        disk.put(NAMESPACE, digest, blob)
+    assert disk.vouch(NAMESPACE, [*BLOBS, digest]) == [digest]
 
 
 def test_an_unreadable_sector_costs_only_the_blobs_near_it_and_only_while_it_lasts(tmp_path, monkeypatch):
@@ -76,27 +76,27 @@ def test_an_unreadable_sector_costs_only_the_blobs_near_it_and_only_while_it_las
 
     disk, many = Disk(tmp_path, reserve=0), dict(blobs.encode(b"%d" % number) for number in range(200))
     for digest, blob in many.items():
-        disk.put(SHELF, digest, blob)
+        disk.put(NAMESPACE, digest, blob)
     with monkeypatch.context() as patch:
         patch.setattr(pack, "open", lambda path, *_, **__: io.BufferedReader(BadSector(path)), raising=False)
-        assert 4096 <= disk.damage_in_pack(SHELF) < 5500
+        assert 4096 <= disk.damage_in_pack(NAMESPACE) < 5500
         assert readable(tmp_path).items() < many.items() and len(readable(tmp_path)) > 140
-        disk.trim(SHELF, many)
+        disk.trim(NAMESPACE, many)
     assert readable(tmp_path) == many
 
 
 def test_trimming_drops_repeats_and_what_is_not_kept(tmp_path):
     (disk, file), (first, *_) = filled(tmp_path), BLOBS
-    disk.put(SHELF, first, BLOBS[first])
-    disk.trim(SHELF, {first})
-    assert disk.get(SHELF, first) == BLOBS[first]
+    disk.put(NAMESPACE, first, BLOBS[first])
+    disk.trim(NAMESPACE, {first})
+    assert disk.get(NAMESPACE, first) == BLOBS[first]
     assert file.stat().st_size == 12 + len(BLOBS[first])
 
 
 def test_a_vault_of_version_1_is_read_untouched_and_marked_before_its_first_pack(tmp_path):
     (tmp_path / "format").write_text("1\n")
     old, blob = blobs.encode(b"a file of its own")
-    BlobFolder(tmp_path / "users" / str(SHELF)).put(old, blob)
+    BlobFolder(tmp_path / "users" / str(NAMESPACE)).put(old, blob)
     assert readable(tmp_path) == {old: blob}
     assert (tmp_path / "format").read_text() == "1\n"
     filled(tmp_path)

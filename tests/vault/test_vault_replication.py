@@ -11,11 +11,11 @@ from tests.vault.conftest import TOKENS
 from tidepool.broker.tasks import cancel_all
 from tidepool.broker.vault import leader_client
 from tidepool.broker.vault.duty_cycle import DutyCycle
+from tidepool.broker.vault.namespace import Namespace
 from tidepool.broker.vault.peers import REQUESTS_PER_LANE
 from tidepool.broker.vault.questions import AskVerdicts, Authenticate
 from tidepool.broker.vault.replicas import Replicas
 from tidepool.broker.vault.service import OUTPUT_READS
-from tidepool.broker.vault.shelf import VaultShelf
 from tidepool.broker.vault.upkeep import scrub
 from tidepool.client.vault import fetch_results, upload_inputs
 from tidepool.files import blobs
@@ -237,8 +237,8 @@ async def test_a_wiped_broker_is_counted_only_for_what_it_has_synced_since(three
     [receipt] = await three.print(three.host(via=["b1"]), job, b"hello")
     await three.stop("b2", wipe=True)
     await three.start("b2", "b3")
-    shelf, digests = VaultShelf.of_job("ada", job), [receipt.after.digest]
-    assert await vault.replicas.not_on_majority(shelf, digests, three.members) == digests
+    namespace, digests = Namespace.of_job("ada", job), [receipt.after.digest]
+    assert await vault.replicas.not_on_majority(namespace, digests, three.members) == digests
     await three.stop("b1")
     with pytest.raises(TidepoolError) as caught:
         await three.read("b2", job, receipt.after)
@@ -249,7 +249,7 @@ async def test_a_write_that_reaches_a_stopping_broker_is_refused_plainly(three):
     [peer] = three.running["b1"].peers.among({"b2": three.members["b2"]})
     await three.running["b2"].replicas.close()
     with pytest.raises(TidepoolError, match="stopping"):
-        await peer.put(VaultShelf.of_job("ada", "1"), *blobs.encode(b"late"))
+        await peer.put(Namespace.of_job("ada", "1"), *blobs.encode(b"late"))
 
 
 async def test_requests_that_are_given_up_keep_their_connections(three):
@@ -353,8 +353,8 @@ async def test_a_pack_that_cannot_be_opened_does_not_end_the_scrub(one, monkeypa
         await one.print(one.host(), one.run_job(), b"hello")
     replicas, tried = one.running["b1"].replicas, []
 
-    def refuse(shelf):
-        tried.append(shelf)
+    def refuse(namespace):
+        tried.append(namespace)
         raise PermissionError
 
     monkeypatch.setattr(replicas.disk, "damage_in_pack", refuse)

@@ -7,7 +7,7 @@ from contextlib import contextmanager
 import pytest
 
 from tidepool.broker.vault.disk import Disk
-from tidepool.broker.vault.shelf import VaultShelf
+from tidepool.broker.vault.namespace import Namespace
 from tidepool.client.vault import fetch_results, upload_inputs
 from tidepool.files import blobs
 from tidepool.files.blobs import PART_BYTES, BlobFolder
@@ -249,18 +249,18 @@ async def test_a_late_delete_cannot_hit_the_same_inputs_uploaded_again(one, fold
     with refused(Code.INVALID):
         one.run_job(inputs=bundle)
     job = one.run_job(inputs=await one.as_user(upload_inputs, [(".", folder)]))
-    [shelf] = delayed
-    disk.remove(shelf)
+    [namespace] = delayed
+    disk.remove(namespace)
     cache = BlobFolder(tmp_path / "cache")
     await one.host().download_inputs(job, bundle, cache)
     unpack(bundle, cache.get, tmp_path / "job")
     assert (tmp_path / "job/data").read_bytes() == DATA
 
 
-async def test_a_shelf_that_the_ledger_never_heard_of_is_kept(one):
+async def test_a_namespace_that_the_ledger_never_heard_of_is_kept(one):
     digest, blob = blobs.encode(b"from a later ledger")
-    for shelf in ("jobs/999", f"inputs/999-{digest}"):
-        BlobFolder(one.path / "b1/users/ada" / shelf).put(digest, blob)
+    for namespace in ("jobs/999", f"inputs/999-{digest}"):
+        BlobFolder(one.path / "b1/users/ada" / namespace).put(digest, blob)
     await one.collect()
     assert len(list((one.path / "b1").rglob(digest))) == 2
 
@@ -296,6 +296,6 @@ async def test_a_trimmed_blob_that_another_broker_pushes_back_is_trimmed_again(o
     blob = one.blobs("b1")[stale.after.digest].read_bytes()
     one.end(job, await one.print(host, job, b"committed"))
     await one.collect()
-    disk.put(VaultShelf.of_job("ada", job), stale.after.digest, blob)
+    disk.put(Namespace.of_job("ada", job), stale.after.digest, blob)
     await one.collect()
     assert stale.after.digest not in one.blobs("b1")

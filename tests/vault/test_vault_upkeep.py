@@ -1,4 +1,4 @@
-"""One unreadable shelf, one slow broker or one long pause holds up nothing else."""
+"""One unreadable namespace, one slow broker or one long pause holds up nothing else."""
 
 import asyncio
 import errno
@@ -11,7 +11,7 @@ import pytest
 
 from tests.vault.test_vault_uplinks import DATA, Gate, place
 from tidepool.broker.vault import catch_up, pack, service, upkeep
-from tidepool.broker.vault.shelf import VaultShelf
+from tidepool.broker.vault.namespace import Namespace
 from tidepool.client.vault import upload_inputs
 
 A_DAY = 86_400
@@ -58,7 +58,7 @@ async def wipe(vaults, broker):
 
 @pytest.mark.parametrize("broker", ["b1", "b3"], ids=["the sender's", "the receiver's"])
 @pytest.mark.parametrize("name", ["pack", ""], ids=["pack", "folder"])
-async def test_catching_up_passes_unreadable_shelves_and_owes_them(three, unreadable, broker, name):
+async def test_catching_up_passes_unreadable_namespaces_and_owes_them(three, unreadable, broker, name):
     receipts = await printed(three, 12)
     await wipe(three, "b3")
     bad = list(receipts)[::3]
@@ -73,7 +73,7 @@ async def test_catching_up_passes_unreadable_shelves_and_owes_them(three, unread
     assert not three.lagging("b1")
 
 
-async def test_a_missed_write_goes_before_a_shelf_that_keeps_failing(three, unreadable):
+async def test_a_missed_write_goes_before_a_namespace_that_keeps_failing(three, unreadable):
     [bad] = await printed(three, 1)
     await three.catch_up()
     await three.stop("b3")
@@ -99,7 +99,7 @@ async def test_a_full_disk_is_sent_only_a_few_blobs_a_round(three):
     assert three.lagging("b1") == ["b3"]
 
 
-async def test_a_folder_of_shelves_that_cannot_be_listed_keeps_every_peer_behind(three, unreadable):
+async def test_a_folder_of_namespaces_that_cannot_be_listed_keeps_every_peer_behind(three, unreadable):
     receipts = await printed(three, 2)
     await wipe(three, "b3")
     await three.stop("b1")
@@ -135,7 +135,7 @@ async def test_an_unreadable_upload_does_not_stop_the_next(one, unreadable, tmp_
     await one.as_user(upload_inputs, [("input", tmp_path / "input")])
     unreadable.update(one.path.glob("b1/users/ada/inputs/*"))
     disk = one.running["b1"].replicas.disk
-    assert disk.vouch(VaultShelf.of_inputs("ada", "1" * 64, 9), ["1" * 64]) == ["1" * 64]
+    assert disk.vouch(Namespace.of_inputs("ada", "1" * 64, 9), ["1" * 64]) == ["1" * 64]
 
 
 @asynccontextmanager

@@ -8,8 +8,8 @@ import pytest
 
 from tidepool.broker.core.uplinks import Shares, Way
 from tidepool.broker.vault import peers, routes, uplinks
+from tidepool.broker.vault.namespace import Namespace
 from tidepool.broker.vault.questions import ReadResults
-from tidepool.broker.vault.shelf import VaultShelf
 from tidepool.client import transport
 from tidepool.client import vault as user_vault
 from tidepool.client.vault import fetch_results, upload_inputs
@@ -148,9 +148,12 @@ async def test_a_paced_blob_may_take_longer_than_a_deadline_either_way(three, mo
     place(three, b1="south", b2="west", b3="south")
     (to_b2,) = three.running["b1"].peers.among({"b2": three.members["b2"]})
     (to_b3,) = three.running["b1"].peers.among({"b3": three.members["b3"]})
-    shelf, (digest, blob) = VaultShelf.of_job("ada", "1"), blobs.encode(DATA)
-    await to_b3.put(shelf, digest, blob)
-    assert await asyncio.gather(to_b2.put(shelf, digest, blob), to_b3.get(shelf, digest)) == [None, blob]
+    namespace, (digest, blob) = Namespace.of_job("ada", "1"), blobs.encode(DATA)
+    await to_b3.put(namespace, digest, blob)
+    assert await asyncio.gather(to_b2.put(namespace, digest, blob), to_b3.get(namespace, digest)) == [
+        None,
+        blob,
+    ]
 
 
 async def test_downloads_that_wait_for_an_uplink_hold_up_no_user(one, gate, monkeypatch, tmp_path):

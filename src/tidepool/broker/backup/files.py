@@ -14,9 +14,9 @@ from tidepool.broker.ledger.interface import Record
 from tidepool.broker.signer import Signer
 from tidepool.broker.vault.contents import Contents
 from tidepool.broker.vault.disk import Disk
+from tidepool.broker.vault.namespace import Namespace
 from tidepool.broker.vault.peers import Lines, VaultPeers
 from tidepool.broker.vault.replicas import Replicas
-from tidepool.broker.vault.shelf import VaultShelf
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address, JobId
 from tidepool.model.job import JobRecord, Output
@@ -25,11 +25,11 @@ from tidepool.model.spec import Bundle
 from tidepool.model.views import JobPage, JobView
 from tidepool.node.folder import PoolKeys
 
-SHELVES_AT_ONCE = 8
+NAMESPACES_AT_ONCE = 8
 
 
 class Need(NamedTuple):
-    shelf: VaultShelf
+    namespace: Namespace
     output: Output
     bundle: Bundle | None
 
@@ -40,14 +40,14 @@ class Inventory:
     def __init__(self, records: list[Record], keys: PoolKeys) -> None:
         self.core = BrokerCore(records, "backup", Signer(keys.secret), now=0.0, wall=0.0)
         self.needs = [
-            Need(VaultShelf.of_job(job.user, job.id), job.output, _files_of(job))
+            Need(Namespace.of_job(job.user, job.id), job.output, _files_of(job))
             for job in self._jobs()
             if job.output != Output() or job.results
         ]
         for name, inputs in Snapshot(records).rows(Table.INPUTS, Inputs):
             if inputs.whole:
-                shelf = VaultShelf.of_inputs(name.partition("/")[0], inputs.bundle.digest, inputs.number)
-                self.needs.append(Need(shelf, Output(), inputs.bundle))
+                namespace = Namespace.of_inputs(name.partition("/")[0], inputs.bundle.digest, inputs.number)
+                self.needs.append(Need(namespace, Output(), inputs.bundle))
 
     def _jobs(self) -> Iterator[JobView | JobRecord]:
         reports = self.core.reports
@@ -93,7 +93,7 @@ class Reader:
                 except TidepoolError as error:
                     failures[need] = error
 
-        await asyncio.gather(*(work() for _ in range(SHELVES_AT_ONCE)))
+        await asyncio.gather(*(work() for _ in range(NAMESPACES_AT_ONCE)))
         return failures
 
     async def aclose(self) -> None:
@@ -102,13 +102,13 @@ class Reader:
     async def _read_one(self, need: Need, copy_to: Disk | None) -> int:
         size = 0
         for digest in await self._contents.referred_to(*need):
-            blob = await self._replicas.read(need.shelf, digest)
+            blob = await self._replicas.read(need.namespace, digest)
             if copy_to:
-                await self._replicas.off_loop(copy_to.put, need.shelf, digest, blob)
+                await self._replicas.off_loop(copy_to.put, need.namespace, digest, blob)
             size += len(blob)
         return size
 
-    def _not_stored(self, _name: str, _shelf: VaultShelf) -> None:
+    def _not_stored(self, _name: str, _namespace: Namespace) -> None:
         raise TidepoolError(Code.UNFIT_MACHINE, "The backup's disk is full, or cannot be written.")
 
 

@@ -78,8 +78,8 @@ async def _read_whole(
                 raise error
             raise TidepoolError(
                 Code.INVALID,
-                f"Part of {need.shelf} is missing or damaged in {source.path}. Use another backup, or mend "
-                "this one by taking it again.",
+                f"Part of {need.namespace} is missing or damaged in {source.path}. Use another backup, or "
+                "mend this one by taking it again.",
             )
     return summarise(backup, inventory, reader)
 

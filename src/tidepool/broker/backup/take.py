@@ -50,9 +50,11 @@ async def take_backup(broker: Folder, target: BackupFolder) -> Summary:
             if not (missed := await reader.read(inventory.needs)):
                 break
             for need, error in missed.items():
-                if need.shelf in missed_before:
-                    raise TidepoolError(error.code, f"No backup was taken, for want of {need.shelf}. {error}")
-            missed_before = {need.shelf for need in missed}
+                if need.namespace in missed_before:
+                    raise TidepoolError(
+                        error.code, f"No backup was taken, for want of {need.namespace}. {error}"
+                    )
+            missed_before = {need.namespace for need in missed}
         else:
             raise TidepoolError(
                 Code.UNAVAILABLE, "Jobs were removed faster than they were copied. Try again."
@@ -61,8 +63,8 @@ async def take_backup(broker: Folder, target: BackupFolder) -> Summary:
     settings, key, certificate = texts
     backup = Backup(taken_at, records, broker.identity, settings, key, certificate, keys)
     target.commit(backup)
-    for shelf in set(reader.disk.shelves()) - {need.shelf for need in inventory.needs}:
-        reader.disk.remove(shelf)
+    for namespace in set(reader.disk.namespaces()) - {need.namespace for need in inventory.needs}:
+        reader.disk.remove(namespace)
     return summarise(backup, inventory, reader)
 
 

@@ -1,8 +1,8 @@
 """Bringing every other broker up to what this one has.
 
-Each broker pushes. It compares all its shelves with a peer that is new or has restarted, since that peer's
+Each broker pushes. It compares all its namespaces with a peer that is new or has restarted, since that peer's
 disk may be old or empty, and again now and then. In between it compares only those where a write was missed.
-A shelf is owed until the peer has all of it, and one that failed goes last, so it holds up no other.
+A namespace is owed until the peer has all of it, and one that failed goes last, so it holds up no other.
 """
 
 import asyncio
@@ -19,19 +19,19 @@ from typing import TypeAlias
 
 from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.duty_cycle import DutyCycle
+from tidepool.broker.vault.namespace import Namespace
 from tidepool.broker.vault.peers import Listing, Peer
 from tidepool.broker.vault.replicas import Replicas
-from tidepool.broker.vault.shelf import VaultShelf
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Digest
 
 ROUND_SECONDS = 1.0
 BETWEEN_FULL_COMPARISONS = DutyCycle(factor=50, least_seconds=600, most_seconds=3600)
-MAX_NOTED_SHELVES = 100_000
+MAX_NOTED_NAMESPACES = 100_000
 DIGESTS_IN_A_LISTING = 2_000
 PUSHES_AT_ONCE = 4
 
-_Owed: TypeAlias = dict[VaultShelf, float]  # with when sending each last failed
+_Owed: TypeAlias = dict[Namespace, float]  # with when sending each last failed
 _NEVER = -inf
 
 log = logging.getLogger(__name__)
@@ -41,9 +41,9 @@ log = logging.getLogger(__name__)
 class _Standing:
     compared_run: str = ""  # the run of that broker with which everything was last compared
     compare_at: float = 0.0
-    missed: set[VaultShelf] = field(default_factory=set)
+    missed: set[Namespace] = field(default_factory=set)
     owed: _Owed = field(default_factory=dict)
-    unlisted: list[OSError] = field(default_factory=list)  # what hid shelves from the last full comparison
+    unlisted: list[OSError] = field(default_factory=list)  # what hid namespaces from the last full comparison
     level: bool = False
 
 
@@ -53,14 +53,14 @@ class CatchUp:
         self.run_id = secrets.token_hex(8)  # a new one has every peer compare in full
         self._standings: dict[str, _Standing] = {}
 
-    def missed(self, name: str, shelf: VaultShelf) -> None:
+    def missed(self, name: str, namespace: Namespace) -> None:
         """A peer that has not been met yet needs no note, since it will be compared in full."""
         if name == self._me:
             self.run_id = secrets.token_hex(8)
         elif standing := self._standings.get(name):
             standing.level = False
-            standing.missed.add(shelf)
-            if len(standing.missed) > MAX_NOTED_SHELVES:
+            standing.missed.add(namespace)
+            if len(standing.missed) > MAX_NOTED_NAMESPACES:
                 self._standings[name] = _Standing()
 
     def is_level(self, name: str) -> bool:
@@ -119,49 +119,47 @@ async def _round(replicas: Replicas, peer: Peer, standing: _Standing) -> None:
 def _everything(disk: Disk, owed: _Owed) -> tuple[_Owed, list[OSError]]:
     """Shuffled, so that two brokers that fill a third seldom send it the same blob."""
     unlisted: list[OSError] = []
-    shelves = list(disk.shelves(unlisted.append))
-    random.shuffle(shelves)
-    return dict.fromkeys(shelves, _NEVER) | owed, unlisted
+    namespaces = list(disk.namespaces(unlisted.append))
+    random.shuffle(namespaces)
+    return dict.fromkeys(namespaces, _NEVER) | owed, unlisted
 
 
-def _listings(disk: Disk, owed: _Owed) -> Iterator[tuple[Listing, set[VaultShelf]]]:
-    """Each comes with the shelves that have been listed in full by its end."""
+def _listings(disk: Disk, owed: _Owed) -> Iterator[tuple[Listing, set[Namespace]]]:
+    """Each comes with the namespaces that have been listed in full by its end."""
     listing: Listing = []
-    count, listed = 0, set[VaultShelf]()
-    for shelf in sorted(owed, key=owed.__getitem__):
-        digests, is_all = disk.in_sight(shelf)
+    count, listed = 0, set[Namespace]()
+    for namespace in sorted(owed, key=owed.__getitem__):
+        digests, is_all = disk.in_sight(namespace)
         for start in range(0, len(digests), DIGESTS_IN_A_LISTING):
             if count >= DIGESTS_IN_A_LISTING:
                 yield listing, listed
                 listing, count, listed = [], 0, set()
-            listing.append((shelf, digests[start : start + DIGESTS_IN_A_LISTING]))
+            listing.append((namespace, digests[start : start + DIGESTS_IN_A_LISTING]))
             count += len(listing[-1][1])
         if is_all:
-            listed.add(shelf)
+            listed.add(namespace)
     yield listing, listed
 
 
 async def _push(replicas: Replicas, peer: Peer, owed: _Owed) -> None:
-    """Strikes off each shelf that the peer has whole."""
+    """Strikes off each namespace that the peer has whole."""
     listings = _listings(replicas.disk, owed)
     while step := await replicas.off_loop(lambda: next(listings, None)):
         listing, listed = step
         lacking = await peer.post("compare", listing, list[list[Digest]]) if listing else []
         wanted = deque(
-            (shelf, digest)
-            for (shelf, _), digests in zip(listing, lacking, strict=True)
+            (namespace, digest)
+            for (namespace, _), digests in zip(listing, lacking, strict=True)
             for digest in digests
         )
         try:
             await _send(replicas, peer, wanted, owed)
         finally:
-            for shelf in listed.difference(shelf for shelf, _ in wanted):
-                del owed[shelf]
+            for namespace in listed.difference(namespace for namespace, _ in wanted):
+                del owed[namespace]
 
 
-async def _send(
-    replicas: Replicas, peer: Peer, wanted: deque[tuple[VaultShelf, Digest]], owed: _Owed
-) -> None:
+async def _send(replicas: Replicas, peer: Peer, wanted: deque[tuple[Namespace, Digest]], owed: _Owed) -> None:
     """Leaves in `wanted` what did not arrive. A failure ends the round, as the peer may be full or gone."""
     while wanted:
         batch = list(islice(wanted, PUSHES_AT_ONCE))
@@ -176,11 +174,11 @@ async def _send(
             raise failure
 
 
-async def _push_one(replicas: Replicas, peer: Peer, shelf: VaultShelf, digest: Digest) -> None:
+async def _push_one(replicas: Replicas, peer: Peer, namespace: Namespace, digest: Digest) -> None:
     try:
-        blob = await replicas.read(shelf, digest)
+        blob = await replicas.read(namespace, digest)
     except TidepoolError as error:
         if error.code is Code.NOT_FOUND:  # collected meanwhile
             return
         raise
-    await peer.put(shelf, digest, blob)
+    await peer.put(namespace, digest, blob)

@@ -1,11 +1,11 @@
-"""Making sense of a shelf's blobs: chains of output, and the parts of bundles."""
+"""Making sense of a namespace's blobs: chains of output, and the parts of bundles."""
 
 from bisect import bisect_left, bisect_right
 from collections.abc import AsyncGenerator
 from operator import attrgetter
 
+from tidepool.broker.vault.namespace import Namespace
 from tidepool.broker.vault.replicas import Replicas
-from tidepool.broker.vault.shelf import VaultShelf
 from tidepool.files import blobs, segments
 from tidepool.files.bundle import parse_manifest
 from tidepool.model.ids import Digest
@@ -25,59 +25,61 @@ _length = attrgetter("length")
 class Contents:
     def __init__(self, replicas: Replicas) -> None:
         self._replicas = replicas
-        self._parts = LruCache[tuple[VaultShelf, Digest], tuple[int, dict[Digest, int]]](CACHED_MANIFESTS)
-        self._chains = LruCache[tuple[VaultShelf, Head], list[Head]](CACHED_CHAINS)
+        self._parts = LruCache[tuple[Namespace, Digest], tuple[int, dict[Digest, int]]](CACHED_MANIFESTS)
+        self._chains = LruCache[tuple[Namespace, Head], list[Head]](CACHED_CHAINS)
 
-    async def manifest(self, shelf: VaultShelf, bundle: Digest) -> tuple[int, dict[Digest, int]]:
+    async def manifest(self, namespace: Namespace, bundle: Digest) -> tuple[int, dict[Digest, int]]:
         """The bundle's size, and that of each part."""
-        described = self._parts.get((shelf, bundle))
+        described = self._parts.get((namespace, bundle))
         if described is None:
-            blob = await self._replicas.read(shelf, bundle)
+            blob = await self._replicas.read(namespace, bundle)
             manifest = await self._replicas.off_loop(parse_manifest, bundle, blob)
             described = manifest.size, manifest.parts
-        self._parts.put((shelf, bundle), described)
+        self._parts.put((namespace, bundle), described)
         return described
 
-    async def output(self, shelf: VaultShelf, head: Head, offset: int) -> AsyncGenerator[bytes, None]:
-        heads = await self._chain(shelf, head, offset)
+    async def output(self, namespace: Namespace, head: Head, offset: int) -> AsyncGenerator[bytes, None]:
+        heads = await self._chain(namespace, head, offset)
         at = 0
         while at < len(heads) - 1:
             end = max(at + 2, bisect_right(heads, heads[at].length + READ_AHEAD_BYTES, key=_length))
             end = min(end, at + 1 + SEGMENTS_A_TURN)
             digests = [link.digest for link in heads[at + 1 : end]]
-            contents = await self._replicas.along_chain(self._replicas.disk.contents, shelf, digests)
+            contents = await self._replicas.along_chain(self._replicas.disk.contents, namespace, digests)
             if not contents:
-                blob = await self._replicas.read(shelf, digests[0])
+                blob = await self._replicas.read(namespace, digests[0])
                 contents = [await self._replicas.off_loop(blobs.decode, digests[0], blob)]
             yield b"".join(contents)[max(0, offset - heads[at].length) :]
             at += len(contents)
 
-    async def referred_to(self, shelf: VaultShelf, output: Output, results: Bundle | None) -> set[Digest]:
+    async def referred_to(self, namespace: Namespace, output: Output, results: Bundle | None) -> set[Digest]:
         digests: set[Digest] = set()
         for head in (output.stdout, output.stderr):
-            digests.update(link.digest for link in (await self._walk(shelf, head, 0))[1:])
+            digests.update(link.digest for link in (await self._walk(namespace, head, 0))[1:])
         if results:
-            _, parts = await self.manifest(shelf, results.digest)
+            _, parts = await self.manifest(namespace, results.digest)
             digests.update(parts, [results.digest])
         return digests
 
-    async def _chain(self, shelf: VaultShelf, head: Head, offset: int) -> list[Head]:
+    async def _chain(self, namespace: Namespace, head: Head, offset: int) -> list[Head]:
         """As `_walk`. Long walks are remembered, so that reading a long stream in pages stays linear."""
-        heads = self._chains.get((shelf, head))
+        heads = self._chains.get((namespace, head))
         if heads is None or heads[0].length > offset:
-            heads = await self._walk(shelf, head, offset)
+            heads = await self._walk(namespace, head, offset)
             if len(heads) >= LONG_CHAIN:
-                self._chains.put((shelf, head), heads)
+                self._chains.put((namespace, head), heads)
         return heads[bisect_left(heads, offset + 1, key=_length) - 1 :]
 
-    async def _walk(self, shelf: VaultShelf, head: Head, offset: int) -> list[Head]:
+    async def _walk(self, namespace: Namespace, head: Head, offset: int) -> list[Head]:
         """The heads from the last one at or before `offset`, up to `head`."""
         heads, walk_back = [head], self._replicas.disk.walk_back
         while heads[-1].length > offset:
-            walked = await self._replicas.along_chain(walk_back, shelf, heads[-1], offset, SEGMENTS_A_TURN)
+            walked = await self._replicas.along_chain(
+                walk_back, namespace, heads[-1], offset, SEGMENTS_A_TURN
+            )
             heads += walked
             if heads[-1].length > offset and len(walked) < SEGMENTS_A_TURN:
-                blob = await self._replicas.read(shelf, heads[-1].digest)
-                await self._replicas.fetch_ahead(shelf, heads[-1], offset)
+                blob = await self._replicas.read(namespace, heads[-1].digest)
+                await self._replicas.fetch_ahead(namespace, heads[-1], offset)
                 heads.append(segments.head_before(heads[-1], blob))
         return heads[::-1]

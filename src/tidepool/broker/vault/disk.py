@@ -1,4 +1,4 @@
-"""This broker's own shelves. Every method blocks, and threads may call them at once."""
+"""This broker's own namespaces. Every method blocks, and threads may call them at once."""
 
 import functools
 import os
@@ -11,8 +11,8 @@ from pathlib import Path
 
 from tidepool import durable
 from tidepool.broker.vault import pack
+from tidepool.broker.vault.namespace import Namespace, Section
 from tidepool.broker.vault.rechecks import Rechecks
-from tidepool.broker.vault.shelf import Section, VaultShelf
 from tidepool.broker.vault.space import Space, disk_is_full
 from tidepool.files import blobs, segments
 from tidepool.files.blobs import DAMAGED_SUFFIX, BlobFolder, is_digest
@@ -26,7 +26,7 @@ RESERVE_SHARE = 0.05  # or this much of a small disk
 LEAST_RESERVE_BYTES = 256 << 20  # what a member of etcd needs to start again
 UPLOADS_TO_BORROW_FROM = 8
 BORROWING_SECONDS = 5.0  # each part is read first, and the broker that asked waits only so long
-SETTLED_SHELVES = 32_768
+SETTLED_NAMESPACES = 32_768
 
 
 class Disk:
@@ -40,152 +40,156 @@ class Disk:
                 RESERVE_BYTES, max(int(total * RESERVE_SHARE), min(LEAST_RESERVE_BYTES, total // 4))
             )
         self.reserve = reserve
-        self._settle = functools.lru_cache(SETTLED_SHELVES)(self._sync_parents)
+        self._settle = functools.lru_cache(SETTLED_NAMESPACES)(self._sync_parents)
         # Not at once, so that merely reading an older vault, such as a backup's, leaves it as it is.
         self._mark_version = functools.cache(functools.partial(durable.mark_version, directory, Format.VAULT))
         self._packs = pack.Packs(self._users)
         self._space = Space(self._users)
         self._rechecks = Rechecks()
 
-    def get(self, shelf: VaultShelf, digest: Digest) -> bytes:
+    def get(self, namespace: Namespace, digest: Digest) -> bytes:
         """The verified blob. A damaged one is not found, and counts as lacking from then on."""
-        packed = self._packed(shelf, [digest])
-        return packed[digest][0] if packed else self._folder(shelf).get(digest)
+        packed = self._packed(namespace, [digest])
+        return packed[digest][0] if packed else self._folder(namespace).get(digest)
 
-    def contents(self, shelf: VaultShelf, digests: Collection[Digest]) -> list[bytes]:
+    def contents(self, namespace: Namespace, digests: Collection[Digest]) -> list[bytes]:
         """Each blob's verified content, until one is not here."""
-        folder, found = self._folder(shelf), list[bytes]()
+        folder, found = self._folder(namespace), list[bytes]()
         with suppress(TidepoolError, OSError):
-            packed = self._packed(shelf, digests)
+            packed = self._packed(namespace, digests)
             for digest in digests:
                 found.append(
                     packed[digest][1] if digest in packed else blobs.decode(digest, folder.get(digest))
                 )
         return found
 
-    def put(self, shelf: VaultShelf, digest: Digest, blob: bytes) -> None:
+    def put(self, namespace: Namespace, digest: Digest, blob: bytes) -> None:
         """Verifies the blob, and returns once it would survive a power cut."""
         if shutil.disk_usage(self._users).free - len(blob) < self.reserve:
             raise disk_is_full()
-        folder = self._folder(shelf)
-        if shelf.section is Section.JOBS and len(blob) <= pack.LARGEST_BLOB_BYTES:
+        folder = self._folder(namespace)
+        if namespace.section is Section.JOBS and len(blob) <= pack.LARGEST_BLOB_BYTES:
             blobs.decode(digest, blob)
             self._mark_version()
             durable.make_directory(folder.path)
-            self._packs.of(shelf).append(blob)
+            self._packs.of(namespace).append(blob)
         else:
             folder.put(digest, blob)
             self._rechecks.note_sound(folder, digest)
-        self._settle(shelf)
+        self._settle(namespace)
 
-    def require_room(self, shelf: VaultShelf, size: int) -> None:
+    def require_room(self, namespace: Namespace, size: int) -> None:
         """For new data. Repairs and catching up add nothing to what a user keeps, and do not ask."""
-        self._space.require(shelf.user, size, self.reserve)
+        self._space.require(namespace.user, size, self.reserve)
 
-    def lacking(self, shelf: VaultShelf, digests: Iterable[Digest]) -> list[Digest]:
-        present = set(self.digests(shelf))
+    def lacking(self, namespace: Namespace, digests: Iterable[Digest]) -> list[Digest]:
+        present = set(self.digests(namespace))
         return [digest for digest in digests if digest not in present]
 
-    def vouch(self, shelf: VaultShelf, digests: Collection[Digest]) -> list[Digest]:
+    def vouch(self, namespace: Namespace, digests: Collection[Digest]) -> list[Digest]:
         """As `lacking`, but the others are sound and synced, even if a write of them is under way."""
-        self._rechecks.set_damage_aside(self._folder(shelf), set(self.unpacked(shelf)).intersection(digests))
-        lacking = self.lacking(shelf, digests)
-        if lacking and shelf.section is Section.INPUTS:
-            self._borrow(shelf, set(lacking))
-            lacking = self.lacking(shelf, lacking)
+        self._rechecks.set_damage_aside(
+            self._folder(namespace), set(self.unpacked(namespace)).intersection(digests)
+        )
+        lacking = self.lacking(namespace, digests)
+        if lacking and namespace.section is Section.INPUTS:
+            self._borrow(namespace, set(lacking))
+            lacking = self.lacking(namespace, lacking)
         if len(lacking) < len(digests):
-            self._packs.of(shelf).sync()
-            durable.sync_directory(self._folder(shelf).path)
-            self._settle(shelf)
+            self._packs.of(namespace).sync()
+            durable.sync_directory(self._folder(namespace).path)
+            self._settle(namespace)
         return lacking
 
-    def walk_back(self, shelf: VaultShelf, head: Head, length: int, most: float = inf) -> list[Head]:
+    def walk_back(self, namespace: Namespace, head: Head, length: int, most: float = inf) -> list[Head]:
         """The heads before `head`, down to one no longer than `length`, or until a segment is not here."""
-        folder, heads = self._folder(shelf), list[Head]()
+        folder, heads = self._folder(namespace), list[Head]()
         with suppress(TidepoolError, OSError):
-            with self._packs.reading(shelf) as its_pack:
+            with self._packs.reading(namespace) as its_pack:
                 packed = its_pack.header_finder()
             while head.length > length and len(heads) < most:
                 head = segments.head_before(head, packed(head.digest) or folder.header(head.digest))
                 heads.append(head)
         return heads
 
-    def shelves(self, unlisted: Callable[[OSError], None] | None = None) -> Iterator[VaultShelf]:
+    def namespaces(self, unlisted: Callable[[OSError], None] | None = None) -> Iterator[Namespace]:
         """With `unlisted`, a folder of them that cannot be read is reported to it and passed over."""
         for user in _names(self._users):
             for section in Section:
                 try:
-                    yield from self._shelves_in(user, section)
+                    yield from self._namespaces_in(user, section)
                 except OSError as error:
                     if not unlisted:
                         raise
                     unlisted(error)
 
-    def digests(self, shelf: VaultShelf) -> list[Digest]:
-        return list(dict.fromkeys([*self._packs.of(shelf).digests(), *self.unpacked(shelf)]))
+    def digests(self, namespace: Namespace) -> list[Digest]:
+        return list(dict.fromkeys([*self._packs.of(namespace).digests(), *self.unpacked(namespace)]))
 
-    def in_sight(self, shelf: VaultShelf) -> tuple[list[Digest], bool]:
+    def in_sight(self, namespace: Namespace) -> tuple[list[Digest], bool]:
         """As many of `digests` as can be listed, and whether that is all of them."""
         with suppress(OSError):
-            return self.digests(shelf), True
+            return self.digests(namespace), True
         with suppress(OSError):
-            return self.unpacked(shelf), False
+            return self.unpacked(namespace), False
         return [], False
 
-    def out_of_sight(self, shelf: VaultShelf, digests: Iterable[Digest]) -> list[Digest]:
+    def out_of_sight(self, namespace: Namespace, digests: Iterable[Digest]) -> list[Digest]:
         """As `lacking`, but what cannot be listed counts as lacking too."""
-        present = set(self.in_sight(shelf)[0])
+        present = set(self.in_sight(namespace)[0])
         return [digest for digest in digests if digest not in present]
 
-    def extent(self, shelf: VaultShelf) -> int:
+    def extent(self, namespace: Namespace) -> int:
         """Changes when a blob is added, and costs far less than `digests`."""
-        path = self._folder(shelf).path
+        path = self._folder(namespace).path
         names = _names(path)
         return len(names) + ((path / pack.NAME).stat().st_size if pack.NAME in names else 0)
 
-    def damage_in_pack(self, shelf: VaultShelf) -> int:
-        return self._packs.of(shelf).damaged_bytes()
+    def damage_in_pack(self, namespace: Namespace) -> int:
+        return self._packs.of(namespace).damaged_bytes()
 
-    def unpacked(self, shelf: VaultShelf) -> list[Digest]:
-        return list(filter(is_digest, _names(self._folder(shelf).path)))
+    def unpacked(self, namespace: Namespace) -> list[Digest]:
+        return list(filter(is_digest, _names(self._folder(namespace).path)))
 
-    def is_damaged(self, shelf: VaultShelf, digest: Digest) -> bool:
+    def is_damaged(self, namespace: Namespace, digest: Digest) -> bool:
         """Of an unpacked blob. One that has just been collected is not."""
-        folder = self._folder(shelf)
+        folder = self._folder(namespace)
         try:
             return folder.has(digest) and not folder.holds_intact(digest)
         except OSError:
             return True
 
-    def remove(self, shelf: VaultShelf) -> None:
-        shutil.rmtree(self._folder(shelf).path, ignore_errors=True)  # what is left goes in the next round
+    def remove(self, namespace: Namespace) -> None:
+        shutil.rmtree(self._folder(namespace).path, ignore_errors=True)  # what is left goes in the next round
 
-    def trim(self, shelf: VaultShelf, keep: Collection[Digest]) -> None:
+    def trim(self, namespace: Namespace, keep: Collection[Digest]) -> None:
         """Delete all but those blobs, and any damaged copy of one that is still to be replaced."""
-        path, present = self._folder(shelf).path, set(self.digests(shelf))
+        path, present = self._folder(namespace).path, set(self.digests(namespace))
         for name in _names(path):
             digest = name.partition(".")[0]
             if name != pack.NAME and (digest not in keep or (name != digest and digest in present)):
                 (path / name).unlink(missing_ok=True)
         if present.issuperset(keep):
-            self._packs.of(shelf).keep_only(keep)
+            self._packs.of(namespace).keep_only(keep)
 
-    def _folder(self, shelf: VaultShelf) -> BlobFolder:
-        return BlobFolder(self._users / str(shelf))
+    def _folder(self, namespace: Namespace) -> BlobFolder:
+        return BlobFolder(self._users / str(namespace))
 
-    def _packed(self, shelf: VaultShelf, digests: Iterable[Digest]) -> dict[Digest, tuple[bytes, bytes]]:
-        with self._packs.reading(shelf) as its_pack:
+    def _packed(self, namespace: Namespace, digests: Iterable[Digest]) -> dict[Digest, tuple[bytes, bytes]]:
+        with self._packs.reading(namespace) as its_pack:
             return its_pack.read(digests)
 
-    def _shelves_in(self, user: str, section: Section) -> Iterator[VaultShelf]:
+    def _namespaces_in(self, user: str, section: Section) -> Iterator[Namespace]:
         for name in _names(self._users / user / section):
             with suppress(ValueError):  # not ours, so left alone
-                yield VaultShelf(user, section, name)
+                yield Namespace(user, section, name)
 
-    def _borrow(self, shelf: VaultShelf, wanted: set[Digest]) -> None:
+    def _borrow(self, namespace: Namespace, wanted: set[Digest]) -> None:
         """Link parts from the user's latest uploads, so that changing one input does not send them all."""
-        others = sorted(self._shelves_in(shelf.user, Section.INPUTS), key=lambda other: other.upload[1])
-        path = self._folder(shelf).path
+        others = sorted(
+            self._namespaces_in(namespace.user, Section.INPUTS), key=lambda other: other.upload[1]
+        )
+        path = self._folder(namespace).path
         # The other names of a part that was found damaged here lead to the same bytes.
         wanted -= {name.removesuffix(DAMAGED_SUFFIX) for name in _names(path)}
         give_up_at = time.monotonic() + BORROWING_SECONDS
@@ -197,11 +201,11 @@ class Disk:
                 with suppress(OSError):  # then the part is sent, as it is if this copy has rotted
                     if not (path / digest).exists() and self._folder(other).holds_intact(digest):
                         os.link(self._folder(other).path / digest, path / digest)
-                        self._rechecks.note_sound(self._folder(shelf), digest)
+                        self._rechecks.note_sound(self._folder(namespace), digest)
 
-    def _sync_parents(self, shelf: VaultShelf) -> None:
+    def _sync_parents(self, namespace: Namespace) -> None:
         """Another thread, or a run that crashed, may have made these or the pack, and not synced them."""
-        path = self._folder(shelf).path
+        path = self._folder(namespace).path
         for directory in (path, *path.parents[:3]):
             durable.sync_directory(directory)
 

@@ -1,5 +1,5 @@
-"""A shelf's small blobs, end to end in one file. A job's output gains a segment with every save, and a file
-for each would cost a block, two syncs and, at every read, two opens.
+"""A namespace's small blobs, end to end in one file. A job's output gains a segment with every save, and a
+file for each would cost a block, two syncs and, at every read, two opens.
 
 Records are only ever appended. One that is torn or rotten is stepped over, so it harms no other.
 """
@@ -16,7 +16,7 @@ from typing import BinaryIO, NamedTuple
 from weakref import WeakValueDictionary
 
 from tidepool import durable
-from tidepool.broker.vault.shelf import VaultShelf
+from tidepool.broker.vault.namespace import Namespace
 from tidepool.files import blobs
 from tidepool.model.ids import Digest
 from tidepool.model.lru import LruCache
@@ -148,18 +148,18 @@ class Packs:
     def __init__(self, root: Path) -> None:
         self._root = root
         self._lock = threading.Lock()
-        self._alive: WeakValueDictionary[VaultShelf, Pack] = WeakValueDictionary()
+        self._alive: WeakValueDictionary[Namespace, Pack] = WeakValueDictionary()
         self._last_read = LruCache[Pack, None](REMEMBERED_RECORDS)
 
-    def of(self, shelf: VaultShelf) -> Pack:
+    def of(self, namespace: Namespace) -> Pack:
         with self._lock:
-            if (pack := self._alive.get(shelf)) is None:
-                pack = self._alive[shelf] = Pack(self._root / f"{shelf}/{NAME}")
+            if (pack := self._alive.get(namespace)) is None:
+                pack = self._alive[namespace] = Pack(self._root / f"{namespace}/{NAME}")
             return pack
 
     @contextmanager
-    def reading(self, shelf: VaultShelf) -> Iterator[Pack]:
-        yield (pack := self.of(shelf))
+    def reading(self, namespace: Namespace) -> Iterator[Pack]:
+        yield (pack := self.of(namespace))
         with self._lock:
             if records := pack.records:
                 self._last_read.put(pack, None, records + _RECORDS_FOR_A_PACK)

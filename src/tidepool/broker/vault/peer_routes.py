@@ -7,11 +7,11 @@ from aiohttp import web
 from tidepool.broker.vault.bodies import body_of, send_blob
 from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.leader_client import Answering
+from tidepool.broker.vault.namespace import Namespace, Section
 from tidepool.broker.vault.peers import CHAIN_HINTS, Listing
 from tidepool.broker.vault.questions import Question
 from tidepool.broker.vault.replicas import refusal_of_room
 from tidepool.broker.vault.service import Vault
-from tidepool.broker.vault.shelf import Section, VaultShelf
 from tidepool.files import wire
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Digest
@@ -35,7 +35,7 @@ def peer_routes(
         web.post("/vault/peer/vouch", peer.vouch),
         web.post("/vault/peer/room", peer.room),
         web.post("/vault/peer/compare", peer.compare),
-        web.post("/vault/peer/list", peer.list_shelf),
+        web.post("/vault/peer/list", peer.list_namespace),
         web.post("/vault/peer/chain", peer.chain),
         web.post("/vault/peer/sending", peer.sending),
         web.post("/vault/peer/run", peer.run),
@@ -54,13 +54,13 @@ class _Peer:
 
     async def get(self, request: web.Request) -> web.StreamResponse:
         self._admit(request)
-        blob = await self._vault(Vault.on_disk, Disk.get, _shelf(request), request.match_info["digest"])
+        blob = await self._vault(Vault.on_disk, Disk.get, _namespace(request), request.match_info["digest"])
         return await send_blob(self._vault, request, blob)
 
     async def put(self, request: web.Request) -> web.Response:
         self._admit(request)
-        shelf, digest = _shelf(request), request.match_info["digest"]
-        await self._vault(Vault.on_disk, Disk.put, shelf, digest, await body_of(request, paced=True))
+        namespace, digest = _namespace(request), request.match_info["digest"]
+        await self._vault(Vault.on_disk, Disk.put, namespace, digest, await body_of(request, paced=True))
         return json_response({})
 
     async def ask(self, request: web.Request) -> web.Response:
@@ -74,30 +74,30 @@ class _Peer:
 
     async def room(self, request: web.Request) -> web.Response:
         self._admit(request)
-        shelf, size = wire.parse(await body_of(request), tuple[VaultShelf, int])
-        return json_response(await self._vault(Vault.on_disk, refusal_of_room, shelf, size))
+        namespace, size = wire.parse(await body_of(request), tuple[Namespace, int])
+        return json_response(await self._vault(Vault.on_disk, refusal_of_room, namespace, size))
 
     async def compare(self, request: web.Request) -> web.Response:
         listing = await self._listing(request)
         return json_response(await self._vault(Vault.on_disk, _for_each_line, Disk.out_of_sight, listing))
 
-    async def list_shelf(self, request: web.Request) -> web.Response:
+    async def list_namespace(self, request: web.Request) -> web.Response:
         self._admit(request)
-        shelf = wire.parse(await body_of(request), VaultShelf)
-        return json_response(await self._vault(Vault.on_disk, Disk.digests, shelf))
+        namespace = wire.parse(await body_of(request), Namespace)
+        return json_response(await self._vault(Vault.on_disk, Disk.digests, namespace))
 
     async def chain(self, request: web.Request) -> web.Response:
         self._admit(request)
-        shelf, head, length = wire.parse(await body_of(request), tuple[VaultShelf, Head, int])
+        namespace, head, length = wire.parse(await body_of(request), tuple[Namespace, Head, int])
         return json_response(
-            await self._vault(Vault.on_disk, Disk.walk_back, shelf, head, length, CHAIN_HINTS)
+            await self._vault(Vault.on_disk, Disk.walk_back, namespace, head, length, CHAIN_HINTS)
         )
 
     async def sending(self, request: web.Request) -> web.Response:
         self._admit(request)
-        shelf, digest = wire.parse(await body_of(request), tuple[VaultShelf, Digest])
+        namespace, digest = wire.parse(await body_of(request), tuple[Namespace, Digest])
         asker = require_member(request, Role.BROKER).name
-        return json_response(await self._vault(Vault.is_sending, asker, shelf, digest))
+        return json_response(await self._vault(Vault.is_sending, asker, namespace, digest))
 
     async def run(self, request: web.Request) -> web.Response:
         self._admit(request)
@@ -113,14 +113,14 @@ class _Peer:
 
 
 def _for_each_line(
-    disk: Disk, check: Callable[[Disk, VaultShelf, list[Digest]], list[Digest]], listing: Listing
+    disk: Disk, check: Callable[[Disk, Namespace, list[Digest]], list[Digest]], listing: Listing
 ) -> list[list[Digest]]:
     return [check(disk, *line) for line in listing]
 
 
-def _shelf(request: web.Request) -> VaultShelf:
+def _namespace(request: web.Request) -> Namespace:
     try:
         match = request.match_info
-        return VaultShelf(match["user"], Section(match["section"]), match["name"])
+        return Namespace(match["user"], Section(match["section"]), match["name"])
     except ValueError:
-        raise TidepoolError(Code.INVALID, "That is not the name of a shelf.") from None
+        raise TidepoolError(Code.INVALID, "That is not the name of a namespace.") from None

@@ -10,7 +10,7 @@ import msgspec
 from msgspec import Meta
 
 from tidepool.broker.tasks import cancel_all
-from tidepool.broker.vault.shelf import VaultShelf
+from tidepool.broker.vault.namespace import Namespace
 from tidepool.broker.vault.uplinks import Uplinks
 from tidepool.files import wire
 from tidepool.files.blobs import MAX_BLOB_BYTES
@@ -26,7 +26,7 @@ REQUESTS_PER_LANE = 48  # of one kind to one broker, which bounds the connection
 CHAIN_HINTS = 256  # the most heads in one answer about a chain
 
 T = TypeVar("T")
-Listing: TypeAlias = list[tuple[VaultShelf, list[Annotated[Digest, Meta(pattern=DIGEST_PATTERN)]]]]
+Listing: TypeAlias = list[tuple[Namespace, list[Annotated[Digest, Meta(pattern=DIGEST_PATTERN)]]]]
 
 
 class Lines:
@@ -84,13 +84,13 @@ class Peer:
         self._address = address
         self.name = name
 
-    async def get(self, shelf: VaultShelf, digest: Digest) -> bytes:
+    async def get(self, namespace: Namespace, digest: Digest) -> bytes:
         """Not yet verified."""
-        return await self._request("GET", f"blobs/{shelf}/{digest}", None, BLOB_SECONDS)
+        return await self._request("GET", f"blobs/{namespace}/{digest}", None, BLOB_SECONDS)
 
-    async def put(self, shelf: VaultShelf, digest: Digest, blob: bytes) -> None:
+    async def put(self, namespace: Namespace, digest: Digest, blob: bytes) -> None:
         await self._request(
-            "PUT", f"blobs/{shelf}/{digest}", self._uplinks.body_for(self.name, blob), BLOB_SECONDS
+            "PUT", f"blobs/{namespace}/{digest}", self._uplinks.body_for(self.name, blob), BLOB_SECONDS
         )
 
     async def post(self, what: str, message: object, expected: type[T]) -> T:

@@ -6,7 +6,7 @@ from msgspec import Struct, field
 
 from tidepool.broker.core import BrokerCore
 from tidepool.broker.core.uplinks import Shares, Way
-from tidepool.broker.vault.shelf import Section, VaultShelf
+from tidepool.broker.vault.namespace import Namespace, Section
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address, Digest, HostName, JobId, UserName
 from tidepool.model.job import FINAL_STATES, Output
@@ -17,7 +17,7 @@ Brokers: TypeAlias = dict[str, Address]
 
 
 class CollectionVerdict(Struct, frozen=True, omit_defaults=True):
-    """By default a shelf is kept whole. Either other verdict, once given, is true for ever."""
+    """By default a namespace is kept whole. Either other verdict, once given, is true for ever."""
 
     gone: bool = False
     final_output: Output | None = None  # the job is over, so only this and its results are referred to
@@ -25,9 +25,9 @@ class CollectionVerdict(Struct, frozen=True, omit_defaults=True):
 
 
 class Grant(Struct, frozen=True):
-    """Leave to use a shelf."""
+    """Leave to use a namespace."""
 
-    shelf: VaultShelf
+    namespace: Namespace = field(name="shelf")
     bundle: Bundle | None = None  # the one that may be read
     room: int = 0  # left of the user's quota; negative once it is passed
     committed: int = 0  # bytes of stdout and stderr
@@ -59,8 +59,10 @@ class WriteForJob(_Question, frozen=True):
                 Code.CONFLICT, f"Epoch {self.epoch} of job {self.job} is not the running one."
             )
         committed = record.output.stdout.length + record.output.stderr.length
-        shelf = VaultShelf.of_job(record.user, record.id)
-        return Answer(Grant(shelf, None, core.storage.quota_left(record.user), committed, record.needs.disk))
+        namespace = Namespace.of_job(record.user, record.id)
+        return Answer(
+            Grant(namespace, None, core.storage.quota_left(record.user), committed, record.needs.disk)
+        )
 
 
 class ReadInputs(_Question, frozen=True):
@@ -70,7 +72,7 @@ class ReadInputs(_Question, frozen=True):
 
     def put_to(self, core: BrokerCore) -> Answer:
         user, bundle = core.storage.inputs_for(self.host, self.job, self.bundle)
-        return Answer(Grant(_inputs_shelf(core, user, bundle.digest), bundle))
+        return Answer(Grant(_inputs_namespace(core, user, bundle.digest), bundle))
 
 
 class ReadResults(_Question, frozen=True):
@@ -80,7 +82,7 @@ class ReadResults(_Question, frozen=True):
 
     def put_to(self, core: BrokerCore) -> Answer:
         record = core.storage.for_owner(core.accounts.acting_user(self.token, self.as_user), self.job)
-        return Answer(Grant(VaultShelf.of_job(record.user, record.id), record.results))
+        return Answer(Grant(Namespace.of_job(record.user, record.id), record.results))
 
 
 class ReadCheckpoint(_Question, frozen=True):
@@ -92,7 +94,7 @@ class ReadCheckpoint(_Question, frozen=True):
     def put_to(self, core: BrokerCore) -> Answer:
         user = core.accounts.acting_user(self.token, self.as_user)
         bundle = core.exports.files(user, self.job, self.bundle)
-        return Answer(Grant(_inputs_shelf(core, user, bundle.digest), bundle))
+        return Answer(Grant(_inputs_namespace(core, user, bundle.digest), bundle))
 
 
 class OpenCheckpoint(_Question, frozen=True):
@@ -105,7 +107,7 @@ class OpenCheckpoint(_Question, frozen=True):
     def put_to(self, core: BrokerCore) -> Answer:
         record = core.storage.for_export(self.host, self.job)
         number = core.storage.open_export(record, self.bundle)
-        return Answer(Grant(VaultShelf.of_inputs(record.user, self.bundle.digest, number)))
+        return Answer(Grant(Namespace.of_inputs(record.user, self.bundle.digest, number)))
 
 
 class WriteCheckpoint(_Question, frozen=True):
@@ -119,9 +121,9 @@ class WriteCheckpoint(_Question, frozen=True):
         user = core.storage.for_export(self.host, self.job).user
         if not self.bundle:
             return Answer()
-        shelf = _inputs_shelf(core, user, self.bundle)
+        namespace = _inputs_namespace(core, user, self.bundle)
         core.storage.pin(user, self.bundle)  # behind a thin link, it may take longer than one pin lasts
-        return Answer(Grant(shelf))
+        return Answer(Grant(namespace))
 
 
 class Authenticate(_Question, frozen=True):
@@ -142,7 +144,7 @@ class OpenInputs(_Question, frozen=True):
     def put_to(self, core: BrokerCore) -> Answer:
         user = core.accounts.acting_user(self.token, self.as_user)
         number = core.storage.open_inputs(user, self.bundle)
-        return Answer(Grant(VaultShelf.of_inputs(user, self.bundle.digest, number)))
+        return Answer(Grant(Namespace.of_inputs(user, self.bundle.digest, number)))
 
 
 class WriteInputs(_Question, frozen=True):
@@ -152,24 +154,24 @@ class WriteInputs(_Question, frozen=True):
 
     def put_to(self, core: BrokerCore) -> Answer:
         user = core.accounts.acting_user(self.token, self.as_user)
-        return Answer(Grant(_inputs_shelf(core, user, self.bundle)))
+        return Answer(Grant(_inputs_namespace(core, user, self.bundle)))
 
 
 class FinishInputs(_Question, frozen=True):
     """A majority has every part, so jobs may now refer to the bundle."""
 
-    shelf: VaultShelf
+    namespace: Namespace = field(name="shelf")
 
     def put_to(self, core: BrokerCore) -> Answer:
-        core.storage.finish_inputs(self.shelf.user, *self.shelf.upload)
+        core.storage.finish_inputs(self.namespace.user, *self.namespace.upload)
         return Answer()
 
 
 class AskVerdicts(_Question, frozen=True, tag="Fates"):
-    shelves: tuple[VaultShelf, ...]
+    namespaces: tuple[Namespace, ...] = field(name="shelves")
 
     def put_to(self, core: BrokerCore) -> Answer:
-        return Answer(verdicts=tuple(_verdict(core, shelf) for shelf in self.shelves))
+        return Answer(verdicts=tuple(_verdict(core, namespace) for namespace in self.namespaces))
 
 
 class ShareUplinks(_Question, frozen=True):
@@ -204,17 +206,17 @@ Question: TypeAlias = (
 )
 
 
-def _inputs_shelf(core: BrokerCore, user: str, bundle: Digest) -> VaultShelf:
+def _inputs_namespace(core: BrokerCore, user: str, bundle: Digest) -> Namespace:
     number = core.storage.inputs_number(user, bundle)
     if number is None:
         raise TidepoolError(Code.NOT_FOUND, "No upload of those inputs is open. Submit the job again.")
-    return VaultShelf.of_inputs(user, bundle, number)
+    return Namespace.of_inputs(user, bundle, number)
 
 
-def _verdict(core: BrokerCore, shelf: VaultShelf) -> CollectionVerdict:
-    if shelf.section is Section.INPUTS:
-        return CollectionVerdict(gone=core.storage.inputs_dropped(shelf.user, *shelf.upload))
-    record = core.storage.record(shelf.name)
-    if record and record.state in FINAL_STATES and record.user == shelf.user:
+def _verdict(core: BrokerCore, namespace: Namespace) -> CollectionVerdict:
+    if namespace.section is Section.INPUTS:
+        return CollectionVerdict(gone=core.storage.inputs_dropped(namespace.user, *namespace.upload))
+    record = core.storage.record(namespace.name)
+    if record and record.state in FINAL_STATES and record.user == namespace.user:
         return CollectionVerdict(final_output=record.output, results=record.results)
-    return CollectionVerdict(gone=core.storage.was_removed(shelf.name))
+    return CollectionVerdict(gone=core.storage.was_removed(namespace.name))

@@ -17,10 +17,10 @@ from typing import Any, ParamSpec, TypeVar
 
 from tidepool.broker.tasks import cancel_all, first_success
 from tidepool.broker.vault.disk import Disk
+from tidepool.broker.vault.namespace import Namespace
 from tidepool.broker.vault.pack import LARGEST_BLOB_BYTES
 from tidepool.broker.vault.peers import BLOB_SECONDS, Peer, VaultPeers
 from tidepool.broker.vault.questions import Brokers
-from tidepool.broker.vault.shelf import VaultShelf
 from tidepool.files import blobs
 from tidepool.files.wire import LARGE_BLOB_BYTES
 from tidepool.model.errors import Code, TidepoolError
@@ -49,17 +49,17 @@ def majority(brokers: Collection[str]) -> int:
     return len(brokers) // 2 + 1
 
 
-def refusal_of_room(disk: Disk, shelf: VaultShelf, size: int) -> Problem | None:
+def refusal_of_room(disk: Disk, namespace: Namespace, size: int) -> Problem | None:
     try:
-        disk.require_room(shelf, size)
+        disk.require_room(namespace, size)
     except TidepoolError as error:
         return Problem(error.code, error.message)
     return None
 
 
 class Replicas:
-    def __init__(self, disk: Disk, peers: VaultPeers, missed: Callable[[str, VaultShelf], None]) -> None:
-        """`missed` is told of each broker that a write to a shelf did not reach."""
+    def __init__(self, disk: Disk, peers: VaultPeers, missed: Callable[[str, Namespace], None]) -> None:
+        """`missed` is told of each broker that a write to a namespace did not reach."""
         self.disk = disk
         self.peers = peers
         self._missed = missed
@@ -71,7 +71,7 @@ class Replicas:
         self._large_lanes: dict[str, asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(LARGE_SENDS_PER_PEER)
         )
-        self._deliveries: dict[tuple[str, VaultShelf, Digest], asyncio.Task[str]] = {}  # of large blobs
+        self._deliveries: dict[tuple[str, Namespace, Digest], asyncio.Task[str]] = {}  # of large blobs
         self._last_source = ""
         self.awaited_at = -inf  # when a peer last said that a wanted blob was on its way
         self._closed = False
@@ -100,20 +100,20 @@ class Replicas:
             log.error("The vault's disk failed: %s", error)
             raise TidepoolError(Code.UNAVAILABLE, f"A broker's disk failed: {error.strerror}.") from error
 
-    async def write(self, shelf: VaultShelf, digest: Digest, blob: bytes, brokers: Brokers) -> None:
+    async def write(self, namespace: Namespace, digest: Digest, blob: bytes, brokers: Brokers) -> None:
         """Returns once a majority of `brokers` has synced the blob. The other writes go on meanwhile."""
         if len(blob) > LARGEST_BLOB_BYTES:  # a line of output goes in for as long as there is any room
             try:
-                await self.off_loop(self.disk.require_room, shelf, len(blob))
+                await self.off_loop(self.disk.require_room, namespace, len(blob))
             except TidepoolError:
-                await self.require_room(shelf, len(blob), brokers)
+                await self.require_room(namespace, len(blob), brokers)
         everyone = self.peers.among({**self.peers.brokers(), **brokers})
-        sends = {peer.name: self._send(peer, shelf, digest, blob) for peer in everyone}
-        sends[self.peers.me] = self.off_loop(self.disk.put, shelf, digest, blob)
-        tasks = {name: self._start(name, shelf, send) for name, send in sends.items()}
+        sends = {peer.name: self._send(peer, namespace, digest, blob) for peer in everyone}
+        sends[self.peers.me] = self.off_loop(self.disk.put, namespace, digest, blob)
+        tasks = {name: self._start(name, namespace, send) for name, send in sends.items()}
         if len(blob) > LARGE_BLOB_BYTES:
             for peer in everyone:
-                self._note_delivery((peer.name, shelf, digest), tasks[peer.name])
+                self._note_delivery((peer.name, namespace, digest), tasks[peer.name])
         synced, troubles = 0, []
         for outcome in asyncio.as_completed([tasks[name] for name in brokers]):
             if trouble := await outcome:
@@ -126,16 +126,18 @@ class Replicas:
                 break
         raise _no_majority(troubles)
 
-    async def require_room(self, shelf: VaultShelf, size: int, brokers: Brokers) -> None:
+    async def require_room(self, namespace: Namespace, size: int, brokers: Brokers) -> None:
         """Refuses if so many brokers do that no majority is left. Silence is no refusal."""
 
         async def refusal_of(peer: Peer) -> Problem | None:
             with suppress(TidepoolError, TimeoutError):
                 async with asyncio.timeout(LAST_VOTE_SECONDS):
-                    return await peer.post("room", (shelf, size), Problem | None)  # type: ignore[arg-type]
+                    return await peer.post("room", (namespace, size), Problem | None)  # type: ignore[arg-type]
             return None
 
-        answers = [self.off_loop(refusal_of_room, self.disk, shelf, size)] if self.peers.me in brokers else []
+        answers = (
+            [self.off_loop(refusal_of_room, self.disk, namespace, size)] if self.peers.me in brokers else []
+        )
         refusals = [
             each
             for each in await asyncio.gather(*answers, *map(refusal_of, self.peers.among(brokers)))
@@ -150,15 +152,15 @@ class Replicas:
         return {name for began, name in self._writes.values() if began < due}
 
     async def not_on_majority(
-        self, shelf: VaultShelf, digests: list[Digest], brokers: Brokers
+        self, namespace: Namespace, digests: list[Digest], brokers: Brokers
     ) -> list[Digest]:
         """Those that fewer than a majority of the brokers vouch for. A silent minority is not waited for."""
         votes = {
-            asyncio.create_task(peer.post("vouch", [(shelf, digests)], list[list[Digest]]))
+            asyncio.create_task(peer.post("vouch", [(namespace, digests)], list[list[Digest]]))
             for peer in self.peers.among(brokers)
         }
         if self.peers.me in brokers:
-            votes.add(asyncio.create_task(self.off_loop(lambda: [self.disk.vouch(shelf, digests)])))
+            votes.add(asyncio.create_task(self.off_loop(lambda: [self.disk.vouch(namespace, digests)])))
         pending, voters, troubles, short = votes, 0, [], digests
         lacks: Counter[Digest] = Counter()
         try:
@@ -180,20 +182,20 @@ class Replicas:
             raise _no_majority(troubles)
         return short
 
-    async def read(self, shelf: VaultShelf, digest: Digest) -> bytes:
+    async def read(self, namespace: Namespace, digest: Digest) -> bytes:
         """The verified blob. If this broker's copy is missing or damaged, it is replaced on the way."""
         try:
-            return await self.off_loop(self.disk.get, shelf, digest)
+            return await self.off_loop(self.disk.get, namespace, digest)
         except TidepoolError as error:
-            return await self._recover(shelf, digest, error)
+            return await self._recover(namespace, digest, error)
 
-    async def read_large(self, shelf: VaultShelf, digest: Digest) -> bytes:
+    async def read_large(self, namespace: Namespace, digest: Digest) -> bytes:
         """As `read`, but what another broker is still sending here is awaited, and not fetched twice."""
         with suppress(TidepoolError):
-            return await self.off_loop(self.disk.get, shelf, digest)
+            return await self.off_loop(self.disk.get, namespace, digest)
 
         async def hear_from(peer: Peer) -> None:
-            if not await peer.post("sending", (shelf, digest), bool):
+            if not await peer.post("sending", (namespace, digest), bool):
                 raise TidepoolError(Code.NOT_FOUND, "It is not sending that.")
 
         with suppress(TidepoolError, TimeoutError):
@@ -201,53 +203,53 @@ class Replicas:
                 async with asyncio.timeout(2 * READ_HEDGE_SECONDS):
                     await first_success((partial(hear_from, peer) for peer in self.peers.current()), 0)
                 self.awaited_at = time.monotonic()
-                if not await self.off_loop(self.disk.lacking, shelf, [digest]):
+                if not await self.off_loop(self.disk.lacking, namespace, [digest]):
                     break
-        return await self.read(shelf, digest)
+        return await self.read(namespace, digest)
 
-    async def is_sending(self, name: str, shelf: VaultShelf, digest: Digest) -> bool:
+    async def is_sending(self, name: str, namespace: Namespace, digest: Digest) -> bool:
         """Whether that large blob was on its way to that broker. If so, it is given a moment to arrive."""
-        if delivery := self._deliveries.get((name, shelf, digest)):
+        if delivery := self._deliveries.get((name, namespace, digest)):
             await asyncio.wait([delivery], timeout=READ_HEDGE_SECONDS / 2)
         return delivery is not None
 
-    async def fetch_ahead(self, shelf: VaultShelf, head: Head, length: int) -> None:
+    async def fetch_ahead(self, namespace: Namespace, head: Head, length: int) -> None:
         """Brings in the segments that a peer says lead to `head`, many at a time. Its word is only a hint."""
-        question = (shelf, head, length)
+        question = (namespace, head, length)
         attempts = (partial(peer.post, "chain", question, list[Head]) for peer in self._likeliest_first())
         with suppress(TidepoolError):
             hints = await first_success(attempts, READ_HEDGE_SECONDS)
-            await self._fetch_lacking(shelf, [hint.digest for hint in hints if hint.length > length])
+            await self._fetch_lacking(namespace, [hint.digest for hint in hints if hint.length > length])
 
-    async def refill(self, shelf: VaultShelf) -> bool:
-        """Brings in what the others have on that shelf. False if there is none, or one must push it."""
+    async def refill(self, namespace: Namespace) -> bool:
+        """Brings in what the others have on that namespace. False if there is none, or one must push it."""
         peers, done = self.peers.current(), 0
         for peer in peers:
             with suppress(TidepoolError):
-                theirs = await peer.post("list", shelf, list[Digest])
-                await self._fetch_lacking(shelf, theirs)
-                done += not await self.off_loop(self.disk.lacking, shelf, theirs)
+                theirs = await peer.post("list", namespace, list[Digest])
+                await self._fetch_lacking(namespace, theirs)
+                done += not await self.off_loop(self.disk.lacking, namespace, theirs)
         if done < len(peers):
-            self._missed(self.peers.me, shelf)
+            self._missed(self.peers.me, namespace)
         return 0 < done == len(peers)
 
-    async def _fetch_lacking(self, shelf: VaultShelf, wanted: list[Digest]) -> None:
-        lacking = iter(await self.off_loop(self.disk.lacking, shelf, wanted))
+    async def _fetch_lacking(self, namespace: Namespace, wanted: list[Digest]) -> None:
+        lacking = iter(await self.off_loop(self.disk.lacking, namespace, wanted))
 
         async def fetch() -> None:
             with suppress(TidepoolError):
                 for digest in lacking:
-                    await self.read(shelf, digest)
+                    await self.read(namespace, digest)
 
         await asyncio.gather(*(fetch() for _ in range(FETCHES_AT_ONCE)))
 
     def _likeliest_first(self) -> list[Peer]:
         return sorted(self.peers.possible_holders(), key=lambda peer: peer.name != self._last_source)
 
-    async def _recover(self, shelf: VaultShelf, digest: Digest, own_failure: TidepoolError) -> bytes:
+    async def _recover(self, namespace: Namespace, digest: Digest, own_failure: TidepoolError) -> bytes:
         peers = self._likeliest_first()
         try:
-            attempts = (partial(self._fetch, peer, shelf, digest) for peer in peers)
+            attempts = (partial(self._fetch, peer, namespace, digest) for peer in peers)
             blob = await first_success(attempts, READ_HEDGE_SECONDS)
         except TidepoolError as error:
             if error.code is not Code.NOT_FOUND:
@@ -256,19 +258,21 @@ class Replicas:
                 raise own_failure from None
             raise TidepoolError(
                 Code.NOT_FOUND,
-                f"No broker has an intact copy of {digest[:12]} in {shelf}. Unless it was just removed, an "
-                "administrator must restore the vault from a backup.",
+                f"No broker has an intact copy of {digest[:12]} in {namespace}. Unless it was just removed, "
+                "an administrator must restore the vault from a backup.",
             ) from None
-        await self._noting_a_miss(self.peers.me, shelf, self.off_loop(self.disk.put, shelf, digest, blob))
+        await self._noting_a_miss(
+            self.peers.me, namespace, self.off_loop(self.disk.put, namespace, digest, blob)
+        )
         return blob
 
-    async def _fetch(self, peer: Peer, shelf: VaultShelf, digest: Digest) -> bytes:
-        blob = await peer.get(shelf, digest)
+    async def _fetch(self, peer: Peer, namespace: Namespace, digest: Digest) -> bytes:
+        blob = await peer.get(namespace, digest)
         await self.off_loop(blobs.decode, digest, blob)
         self._last_source = peer.name
         return blob
 
-    async def _send(self, peer: Peer, shelf: VaultShelf, digest: Digest, blob: bytes) -> None:
+    async def _send(self, peer: Peer, namespace: Namespace, digest: Digest, blob: bytes) -> None:
         too_slow = TidepoolError(Code.UNAVAILABLE, f"The broker {peer.name} is not keeping up.")
         if self._backlog[peer.name] >= BACKLOG_BYTES:
             raise too_slow
@@ -278,28 +282,28 @@ class Replicas:
         try:
             async with asyncio.timeout(BLOB_SECONDS) as queueing, lane:
                 queueing.reschedule(None)  # the request has a deadline of its own
-                await peer.put(shelf, digest, blob)
+                await peer.put(namespace, digest, blob)
         except TimeoutError:
             raise too_slow from None
         finally:
             self._backlog[peer.name] -= charge
 
-    def _note_delivery(self, key: tuple[str, VaultShelf, Digest], task: asyncio.Task[str]) -> None:
+    def _note_delivery(self, key: tuple[str, Namespace, Digest], task: asyncio.Task[str]) -> None:
         self._deliveries[key] = task
         task.add_done_callback(lambda _: self._deliveries.pop(key, None))
 
-    def _start(self, name: str, shelf: VaultShelf, write: Coroutine[Any, Any, None]) -> asyncio.Task[str]:
-        task = asyncio.create_task(self._noting_a_miss(name, shelf, write))
+    def _start(self, name: str, namespace: Namespace, write: Coroutine[Any, Any, None]) -> asyncio.Task[str]:
+        task = asyncio.create_task(self._noting_a_miss(name, namespace, write))
         self._writes[task] = time.monotonic(), name
         task.add_done_callback(self._writes.pop)
         return task
 
-    async def _noting_a_miss(self, name: str, shelf: VaultShelf, write: Coroutine[Any, Any, None]) -> str:
+    async def _noting_a_miss(self, name: str, namespace: Namespace, write: Coroutine[Any, Any, None]) -> str:
         """What went wrong, if anything."""
         try:
             await write
         except TidepoolError as error:
-            self._missed(name, shelf)
+            self._missed(name, namespace)
             return error.message
         return ""
 

@@ -142,7 +142,7 @@ class _Public:
         grant, brokers = await self._vault(Vault.grant, question)
         async with self._upload(request) as blob:
             await self._patiently(
-                request, self._vault(Vault.put_part, grant.shelf, brokers, bundle, digest, blob)
+                request, self._vault(Vault.put_part, grant.namespace, brokers, bundle, digest, blob)
             )
         return json_response({})
 

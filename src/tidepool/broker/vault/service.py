@@ -14,6 +14,7 @@ from tidepool.broker.vault.contents import Contents
 from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.duty_cycle import DutyCycle
 from tidepool.broker.vault.leader_client import LeaderClient, LocalCore
+from tidepool.broker.vault.namespace import Namespace
 from tidepool.broker.vault.peers import Lines, VaultPeers
 from tidepool.broker.vault.questions import (
     Answer,
@@ -25,7 +26,6 @@ from tidepool.broker.vault.questions import (
     Question,
 )
 from tidepool.broker.vault.replicas import Replicas
-from tidepool.broker.vault.shelf import VaultShelf
 from tidepool.broker.vault.upkeep import Collector, scrub
 from tidepool.files import blobs, segments
 from tidepool.files.bundle import Manifest, parse_manifest
@@ -96,8 +96,8 @@ class Vault:
     async def waits_for_links(self) -> bool:
         return self.peers.uplinks.is_holding_back or time.monotonic() < self.replicas.awaited_at + 1
 
-    async def is_sending(self, broker: str, shelf: VaultShelf, digest: Digest) -> bool:
-        return await self.replicas.is_sending(broker, shelf, digest)
+    async def is_sending(self, broker: str, namespace: Namespace, digest: Digest) -> bool:
+        return await self.replicas.is_sending(broker, namespace, digest)
 
     async def run_id(self) -> str:
         return self.catch_up.run_id
@@ -125,21 +125,23 @@ class Vault:
             raise TidepoolError(Code.OVERLOADED, "Too much output is being read at once. Try again shortly.")
         self._output_reads += 1
         try:
-            async for piece in self._contents.output(VaultShelf.of_job(user, job), head, offset):
+            async for piece in self._contents.output(Namespace.of_job(user, job), head, offset):
                 yield piece
         finally:
             self._output_reads -= 1
 
     async def read_bundle_blob(self, grant: Grant, digest: Digest) -> bytes:
-        """Only the granted bundle is served, and never what a stale instance left on the same shelf."""
+        """Only the granted bundle is served, and never what a stale instance left on the same namespace."""
         bundle = _bundle_of(grant)
-        size = 0 if digest == bundle.digest else await self._size_of_part(grant.shelf, bundle.digest, digest)
+        size = (
+            0 if digest == bundle.digest else await self._size_of_part(grant.namespace, bundle.digest, digest)
+        )
         read = self.replicas.read_large if size > LARGE_BLOB_BYTES else self.replicas.read
-        return await read(grant.shelf, digest)
+        return await read(grant.namespace, digest)
 
     async def read_small_bundle(self, grant: Grant) -> dict[Digest, bytes]:
         """The granted bundle's blobs, if it is small and all here. Otherwise none."""
-        bundle, get = _bundle_of(grant), partial(self.replicas.disk.get, grant.shelf)
+        bundle, get = _bundle_of(grant), partial(self.replicas.disk.get, grant.namespace)
 
         def read() -> dict[Digest, bytes]:
             manifest = get(bundle.digest)
@@ -162,24 +164,24 @@ class Vault:
             await self.replicas.off_loop(blobs.decode, digest, blob)
         uncommitted = after.length + other_length - grant.committed
         _require_room("The job's output", uncommitted, grant.room + grant.disk)
-        await self.replicas.write(grant.shelf, digest, blob, brokers)
-        return self._signer.segment(grant.shelf.name, stream, before, after)
+        await self.replicas.write(grant.namespace, digest, blob, brokers)
+        return self._signer.segment(grant.namespace.name, stream, before, after)
 
     async def offer_results(
         self, grant: Grant, brokers: Brokers, digest: Digest, blob: bytes, output_length: int
     ) -> Wanted:
         manifest = await self.replicas.off_loop(parse_manifest, digest, blob)
         _require_room_for_results(grant, manifest.size, output_length)
-        if parts := await self._offer(grant.shelf, brokers, digest, blob, manifest):
+        if parts := await self._offer(grant.namespace, brokers, digest, blob, manifest):
             return Wanted(parts)
-        return Wanted((), self._signer.results(grant.shelf.name, Bundle(digest, manifest.size)))
+        return Wanted((), self._signer.results(grant.namespace.name, Bundle(digest, manifest.size)))
 
     async def put_results_part(
         self, grant: Grant, brokers: Brokers, bundle: Digest, digest: Digest, blob: bytes, output_length: int
     ) -> None:
-        size, _ = await self._contents.manifest(grant.shelf, bundle)
+        size, _ = await self._contents.manifest(grant.namespace, bundle)
         _require_room_for_results(grant, size, output_length)
-        await self.put_part(grant.shelf, brokers, bundle, digest, blob)
+        await self.put_part(grant.namespace, brokers, bundle, digest, blob)
 
     async def offer_inputs(
         self, token: str, digest: Digest, blob: bytes, as_user: UserName | None = None
@@ -194,32 +196,32 @@ class Vault:
     ) -> Wanted:
         manifest = await self.replicas.off_loop(parse_manifest, digest, blob)
         grant, brokers = await self.grant(opening(Bundle(digest, manifest.size)))
-        parts = await self._offer(grant.shelf, brokers, digest, blob, manifest)
+        parts = await self._offer(grant.namespace, brokers, digest, blob, manifest)
         if not parts:
-            await self.ask(FinishInputs(grant.shelf))
+            await self.ask(FinishInputs(grant.namespace))
         return Wanted(parts)
 
     async def put_part(
-        self, shelf: VaultShelf, brokers: Brokers, bundle: Digest, digest: Digest, blob: bytes
+        self, namespace: Namespace, brokers: Brokers, bundle: Digest, digest: Digest, blob: bytes
     ) -> None:
         """Only what the manifest names is taken, at the size that the quota was charged for."""
-        size = await self._size_of_part(shelf, bundle, digest)
+        size = await self._size_of_part(namespace, bundle, digest)
         if len(await self.replicas.off_loop(blobs.decode, digest, blob)) != size:
             raise TidepoolError(Code.INVALID, "The part is not of the size that its manifest states.")
-        await self.replicas.write(shelf, digest, blob, brokers)
+        await self.replicas.write(namespace, digest, blob, brokers)
 
     async def _offer(
-        self, shelf: VaultShelf, brokers: Brokers, digest: Digest, blob: bytes, manifest: Manifest
+        self, namespace: Namespace, brokers: Brokers, digest: Digest, blob: bytes, manifest: Manifest
     ) -> tuple[Digest, ...]:
-        lacking = await self.replicas.not_on_majority(shelf, [digest, *manifest.parts], brokers)
+        lacking = await self.replicas.not_on_majority(namespace, [digest, *manifest.parts], brokers)
         if (size := sum(manifest.parts.get(part, 0) for part in lacking)) > LARGE_BLOB_BYTES:
-            await self.replicas.require_room(shelf, size, brokers)  # before any of it is sent
+            await self.replicas.require_room(namespace, size, brokers)  # before any of it is sent
         if digest in lacking:
-            await self.replicas.write(shelf, digest, blob, brokers)
+            await self.replicas.write(namespace, digest, blob, brokers)
         return tuple(part for part in lacking if part != digest)
 
-    async def _size_of_part(self, shelf: VaultShelf, bundle: Digest, digest: Digest) -> int:
-        _, parts = await self._contents.manifest(shelf, bundle)
+    async def _size_of_part(self, namespace: Namespace, bundle: Digest, digest: Digest) -> int:
+        _, parts = await self._contents.manifest(namespace, bundle)
         if digest not in parts:
             raise TidepoolError(Code.NOT_FOUND, "The bundle has no such part.")
         return parts[digest]

@@ -10,13 +10,13 @@ from tidepool.broker.vault.contents import Contents
 from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.duty_cycle import DutyCycle
 from tidepool.broker.vault.leader_client import LeaderClient
+from tidepool.broker.vault.namespace import Namespace
 from tidepool.broker.vault.questions import AskVerdicts, CollectionVerdict
 from tidepool.broker.vault.replicas import Replicas
-from tidepool.broker.vault.shelf import VaultShelf
 from tidepool.model.errors import TidepoolError
 from tidepool.model.ids import Digest
 
-SHELVES_IN_A_QUESTION = 500
+NAMESPACES_IN_A_QUESTION = 500
 SCRUB_TURN_SECONDS = 0.02
 BETWEEN_SCRUB_TURNS = DutyCycle(factor=30, least_seconds=0, most_seconds=10)
 
@@ -30,48 +30,50 @@ class Collector:
         self._replicas = replicas
         self._contents = contents
         self._leader_client = leader_client
-        self._trimmed: dict[VaultShelf, int] = {}  # and the extent that each had then
+        self._trimmed: dict[Namespace, int] = {}  # and the extent that each had then
 
     async def round(self) -> None:
-        shelves = await self._replicas.off_loop(lambda: tuple(self._replicas.disk.shelves(_log_unlisted)))
-        for start in range(0, len(shelves), SHELVES_IN_A_QUESTION):
-            batch = shelves[start : start + SHELVES_IN_A_QUESTION]
+        namespaces = await self._replicas.off_loop(
+            lambda: tuple(self._replicas.disk.namespaces(_log_unlisted))
+        )
+        for start in range(0, len(namespaces), NAMESPACES_IN_A_QUESTION):
+            batch = namespaces[start : start + NAMESPACES_IN_A_QUESTION]
             answer = await self._leader_client.ask(AskVerdicts(batch))
             verdicts = dict(zip(batch, answer.verdicts, strict=True))
-            for shelf in await self._replicas.off_loop(self._due, verdicts):
+            for namespace in await self._replicas.off_loop(self._due, verdicts):
                 try:
-                    await self._apply(shelf, verdicts[shelf])
+                    await self._apply(namespace, verdicts[namespace])
                 except TidepoolError as error:
-                    log.warning("Keeping all of %s for now: %s", shelf, error)
+                    log.warning("Keeping all of %s for now: %s", namespace, error)
 
-    def _due(self, verdicts: dict[VaultShelf, CollectionVerdict]) -> list[VaultShelf]:
+    def _due(self, verdicts: dict[Namespace, CollectionVerdict]) -> list[Namespace]:
         return [
-            shelf
-            for shelf, verdict in verdicts.items()
-            if verdict.gone or (verdict.final_output and not self._is_trimmed(shelf))
+            namespace
+            for namespace, verdict in verdicts.items()
+            if verdict.gone or (verdict.final_output and not self._is_trimmed(namespace))
         ]
 
-    def _is_trimmed(self, shelf: VaultShelf) -> bool:
+    def _is_trimmed(self, namespace: Namespace) -> bool:
         try:
-            return self._replicas.disk.extent(shelf) == self._trimmed.get(shelf)
+            return self._replicas.disk.extent(namespace) == self._trimmed.get(namespace)
         except OSError:
             return False  # trimming it reports the trouble
 
-    async def _apply(self, shelf: VaultShelf, verdict: CollectionVerdict) -> None:
+    async def _apply(self, namespace: Namespace, verdict: CollectionVerdict) -> None:
         disk, off_loop = self._replicas.disk, self._replicas.off_loop
         if verdict.gone:
-            self._trimmed.pop(shelf, None)
-            await off_loop(disk.remove, shelf)
+            self._trimmed.pop(namespace, None)
+            await off_loop(disk.remove, namespace)
         elif verdict.final_output:
-            keep = await self._contents.referred_to(shelf, verdict.final_output, verdict.results)
-            before = await off_loop(disk.extent, shelf)
-            await off_loop(disk.trim, shelf, keep)
-            if await off_loop(disk.extent, shelf) == before:  # or it is seen to again, for a late arrival
-                self._trimmed[shelf] = before
+            keep = await self._contents.referred_to(namespace, verdict.final_output, verdict.results)
+            before = await off_loop(disk.extent, namespace)
+            await off_loop(disk.trim, namespace, keep)
+            if await off_loop(disk.extent, namespace) == before:  # or it is seen to again, for a late arrival
+                self._trimmed[namespace] = before
 
 
 class _Mended(NamedTuple):
-    """A shelf after its repair. Once it is trimmed, new damage may be as large, but leaves fewer blobs."""
+    """A namespace after its repair. Once trimmed, new damage may be as large, but leaves fewer blobs."""
 
     damaged_bytes: int
     blobs: int
@@ -79,7 +81,7 @@ class _Mended(NamedTuple):
 
 async def scrub(
     replicas: Replicas,
-    known_damage: dict[VaultShelf, _Mended] | None = None,
+    known_damage: dict[Namespace, _Mended] | None = None,
     cycle: DutyCycle = BETWEEN_SCRUB_TURNS,
 ) -> None:
     """Verify every blob once, and replace a damaged one from another broker.
@@ -99,28 +101,32 @@ async def scrub(
 
 
 def _log_unlisted(error: OSError) -> None:
-    log.error("Cannot list a folder of shelves: %s", error)
+    log.error("Cannot list a folder of namespaces: %s", error)
 
 
 class _Damage(NamedTuple):
-    shelf: VaultShelf
+    namespace: Namespace
     digest: Digest | None  # or it is in the pack, where a damaged record has no name
     bytes_in_pack: int = 0
 
 
-def _inspect(disk: Disk, known_damage: dict[VaultShelf, _Mended]) -> Iterator[_Damage | None]:
+def _inspect(disk: Disk, known_damage: dict[Namespace, _Mended]) -> Iterator[_Damage | None]:
     """One finding for each file."""
-    for shelf in disk.shelves(_log_unlisted):
+    for namespace in disk.namespaces(_log_unlisted):
         try:
-            for digest in disk.unpacked(shelf):
-                yield _Damage(shelf, digest) if disk.is_damaged(shelf, digest) else None
-            damaged_bytes, known = disk.damage_in_pack(shelf), known_damage.get(shelf)
+            for digest in disk.unpacked(namespace):
+                yield _Damage(namespace, digest) if disk.is_damaged(namespace, digest) else None
+            damaged_bytes, known = disk.damage_in_pack(namespace), known_damage.get(namespace)
             if not damaged_bytes:
-                known_damage.pop(shelf, None)
-            elif not known or damaged_bytes != known.damaged_bytes or len(disk.digests(shelf)) < known.blobs:
-                yield _Damage(shelf, None, damaged_bytes)
+                known_damage.pop(namespace, None)
+            elif (
+                not known
+                or damaged_bytes != known.damaged_bytes
+                or len(disk.digests(namespace)) < known.blobs
+            ):
+                yield _Damage(namespace, None, damaged_bytes)
         except OSError as error:
-            log.error("Cannot check %s: %s", shelf, error)
+            log.error("Cannot check %s: %s", namespace, error)
         yield None
 
 
@@ -133,14 +139,14 @@ def _for_a_while(findings: Iterator[_Damage | None]) -> list[_Damage | None]:
     return found
 
 
-async def _repair(replicas: Replicas, damage: _Damage, known_damage: dict[VaultShelf, _Mended]) -> None:
+async def _repair(replicas: Replicas, damage: _Damage, known_damage: dict[Namespace, _Mended]) -> None:
     try:
         if damage.digest:
-            await replicas.read(damage.shelf, damage.digest)
+            await replicas.read(damage.namespace, damage.digest)
             return
-        if not await replicas.refill(damage.shelf):  # then the others are made to compare, and push
-            log.error("Part of %s is torn or rotten, and may not have been replaced.", damage.shelf)
-        digests = await replicas.off_loop(replicas.disk.digests, damage.shelf)
-        known_damage[damage.shelf] = _Mended(damage.bytes_in_pack, len(digests))
+        if not await replicas.refill(damage.namespace):  # then the others are made to compare, and push
+            log.error("Part of %s is torn or rotten, and may not have been replaced.", damage.namespace)
+        digests = await replicas.off_loop(replicas.disk.digests, damage.namespace)
+        known_damage[damage.namespace] = _Mended(damage.bytes_in_pack, len(digests))
     except TidepoolError as error:
-        log.error("A damaged blob in %s could not be replaced: %s", damage.shelf, error)
+        log.error("A damaged blob in %s could not be replaced: %s", damage.namespace, error)

@@ -1,7 +1,7 @@
-"""A shelf is the unit of ownership and collection: one job's output and results, or one upload of inputs.
+"""A namespace is the unit of ownership and collection: one job's output and results, or one upload of inputs.
 
-Neither a job's id nor an upload's number is ever reused. So once the ledger has let a shelf go, that stays
-true, and a broker may delete it however late it hears (rule 14).
+Neither a job's id nor an upload's number is ever reused. So once the ledger has let a namespace go, that
+stays true, and a broker may delete it however late it hears (rule 14).
 """
 
 import re
@@ -25,14 +25,14 @@ _IS_NAME = {
 }
 
 
-class VaultShelf(Struct, frozen=True, array_like=True, gc=False):
+class Namespace(Struct, frozen=True, array_like=True, gc=False):
     user: UserName
     section: Section
     name: str
 
     def __post_init__(self) -> None:
         if not (_is_user(self.user) and _IS_NAME[self.section](self.name)):
-            raise ValueError("that is not the name of a shelf")
+            raise ValueError("that is not the name of a namespace")
 
     def __str__(self) -> str:
         return f"{self.user}/{self.section}/{self.name}"
@@ -47,6 +47,6 @@ class VaultShelf(Struct, frozen=True, array_like=True, gc=False):
 
     @property
     def upload(self) -> tuple[Digest, int]:
-        """The bundle and the number of a shelf of inputs."""
+        """The bundle and the number of a namespace of inputs."""
         number, _, bundle = self.name.partition("-")
         return bundle, int(number)
