@@ -32,7 +32,7 @@ from tidepool.host.instance.worker import Worker
 from tidepool.host.instance.workplace import Services, Workplace
 from tidepool.host.lending import footprint
 from tidepool.host.runtime.process import ProcessRuntime
-from tidepool.host.shelf import HostShelf
+from tidepool.host.store_adapter import StoreAdapter
 from tidepool.model.host_messages import Prepare
 from tidepool.model.job import Checkpoint, JobRecord, JobState, Output
 from tidepool.model.spec import JobSpec
@@ -51,11 +51,13 @@ class Bench:
         self._holder = CopyStore(top / "holder", 2**50)
         self._heard: dict[type, asyncio.Queue[Any]] = defaultdict(asyncio.Queue)
         self._row = ""
-        shelf = HostShelf(self.store, tasks.create_task, self._hear, lambda job: True)
-        shelf.divide_memory(memory)
+        adapter = StoreAdapter(self.store, tasks.create_task, self._hear, lambda job: True)
+        adapter.divide_memory(memory)
         http = vault = cast(Any, None)  # the job has no inputs and prints nothing
         inputs = Inputs(top / "inputs", http, vault, tasks.create_task)
-        services = Services(top, ProcessRuntime(), shelf, inputs, vault, tasks.create_task, self._hear, print)
+        services = Services(
+            top, ProcessRuntime(), adapter, inputs, vault, tasks.create_task, self._hear, print
+        )
         order = Prepare(JOB, JobRecord(JOB, "bench", 1, JobState.QUEUED, spec.needs), spec)
         self.worker = Worker(Workplace(services, TICKET, order))
 

@@ -25,7 +25,7 @@ from tidepool.host.memory import Memory
 from tidepool.host.peers import COPY_PATH, HostPeers
 from tidepool.host.runtime.interface import Runtime
 from tidepool.host.runtime.safe_points import offered_features
-from tidepool.host.shelf import HostShelf
+from tidepool.host.store_adapter import StoreAdapter
 from tidepool.host.tasks import in_thread
 from tidepool.host.vault import VaultClient
 from tidepool.model.errors import TidepoolError
@@ -69,19 +69,19 @@ class Agent:
         self.port = 0
         self.advertise: Address | None = None
         self.link = Link(http, memory, brokers, self)
-        self.shelf = HostShelf(store, self.spawn, self.tell, core.has_any_of)
+        self.adapter = StoreAdapter(store, self.spawn, self.tell, core.has_any_of)
         self._core = core
         self._memory = memory
         self._group = group
         throttle = Throttle(core.offer.network_rate)
         vault = VaultClient(to_vault, self.link.brokers, throttle=throttle, near=self.link.near_brokers)
         self._inputs = Inputs(work / "inputs", http, vault, self.spawn, throttle, on_damage)
-        self._peers = HostPeers(http, self.shelf, self.spawn, self.tell, throttle)
+        self._peers = HostPeers(http, self.adapter, self.spawn, self.tell, throttle)
         self._services = Services(
-            work, runtime, self.shelf, self._inputs, vault, self.spawn, self.tell, on_damage
+            work, runtime, self.adapter, self._inputs, vault, self.spawn, self.tell, on_damage
         )
         self._exports = Exports(
-            work / "exports", self.shelf, vault, self.spawn, self.link.send, core.would_write
+            work / "exports", self.adapter, vault, self.spawn, self.link.send, core.would_write
         )
         self._workers: dict[Ticket, Worker] = {}
         self._tasks: set[asyncio.Task[None]] = set()
@@ -98,7 +98,7 @@ class Agent:
         return self._core.instances > 0
 
     def status(self, written: int, in_cgroups: bool) -> Status:
-        core, used = self._core, self.shelf.store.used()
+        core, used = self._core, self.adapter.store.used()
         return Status(core.reason, core.instances, used, self.link.is_connected, written, in_cgroups)
 
     def routes(self) -> list[web.RouteDef]:
@@ -149,10 +149,10 @@ class Agent:
         for effect in self._core.handle(event, time.monotonic()):
             self._do(effect)
         if isinstance(event, News) and (event.record is None or event.record.state in FINAL_STATES):
-            self.shelf.tidy(event.job)
+            self.adapter.tidy(event.job)
         if isinstance(event, events.Damaged):  # whoever found it may go on reading for a long time
             for job, checkpoint in self._core.copies():
-                if not self.shelf.will_keep(job, checkpoint):
+                if not self.adapter.will_keep(job, checkpoint):
                     self.tell(events.CopyDamaged(job, checkpoint))
         if isinstance(event, events.Lending):
             self.link.set_present(event.serving)
@@ -191,19 +191,21 @@ class Agent:
             case effects.CancelTransfer():
                 self._peers.cancel(effect.job, effect.id)
             case effects.DropCopy():
-                self.shelf.drop(effect.job, effect.checkpoint)
+                self.adapter.drop(effect.job, effect.checkpoint)
             case effects.PersistCopy():
-                self.spawn(self.shelf.persist(effect.job, effect.checkpoint))
+                self.spawn(self.adapter.persist(effect.job, effect.checkpoint))
             case effects.VerifyCopy():
-                self.spawn(self.shelf.verify(effect.job, effect.checkpoint))
+                self.spawn(self.adapter.verify(effect.job, effect.checkpoint))
             case _:
                 assert_never(effect)
 
     def _divide_disk(self) -> None:
-        lent, store = self._core.offer.total.disk, self.shelf.store
-        store.set_limit(max(self._core.store_bytes - self._exports.disk_bytes - self.shelf.overflow_bytes, 0))
-        self.shelf.divide_memory(self._core.draft_bytes)
-        self.shelf.keep_to_limits()
+        lent, store = self._core.offer.total.disk, self.adapter.store
+        store.set_limit(
+            max(self._core.store_bytes - self._exports.disk_bytes - self.adapter.overflow_bytes, 0)
+        )
+        self.adapter.divide_memory(self._core.draft_bytes)
+        self.adapter.keep_to_limits()
         self._inputs.trim(lent // INPUTS_SHARE_OF_DISK, store.room() // 2, self._core.has_any_of)
 
     def _set_alarm(self) -> None:

@@ -11,7 +11,7 @@ from tidepool.checkpoint.errors import NoCopy, NoRoom
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.files.pack import pack_whole
 from tidepool.host.retry import with_retries
-from tidepool.host.shelf import HostShelf
+from tidepool.host.store_adapter import StoreAdapter
 from tidepool.host.tasks import Spawn, in_thread, uninterrupted
 from tidepool.host.vault import VaultClient
 from tidepool.model.errors import Code, TidepoolError
@@ -36,7 +36,7 @@ class Exports:
     def __init__(
         self,
         folder: Path,
-        shelf: HostShelf,
+        adapter: StoreAdapter,
         vault: VaultClient,
         spawn: Spawn,
         send: Callable[[ExportEnded], None],
@@ -44,7 +44,7 @@ class Exports:
     ) -> None:
         self.disk_bytes = 0  # of the lent disk, for the checkpoints that are written out
         self._folder = folder
-        self._shelf = shelf
+        self._adapter = adapter
         self._vault = vault
         self._spawn = spawn
         self._send = send
@@ -85,14 +85,14 @@ class Exports:
             return ExportEnded(order.job, order.id, None, "" if is_ours else str(error), is_hopeless)
 
     async def _upload(self, order: Export, pacer: Pacer) -> Origin:
-        store, size = self._shelf.store, self._shelf.store.sizes(order.job, order.checkpoint)[0]
+        store, size = self._adapter.store, self._adapter.store.sizes(order.job, order.checkpoint)[0]
         if size > store.room() - self.disk_bytes or not self._would_write(size):
             raise NoRoom("The host that holds it may not write it out just now.")
         self._count += 1
         directory = self._folder / str(self._count)
         self.disk_bytes += size
         try:
-            with self._shelf.noticing_damage(order.job):
+            with self._adapter.noticing_damage(order.job):
                 await in_thread(store.materialise, order.job, order.checkpoint, directory)
             packed = await in_thread(pack_whole, directory)
             await with_retries(order.job, lambda: self._vault.upload_checkpoint(order.job, packed, pacer))

@@ -18,7 +18,7 @@ from tidepool.checkpoint.exchange import Bounds
 from tidepool.host.core.events import TransferEnded
 from tidepool.host.lending.throttle import Throttle
 from tidepool.host.pipe import STALL_SECONDS, Socket, open_pipe
-from tidepool.host.shelf import HostShelf
+from tidepool.host.store_adapter import StoreAdapter
 from tidepool.host.tasks import Spawn, Tell
 from tidepool.model.fleet import Peer
 from tidepool.model.formats import Format
@@ -60,14 +60,14 @@ class HostPeers:
     def __init__(
         self,
         http: aiohttp.ClientSession,
-        shelf: HostShelf,
+        adapter: StoreAdapter,
         spawn: Spawn,
         tell: Tell,
         throttle: Throttle | None = None,
     ) -> None:
         self._throttle = throttle
         self._http = http
-        self._shelf = shelf
+        self._adapter = adapter
         self._spawn = spawn
         self._tell = tell
         self._sessions: dict[tuple[JobId, str], _Session] = {}
@@ -75,7 +75,7 @@ class HostPeers:
 
     def begin(self, order: Transfer, sending: bool) -> None:
         self._sessions[order.job, order.id] = session = _Session(order, sending, Pacer(order.rate))
-        session.is_relay = sending and not self._shelf.will_keep(order.job, order.checkpoint)
+        session.is_relay = sending and not self._adapter.will_keep(order.job, order.checkpoint)
         session.task = self._spawn(self._run(session))
         self._ordered.set()
         self._ordered.clear()
@@ -109,9 +109,9 @@ class HostPeers:
         return socket
 
     async def _run(self, session: _Session) -> None:
-        order, arrivals = session.order, self._shelf.store.arrivals
+        order, arrivals = session.order, self._adapter.store.arrivals
         with nullcontext() if session.sending else arrivals.expecting(order.job, order.checkpoint):
-            await self._shelf.open_for(order.job)
+            await self._adapter.open_for(order.job)
             await self._connect_and_move(session)
 
     async def _connect_and_move(self, session: _Session) -> None:
@@ -131,11 +131,11 @@ class HostPeers:
             self._end(session, TransferFault.BROKEN if refused else TransferFault.UNREACHABLE)
 
     async def _move(self, session: _Session, pipe: transfer.Pipe) -> TransferFault | None:
-        order, store = session.order, self._shelf.store
+        order, store = session.order, self._adapter.store
         bounds = Bounds(order.size, order.limit) if order.limit else transfer.UNBOUNDED
         bounds = bounds._replace(in_memory=order.in_memory)
         try:
-            with self._shelf.noticing_damage(order.job):
+            with self._adapter.noticing_damage(order.job):
                 if session.sending:
                     await transfer.send(store, order.job, order.checkpoint, pipe, lambda: session.pacer.rate)
                 else:
@@ -156,12 +156,12 @@ class HostPeers:
         current = self._sessions.get((order.job, order.id)) is session
         if current:
             del self._sessions[order.job, order.id]
-        copy = self._shelf.describe(order.job, order.checkpoint)
-        has_come = self._shelf.will_keep(order.job, order.checkpoint) and copy.in_memory <= order.in_memory
+        copy = self._adapter.describe(order.job, order.checkpoint)
+        has_come = self._adapter.will_keep(order.job, order.checkpoint) and copy.in_memory <= order.in_memory
         if has_come and not session.sending:
             self._tell(TransferEnded(order.job, order.id, None, copy))
             if fault is None:
-                self._spawn(self._shelf.read_ahead(order.job, order.checkpoint))
+                self._spawn(self._adapter.read_ahead(order.job, order.checkpoint))
         elif current and fault is TransferFault.BAD_SOURCE and session.is_relay:
             self._tell(
                 TransferEnded(order.job, order.id, TransferFault.BROKEN)

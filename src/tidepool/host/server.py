@@ -35,7 +35,7 @@ from tidepool.host.runtime import cgroups
 from tidepool.host.runtime.choice import Runtimes
 from tidepool.host.runtime.host_disk import HostDisk
 from tidepool.host.runtime.interface import Runtime
-from tidepool.host.shelf import verify_what_is_left
+from tidepool.host.store_adapter import verify_what_is_left
 from tidepool.host.tasks import in_thread
 from tidepool.model.errors import TidepoolError
 from tidepool.net.http import client_session, serve
@@ -107,7 +107,7 @@ async def _serve(folder: Folder, tls: NodeTls, agent: Agent, meter: WriteMeter, 
             if folder.host.stay_awake:
                 agent.spawn(awake.keep())
             agent.spawn(agent.link.keep_connected())
-            agent.spawn(agent.shelf.keep_swept())
+            agent.spawn(agent.adapter.keep_swept())
             try:
                 await asyncio.Future()
             finally:
@@ -119,7 +119,7 @@ async def _keep_measuring(agent: Agent, disk: HostDisk, lent: int) -> None:
     while True:
         usable = 0
         with suppress(OSError):
-            usable, overcommitted = disk.usable(agent.shelf.store.used())
+            usable, overcommitted = disk.usable(agent.adapter.store.used())
             agent.tell(events.DiskMeasured(usable, overcommitted))
         await asyncio.sleep(MEASURE_DISK_SECONDS if usable >= lent else MEASURE_SHORT_DISK_SECONDS)
 

@@ -28,10 +28,10 @@ RECLAIMED_BYTES = 64 * 2**20  # more held memory than this does not outlast its 
 
 
 async def restore(place: Workplace, origin: Checkpoint) -> Manifest:
-    shelf = place.services.shelf
-    with shelf.noticing_damage(place.job):
-        manifest = await in_thread(shelf.store.manifest, place.job, origin)
-        covered = await in_thread(shelf.store.materialise, place.job, origin, place.directory)
+    adapter = place.services.adapter
+    with adapter.noticing_damage(place.job):
+        manifest = await in_thread(adapter.store.manifest, place.job, origin)
+        covered = await in_thread(adapter.store.materialise, place.job, origin, place.directory)
     if covered != _covering(place.order.record.output):
         raise TidepoolError(Code.INVALID, "The saved checkpoint does not go with the committed output.")
     return manifest
@@ -52,10 +52,10 @@ async def end_tracking(place: Workplace, tracker: Tracker) -> None:
 
 
 def _withdraw(place: Workplace, tracker: Tracker) -> None:
-    shelf = place.services.shelf
-    with shelf.noticing_damage(place.job):
+    adapter = place.services.adapter
+    with adapter.noticing_damage(place.job):
         for checkpoint in tracker.checkpoints():
-            shelf.store.take_back(place.job, checkpoint)
+            adapter.store.take_back(place.job, checkpoint)
 
 
 def lay_over(capture: Capture, folder: Path) -> None:
@@ -76,7 +76,7 @@ class Save(ExitStack):
         self._place = place
         self._tracker = tracker
         self._order = order
-        self._shelf = place.services.shelf
+        self._adapter = place.services.adapter
         self._taken: tuple[Capture, OutputPositions] | None = None
         self._sequel: Future[Path | None] | None = None
         self._trouble = "The job would not stay stopped."
@@ -104,9 +104,9 @@ class Save(ExitStack):
             self.discard()
 
     async def take(self, positions: OutputPositions) -> None:
-        place, memory = self._place, self._shelf.memory_for(self._tracker)
+        place, memory = self._place, self._adapter.memory_for(self._tracker)
         unused = place.order.record.needs.disk if place.memory_room else 0  # which is set aside all the same
-        limits = Limits(memory, self._shelf.store.room() + unused)
+        limits = Limits(memory, self._adapter.store.room() + unused)
         if self._tracker.is_crowded(memory):  # by a draft, which a peer has too
             _withdraw(place, self._tracker)
 
@@ -149,9 +149,9 @@ class Save(ExitStack):
     async def _seal(
         self, capture: Capture, output: Output, receipts: tuple[SegmentReceipt, ...], cost: SaveCost
     ) -> None:
-        order, shelf = self._order, self._shelf
+        order, adapter = self._order, self._adapter
         snapshot, sealed = await in_thread(capture.seal, order.epoch, order.number, _covering(output))
-        shelf.store.lend(order.job, snapshot)
+        adapter.store.lend(order.job, snapshot)
         proposal = Proposal(
             checkpoint=sealed.checkpoint,
             output=output,

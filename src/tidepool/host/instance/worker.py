@@ -109,7 +109,7 @@ class Worker:
 
     async def _prepare(self, memory_room: int) -> None:
         place, services = self.place, self._services
-        await services.shelf.open_for(place.job)
+        await services.adapter.open_for(place.job)
         await place.make_directory(memory_room)
         place.mounts = await place.borrowed.enter_async_context(services.inputs.mounts(place.order))
         manifest = None
@@ -270,7 +270,7 @@ class Worker:
         await self.place.borrowed.aclose()
         if freeing:
             await freeing
-        self._services.shelf.tidy(self.place.job)
+        self._services.adapter.tidy(self.place.job)
 
 
 def cause_of(error: TidepoolError | OSError, prepared: bool) -> Cause:

@@ -11,7 +11,7 @@ from tidepool.host.inputs import Inputs, Mounts
 from tidepool.host.instance.output import Spool
 from tidepool.host.runtime.host_disk import Space
 from tidepool.host.runtime.interface import Launch, Runtime, Use
-from tidepool.host.shelf import HostShelf
+from tidepool.host.store_adapter import StoreAdapter
 from tidepool.host.tasks import Spawn, Tell, in_thread
 from tidepool.host.vault import VaultClient
 from tidepool.model.host_messages import UNGRANTED_RATE, Prepare
@@ -24,7 +24,7 @@ from tidepool.net.pacer import Pacer
 class Services:
     work: Path
     runtime: Runtime
-    shelf: HostShelf
+    adapter: StoreAdapter
     inputs: Inputs
     vault: VaultClient
     spawn: Spawn

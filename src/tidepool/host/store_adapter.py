@@ -33,7 +33,7 @@ async def verify_what_is_left(store: CopyStore) -> list[tuple[JobId, Copy]]:
     ]
 
 
-class HostShelf:
+class StoreAdapter:
     def __init__(self, store: CopyStore, spawn: Spawn, tell: Tell, is_held: Callable[[JobId], bool]) -> None:
         self.store = store
         self._spawn = spawn
