@@ -30,13 +30,13 @@ from tidepool.host.memory import Memory
 from tidepool.model.fleet import Offer
 from tidepool.model.host_messages import (
     AskTail,
-    Drain,
     Export,
     Hello,
     Holding,
     JobOrder,
     News,
     Prepare,
+    SetResultRate,
     ShareInputs,
     Transfer,
     TransferFailed,
@@ -128,7 +128,7 @@ class ImitatedHost:
             if self._proposed and order.record and order.record.checkpoint == self._proposed:
                 self._note("save", order.job, self._proposed.epoch, self._proposed.number)
                 self._proposed = None
-        if not isinstance(order, ShareInputs | Drain | AskTail | Export):
+        if not isinstance(order, ShareInputs | SetResultRate | AskTail | Export):
             self._tell(order)
 
     def stand_down(self) -> None:

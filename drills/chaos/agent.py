@@ -17,12 +17,12 @@ from tidepool.host.core import effects, events
 from tidepool.host.memory import WRITE_EVERY_SECONDS
 from tidepool.model.host_messages import (
     AskTail,
-    Drain,
     Export,
     Holding,
     JobOrder,
     News,
     Prepare,
+    SetResultRate,
     ShareInputs,
     Stocked,
     TransferFailed,
@@ -53,7 +53,7 @@ class Agent(Shell):
             self.process.spawn(self._stock, order)
         elif isinstance(order, Export):
             self._exports.obey(order)
-        elif not isinstance(order, ShareInputs | Drain | AskTail):
+        elif not isinstance(order, ShareInputs | SetResultRate | AskTail):
             self.tell(order)
 
     def tell(self, event: events.Event) -> None:

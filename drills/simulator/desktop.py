@@ -27,9 +27,9 @@ from tidepool.host.store_adapter import LEAST_HELD_BYTES
 from tidepool.model.fleet import Offer
 from tidepool.model.host_messages import (
     UNGRANTED_RATE,
-    Drain,
     Holding,
     Prepare,
+    SetResultRate,
     TransferFailed,
     TransferFault,
     Vitals,
@@ -165,7 +165,7 @@ class Desktop:
         """At once, unless it is paused."""
         self._if_alive(self._boots, self.handle, (event,))
 
-    def drain(self, order: Drain) -> None:
+    def drain(self, order: SetResultRate) -> None:
         for run in self.runs.values():
             if run.job == order.job:
                 run.pace(order.rate)

@@ -27,9 +27,9 @@ from tidepool.model.host_messages import (
     BUSY_BEAT_SECONDS,
     IDLE_BEAT_SECONDS,
     SILENCE_SECONDS,
-    Drain,
     Holding,
     JobOrder,
+    SetResultRate,
     ShareInputs,
     TransferFailed,
     Vitals,
@@ -131,7 +131,7 @@ class Pool:
 
     def _deliver(self, host: str, order: JobOrder) -> None:
         desktop = self.desktops[host]
-        if desktop.connected and isinstance(order, Drain):
+        if desktop.connected and isinstance(order, SetResultRate):
             desktop.drain(order)
         elif desktop.connected and not isinstance(order, ShareInputs):
             desktop.handle(cast(events.Order, order))

@@ -31,13 +31,13 @@ from tidepool.host.vault import VaultClient
 from tidepool.model.errors import TidepoolError
 from tidepool.model.host_messages import (
     AskTail,
-    Drain,
     Export,
     Hello,
     Holding,
     JobOrder,
     News,
     Prepare,
+    SetResultRate,
     ShareInputs,
     Stocked,
     Tail,
@@ -125,7 +125,7 @@ class Agent:
             self._memory.witness(order.stamp)
         if isinstance(order, ShareInputs):
             self._inputs.permit(order)
-        elif isinstance(order, Drain):
+        elif isinstance(order, SetResultRate):
             for worker in self._workers.values():
                 if worker.place.job == order.job:
                     worker.place.results_pacer.rate = order.rate

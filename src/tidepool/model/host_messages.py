@@ -178,7 +178,7 @@ class ShareInputs(Message, frozen=True):
     host: HostName
 
 
-class Drain(Message, frozen=True):
+class SetResultRate(Message, frozen=True, tag="Drain"):
     """The rate at which the job's results may go to the vault. Until it is told, a host trickles them."""
 
     job: JobId
@@ -282,7 +282,18 @@ class Tail(Message, frozen=True):
 
 JobReport: TypeAlias = Holding | TransferFailed | Tail | ExportEnded
 JobOrder: TypeAlias = (
-    News | Prepare | ShareInputs | Drain | Discard | Due | Transfer | Persist | Abort | Ask | AskTail | Export
+    News
+    | Prepare
+    | ShareInputs
+    | SetResultRate
+    | Discard
+    | Due
+    | Transfer
+    | Persist
+    | Abort
+    | Ask
+    | AskTail
+    | Export
 )
 FromHost: TypeAlias = Hello | Beat | Vitals | Stocked | JobReport
 ToHost: TypeAlias = Welcome | Summons | TurnAway | Beat | JobOrder

@@ -7,7 +7,7 @@ that they outlast it.
 from dataclasses import dataclass
 from functools import partial
 
-from tidepool.model.host_messages import Drain, Phase
+from tidepool.model.host_messages import Phase, SetResultRate
 from tidepool.policy.bandwidth import Flow, Priority
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
@@ -54,4 +54,4 @@ class Results:
             state.links.rerank(flow, flow.priority, int(upload.granted_bytes * tuning.band_ratio))
         if flow.rate:
             state.clock.again_in((1 + flow.size - upload.granted_bytes) / flow.rate)
-        state.order(runner, Drain(job.id, flow.rate or tuning.trickle_rate))
+        state.order(runner, SetResultRate(job.id, flow.rate or tuning.trickle_rate))
