@@ -28,7 +28,8 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     handshake_seconds: float = 0.03
     talk_per_end: float = 0.015  # a connection, and the reports around it
     wire_per_gb: float = 1.52  # at each end
-    check_per_gb: float = 2.0  # to rebuild and hash the blocks that have a changed page
+    check_per_gb: float = 1.65  # to rebuild and hash the blocks that have a changed page
+    take_per_gb: float = 5.5  # of what arrives, most of it for new pages in the cache
     tables_per_gb: float = 0.015  # of the whole state
     write_per_gb: float = 0.23
     written_per_byte_changed: float = 1.25  # compaction included
@@ -44,8 +45,8 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     agent_start: float = 1.0
 
     # Who pays for the agent's CPU
-    watch_share: float = 0.002  # of a core, for each running job
-    spare_core_loss: float = 0.02  # the share of it that jobs lose, though a core is free
+    watch_share: float = 0.005  # of a core, for each running job
+    spare_core_loss: float = 0.05  # the share of it that jobs lose, though a core is free
 
     # Bytes written back for each that a job changes in a directory on the disk. Large folios go whole.
     write_back_amplification: float = 120.0
@@ -71,7 +72,15 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
         return self.talk_per_end + self.wire_per_gb * size / GB
 
     def receive(self, state: Amount, size: Amount) -> Amount:
-        return self.send(size) + (self.check_per_gb * touched(state, size) + self.tables_per_gb * state) / GB
+        return (
+            self.send(size)
+            + (
+                self.check_per_gb * touched(state, size)
+                + self.take_per_gb * size
+                + self.tables_per_gb * state
+            )
+            / GB
+        )
 
     def written(self, state: Amount, changed: Amount) -> Amount:
         return self.written_per_byte_changed * changed + self.written_per_byte_of_state * state

@@ -31,6 +31,7 @@ from tidepool.model.host_messages import (
     JobOrder,
     SetResultRate,
     ShareInputs,
+    Transfer,
     TransferFailed,
     Vitals,
 )
@@ -133,6 +134,8 @@ class Pool:
         desktop = self.desktops[host]
         if desktop.connected and isinstance(order, SetResultRate):
             desktop.drain(order)
+        elif desktop.connected and isinstance(order, Transfer) and order.id in desktop.carriages:
+            self.transfers.set_rate(desktop, order.id, order.rate)  # all that its core would do
         elif desktop.connected and not isinstance(order, ShareInputs):
             desktop.handle(cast(events.Order, order))
 

@@ -17,12 +17,13 @@ from typing import NamedTuple
 import click
 from msgspec.structs import replace
 
-from drills.scenario import Scenario, read_scenario
+from drills.scenario import Churn, Scenario, read_scenario
 from drills.simulator import tables
 from drills.simulator.accounts import HOUR
 from drills.simulator.baselines.plans import PLANS, plan_for
 from drills.simulator.costs import Costs
 from drills.simulator.slices import WARM_UP_HOURS, Slice, changed, play_slice
+from drills.trace import outages
 from tidepool.policy.tuning import Tuning
 
 SCENARIOS = Path(__file__).parents[1] / "scenarios"
@@ -41,24 +42,25 @@ class Variant(NamedTuple):
     file: str
     effort: float = 1.0  # for an hour of it, against the reference pool
     hours: int = 168
+    outage_hours: int = 0  # of each seed, in which `--at-outages` finds enough of them
 
 
 VARIANTS = {
     "reference": Variant("reference"),
     "ragged": Variant("ragged"),
-    "programs": Variant("programs", 0.6),
+    "programs": Variant("programs", 0.7),
     "thin": Variant("thin"),
     "reboot": Variant("reboot"),
-    "three-labs": Variant("surprise-building"),
-    "shared-power": Variant("shared-power"),
-    "blackout": Variant("blackout"),
+    "three-labs": Variant("surprise-building", outage_hours=56),
+    "shared-power": Variant("shared-power", outage_hours=56),
+    "blackout": Variant("blackout", outage_hours=168),
     "full": Variant("full", 2.0, 24),
     "whole": Variant("whole", 4.0, 24),
     "whole-14": Variant("whole-14", 4.0, 24),
     "surprise": Variant("surprise"),
     "small": Variant("small", 0.15),
-    "small-whole": Variant("small-whole", 0.7, 24),
-    "small-whole-14": Variant("small-whole-14", 0.7, 24),
+    "small-whole": Variant("small-whole", 1.0, 24),
+    "small-whole-14": Variant("small-whole-14", 1.0, 24),
 }
 USUAL = list(VARIANTS)[:11]
 
@@ -67,6 +69,7 @@ class Task(NamedTuple):
     variant: str
     policy: str
     piece: Slice
+    is_at_outage: bool = False
 
     @property
     def effort(self) -> float:
@@ -79,8 +82,8 @@ class Task(NamedTuple):
 
 
 def scenario_of(variant: str, hours: int) -> Scenario:
-    """It lasts an hour longer, since a backlog is withdrawn at its end."""
-    return replace(read_scenario(SCENARIOS / f"{VARIANTS[variant].file}.toml"), duration=(hours + 1) * HOUR)
+    """It lasts a little longer, since a backlog is withdrawn at its end."""
+    return replace(read_scenario(SCENARIOS / f"{VARIANTS[variant].file}.toml"), duration=(hours + 2) * HOUR)
 
 
 @click.command()
@@ -95,6 +98,9 @@ def scenario_of(variant: str, hours: int) -> Scenario:
     "--hours", type=click.IntRange(1), help="Of each seed. By default a week, or a day of Full and Whole."
 )
 @click.option("--warm-up", default=WARM_UP_HOURS, help="Hours before each slice.")
+@click.option(
+    "--at-outages", is_flag=True, help="Of Three labs and Blackout, run only the hours of power-offs."
+)
 @click.option("--tune", multiple=True, metavar="KEY=VALUE", help="Change one of Tidepool's figures.")
 @click.option("--cost", multiple=True, metavar="KEY=VALUE")
 @click.option("--cores", type=click.IntRange(1), default=os.cpu_count(), help="Of each machine.")
@@ -109,6 +115,7 @@ def main(
     first: int,
     hours: int | None,
     warm_up: int,
+    at_outages: bool,
     tune: tuple[str, ...],
     cost: tuple[str, ...],
     cores: int,
@@ -125,13 +132,13 @@ def main(
     for variant in variants:
         for index, seed in enumerate(seeds):
             begin = first + index * HOURS_BETWEEN_SEEDS
-            end = begin + (hours or VARIANTS[variant].hours)
+            outage_hours = VARIANTS[variant].outage_hours * at_outages
+            end = begin + (outage_hours or hours or VARIANTS[variant].hours)
             scenario = scenario_of(variant, end)
             for policy in policies:
                 settings = tuning if policy == TIDEPOOL else plan_for(policy, variant)
-                runs.append(
-                    Task(variant, policy, Slice(scenario, seed, settings, costs, begin, end, warm_up))
-                )
+                run = Task(variant, policy, Slice(scenario, seed, settings, costs, begin, end, warm_up))
+                runs += _at_outages(run) if outage_hours else [run]
     lanes = share_out(runs, cores * machines)[machine::machines]
     folder.mkdir(parents=True, exist_ok=True)
     os.environ.update(WORKERS_ENVIRONMENT)
@@ -143,18 +150,36 @@ def main(
         raise click.ClickException(f"{failures} slices failed.")
 
 
+def _at_outages(run: Task) -> list[Task]:
+    """Each gets an hour more to warm up, since it is about where copies have settled."""
+    piece, cause = run.piece, tables.OUTAGES[run.variant]
+    faults = outages(replace(piece.scenario, churn=Churn()), piece.seed)
+    hours = sorted({int(each.at // HOUR) for each in faults if each.cause == cause})
+    pieces = (
+        piece._replace(first_hour=hour, end_hour=hour + 2, warm_up_hours=piece.warm_up_hours + 1)
+        for hour in hours
+        if piece.first_hour <= hour < piece.end_hour
+    )
+    return [run._replace(piece=each, is_at_outage=True) for each in pieces]
+
+
 def share_out(runs: list[Task], cores: int) -> list[list[Task]]:
     """Cuts Tidepool's runs until there is a slice for each core that the baselines leave."""
-    counts = {index: 1 for index, run in enumerate(runs) if run.policy == TIDEPOOL}
+    counts = {index: 1 for index, run in enumerate(runs) if run.policy == TIDEPOOL and not run.is_at_outage}
+    aimed = [run for run in runs if run.policy == TIDEPOOL and run.is_at_outage]
     others = [run for run in runs if run.policy != TIDEPOOL]
-    left = cores - ceil(cores * sum(run.effort for run in others) / sum(run.effort for run in runs))
+    left = (
+        cores - len(aimed) - ceil(cores * sum(run.effort for run in others) / sum(run.effort for run in runs))
+    )
     while counts and sum(counts.values()) < left:
         counts[max(counts, key=lambda index: runs[index].effort / counts[index])] += 1
     cut = [
         runs[index]._replace(piece=each) for index, n in counts.items() for each in runs[index].piece.cut(n)
     ]
     lanes: list[list[Task]] = [[] for _ in range(cores)]
-    for task in sorted(cut, key=lambda task: -task.effort) + sorted(others, key=lambda task: -task.effort):
+    for task in sorted(cut + aimed, key=lambda task: -task.effort) + sorted(
+        others, key=lambda task: -task.effort
+    ):
         min(lanes, key=lambda lane: sum(each.effort for each in lane)).append(task)
     return lanes
 

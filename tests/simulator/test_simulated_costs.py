@@ -113,7 +113,7 @@ def test_a_ragged_class_change_takes_the_same_hosts_a_little_later():
 
 
 def test_a_blackout_takes_all_the_hosts_of_one_campus_twice_a_week():
-    scenario = replace(sweep.scenario_of("blackout", 167), churn=Churn())
+    scenario = replace(sweep.scenario_of("blackout", 166), churn=Churn())
     campus_of = {node.name: node.campus for node in scenario.nodes() if node.lab}
     blackouts = [each for each in outages(scenario, 1) if each.cause == "any-campus"]
     assert [each.until - each.at for each in blackouts] == pytest.approx([7200, 7200])

@@ -46,13 +46,14 @@ PLANS = {
     "classic": Plan("any peers", "memory", interval=900, queue_seconds=600),
     "campus": Plan("campus peers", "memory", fill=1.0, queue_seconds=35, headroom=0.3, roommate=True),
     "server": Plan("server", fill=1.4),
-    "server_deltas": Plan("server", "delta", queue_seconds=60, headroom=0.35),
+    "server_deltas": Plan("server", "delta", queue_seconds=60, headroom=0.35, local_copy=False),
 }
 # Where a variant is better served by other settings.
 RETUNED: dict[tuple[str, str], dict[str, float]] = {
+    ("server_deltas", "reboot"): {"local_copy": True},
     ("campus", "thin"): {"queue_seconds": 120, "fill": 1.4},
     ("server", "thin"): {"queue_seconds": 80},
-    ("server_deltas", "thin"): {"queue_seconds": 25},
+    ("server_deltas", "thin"): {"queue_seconds": 25, "fill": 1.0},
 }
 
 
