@@ -42,6 +42,7 @@ class Variant(NamedTuple):
     file: str
     effort: float = 1.0  # for an hour of it, against the reference pool
     hours: int = 168
+    warm_up_hours: int = WARM_UP_HOURS
     outage_hours: int = 0  # of each seed, in which `--at-outages` finds enough of them
 
 
@@ -54,13 +55,13 @@ VARIANTS = {
     "three-labs": Variant("surprise-building", outage_hours=56),
     "shared-power": Variant("shared-power", outage_hours=56),
     "blackout": Variant("blackout", outage_hours=168),
-    "full": Variant("full", 2.0, 24),
-    "whole": Variant("whole", 4.0, 24),
-    "whole-14": Variant("whole-14", 4.0, 24),
+    "full": Variant("full", 2.0, 24, 2),
+    "whole": Variant("whole", 4.0, 24, 3),
+    "whole-14": Variant("whole-14", 4.0, 24, 3),
     "surprise": Variant("surprise"),
     "small": Variant("small", 0.15),
-    "small-whole": Variant("small-whole", 1.0, 24),
-    "small-whole-14": Variant("small-whole-14", 1.0, 24),
+    "small-whole": Variant("small-whole", 1.0, 24, 3),
+    "small-whole-14": Variant("small-whole-14", 1.0, 24, 3),
 }
 USUAL = list(VARIANTS)[:11]
 
@@ -93,11 +94,11 @@ def scenario_of(variant: str, hours: int) -> Scenario:
     "--policy", "policies", multiple=True, type=click.Choice([TIDEPOOL, *PLANS]), default=[TIDEPOOL]
 )
 @click.option("--seed", "seeds", multiple=True, default=[1])
-@click.option("--from", "first", default=WARM_UP_HOURS + 1, help="The first seed's first hour.")
+@click.option("--from", "first", default=3, help="The first seed's first hour.")
 @click.option(
     "--hours", type=click.IntRange(1), help="Of each seed. By default a week, or a day of Full and Whole."
 )
-@click.option("--warm-up", default=WARM_UP_HOURS, help="Hours before each slice.")
+@click.option("--warm-up", type=click.IntRange(0), help="Hours before each slice. By default 1 to 3.")
 @click.option(
     "--at-outages", is_flag=True, help="Of Three labs and Blackout, run only the hours of power-offs."
 )
@@ -114,7 +115,7 @@ def main(
     seeds: tuple[int, ...],
     first: int,
     hours: int | None,
-    warm_up: int,
+    warm_up: int | None,
     at_outages: bool,
     tune: tuple[str, ...],
     cost: tuple[str, ...],
@@ -135,9 +136,10 @@ def main(
             outage_hours = VARIANTS[variant].outage_hours * at_outages
             end = begin + (outage_hours or hours or VARIANTS[variant].hours)
             scenario = scenario_of(variant, end)
+            early = VARIANTS[variant].warm_up_hours if warm_up is None else warm_up
             for policy in policies:
                 settings = tuning if policy == TIDEPOOL else plan_for(policy, variant)
-                run = Task(variant, policy, Slice(scenario, seed, settings, costs, begin, end, warm_up))
+                run = Task(variant, policy, Slice(scenario, seed, settings, costs, begin, end, early))
                 runs += _at_outages(run) if outage_hours else [run]
     lanes = share_out(runs, cores * machines)[machine::machines]
     folder.mkdir(parents=True, exist_ok=True)
