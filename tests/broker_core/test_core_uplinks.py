@@ -41,11 +41,11 @@ def test_vaults_make_way_for_checkpoints_but_never_stop(pool):
 
 
 def test_a_ledger_s_catch_up_is_booked_at_both_ends_until_it_is_no_longer_renewed(pool):
-    postings = pool.core.uplinks._postings
+    assignments = pool.core.uplinks._assignments
 
     def reserved():
-        (controller, *_) = postings.connected.values()
-        return {each.campus: each.reserved for each in postings._roster(controller).postings}
+        (controller, *_) = assignments.connected.values()
+        return {each.campus: each.reserved for each in assignments._roster(controller).assignments}
 
     assert pool.core.uplinks.book_catch_up("two") == 400
     assert reserved()["north"] == (400, 0)
