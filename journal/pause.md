@@ -1,5 +1,7 @@
 # The pause
 
+This is the capture of 0.3.0. [One pass](one-pass.md) replaced it.
+
 ## The problem
 The simulator showed that the pause was the largest part of lost time, which goes as its square root. A capture read the
 job's files and the base and wrote what differed, all while the job stood still: 0.4 to 1.8 s for 3 GiB. Stopping and

@@ -223,6 +223,15 @@ def test_a_held_page_that_the_disk_changes_is_never_saved(runner, holder, work, 
     assert describe(restored(holder, checkpoint, tmp_path)) == describe(work)
 
 
+def test_a_held_page_that_changes_in_memory_is_withdrawn_and_not_offered_for_ever(runner, holder, work, base):
+    write_at(work / "state", 0, noise(4 * BLOCK, 1))
+    follower = tracker_of(runner, work)
+    checkpoint = lend(runner, work, 2, base, Limits(SIZE)).checkpoint
+    follower.held._memory[int(follower.latest.holding().used[0]) * PAGE] ^= 1
+    assert attempt(runner, holder, checkpoint)[1] is TransferFault.BAD_SOURCE
+    assert runner.in_memory(JOB) == ()
+
+
 def test_pages_past_both_limits_are_refused_and_nothing_is_lost(runner, work, base):
     write_at(work / "state", 0, noise(SIZE, 1))
     follower = tracker_of(runner, work)

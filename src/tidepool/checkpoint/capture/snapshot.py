@@ -113,8 +113,6 @@ class Snapshot:
 
     def read(self, imprint: Imprint, holding: Holding, rows: Array, flags: Array, to: Array) -> Array:
         slots = holding.slots[rows][flags]
-        if not (slots >= native.IN_FILE).any():  # the receiver checks them anyway
-            return self.held.read(slots, to)
         return verified(self.held, self.key, partial(self.held.read, slots, to), imprint.prints[rows][flags])
 
     def _whole(self, rows: Array) -> Iterator[Frame]:
