@@ -171,3 +171,12 @@ def test_the_kernel_reports_no_failure_for_a_sound_table(runner):
     spill.shed()
     assert watch.is_clear()
     assert table.all()
+
+
+def test_a_table_that_is_collected_while_the_kernel_is_asked_about_it_has_not_failed(runner, monkeypatch):
+    monkeypatch.setattr(spill, "_area", spill._Area())
+    watch, ask = spill.Watch(), spill.write_back_failed
+    tables = [spill.zeros(spill.LARGE_BYTES, "u1")]
+    monkeypatch.setattr(spill, "write_back_failed", lambda descriptor: tables.clear() or ask(descriptor))
+    assert watch.is_clear()
+    assert not spill._area._descriptors

@@ -55,6 +55,7 @@ class _Area:
         self._lock = threading.RLock()  # a collection may end a table at any moment
         self._descriptors: set[int] = set()
         self._failures = 0
+        self._ended: list[int] | None = None  # while all are being asked; a closed one would seem to fail
         self._mappings: WeakSet[mmap.mmap] = WeakSet()
 
     def map(self, size: int) -> mmap.mmap:
@@ -71,8 +72,12 @@ class _Area:
     def failures(self) -> int:
         """How many write-backs have failed so far, of tables that have gone too."""
         with self._lock:
+            self._ended = []
             for descriptor in self._descriptors.copy():
                 self._ask(descriptor)
+            ended, self._ended = self._ended, None
+            for descriptor in ended:
+                self._end(descriptor)
             return self._failures
 
     def shed(self) -> None:
@@ -85,12 +90,15 @@ class _Area:
                 _libc.malloc_trim(0)  # work on large tables leaves large holes in the heap
 
     def _ask(self, descriptor: int) -> None:
-        if descriptor in self._descriptors and write_back_failed(descriptor):
+        if write_back_failed(descriptor):
             log.warning("The disk has failed to write a temporary table in %s.", self.directory)
             self._failures += 1
 
     def _end(self, descriptor: int) -> None:
         with self._lock:
+            if self._ended is not None:
+                self._ended.append(descriptor)
+                return
             self._ask(descriptor)
             self._descriptors.remove(descriptor)
         os.close(descriptor)
