@@ -17,6 +17,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [cost-of-a-call](cost-of-a-call.md) | Fewer calls to etcd, quicker takeovers and commands, and why the seal stays |
 | | [vault](vault.md), [vault-process](vault-process.md) | Inputs, output and results; their own process, and packs |
 | | [uplinks](uplinks.md) | How the vaults share the uplinks with checkpoints |
+| | [link-scheduler](link-scheduler.md) | Which transfer goes first, and what each rule gains |
 | | [client](client.md), [web-page](web-page.md) | The API, the commands and the page |
 | | [read-only-data](read-only-data.md) | Large inputs that are in no checkpoint |
 | | [kept-checkpoints](kept-checkpoints.md) | Fetching and resuming a stopped job's checkpoint; environments as software |

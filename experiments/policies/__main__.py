@@ -5,7 +5,11 @@ import sys
 from drills.simulator.__main__ import main
 from experiments.policies import switches
 
-DESIGNS = {"no-trials": switches.no_trials, "spare-slots": switches.spare_slots}
+DESIGNS = {
+    "no-trials": switches.no_trials,
+    "spare-slots": switches.spare_slots,
+    "whole-route": switches.whole_route,
+}
 
 if __name__ == "__main__":
     if len(sys.argv) < 2 or sys.argv[1] not in DESIGNS:

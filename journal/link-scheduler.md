@@ -1,0 +1,90 @@
+# One link scheduler
+
+## The problem
+
+0.3.0 had a queue for each link, four cases in which one transfer could take from another, and rules of their own for results,
+software and other campuses. A rate between campuses was fixed when it was granted. On 200 real agents first saves took up to 157 s, one was
+committed 131 s stale, and repairs waited behind ordinary saves. A dead controller's bookings stalled another campus for 14 s, and a
+broker that rejoined took an uplink to 171% of its budget.
+
+## The design
+
+[The manual](../docs/scheduling.md#links) has the three rules. They are Smith's rule (weight over size), in bands so that equals do not
+pre-empt each other, with a guaranteed rate for each band as in HTB.
+
+| Option | Verdict |
+|---|---|
+| Strict classes, oldest first in each | A delta of 300 KB waits behind whole copies. It finishes a crowd's first saves a little sooner, and ages everything else: see "one band a class" below. |
+| A virtual finishing time for each link, as in fair queueing | Two links may then rank two transfers differently, and each pre-empt the other. Not built. |
+| Between campuses, queue at both ends | Each can hold what the other waits for. So the far end refuses what it cannot start, and the transfer comes back older. |
+| The vaults' copies as transfers that controllers book | [Rejected before](uplinks.md#options). They stay the last class, with their own floor. |
+| A proxy between the ledger's members, to pace a catch-up | Snapshots are pushed and log entries pulled, so it takes two proxies and a restart of etcd. **Stopping the learner with SIGSTOP** whenever it has read too much takes 60 lines, and it has no vote to miss. |
+
+## What each rule gains by itself
+
+Simulated, the mean of six seeds, in seconds. *Start* is 40 jobs of 10 to 30 MB that start together in four labs of 100 Mbit/s. *Loss* is 26 jobs
+in five labs of 120 Mbit/s, one of which goes off. Pairs are the median job and the worst. Under a tenth is noise.
+
+| Without | *Start*: first save | Greatest age | Oldest commit | *Loss*: two labs again | Switch |
+|---|--:|--:|--:|--:|---|
+| Nothing | 44; 97 | 26; 71 | 38 | 15; 25 | |
+| Relaying while receiving | 49; 101 | 34; 76 | 50 | 15; 23 | `relays` |
+| Weights for first saves and repairs | 46; 106 | 26; 72 | 39 | 18; **36** | `first_save_weight`, `repair_weight` |
+| Capturing a queued save afresh | **62**; 93 | **68**; 95 | **93** | 16; 24 | `recapture_share` |
+| Counting a stalled save as queued | 45; 95 | 32; 68 | 48 | 15; 23 | `discardable_share` |
+| Another holder behind a shorter queue | 45; **108** | 27; 75 | 36 | 15; 27 | `rebinds_holders` |
+| Most of the floor (2%) | 42; 93 | 29; **86** | 55 | 13; 23 | `floor_share` |
+| Bands: one band a class | 43; 90 | **43**; 64 | 45 | 14; 23 | `band_ratio` |
+| A young job's draft | 43; 101 | 25; 71 | 39 | 14; 23 | `drafts_young_jobs` |
+
+A young job's draft pays only when its host is lost, which `test_site_links.py` shows and these figures do not.
+
+THREE_LABS
+
+## Real drills
+
+Each on a machine of eight cores of its own, with links capped in network namespaces: 0.3.0 and then 0.4, for each of seeds 4101 to 4103.
+Every answer was right. No rule was chosen on these fleets or jobs, though `peak-servers` showed the wait for the last controller.
+`python -m drills.peak` prints the figures. Pairs are the median job and the worst, in seconds.
+
+| Drill | Measure | 0.3.0 | 0.4 | Floor |
+|---|---|---|---|---|
+| `peak-first-saves` | First save | 47; 100, 43; 82, 43; 79 | 33; 91, 37; 85, 34; 86 | 14; 52 |
+| | Greatest age | 47; 97, 43; 80, 44; 77 | 30; 81, 28; 82, 22; 85 | |
+| `peak-repair` | Two labs again | 20; 37, 25; 35, 19; 33 | 16; 30, 15; 29, 17; 25 | 8 for the last, after 3 to notice |
+| | Greatest age | 46; 90, 44; 81, 46; 74 | 42; 96, 40; 84, 42; 100 | |
+| `peak-servers` | The slowest small job's next save, after any of three deaths | 4.6, 15.6, 6.4 | 4.4, 4.1, 4.0 | About 3, to notice |
+| | The same, after a pause of 40 s | 1.9, 1.4, 2.5 | 1.3, 1.1, 1.5 | 1, its interval |
+| `uplinks-faults` | The busiest 10 s of an uplink, of its budget | 115%, 180%, 101% | 95%, 87%, 99.7% | |
+| | Lost time | 43%, 42%, 50% | 48%, 54%, 49% | |
+
+**First saves and ages miss their target** of half of 0.3.0's, or a quarter over the floor. The median gains a fifth and two fifths, and the worst job
+nothing. The floor has every lab's link at its whole budget, with no deltas and the smallest copy first. In the simulator the links are nearly full until that time,
+and then a few large copies are left behind one lab's link, at a host's rate. A save whose first hop has gone, and whose second waits, is still committed stale.
+
+The large jobs of `peak-servers` share one uplink that needs 7 s for a round of their deltas. In the one run that was looked at, they took up to 15 s to their next save.
+`uplinks-faults` is all waiting for links, and 0.3.0 overspent them; we did not find out whether that is the whole of its lead.
+
+## What did not work
+
+All simulated on *Start*, each against the state of that time.
+
+| Tried | Result |
+|---|---|
+| Priority and relay alone | First saves 64; 104, no better than 0.3.0's real 54; 106. The gain came with capturing afresh. |
+| Booking both hops as one path, so that no first hop is left waiting for its second | Ages 15; 65, but the last first save took **341 s**: such a path needs four links at once. It is `whole-route` in `experiments/policies`. |
+| Second hops before all first hops | The median first save went from 44 to 52, and the oldest commit from 38 to 56. |
+| Shortest first within a band | The median gained 1 s, and the oldest commit went from 45 to 77. |
+| Asking both the runner and the first holder for the second hop | 43; 98 against 44; 94. Kept for restores only. |
+| Discarding a stalled save however far it had got | The last first save went from 96 to 107. |
+
+## Wrong guesses
+
+- *A pre-empted transfer resumes when it is told.* Its host looked at the rate four times a second. With the rate cut for 0.13 s in every 0.3 s it used **43%** of its
+  grant, and with fifty looks a second 101%. The simulator could not show it.
+- *Taking by rank must end.* Floors let transfers take from each other in a circle, which a property test found as a hang. One may now pre-empt three times in a round.
+- *The shortest queue is the best place for a copy.* It is that of the lab that has just lost power.
+- *A target that can send a checkpoint has it.* A restore's host that had it only as a draft was sent it again for ever, in one instant.
+- *The stall after a failover is the links'.* Of the last 4.5 s, two were the new leader's wait for a controller that had died with the old. It now waits one for the last.
+
+Pre-emption costs messages: in a steady pool about half as many orders again as there are ends of transfers, and six times as many while a crowd starts.
