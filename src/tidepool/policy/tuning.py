@@ -126,7 +126,6 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     failover_seconds: float = 1.5  # most need only this long
     cheap_copy_seconds: float = 0.2  # a holder that is this quick to replace is given only that
     holder_patience_seconds: float = 45.0  # the longest wait for a silent holder before it is replaced
-    lab_off_share: float = 0.5  # of its hosts: with no more in touch, there is no such wait
     silence_window_seconds: float = 15.0
     lone_silence_share: float = 0.02  # of a campus's hosts: so few silences in that window are not our fault
     cut_off_silences: int = 3  # in that window, besides the one that leaves the campus out of touch

@@ -120,8 +120,6 @@ class Holders:
             return False
         # Waiting for a silent holder is worth about what a first copy to another would cost.
         patience = min(2 * job.size / host.links[0].inward.budget, state.tuning.holder_patience_seconds)
-        if host.lab.in_touch <= state.tuning.lab_off_share * len(host.lab.hosts):
-            patience = 0.0  # a host may only be paused, but not most of a lab
         return state.detector.is_worth_awaiting(host, patience)
 
     def _set(self, job: Job, holders: list[Host], runner: Host | None) -> None:
