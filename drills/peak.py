@@ -79,7 +79,7 @@ def repairs(run: Run) -> Iterator[str]:
 
 
 def stalls(run: Run) -> Iterator[str]:
-    """Until each sentinel's next save, from a server's fault or from the end of a pause of them all."""
+    """Until each sentinel's next save or end, from a server's fault or the end of a pause of them all."""
     servers = {name for name, node in run.nodes.items() if node.role != "host"}
     for fault in run.faults:
         is_total = servers <= set(fault.nodes)
@@ -88,10 +88,11 @@ def stalls(run: Run) -> Iterator[str]:
             continue
         seconds = []
         for job, statuses in run.statuses.items():
-            if run.kinds[job] == run.begin.sentinels and statuses[-1].at > fault.at:
+            states = [each.view["state"] for each in statuses if each.at < fault.at]
+            if run.kinds[job] == run.begin.sentinels and states[-1:] == ["running"]:
                 felt = fault.at + _TAKES_EFFECT_SECONDS
-                saves = (at for each in statuses if (at := each.view["saved_at"]) and at > felt)
-                seconds.append(next(saves, math.inf) - fault.at)
+                times = (each.view[key] for each in statuses for key in ("saved_at", "ended_at"))
+                seconds.append(min((at for at in times if at and at > felt), default=math.inf) - fault.at)
         yield f"Next save      {_spread(seconds)}, after {fault.action} of {fault.cause}"
 
 

@@ -39,7 +39,17 @@ in five labs of 120 Mbit/s, one of which goes off. Pairs are the median job and 
 
 A young job's draft pays only when its host is lost, which `test_site_links.py` shows and these figures do not.
 
-THREE_LABS
+One campus of the reference pool, simulated alone, with three labs of 100 going off after 50 minutes. One run each: seconds until two labs again, median; p95.
+
+| Campus, seed | As it is | Repairs weigh 8 | Repairs weigh 1 |
+|---|--:|--:|--:|
+| 1,400 hosts, 2 | 171; 303 | | 176; 341 |
+| 750 hosts, 1 | 181; 386 | 173; 341 | 176; 340 |
+| 750 hosts, 2 | 199; 354 | 192; 326 | 173; 315 |
+
+**That misses 5 minutes,** and the weight makes no difference that these runs can show: the smaller campus needs over 200 s of all its remaining links for one copy of each.
+Nor does fetching from two holders (`fetches_from_two`): one holder fills a host's link, and the p99 until running again was 114 s without it and 113 s with it.
+It pays where an owner limits a holder's network, which `test_site_links.py` shows.
 
 ## Real drills
 
@@ -63,11 +73,12 @@ nothing. The floor has every lab's link at its whole budget, with no deltas and 
 and then a few large copies are left behind one lab's link, at a host's rate. A save whose first hop has gone, and whose second waits, is still committed stale.
 
 The large jobs of `peak-servers` share one uplink that needs 7 s for a round of their deltas. In the one run that was looked at, they took up to 15 s to their next save.
+`promises-machines`, which used to fail, passed its one run, with a slowest save of 4.9 s on a busy machine.
 `uplinks-faults` is all waiting for links, and 0.3.0 overspent them; we did not find out whether that is the whole of its lead.
 
 ## What did not work
 
-All simulated on *Start*, each against the state of that time.
+Simulated on *Start* unless it says otherwise, each against the state of that time.
 
 | Tried | Result |
 |---|---|
@@ -76,6 +87,7 @@ All simulated on *Start*, each against the state of that time.
 | Second hops before all first hops | The median first save went from 44 to 52, and the oldest commit from 38 to 56. |
 | Shortest first within a band | The median gained 1 s, and the oldest commit went from 45 to 77. |
 | Asking both the runner and the first holder for the second hop | 43; 98 against 44; 94. Kept for restores only. |
+| Replacing a silent holder at once if most of its lab is silent | Two labs again in 15; 25 against 14; 24 on *Loss*, and p95 426 against 386 on the smaller campus. |
 | Discarding a stalled save however far it had got | The last first save went from 96 to 107. |
 
 ## Wrong guesses

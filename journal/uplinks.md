@@ -82,7 +82,7 @@ The old simulator had no copies between brokers, which is why it saw nothing wro
 
 With seed 3, `uplinks-faults` reached 143% and 171% of a 40 Mbit/s uplink's budget as a killed broker came back. The sockets' counters showed why:
 its seat in the ledger had been given up, and etcd sent the new member 22 MB at the line's rate, beside the vault's catching up. etcd has no setting for that rate,
-so pacing it needs a proxy between the members. Those bytes are 4% of a window at 1 Gbit/s, and a larger ledger sends more.
+so pacing it seemed to need a proxy between the members, until [a simpler way](link-scheduler.md#the-design). Those bytes are 4% of a window at 1 Gbit/s, and a larger ledger sends more.
 
 ## Results that starved saves
 Results have a restore's rank, at half of the path, "so that saves go on beside them". Two take it all. In one simulation seed both were over their owner's quota, and
