@@ -31,3 +31,27 @@ from its last offer, or one failure of its own would leave every later start uns
 
 Believing no signalled start at all would close the last gap, a program that takes longer than that to leave and offers as it goes. We did not choose it, since
 every job with a signal would then repeat its last stretch, which may be hours of analysis with no safe point.
+
+## The same with `TIDEPOOL_DUE`
+
+`trainer | tee -a log`, without `pipefail`, succeeded at step 9 of 250: the trainer saw the file and exited with 85, and the pipeline's code was `tee`'s. A program
+that saves and exits with 0 does the same. So the same rule holds, with the same delay, and the question is which jobs were asked.
+
+| Option | Verdict |
+|---|---|
+| Find the hidden 85 | Only a parent learns an exit code, short of tracing, and it does nothing for exit 0. |
+| Doubt every end while a checkpoint is due | A job with no safe points is due all along, so it would run twice. |
+| The access time of the link that times a save | It is stamped by looks that find nothing too, so a look just before the request counts, and the meter resets it. It misses `/run/tidepool/due`. |
+| Make the file itself a link, through a second link that only a successful look follows | Chosen. The kernel stamps it before the job has its answer, so there is no race, and a job that never looks pays nothing. |
+
+A disk mounted `noatime` stamps nothing, so there the links are in `/dev/shm`. If that stamps nothing either, every job that could have seen the file is doubted.
+A tmpfs inside the sandbox would need no such case, but the job could fill it with empty files that no limit counts.
+
+Unlike a signal, a look shows that the job is still in its loop. One that has offered and looked again is believed at once, so an ordinary `if due: save; offer` does not
+repeat its end. A look that is never answered is always doubted, since a later program of the same script may be the one that leaves. The delay counts from the last
+safe point that was captured, not the last offer: a job whose offers are all declined starts from its inputs, and would otherwise go back many times.
+
+What is left: a job that exits with 85 on its own timer, behind a wrapper that hides it, was not asked, and ends as it would outside. A look by `lstat` or by listing the folder is not seen.
+
+**`tee log` and exit 85.** With `pipefail`, `tee` finished and removed its mark, and the next start emptied the log. It cannot know the code, so it lists its files in `/tmp`, and process 1
+moves the list into the directory at exit 85 and removes it at any other. Appending is right whenever the job's stdout is, as that `tee` copies it.

@@ -92,7 +92,7 @@ class Bench:
     async def _ask(self) -> None:
         self.worker.do(effects.SetDue(JOB, TICKET))
         due = self.worker.place.folder / "scratch/control/due"
-        while not due.exists() and self._heard[events.SafePoint].empty():
+        while not due.is_symlink() and self._heard[events.SafePoint].empty():
             await asyncio.sleep(0.002)
 
     async def go_on(self) -> None:

@@ -1,4 +1,4 @@
-"""On a running pool, a job's checkpoint signal brings neither a short success nor a failure."""
+"""On a running pool, a request for a checkpoint brings neither a short success nor a failure."""
 
 import pytest
 
@@ -49,3 +49,33 @@ def test_the_manuals_wrapper_has_a_trainer_saved_that_leaves_on_the_signal(up):
     world.run("wait", job)
     assert world.run("logs", job).stdout.split() == [str(step) for step in range(STEPS)]
     assert world.instances(job)[-1].resumed_from
+
+
+LOOKER = f"""
+import pathlib, sys, time, tidepool.guest as guest
+state = pathlib.Path("state")
+for step in range(int(state.read_text()) if state.exists() else 0, {STEPS}):
+    print(step, flush=True); time.sleep(0.02)
+    if guest.due():
+        state.write_text(str(step + 1)); sys.exit(int(sys.argv[1]))
+"""
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        'python3 -c "$0" 85 | tee -a log',
+        'python3 -c "$0" 0 | tee log',
+        'set -o pipefail; python3 -c "$0" 85 | tee log',
+    ],
+)
+def test_a_trainer_that_leaves_when_a_checkpoint_is_due_takes_every_step_once(up, script):
+    world = up(labs=4)
+    job = world.submit("--checkpoint-every", "1s", "--retries", "0", "--", "bash", "-c", script, LOOKER)
+    if "pipefail" in script:
+        world.local("kill", world.saved(job).host)
+    world.run("wait", job)
+    world.run("fetch", job, world.folder / job)
+    lines = "".join(f"{step}\n" for step in range(STEPS))
+    assert world.run("logs", job).stdout == (world.folder / job / "log").read_text() == lines
+    assert "pipefail" in script or "TIDEPOOL_DUE" in world.run("history", job).stdout

@@ -127,7 +127,7 @@ async def test_a_shell_can_follow_the_protocol_in_several_workers_at_once(start)
 
 
 async def test_the_jobs_end_does_not_wait_for_a_save(start):
-    job = await start(program(step="if os.path.exists('/tmp/end'): break"))
+    job = await start(program(step="if os.path.exists('/tmp/end') and not guest.due(): break"))
     _, folder = await capture(job)
     (job.launch.scratch / "tmp/end").touch()
     assert await job.finish() == Outcome(Cause.EXITED, 0)

@@ -104,7 +104,7 @@ def prepare(launch: Launch) -> None:
         mount_point = launch.scratch / f"read-only{number}"
         mount_point.mkdir() if shown.is_dir() else mount_point.touch()
     (launch.scratch / "control" / looks.FOLDER).mkdir(parents=True)  # to mount it on
-    looks.Looks(launch.scratch).make(CONTROL)
+    give_to_jobs(looks.make(launch.scratch, CONTROL))
     package = f"{_site_packages()}/tidepool"
     order = (
         list(launch.spec.command),
@@ -116,6 +116,7 @@ def prepare(launch: Launch) -> None:
     )
     contents = {
         "order": marshal.dumps(order, 4),  # a format that every Python 3 reads without an import
+        "empty": b"",  # what TIDEPOOL_DUE leads to
         "bin/tee": (files("tidepool.host.runtime") / "safe_points/tee.sh").read_bytes(),
         f"{package}/__init__.py": b"",
         f"{package}/guest.py": (files("tidepool") / "guest.py").read_bytes(),

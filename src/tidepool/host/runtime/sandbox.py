@@ -1,13 +1,13 @@
 """One instance of a job under bubblewrap: its safe points, its restarts in place and its limits."""
 
 import asyncio
-from contextlib import suppress
 
 from msgspec.structs import replace
 
 from tidepool.checkpoint.tree import remove_tree
-from tidepool.host.runtime import bubblewrap, cgroups
+from tidepool.host.runtime import bubblewrap, cgroups, looks
 from tidepool.host.runtime.channels import Channels
+from tidepool.host.runtime.due_file import DueFile
 from tidepool.host.runtime.freezer import Freezer
 from tidepool.host.runtime.interface import Launch, OutputPositions, SafePoint
 from tidepool.host.runtime.run import Run
@@ -31,6 +31,7 @@ class ProcessSandbox:
         self._run: Run | None = None
         self._channels: Channels | None = None
         self._gate: Gate | None = None
+        self._due_file: DueFile | None = None
         self._is_gathering = False  # other workers must then see that a checkpoint is due
         self._background = Background(launch)
         self._due = self._wanted = self._signalled = False
@@ -109,7 +110,8 @@ class ProcessSandbox:
             self._show_due()
         if point and point.exited:
             self._go_on.set()
-        elif point and self._gate and self._init():
+        elif point and self._gate and self._due_file and self._init():
+            self._due_file.offered(is_taken=self._freezer is not None)
             self._gate.answer()
         self._thaw()
 
@@ -133,6 +135,7 @@ class ProcessSandbox:
     def _clear_away(self) -> None:
         if self._cgroup:
             self._cgroup.remove()
+        looks.remove(self._launch.scratch)
         remove_tree(self._launch.scratch)
 
     def _init(self) -> int | None:
@@ -182,6 +185,8 @@ class ProcessSandbox:
             self._launch.stderr,
             on_error=lambda: loop.call_soon_threadsafe(self._end, _cannot_write(channels.error)),
         )
+        due_file = self._due_file = DueFile(self._launch)
+        delay = loop.call_later(due_file.delay() + 0.01, self._show_due)
         try:
             self._gate = gate = Gate(
                 self._launch,
@@ -197,13 +202,14 @@ class ProcessSandbox:
             self._run = Run(self._bwrap, self._launch, channels.job_ends + gate.job_ends, self._cgroup)
             outcome = await self._watch(self._run)
         finally:
+            delay.cancel()
             closing = [each.close for each in (self._gate, channels) if each]
-            self._run = self._channels = self._gate = None
+            self._run = self._channels = self._gate = self._due_file = None
             await asyncio.to_thread(lambda: [close() for close in closing])
         self._end(_cannot_write(channels.error))
         assert self._limits is not None
         self._end(await asyncio.to_thread(self._limits.check, []))
-        return await asyncio.to_thread(self._signaller.judge, outcome) if self._signaller else outcome
+        return due_file.judge(self._signaller.judge(outcome) if self._signaller else outcome)
 
     async def _watch(self, run: Run) -> Outcome:
         ending, asking = asyncio.create_task(run.wait()), asyncio.create_task(self._keep_asking(run))
@@ -227,13 +233,8 @@ class ProcessSandbox:
 
     def _show_due(self) -> None:
         self._hold_offers_if_wanted()
-        path = bubblewrap.due_path(self._launch)
-        if self._channels:
-            with suppress(OSError):  # a full disk, which the watch reports
-                if self._due or self._is_gathering:
-                    path.touch()
-                else:
-                    path.unlink(missing_ok=True)
+        if file := self._due_file:
+            file.show((self._due and file.delay() <= 0) or self._is_gathering)
 
     def _hold_offers_if_wanted(self) -> None:
         if self._gate:

@@ -19,6 +19,11 @@ PATIENCE_FACTOR = 4
 _libc = ctypes.CDLL(None)
 
 
+def next_delay(launch: Launch, ran: float) -> float:
+    """Before a job that went back is asked to save again, so that it gets further each time."""
+    return PATIENCE_FACTOR * max(ran, launch.signal_after, 0.25)
+
+
 class Signaller:
     def __init__(self, launch: Launch, name: str) -> None:
         self._launch = launch
@@ -71,7 +76,7 @@ class Signaller:
         if is_its_own and outcome.exit_code != 128 + self._number:
             return outcome
         ran = time.monotonic() - (self._offered_at if self._first_answered_at < inf else self._began_at)
-        wait = PATIENCE_FACTOR * max(ran, self._launch.signal_after, 0.25)
+        wait = next_delay(self._launch, ran)
         advice = "If it had not finished, have it" if is_answered else "Have it save, then offer and"
         detail = (
             f"it ended with code {outcome.exit_code} after its checkpoint_signal, {self._number.name}, which "

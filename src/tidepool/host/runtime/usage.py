@@ -95,7 +95,7 @@ def _totals(pids: Iterable[int], file: str, names: tuple[str, ...]) -> list[int]
 
 
 def _roots(launch: Launch) -> list[Path]:
-    scratch = (launch.scratch / name for name in ("tmp", "shm", looks.FOLDER))
+    scratch = (launch.scratch / "tmp", launch.scratch / "shm", looks.folder_of(launch.scratch))
     return [launch.directory, *scratch, launch.stdout, launch.stderr]
 
 

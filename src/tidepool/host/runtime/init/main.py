@@ -23,6 +23,8 @@ FINISH = signal.SIGUSR1  # from the agent, once it has let the job's filters fin
 AWAITED = {signal.SIGCHLD, FINISH, *TERMINATIONS}
 STRAGGLER_SECONDS = 0.02  # what signals processes one by one may reach the job before this process
 FIRST_VICTIM = 1000  # the highest oom_score_adj
+RESTART = "ended 85"
+NEW_TEE_LOGS, TEE_LOGS = "/tmp/.tidepool-tee", "/work/.tidepool-tee"  # as in tee.sh
 PR_SET_DUMPABLE = 4
 KEYCTL_JOIN_SESSION_KEYRING = 1
 IOPRIO_WHO_PROCESS = 1
@@ -148,6 +150,20 @@ def watch(job: int) -> str:
     return f"ended {code}"
 
 
+def hand_on_tee_logs(is_restarting: bool) -> None:
+    """Only now is it known whether a `tee` that has finished is to go on with its file."""
+    try:
+        if not is_restarting:
+            return os.unlink(TEE_LOGS)
+        if os.path.isfile(NEW_TEE_LOGS):
+            with open(NEW_TEE_LOGS, "rb") as new, open(TEE_LOGS, "a+b") as kept:
+                kept.seek(0)
+                kept.writelines(sorted({*new} - {*kept}))
+            os.unlink(NEW_TEE_LOGS)
+    except OSError:
+        pass
+
+
 def main() -> None:
     with open(sys.argv[1], "rb") as file:
         command, environment, max_processes, memory, oom_score, restart_files = marshal.load(file)
@@ -164,5 +180,7 @@ def main() -> None:
         server.start()
     else:
         job = start(command, environment, descriptors, oom_score, int)
-    report(watch(job))
+    ending = watch(job)
+    hand_on_tee_logs(ending == RESTART)
+    report(ending)
     os._exit(0)

@@ -1,0 +1,65 @@
+"""Shows a job TIDEPOOL_DUE, and keeps an end that it brought from passing for the job's own."""
+
+import time
+from contextlib import suppress
+from math import inf
+
+from tidepool.host.runtime import bubblewrap, looks, signaller
+from tidepool.host.runtime.interface import Launch
+from tidepool.model.job import Cause, Outcome
+
+
+class DueFile:
+    """For one start of the command."""
+
+    def __init__(self, launch: Launch) -> None:
+        self._launch = launch
+        self._found, self._again = (looks.Looks(launch.scratch, name) for name in (looks.FOUND, looks.AGAIN))
+        self._shows_looks = self._found.are_stamped()
+        self._began_at = self._taken_at = time.monotonic()
+        self._is_shown = self._was_shown = False  # the second, since its last safe point
+        self._answered_at = inf  # when it first offered after finding a checkpoint due
+        self._goes_on = False  # it has looked again since
+
+    def delay(self) -> float:
+        """Until it may be asked."""
+        return self._began_at + self._launch.signal_after - time.monotonic()
+
+    def show(self, is_due: bool) -> None:
+        path = bubblewrap.due_path(self._launch)
+        self._is_shown = is_due
+        self._was_shown |= is_due
+        with suppress(OSError):  # it is so already, or the disk is full, which the watch reports
+            path.symlink_to(f"{looks.FOLDER}/{looks.FOUND}") if is_due else path.unlink()
+
+    def offered(self, is_taken: bool) -> None:
+        """Just before the job goes on from a safe point."""
+        now = time.monotonic()
+        self._goes_on = self._has_gone_on()
+        if self._is_found():
+            self._answered_at = min(self._answered_at, now)
+        if is_taken:
+            self._taken_at = now
+        self._found.forget()
+        self._again.forget()
+        self._was_shown = self._is_shown
+
+    def judge(self, outcome: Outcome) -> Outcome:
+        """As `Signaller.judge`. A job that offered is believed once it has looked again, as loops do."""
+        is_leaving = 0 <= time.monotonic() - self._answered_at < signaller.LEAVING_SECONDS
+        may_be_answer = self._is_found() or (is_leaving and not self._has_gone_on())
+        if outcome.cause is not Cause.EXITED or outcome == signaller.RESTART or not may_be_answer:
+            return outcome
+        wait = signaller.next_delay(self._launch, time.monotonic() - self._taken_at)
+        detail = (
+            f"it ended with code {outcome.exit_code} after seeing TIDEPOOL_DUE, which will now wait "
+            f"{wait:.0f} s after each start. If it had not finished, have it offer and go on, or exit with "
+            "85. A pipeline needs `set -o pipefail`."
+        )
+        return Outcome(Cause.LOST, detail=detail, signal_after=wait)
+
+    def _is_found(self) -> bool:
+        return self._was_shown and (not self._shows_looks or self._found.first() is not None)
+
+    def _has_gone_on(self) -> bool:
+        return self._goes_on or (self._answered_at < inf and self._again.first() is not None)

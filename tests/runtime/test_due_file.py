@@ -1,0 +1,113 @@
+"""The pool's own request for a checkpoint never ends a job, as a success or as a failure."""
+
+import asyncio
+import os
+import subprocess
+
+import pytest
+
+from tidepool.host.runtime import looks
+from tidepool.host.runtime.interface import SafePoint
+from tidepool.model.job import Cause, Outcome
+
+SUCCESS = Outcome(Cause.EXITED, 0)
+UNTIL_DUE = "until [ -e $TIDEPOOL_DUE ]; do sleep 0.01; done"
+OFFER = "cat $TIDEPOOL_SAFE_POINT"
+
+
+async def save(job):
+    job.sandbox.set_due(True)
+    assert isinstance(await job.sandbox.next_event(), SafePoint)
+    job.sandbox.set_due(False)
+    await job.sandbox.resume()
+
+
+async def end_while_due(start, script):
+    job = await start(script)
+    job.sandbox.set_due(True)
+    return await job.finish()
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        f"({UNTIL_DUE}; exit 85) | tee -a log",
+        f"({UNTIL_DUE}; exit 85); echo tidied",
+        f"({UNTIL_DUE}; exit 85) || exit 1",
+        f"{UNTIL_DUE}; exit 0",
+        "[ -f /run/tidepool/due ]",
+        "python3 -c 'from tidepool import guest; assert guest.due()'",
+    ],
+)
+async def test_an_end_after_seeing_a_checkpoint_due_goes_back(start, script):
+    outcome = await end_while_due(start, script)
+    assert (outcome.cause, "TIDEPOOL_DUE" in outcome.detail) == (Cause.LOST, True)
+    assert outcome.signal_after >= 1
+
+
+async def test_so_does_one_straight_after_its_first_answer(start):
+    job = await start(f"{UNTIL_DUE}; {OFFER}")
+    await save(job)
+    assert (await job.finish()).signal_after
+
+
+async def test_so_does_that_of_a_later_step_which_leaves_instead_of_offering(start):
+    job = await start(f"{UNTIL_DUE}; {OFFER}; {UNTIL_DUE}")
+    await save(job)
+    job.sandbox.set_due(True)
+    assert (await job.finish()).signal_after
+
+
+async def test_a_job_that_has_looked_again_after_an_answer_may_end_after_another(start):
+    job = await start(f"for _ in 1 2; do {UNTIL_DUE}; {OFFER}; done")
+    await save(job)
+    await save(job)
+    assert await job.finish() == SUCCESS
+
+
+async def test_a_job_that_never_looks_ends_at_once(start):
+    assert await end_while_due(start, f"{OFFER}; echo done") == SUCCESS
+
+
+async def test_so_does_one_whose_last_look_found_nothing(start):
+    job = await start("[ ! -e $TIDEPOOL_DUE ] && touch looked; until [ -e go ]; do sleep 0.01; done")
+    while not (job.work / "looked").exists():
+        await asyncio.sleep(0.01)
+    job.sandbox.set_due(True)
+    (job.work / "go").touch()
+    assert await job.finish() == SUCCESS
+
+
+@pytest.mark.parametrize(
+    ("delay", "script", "is_asked"), [(1000, "[ ! -e $TIDEPOOL_DUE ]", False), (0.3, UNTIL_DUE, True)]
+)
+async def test_a_job_that_went_back_is_asked_only_after_its_delay(start, delay, script, is_asked):
+    job = await start(script, signal_after=delay)
+    job.sandbox.set_due(True)
+    assert (await job.finish() != SUCCESS) == is_asked
+
+
+@pytest.fixture
+def noatime(tmp_path):
+    if os.geteuid() or subprocess.run(["mount", "-t", "tmpfs", "-o", "noatime", "x", tmp_path]).returncode:
+        pytest.skip("needs to mount")
+    yield
+    subprocess.run(["umount", "--lazy", tmp_path], check=True)
+
+
+async def test_looks_are_seen_on_a_disk_that_keeps_no_access_times(noatime, start):
+    assert await end_while_due(start, "true") == SUCCESS
+    job = await start(UNTIL_DUE)
+    job.sandbox.set_due(True)
+    assert (await job.finish()).signal_after
+    spare = looks.folder_of(job.launch.scratch)
+    await job.sandbox.kill()
+    assert spare.is_relative_to(looks.SPARE_PLACE) and not spare.exists()
+
+
+async def test_tee_goes_on_with_its_log_after_exit_85_and_leaves_nothing_else(start):
+    step = "echo >>n; n=$(wc -l <n); echo $n; [ $n = 3 ] || exit 85"
+    job = await start(["bash", "-c", f"set -o pipefail; [ -e n ] || echo old >log; ({step}) | tee log"])
+    assert await job.finish() == SUCCESS
+    assert job.stdout == (job.work / "log").read_text() == "1\n2\n3\n"
+    assert sorted(os.listdir(job.work)) == ["log", "n"]
