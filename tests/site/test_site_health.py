@@ -238,3 +238,19 @@ def test_a_job_that_failed_once_on_the_only_sound_host_does_not_try_only_a_broke
     pool.until(lambda: any(run.machine.node == "north-b0" for run in pool.starts(job)))
     endings.clear()
     pool.until_state(job, "succeeded", 60)
+
+
+def test_a_job_does_not_fail_on_the_one_broken_host_that_is_not_drained():
+    pool = Pool(grid("north", 2, 1))
+    spoil(pool, "north-a", Cause.CANNOT_START)
+    drain(pool, "north-b1")
+    job = pool.submit(SHORT)
+    pool.run(120)
+    drain(pool, "north-b1", False)
+    pool.finish(job)
+
+
+def test_a_job_that_starts_nowhere_fails_although_one_lab_can_never_try_it():
+    pool = Pool(grid("north", 3, 2))
+    spoil(pool, "north-c", Cause.HOST_FAULT)
+    pool.until_state(pool.submit(Program(starts=False)), "failed", 240)

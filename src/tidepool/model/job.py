@@ -106,6 +106,13 @@ class Outcome(Struct, frozen=True):
     footprint: int = 0  # likewise, if its directory is to move into memory or has outgrown it
 
     @property
+    def is_failed_start(self) -> bool:
+        """126 and 127 are a shell's exit codes for a program that it cannot execute or find."""
+        return self.cause is Cause.CANNOT_START or (
+            self.cause is Cause.EXITED and self.exit_code in (126, 127)
+        )
+
+    @property
     def is_success(self) -> bool:
         return self.cause is Cause.EXITED and self.exit_code == 0
 
@@ -209,6 +216,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     drafted_at: float | None = None  # the draft's safe point, if a peer has it. Wall clock, for people only.
     footprint: int = 0  # the memory that it needs with its directory, once it is known to rewrite much
     reason_code: str = ""  # see reasons.py
+    failed_starts: tuple[HostName, ...] = ()  # which of `faults` were; it means nothing without them
     lost_at: float | None = None  # when `runner` was last heard, if it is lost. Wall clock, for people only.
     export: WantedExport | None = None  # the one field that can change once the job is over, and only to go
     signal_after: float = 0.0  # seconds after each start of its command, before it gets its checkpoint signal

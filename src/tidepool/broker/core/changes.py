@@ -230,7 +230,9 @@ class Changes:
         if verdict is Verdict.RETRY:
             return replace(again, failures=record.failures + 1, faults=())
         if verdict is Verdict.BLAME_HOST:
-            return replace(again, faults=(*record.faults, host)[-MAX_FAULTS_KEPT:])
+            starts = (*(record.failed_starts if record.faults else ()), *[host] * outcome.is_failed_start)
+            faults = (*record.faults, host)
+            return replace(again, faults=faults[-MAX_FAULTS_KEPT:], failed_starts=starts[-MAX_FAULTS_KEPT:])
         return again
 
     def _with_end(self, record: JobRecord, end: End) -> JobRecord:

@@ -37,7 +37,7 @@ class Candidates:
         """Pick a host and book its slot. On another campus, the copy must get there within `patience`."""
         state, record, runner = self._state, job.record, self._state.runner_of(job)
         barred = [runner] if runner and job.instance_on(runner) else []
-        if record.faults and state.health.has_untried_host(job):
+        if record.faults and state.health.bars_faults(job):
             barred += state.named(record.faults)
         host = self._placement.runner(
             job, holders, patience, lambda host: host in barred or (no_better is not None and no_better(host))

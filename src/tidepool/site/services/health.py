@@ -20,8 +20,8 @@ from tidepool.site.clock import Clock
 from tidepool.site.fleet import Fleet, Host, Lab
 from tidepool.site.job import Job
 
-NOT_RUNNABLE = (126, 127)  # a shell's exit codes for a program that it cannot find or execute
 REPEATED = 3  # so many failures with no success between them are a pattern
+PERSISTENT = 6  # and so many will not go away
 MOST_DOUBLINGS = 20
 _SOURCES_FAULTS = (TransferFault.BAD_SOURCE, TransferFault.NO_BASE)
 FAILS_JOBS = "Jobs that run elsewhere fail here, so it is rested and will be tried again"
@@ -155,8 +155,18 @@ class Health:
 
     def has_failed_everywhere(self, job: Job, outcome: Outcome) -> bool:
         """In that way. A host that has only just left may be back soon."""
-        alike = self._witnesses(job, _kind_of(outcome, started=True))
-        return alike.issuperset(self._eligible(job, self._clock.now - self._tuning.cheap_rerun_seconds))
+        kind = _kind_of(outcome, started=True)
+        alike = {
+            *self._recorded(job, kind),
+            *(each.host for each in self._failures(job) if each.kind is kind),
+        }
+        return alike.issuperset(self._within_reach(job))
+
+    def bars_faults(self, job: Job) -> bool:
+        """Whether it waits for an untried host, rather than go back to one where it failed."""
+        last = self.last_failure(job)
+        is_fresh = last is not None and not self._clock.reached(last.at + self._tuning.second_opinion_seconds)
+        return is_fresh and self.has_untried_host(job)
 
     # Instances
 
@@ -217,18 +227,23 @@ class Health:
         known = self._hosts.get(host) or _HostHealth()
         if known.convictions:
             return True
-        if kind is Kind.START or outcome.cause is Cause.KILLED or record.faults:
-            witnesses = {
-                each for each in self._witnesses(job, kind) if each is host or each.name in record.faults
-            }
-            eligible = self._eligible(job, self._clock.now - self._tuning.cheap_rerun_seconds)
-            # A plain exit is seldom a host's fault, so it does not wait for a lab that cannot run the job.
-            closed = self._closed_labs(job) if kind is Kind.EXIT and outcome.cause is not Cause.KILLED else ()
-            eligible = (each for each in eligible if each is host or each.lab not in closed)
-            return not self._are_enough(witnesses, LABS_TO_BLAME[kind], eligible)
-        if self._jobs[job.id].exits > 1:
-            return False
-        return instance.ran_seconds < self._tuning.cheap_rerun_seconds
+        seen = [*self._recorded(job, kind), host]
+        witnesses, eligible = set(seen), self._within_reach(job)
+        if kind is Kind.EXIT and outcome.cause is not Cause.KILLED:
+            # A plain exit is seldom a host's fault, so it gets only a cheap and bounded second opinion.
+            if instance.ran_seconds >= self._tuning.cheap_rerun_seconds:
+                return False
+            if len(seen) == 1:
+                return self._jobs[job.id].exits <= 1
+            fails_others = any(other != job.id for other in known.accused)
+            if len(seen) >= (REPEATED if len(witnesses) > 1 else inf if fails_others else PERSISTENT):
+                return False
+            closed = self._closed_labs(job)
+            eligible = [each for each in eligible if each is host or each.lab not in closed]
+        elif len(seen) >= PERSISTENT:  # the hosts that it has still not got to may be of no use to it
+            labs = {each.lab for each in witnesses}
+            return len(labs) < min(2, len(labs.union(each.lab for each in eligible)))
+        return not self._are_enough(witnesses, LABS_TO_BLAME[kind], eligible)
 
     def cannot_be_set_up(self, job: Job) -> bool:
         """Whether the job is to blame, and not the hosts."""
@@ -319,15 +334,22 @@ class Health:
         if in_lab >= REPEATED:
             known.until[host.lab] = self._clock.now + _doubled(first, in_lab, longest)
 
-    def _witnesses(self, job: Job, kind: Kind | None) -> set[Host]:
-        others = {each.host for each in self._failures(job) if each.kind is not kind}
-        return set(self.failed_on(job)) - others
+    def _recorded(self, job: Job, kind: Kind | None) -> list[Host]:
+        """A host for each failure of that kind in the ledger, which outlasts controllers and moves."""
+        faults, starts = Counter(job.record.faults), Counter(job.record.failed_starts)
+        names = faults & starts if kind is Kind.START else faults - starts
+        return [self._fleet.hosts[name] for name in names.elements()]
 
-    def _eligible(self, job: Job, away_since: float = inf) -> Iterator[Host]:
+    def _within_reach(self, job: Job) -> list[Host]:
+        """Those that could give a second opinion soon. One that is away or drained may return."""
+        known, lately = self._jobs.get(job.id), self._clock.now - self._tuning.cheap_rerun_seconds
+        return list(self._eligible(job, lately, drained_too=known is None or known.first_at > lately))
+
+    def _eligible(self, job: Job, away_since: float = inf, *, drained_too: bool = False) -> Iterator[Host]:
         """The hosts that could run it, counting those that went out of touch after that time."""
         for host in self._fleet.hosts.values():
             is_there = host.in_touch or (host.since > away_since and not host.is_revoked)
-            if is_there and not host.drained and host.could_run(job.spec, job.record.needs):
+            if is_there and (drained_too or not host.drained) and host.could_run(job.spec, job.record.needs):
                 yield host
 
     def _are_enough(self, witnesses: set[Host], labs: int, eligible: Iterable[Host]) -> bool:
@@ -345,7 +367,7 @@ class Health:
             if failure.kind is Kind.EXIT and self._jobs[job.id].exits > 1:
                 continue
             failure.is_hosts_fault = True
-            if failure.kind is Kind.EXIT and known.convictions < REPEATED:
+            if failure.kind is Kind.EXIT and known.convictions < PERSISTENT - 1:
                 continue  # some programs fail by chance
             if failure.kind is not Kind.SET_UP:
                 self._quarantine(host, f"{FAILS_JOBS} (the last {_in_brief(failure.outcome)}).")
@@ -408,7 +430,7 @@ def _kind_of(outcome: Outcome, *, started: bool) -> Kind | None:
             return Kind.START if started else Kind.INPUTS
         case Cause.EXITED if outcome.exit_code == 0:
             return None
-        case Cause.EXITED if outcome.exit_code in NOT_RUNNABLE:
+        case Cause.EXITED if outcome.is_failed_start:
             return Kind.START
         case Cause.EXITED | Cause.KILLED | Cause.MISSING_RESULT:
             return Kind.EXIT
