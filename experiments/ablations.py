@@ -23,7 +23,7 @@ OFF = {
     "may-be-off": ("power_off_loss_seconds=0.0",),
 }
 LOST_CAMPUS = """extends = "reference.toml"
-fault = [{ at = "10h", action = "power_off", target = "beacon", lasts = "2h" }]
+fault = [{ at = "10h", action = "power_off", target = "any-campus", lasts = "2h" }]
 """
 # A scenario, the hours that count, and the rules that could matter in them
 RUNS = (
