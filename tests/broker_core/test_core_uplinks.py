@@ -45,7 +45,7 @@ def test_a_ledger_s_catch_up_is_booked_at_both_ends_until_it_is_no_longer_renewe
 
     def reserved():
         (controller, *_) = assignments.connected.values()
-        return {each.campus: each.reserved for each in assignments._roster(controller).assignments}
+        return {each.campus: each.reserved for each in assignments._roster(controller).postings}
 
     assert pool.core.uplinks.book_catch_up("two") == 400
     assert reserved()["north"] == (400, 0)

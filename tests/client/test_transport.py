@@ -85,7 +85,7 @@ def client_of(folder):
 
 
 def test_a_client_moves_to_the_leader_that_a_follower_names(broker, client_of, monkeypatch):
-    monkeypatch.setattr(transport, "HEAD_START_SECONDS", 60)
+    monkeypatch.setattr(transport, "HEDGE_SECONDS", 60)
     leader = broker(SUBMITTED, SUBMITTED)
     follower = broker((*SUBMITTED, 1), (*SUBMITTED, leader.server_port))  # the first is not in its file
     client = client_of(follower, leader)
