@@ -36,6 +36,8 @@ therefore leaves a quarter of the quota, and ranks behind saves. If it does not 
   recorded. It is now finished first, as when a host is lost. So the last call before a time limit need only leave
   time for the safe point, and not for the transfer: a tenth of the limit, from 1 to 30 s, or three times the job's
   slowest answer.
+- **A resumed job gave back its origin** once its end had been saved over its own safe points, as if it had never saved. The fault simulation
+  found it (seed 8410492). The origin is now given only while the end is the job's first checkpoint.
 
 ## Torn files
 

@@ -134,3 +134,19 @@ def test_a_resumed_job_keeps_its_origin_and_its_raised_limits_and_needs_a_new_ho
 def test_a_submission_cannot_name_a_checkpoint(pool):
     request = SubmitRequest(JobSpec(("work",), resume=Origin(FILES, 1)))
     assert "rerun" in refused(Code.INVALID, pool.core.admission.submit, "ada", request)
+
+
+@pytest.mark.parametrize("saves", [0, 1])
+def test_a_resumed_job_whose_end_is_saved_gives_its_origin_only_if_it_saved_nothing_later(pool, saves):
+    old = saved(pool)
+    pool.core.control.cancel("ada", old)
+    export(pool, old)
+    job = pool.core.admission.rerun("ada", old, RESUME).id
+    pool.say("north", site.Load(1, pool.seen["north"], 0, {}))
+    assert not pool.claim(job, "north-a1")
+    for _ in range(saves):
+        assert not pool.save(job, written=0)
+    assert not pool.save(job, written=0, end=Outcome(Cause.EXITED, 0))
+    assert view(pool, job).files == (None if saves else FILES)
+    pool.core.control.cancel("ada", job)
+    assert view(pool, job).files == (None if saves else FILES)

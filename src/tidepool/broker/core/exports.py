@@ -175,6 +175,10 @@ class Exports:
         if record.state is JobState.SUCCEEDED:
             return CheckpointView(job, reason=f"{job} succeeded, so it has results and no checkpoint.")
         if checkpoint is None:
+            if record.checkpoint and record.checkpoint.number > 1:  # any origin is older than those saves
+                return CheckpointView(
+                    job, reason=f"{job} has saved its end, in place of its last safe point."
+                )
             if origin := family.submission.origins.get(task_of(job)):
                 return CheckpointView(job, origin.number, origin.bundle)
             what = "no safe point, only its end" if record.saved else "nothing"
