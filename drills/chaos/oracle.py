@@ -19,7 +19,7 @@ from drills.chaos.verdict import require
 from tidepool.broker.core import Batch
 from tidepool.broker.core.schema import Kept
 from tidepool.model.fleet import HostState
-from tidepool.model.host_messages import Prepare, TurnAway
+from tidepool.model.host_messages import Prepare, TurnAway, Welcome
 from tidepool.model.ids import JobId, submission_of
 from tidepool.model.job import FINAL_STATES, Cause, Checkpoint, JobRecord, JobState, Outcome, Placement
 from tidepool.model.reasons import Reason
@@ -59,6 +59,7 @@ class Oracle:
         self._runners: set[tuple[JobId, int]] = set()
         self._answered: dict[tuple[JobId, int], int] = {}  # by epoch, since a stale runner goes on for a time
         self._started: set[tuple[JobId, int]] = set()
+        self._welcomed: dict[str, str] = {}  # the node that last spoke under each host's name
         self._faults: defaultdict[JobId, list[str]] = defaultdict(list)
 
     def output(self, record: JobRecord) -> Lines:
@@ -115,6 +116,8 @@ class Oracle:
 
     def overhear(self, receiver: str, item: object) -> None:
         machines = self._world.machines
+        if isinstance(item, Welcome):
+            self._welcomed[machines[receiver].desktop.name] = receiver
         if isinstance(item, TurnAway) and item.reason == CLONE:
             twins = [each for each in machines.values() if each.desktop == machines[receiver].desktop]
             require(len(twins) > 1, "blame", f"{receiver} was told that it is a clone")
@@ -372,11 +375,12 @@ class Oracle:
         assert record.checkpoint is not None
         key = (record.id, record.checkpoint)
         self._world.note("a job lost every copy")
-        keepers, others = self.keepers(key), self._world.machines.values()
-        # To the pool, a clone that lacks the copy is its twin with an old disk.
-        denied = {each.desktop.name for each in others if each not in keepers}
-        for machine in (each for each in keepers if each.desktop.name not in denied):
+        keepers = self.keepers(key)
+        for machine in keepers:
             name = machine.desktop.name
+            # To the pool, a clone that lacks the copy is its twin with an old disk, until the twin is back.
+            if self._world.machines[self._welcomed.get(name, machine.node)] not in keepers:
+                continue
             overlooked = (
                 name in self._named[key] and not machine.is_revoked and (name, key) not in self._damaged
             )
