@@ -42,6 +42,10 @@ version, and so told the real brokers that they were revoked. A doubted ledger n
 had called, and a ledger from before any controller had joined needed nobody. Now a controller that has met no host must bring hosts, and nobody
 vouches by absence. Clients carry a stamp too, since an idle pool's hosts hear of no queued job. If every witness is off or as old, nothing can tell.
 
+**Clients' stamps then let a rehearsed restore halt the live pool:** one command sent to each was enough. A recovered broker with no controller now
+gives clients no stamp. A stamp from a later recovery looks the same whether that was a rehearsal or this ledger is from before a real one, so only its
+client is refused. That client still loses no job, and any controller or host still halts the pool.
+
 **Accepting a copy** at first only skipped ids. A host that called three seconds later then halted the pool again, and meanwhile epochs could be
 reused. It is now a whole recovery. It does not wait for controllers, which give back a lost withdrawal whenever they come.
 

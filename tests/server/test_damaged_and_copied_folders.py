@@ -176,6 +176,40 @@ def test_a_client_is_the_witness_when_every_node_has_gone_back(brokers):
         client.submit(JobSpec(("true",)))
 
 
+@pytest.mark.parametrize("with_controller", [False, True])
+def test_rehearsing_a_restore_with_the_live_client_file_halts_nothing(
+    brokers, tidepool, tmp_path, with_controller
+):
+    pool = brokers(1)
+    admin = partial(tidepool, config=pool.pool.client_file)
+    names = ["broker1", *controllers(pool)]
+    admin("backup", "take", pool.folder("broker1").path, tmp_path / "backup")
+    pool.submit(1)
+    pool.pool.kill(*names)
+    live = {name: pool.folder(name).path for name in names}
+    for name, path in live.items():
+        path.rename(tmp_path / f"live-{name}")
+    shutil.copytree(tmp_path / f"live-{names[1]}", live[names[1]])
+    admin("backup", "restore", tmp_path / "backup", live["broker1"])
+    admin("broker", "recover", live["broker1"])
+    pool.pool.start(*names[: 1 + with_controller])
+    pool.wait_until_ready()
+    stamp = pool.pool.client_file.with_name(".client.toml.stamp")
+    pool.eventually(lambda: admin("token", "user", "ada") and stamp.exists() == with_controller)
+    pool.pool.kill(*names[: 1 + with_controller])
+    for name, path in live.items():
+        shutil.rmtree(path)
+        (tmp_path / f"live-{name}").rename(path)
+    pool.pool.start(*names)
+    pool.wait_until_ready()
+    if with_controller:  # as far as this broker can tell, that was the real pool, and it is the old one
+        assert ".stamp" in admin("status", check=False).stderr
+        stamp.unlink()
+    admin("status")
+    pool.submit(1)
+    pool.check_nothing_is_lost()
+
+
 def test_one_recovery_of_a_copy_is_enough_though_its_witness_comes_later(brokers):
     pool = brokers(1)
     old = pool.photograph("broker1")

@@ -14,7 +14,7 @@ from drills.history.errands.scene import TIDEPOOL, Scene, run
 from drills.history.testimony import Backup
 from drills.real.network import Namespace
 from drills.real.processes import NodeProcess
-from tidepool.client import Client, ClientConfig, JobState, TidepoolError
+from tidepool.client import Client, JobState, TidepoolError
 
 log = logging.getLogger(__name__)
 
@@ -63,7 +63,7 @@ def _try_out(scene: Scene, backup: Path, taken: float) -> Backup:
 def _download_everything(scene: Scene, results: Path) -> dict[str, bytes]:
     outputs = {}
     for user in sorted(scene.folder.glob("users/*.toml")):
-        with Client(ClientConfig.load(user)) as pool:  # which keeps no stamp to show to the live pool
+        with Client(user) as pool:  # the live file, whose stamp must come to no harm
             for submission in pool.jobs():
                 for job in pool.tasks(submission.id) if submission.counts else [submission]:
                     outputs[job.id] = b"".join(pool.logs(job.id))

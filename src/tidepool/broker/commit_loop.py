@@ -61,6 +61,10 @@ class CommitLoop:
     def doubt(self) -> str:
         return self._core.doubts.explain()
 
+    @property
+    def stamp_for_clients(self) -> Stamp | None:
+        return None if self._core.may_be_rehearsal else self.stamp
+
     async def run(self) -> NoReturn:
         """Commits until the term is lost."""
         try:

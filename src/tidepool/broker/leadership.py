@@ -54,8 +54,8 @@ class Leadership:
 
     @property
     def stamp(self) -> Stamp | None:
-        """Of the latest durable write."""
-        return self._commit_loop.stamp if self._commit_loop else None
+        """Of the latest durable write, for a client to keep."""
+        return self._commit_loop.stamp_for_clients if self._commit_loop else None
 
     def commit_loop(self) -> CommitLoop:
         if self._commit_loop is None:

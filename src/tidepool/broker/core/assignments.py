@@ -72,6 +72,10 @@ class Assignments:
         self._woke_at = -inf
         self._reserved: dict[CampusName, tuple[int, int]] = {}
 
+    def has_had_a_controller(self) -> bool:
+        """Since the last recovery."""
+        return bool(self.appointments or self.connected)
+
     def arrive(self, controller: Controller) -> None:
         if not self.connected:
             # After a broker's start or an outage all the controllers come back, and one has to be first.

@@ -103,6 +103,11 @@ class BrokerCore:
         """Changes with each recovery, which may take back what was shown before it."""
         return self._outbox.floors.sequence + self._outbox.floors.skip
 
+    @property
+    def may_be_rehearsal(self) -> bool:
+        """Then clients get no stamps, and keep those of the live pool."""
+        return self._outbox.has_recovered and not self._assignments.has_had_a_controller()
+
     def require_running(self) -> None:
         self._outbox.require_running()
 

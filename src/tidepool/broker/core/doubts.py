@@ -20,11 +20,12 @@ from tidepool.broker.core.control import Control
 from tidepool.broker.core.jobs import SUBMISSION_COUNTER
 from tidepool.broker.core.members import Members
 from tidepool.broker.core.outbox import WITHDRAWAL_COUNTER, Outbox
+from tidepool.broker.core.recovery import SEQUENCES_PER_ERA
 from tidepool.broker.core.schema import ONLY, Doubt, Halt, Review, Snapshot, Table
 from tidepool.broker.core.settings import Clock
 from tidepool.broker.core.storage import UPLOAD_COUNTER
 from tidepool.broker.signer import Signer
-from tidepool.model.errors import TidepoolError
+from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import HostInfo
 from tidepool.model.job import Stamp
 from tidepool.model.site_messages import SiteHello
@@ -37,6 +38,11 @@ LEAST_SKIP = 10**6
 MAY_BE_CANCELLED = (
     "the pool went back to an earlier ledger, and this job may have been cancelled since. "
     "If it is still wanted, run `tidepool release`."
+)
+SAW_A_RECOVERY = (
+    "This client has used a restored or recovered copy of the pool, of which this broker knows nothing. "
+    "If that was a rehearsal, delete the hidden `.stamp` file beside the client file. If not, this broker "
+    "is on an old disk: tell its administrator."
 )
 _KEY = Table.DOUBT.key(ONLY)
 
@@ -119,6 +125,12 @@ class Doubts:
     def witness(self, stamp: Stamp | None) -> None:
         if stamp:
             self._outbox.witness(stamp)
+
+    def refuse_other_recovery(self, stamp: Stamp) -> None:
+        """A client can see both a pool and a rehearsal of its restore, so this must not halt either."""
+        is_later = stamp.sequence // SEQUENCES_PER_ERA > self._outbox.floors.sequence // SEQUENCES_PER_ERA
+        if is_later and not self._outbox.halt and self._signer.made_stamp(stamp):
+            raise TidepoolError(Code.CONFLICT, SAW_A_RECOVERY)
 
     def witness_brokers(self, names: Iterable[str]) -> None:
         for name in names:
