@@ -64,6 +64,8 @@ Soft-dirty bits are blind in the same ways, and our kernel lacks them. QEMU's di
 ## What fingerprints cannot do
 **XOR needs the former page.** On 2,000 MiB, bumped counters cost 421 MB in place of 2.3, and SQLite 115 MB in place of 3.9. Both are still under rsync, but it is a great loss on an uplink.
 So the state stays in spare memory while 48 sampled blocks show that XOR saves 1% of it. A first capture, which is all in memory anyway, stays until the second has judged.
+Emulated VMs show the same: on hosts with no memory to spare, a script's delta went from 2 MB to 10, and xz's, at a like stage, from 5 to 13 MB to 21 to 54.
+Lending held pages the part of a job's own `memory` that it does not use would mend that, but could pass the owner's limit when the job grows. It is not built.
 Keeping every state would have doubled a light job's memory for nothing.
 
 **Moved data** turned out to need no former pages. A window whose fingerprint equals a page of the base *is* that page, so the patch's dictionary can be built from the new data, with noise

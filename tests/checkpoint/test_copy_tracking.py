@@ -232,6 +232,14 @@ def test_a_held_page_that_changes_in_memory_is_withdrawn_and_not_offered_for_eve
     assert runner.in_memory(JOB) == ()
 
 
+def test_the_size_of_a_first_copy_follows_a_state_that_grows_with_other_content(runner, work):
+    (work / "text").write_bytes(b"easy" * MIB)
+    base = lend(runner, work, 1, None, Limits(SIZE)).checkpoint
+    (work / "noise").write_bytes(noise(SIZE // 2))
+    sealed = lend(runner, work, 2, base, Limits(SIZE))
+    assert (sealed.base, sealed.size) == (base, pytest.approx(SIZE // 2, rel=0.05))
+
+
 def test_pages_past_both_limits_are_refused_and_nothing_is_lost(runner, work, base):
     write_at(work / "state", 0, noise(SIZE, 1))
     follower = tracker_of(runner, work)

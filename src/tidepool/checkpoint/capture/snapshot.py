@@ -97,7 +97,7 @@ class Snapshot:
     def size(self, packing: float) -> tuple[int, float]:
         """A first copy's size on the wire, and its pages' share that is left by compression.
 
-        That comes from a sample if all are held, and otherwise stays as it was.
+        That comes from a sample if all are held, and otherwise from the last and what has been added.
         """
         manifest = self.manifest
         if self.is_whole and len(manifest):
@@ -109,6 +109,11 @@ class Snapshot:
             buffer = np.empty((int(manifest.page_counts[rows].sum()), PAGE), np.uint8)
             sample = self.read(self.imprint, self.holding, rows, manifest.present(rows), buffer)
             packing = len(codec.compress(sample.reshape(-1).data)) / sample.nbytes
+        elif self._ancestors and len(used := self.holding.used):
+            grown = max(1 - self._ancestors[-1].manifest.page_bytes / manifest.page_bytes, 0)
+            slots = used[:: len(used) // _SAMPLE_BLOCKS + 1]
+            sample = self.held.read(slots, np.empty((len(slots), PAGE), np.uint8))
+            packing += grown * (len(codec.compress(sample.reshape(-1).data)) / sample.nbytes - packing)
         return len(codec.offer_of(manifest).manifest) + int(packing * manifest.page_bytes), packing
 
     def read(self, imprint: Imprint, holding: Holding, rows: Array, flags: Array, to: Array) -> Array:
