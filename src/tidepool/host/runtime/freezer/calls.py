@@ -7,30 +7,38 @@ from typing import NamedTuple
 BRIEF_MILLISECONDS = 1000
 _NUMBERS = {  # on x86_64, and on arm64
     "read": ((0,), (63,)),
+    "readv": ((19,), (65,)),
     "write": ((1,), (64,)),
     "writev": ((20,), (66,)),
     "pwritev2": ((328,), (287,)),
     "sendto": ((44,), (206,)),
     "sendmsg": ((46,), (211,)),
+    "sendmmsg": ((307,), (269,)),
     "recvfrom": ((45,), (207,)),
     "recvmsg": ((47,), (212,)),
     "sendfile": ((40,), (71,)),
+    "splice": ((275,), (76,)),
+    "vmsplice": ((278,), (75,)),
+    "tee": ((276,), (77,)),
     "getrandom": ((318,), (278,)),
-    "splice": ((275, 278, 307), (76, 75, 269)),  # vmsplice and sendmmsg too
     "sigtimedwait": ((128,), (137,)),
+    "futex": ((202,), (98,)),
+    "epoll_pwait2": ((441,), (441,)),
     "epoll_wait": ((232, 281), (22,)),
-    # epoll_pwait2, semop, semtimedop, io_getevents, accept and accept4
-    "other wait": ((441, 65, 220, 208, 43, 288), (441, 193, 192, 4, 202, 242)),
-    # futex, poll, select, the sleeps, the waits for a child or a handler, and restart_syscall
-    "restarted": (
-        (202, 7, 271, 23, 270, 35, 230, 61, 247, 34, 130, 219),
-        (98, 73, 72, 101, 115, 260, 95, 133, 128),
-    ),
+    "poll": ((7, 271, 23, 270), (73, 72)),  # and select
+    "sleep": ((35, 230), (101, 115)),
+    # semop, semtimedop, io_getevents, accept and accept4
+    "other wait": ((65, 220, 208, 43, 288), (193, 192, 4, 202, 242)),
+    # the waits for a child or a handler, and restart_syscall
+    "restarted": ((61, 247, 34, 130, 219), (260, 95, 133, 128)),
     "vfork": ((56, 58, 435), (220, 435)),  # and the clones, which can do the same
 }
 IS_X86_64 = os.uname().machine == "x86_64"
 NAMES = {number: name for name, numbers in _NUMBERS.items() for number in numbers[0 if IS_X86_64 else 1]}
-_SENDS = ("write", "writev", "pwritev2", "sendto", "sendmsg", "sendfile", "splice")
+READS = ("read", "readv", "recvfrom", "recvmsg", "splice", "tee")  # of the descriptor that comes first
+POLLS = ("poll", "epoll_wait", "epoll_pwait2")
+UNMENDABLE_SENDS = ("splice", "vmsplice", "sendmmsg")
+_SENDS = ("write", "writev", "pwritev2", "sendto", "sendmsg", "sendfile", *UNMENDABLE_SENDS)
 MSG_PEEK, MSG_WAITALL = 0x2, 0x100
 
 
@@ -55,7 +63,7 @@ class Call(NamedTuple):
         """A wait that begins anew ends late, but a brief one would otherwise end during the capture."""
         if self.name == "epoll_wait":
             return IS_X86_64 and ctypes.c_int(self.arguments[3]).value <= BRIEF_MILLISECONDS
-        return self.name in ("read", "restarted")
+        return self.name in ("read", "futex", "poll", "sleep", "restarted")
 
 
 def current(pid: int, thread: int) -> Call:

@@ -12,7 +12,7 @@ _RESULT, _RETURN_ADDRESS, _NUMBER, _NEXT_INSTRUCTION = 10, 11, 15, 16
 _ARGUMENTS = (14, 13, 12, 7, 9, 8)
 _SYSCALL_BYTES = 2
 _RESTART_IF_ASKED, _RESTART_UNLESS_HANDLED = -512, -514  # the kernel's own results, which no program sees
-_WAITS = ("sigtimedwait", "epoll_wait", "other wait", "read", "recvfrom", "recvmsg")
+_WAITS = ("sigtimedwait", "epoll_wait", "epoll_pwait2", "other wait", "read", "recvfrom", "recvmsg")
 _FOR_ONE_BUFFER = {"writev": "write", "pwritev2": "write", "sendmsg": "sendto", "recvmsg": "recvfrom"}
 _NUMBERS = {name: number for number, name in calls.NAMES.items()}
 _ENDLESS_DEVICES = ("/dev/zero", "/dev/random", "/dev/urandom")
@@ -89,7 +89,11 @@ def _buffers(thread: int, call: Call) -> Buffers:
         return [(first, second)]
     if call.name == "read":
         return [(second, third)] if os.readlink(f"/proc/{thread}/fd/{first}") in _ENDLESS_DEVICES else []
-    if not call.is_transfer or call.name == "splice" or (call.name == "pwritev2" and fourth != -1):
+    if (
+        not call.is_transfer
+        or call.name in calls.UNMENDABLE_SENDS
+        or (call.name == "pwritev2" and fourth != -1)
+    ):
         return []
     if call.name.startswith("recv") and not _is_stream(thread, first):
         return []

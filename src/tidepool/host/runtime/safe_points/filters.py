@@ -81,7 +81,7 @@ def passes_all_on(process: Process, threads: list[Thread], descriptors: Containe
     if name in _GREPS:
         return "--line-buffered" in options and all(map(_STATELESS_GREP.fullmatch, options))
     if name in SHELLS:  # `read` takes a byte at a time, and `$(...)`, which keeps it all, takes more
-        call, counters = threads[0].call, process.counters()
+        arguments, counters = threads[0].call.arguments, process.counters()
         only_collects = counters.get("wchar", "0") == "0" != counters.get("rchar")
-        return call[1] in descriptors and call[3] == 1 and not only_collects
+        return arguments[0] in descriptors and arguments[2] == 1 and not only_collects
     return False

@@ -3,7 +3,6 @@
 import errno
 import fcntl
 import os
-import platform
 import select
 import socket
 import stat
@@ -17,15 +16,11 @@ from pathlib import Path
 from typing import NamedTuple
 
 from tidepool import linux, process_tree
+from tidepool.host.runtime.freezer import calls
+from tidepool.host.runtime.freezer.calls import Call
 
 _PTY_SLAVES, _PTY_MASTER = range(136, 144), os.makedev(5, 2)
 MAX_REMEMBERED = 4096
-# The calls that read one descriptor, those that wait for any of several, those that sleep, and futex.
-_READS, _POLLS, _SLEEPS, _FUTEX = (
-    ({63, 65, 76, 77, 207, 212}, {22, 72, 73, 441}, {101, 115}, 98)
-    if platform.machine() == "aarch64"
-    else ({0, 19, 45, 47, 275, 276}, {7, 23, 232, 270, 271, 281, 441}, {35, 230}, 202)
-)
 
 
 class Channel(NamedTuple):
@@ -44,7 +39,7 @@ class End(NamedTuple):
 class Thread(NamedTuple):
     is_asleep: bool
     switches: int  # rises whenever it has run
-    call: tuple[int, ...]  # the system call that it sleeps in, and its arguments
+    call: Call  # that it sleeps in
 
 
 @dataclass
@@ -158,21 +153,21 @@ def threads_of(pid: int) -> list[Thread]:
 
 
 def reads_from(thread: Thread, descriptors: Iterable[int]) -> bool:
-    return bool(thread.call) and thread.call[0] in _READS and thread.call[1] in descriptors
+    return thread.call.name in calls.READS and thread.call.arguments[0] in descriptors
 
 
 def polls(thread: Thread) -> bool:
-    return bool(thread.call) and thread.call[0] in _POLLS
+    return thread.call.name in calls.POLLS
 
 
 def is_at_work(thread: Thread) -> bool:
-    return not thread.is_asleep or (bool(thread.call) and thread.call[0] in _SLEEPS)
+    return not thread.is_asleep or thread.call.name == "sleep"
 
 
 def waits_for_others(thread: Thread) -> bool:
     """Whether only another thread can wake it, and not the time."""
-    call = thread.call
-    return thread.is_asleep and bool(call) and (call[0] in _READS or (call[0] == _FUTEX and not call[4]))
+    name, arguments = thread.call
+    return thread.is_asleep and (name in calls.READS or (name == "futex" and not arguments[3]))
 
 
 def holders_of(files: list[os.stat_result], pids: list[int]) -> set[int]:
@@ -252,8 +247,7 @@ def _borrowed(pid: int, number: int) -> Iterator[int]:
 
 def _thread(pid: int, status: dict[str, str]) -> Thread:
     switches = process_tree.switches(status)
-    with suppress(OSError, ValueError):  # it says "running"
-        if status["State"][0] == "S":
-            words = Path(f"/proc/{pid}/task/{status['Pid']}/syscall").read_text().split()
-            return Thread(True, switches, tuple(int(word, 0) for word in words) if len(words) > 6 else ())
-    return Thread(status["State"][0] in "ZX", switches, ())
+    if status["State"][0] != "S":
+        return Thread(status["State"][0] in "ZX", switches, Call())
+    call = calls.current(pid, int(status["Pid"]))
+    return Thread(bool(call.arguments), switches, call)
