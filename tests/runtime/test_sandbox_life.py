@@ -416,3 +416,14 @@ async def test_a_job_starts_again_in_a_directory_deeper_than_a_path_can_name(sta
     assert (await first.finish()).exit_code == 0
     second = await start(["python3", "-c", f"{script}\nopen('file', 'w')"], work=first.work)
     assert await second.finish() == Outcome(Cause.EXITED, 0)
+
+
+async def test_a_process_1_that_is_only_stopped_and_continued_spoils_no_capture(start):
+    job = await start(OFFER)
+    await job.reach_safe_point()
+    assert await job.sandbox.freeze()
+    init, freezer = job.sandbox._init(), job.sandbox._freezer
+    for _ in range(200):
+        os.kill(init, signal.SIGSTOP)
+        os.kill(init, signal.SIGCONT)
+        assert freezer.is_still()

@@ -41,6 +41,7 @@ class Freezer:
         """Whether nothing has run since `freeze`, and nothing has come to end the job."""
         if self._stillness is None:
             return False
+        self._await_witness()
         return (
             self._hold.run(lambda: self._look(may_hold=False)) == self._stillness and self._is_witness_calm()
         )
@@ -95,6 +96,14 @@ class Freezer:
         if may_hold and (state != "S" or call.resumes_unseen or is_restless) and self._hold.ask(thread):
             return None
         return count if state == "S" or call.name == "vfork" else None
+
+    def _await_witness(self) -> None:
+        """A harmless signal wakes it too, and on a busy machine it is slow to show which it was."""
+        deadline = time.monotonic() + process_tree.STOP_SECONDS
+        while time.monotonic() < deadline and not self._hold.is_released:
+            if process_tree.read_fields(f"/proc/{self._init}/status").get("State", "X")[0] not in "RD":
+                return
+            time.sleep(0.001)
 
     def _is_witness_calm(self) -> bool:
         """Process 1 is never held. A job that was signalled along with it may have offered half-done work."""
