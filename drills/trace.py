@@ -27,6 +27,12 @@ class Outage(Struct, frozen=True):
     nodes: tuple[str, ...]  # empty if `cause` is in FOUND_AT_RUN_TIME
     cause: str  # "churn", "class-change", LABS_AT_ONCE, or a timed fault's target
     job: int = 0
+    count: int | None = None
+
+    def of_holders(self, holders: list[str]) -> tuple[str, ...]:
+        if self.count is None or self.count >= len(holders):
+            return tuple(holders)
+        return tuple(Random(self.at).sample(holders, self.count))
 
 
 class Task(Struct, frozen=True):
@@ -233,7 +239,7 @@ def _timed(scenario: Scenario, seed: int) -> list[Outage]:
             nodes = chance.sample(nodes, fault.count)
         lasts = 0.0 if fault.action is Action.START else math.inf if fault.lasts is None else fault.lasts
         cause = LABS_AT_ONCE if fault.target in labs and labs_hit[at] > 1 else fault.target
-        found.append(Outage(at, at + lasts, fault.action, tuple(nodes), cause, fault.job))
+        found.append(Outage(at, at + lasts, fault.action, tuple(nodes), cause, fault.job, fault.count))
     return found
 
 

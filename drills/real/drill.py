@@ -221,7 +221,7 @@ class _Drill:
         view = people.jobs[outage.job].view
         if outage.cause == Group.RUNNER:
             return (view["host"],) if view.get("host") else ()
-        return tuple(holder["host"] for holder in view.get("holders", ()))
+        return outage.of_holders([holder["host"] for holder in view.get("holders", ())])
 
     async def _watch(self, people: Researchers) -> None:
         for second in itertools.count(1):

@@ -191,7 +191,7 @@ class Pool:
         jobs = list(self.accounts_by_job)
         record = self._observer.records.get(jobs[outage.job]) if outage.job < len(jobs) else None
         if record and outage.cause == Group.HOLDERS:
-            return tuple(record.holders)
+            return outage.of_holders(list(record.holders))
         return (record.runner.host,) if record and record.runner else ()
 
     def _apply(self, outage: Outage, nodes: tuple[str, ...]) -> None:
