@@ -4,7 +4,9 @@ from math import inf
 
 import pytest
 
+from drills.chaos.disk import Disk
 from drills.chaos.layout import grid
+from drills.chaos.machine import Machine
 from drills.chaos.program import Program
 from drills.chaos.verdict import Broken
 from tests.chaos import mutants
@@ -189,3 +191,23 @@ def test_a_missing_safeguard_is_caught(mutant, monkeypatch):
 
 def test_each_of_rules_4_to_13_has_a_mutant():
     assert {promise for _, promise in CAUGHT.values()} >= {f"rule {number}" for number in range(4, 14)}
+
+
+def test_a_clone_excuses_giving_up_a_job_only_until_its_twin_is_back():
+    pool = Pool()
+    job = pool.saved_job()
+    twin = pool.holders(job)[0]
+    twin.power_off()
+    for machine in pool.machines.values():
+        if machine is not twin:
+            machine.replace_disk(Disk())
+            machine.start()
+    pool.machines["clone"] = clone = Machine(pool, twin.desktop, "clone")
+    clone.start()
+    pool.until_state(job, "held")
+    given_up = pool.oracle.records[job]
+    clone.scrap()
+    twin.start()
+    pool.until_state(job, "running")
+    with pytest.raises(Broken, match="rule 8"):
+        pool.oracle._check_all_gone(given_up)
