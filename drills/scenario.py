@@ -154,6 +154,7 @@ class Load(Struct, frozen=True):
     running: Natural = 0  # jobs to keep unfinished
     backlog: Count | None = None  # instead, so many more than the pool has slots
     total: Count | None = None  # stop after so many
+    filling: Duration = 1800.0  # over which a simulation that begins late submits its first jobs
     users: Count = 1
     skew: Annotated[float, Meta(ge=0)] = 0.0  # the nth user submits in proportion to 1 / n ** skew
 

@@ -15,7 +15,6 @@ from drills.scenario import DAY, Action, Fault, Group, JobClass, Scenario
 
 FOUND_AT_RUN_TIME = (Group.LEADER, Group.FOLLOWER, Group.RUNNER, Group.HOLDERS)
 LABS_AT_ONCE = "labs-at-once"
-FILLING_SECONDS = 1800.0
 
 
 class Outage(Struct, frozen=True):
@@ -135,14 +134,14 @@ class Arrivals:
             batches.append(self._timed.pop(0))
         wanted = float(self._scenario.unfinished_jobs)
         if self._midway:
-            wanted *= min(1.0, (now - self._begin) / FILLING_SECONDS)
+            wanted *= min(1.0, (now - self._begin) / max(self._scenario.load.filling, 1.0))
         # An array goes in once half of it fits, so that the number in the pool is right on average.
         while self._next and unfinished + len(self._next.tasks) // 2 < wanted:
             batches.append(self._next)
             unfinished += len(self._next.tasks)
             self._next = next(self._mix, None)
         if chance := self._midway:
-            self._midway = chance if now < self._begin + FILLING_SECONDS else None
+            self._midway = chance if now < self._begin + self._scenario.load.filling else None
             return [Batch(b.user, b.kind, tuple(_rest(chance, b.kind) for _ in b.tasks)) for b in batches]
         return batches
 

@@ -329,9 +329,9 @@ class Desktop:
             base=base,
             changed=changed,
         )
-        self.later(pause + seal, self._captured, run, proposal)
+        self.later(pause + seal, self._captured, run, proposal, int(fresh))
 
-    def _captured(self, run: Run, proposal: Proposal) -> None:
+    def _captured(self, run: Run, proposal: Proposal, fresh: int) -> None:
         if run.ticket not in self.runs:
             return
         is_large = proposal.size > self._around.costs.always_whole_bytes
@@ -340,7 +340,7 @@ class Desktop:
         room = LEAST_HELD_BYTES + max(self._spare_memory(run.job), 0)
         self.store.hold(run.job, copy, min(size, room), proposal.base)
         if size > room:  # the rest goes to a file
-            self.hardware.write(size - room, self._clock.now)
+            self.hardware.write(min(size - room, fresh), self._clock.now)
         self.handle(events.Captured(run.job, run.ticket, proposal, copy))
 
     def _persist(self, effect: effects.PersistCopy) -> None:

@@ -18,7 +18,7 @@ from drills.simulator.servers import Servers
 from drills.simulator.transfers import Transfers
 from drills.simulator.vaults import Vaults
 from drills.simulator.wires import Wires
-from drills.trace import FILLING_SECONDS, Arrivals, Outage, Outages, outages, timeline
+from drills.trace import Arrivals, Outage, Outages, outages, timeline
 from tidepool.config.fleet_file import LabEntry
 from tidepool.host.core import events
 from tidepool.model.errors import Code, TidepoolError
@@ -89,7 +89,9 @@ class Pool:
             self._lending.note(desktop.name, begin, absent=bool(self._outages.on(desktop.name)))
             self._boot(desktop, 0)
         self._plan_next_fault()
-        filling = range(int(begin), int(begin + FILLING_SECONDS) + 1, FILLING_STEP_SECONDS) if begin else ()
+        filling = (
+            range(int(begin), int(begin + scenario.load.filling) + 1, FILLING_STEP_SECONDS) if begin else ()
+        )
         for at in sorted({0.0, *filling, *(kind.at for kind in scenario.jobs)}):
             self.clock.at(at, self._submit)
         if scenario.load.backlog:

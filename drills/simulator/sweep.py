@@ -56,14 +56,13 @@ VARIANTS = {
     "shared-power": Variant("shared-power", outage_hours=56),
     "blackout": Variant("blackout", outage_hours=168),
     "full": Variant("full", 2.0, 24, 2),
-    "whole": Variant("whole", 4.0, 24, 3),
-    "whole-14": Variant("whole-14", 4.0, 24, 3),
+    "whole": Variant("whole", 4.0, 24, 9),
     "surprise": Variant("surprise"),
     "small": Variant("small", 0.15),
-    "small-whole": Variant("small-whole", 1.0, 24, 3),
-    "small-whole-14": Variant("small-whole-14", 1.0, 24, 3),
+    "small-whole": Variant("small-whole", 0.2, 24, 9),
+    "small-whole-14": Variant("small-whole-14", 0.2, 24, 9),
 }
-USUAL = list(VARIANTS)[:11]
+USUAL = list(VARIANTS)[:9]
 
 
 class Task(NamedTuple):
@@ -98,7 +97,7 @@ def scenario_of(variant: str, hours: int) -> Scenario:
 @click.option(
     "--hours", type=click.IntRange(1), help="Of each seed. By default a week, or a day of Full and Whole."
 )
-@click.option("--warm-up", type=click.IntRange(0), help="Hours before each slice. By default 1 to 3.")
+@click.option("--warm-up", type=click.IntRange(0), help="Hours before each slice. By default 1 to 9.")
 @click.option(
     "--at-outages", is_flag=True, help="Of Three labs and Blackout, run only the hours of power-offs."
 )
@@ -132,11 +131,11 @@ def main(
     runs, tuning, costs = [], changed(Tuning(), tune), changed(Costs(), cost)
     for variant in variants:
         for index, seed in enumerate(seeds):
-            begin = first + index * HOURS_BETWEEN_SEEDS
+            early = VARIANTS[variant].warm_up_hours if warm_up is None else warm_up
+            begin = max(first, early + 1) + index * HOURS_BETWEEN_SEEDS
             outage_hours = VARIANTS[variant].outage_hours * at_outages
             end = begin + (outage_hours or hours or VARIANTS[variant].hours)
             scenario = scenario_of(variant, end)
-            early = VARIANTS[variant].warm_up_hours if warm_up is None else warm_up
             for policy in policies:
                 settings = tuning if policy == TIDEPOOL else plan_for(policy, variant)
                 run = Task(variant, policy, Slice(scenario, seed, settings, costs, begin, end, early))

@@ -13,7 +13,6 @@ from drills.simulator.slices import Slice, play_slice
 from drills.simulator.sweep import VARIANTS, scenario_of
 
 TUNING_SEED = 101
-FIRST_HOUR = 3
 
 Sweep = dict[str, list[Any]]
 _FOR_ALL: Sweep = {"placement": ["random", "load"], "patience": [0, 40], "local_copy": [False, True]}
@@ -56,8 +55,9 @@ def main(policies: tuple[str, ...], variants: tuple[str, ...], hours: int, worke
 
 
 def _lost(variant: str, plan: Plan, hours: int) -> float:
-    scenario = scenario_of(variant, FIRST_HOUR + hours)
-    books = play_slice(Slice(scenario, TUNING_SEED, plan, Costs(), FIRST_HOUR, FIRST_HOUR + hours))
+    early = VARIANTS[variant].warm_up_hours
+    scenario = scenario_of(variant, early + 2 + hours)
+    books = play_slice(Slice(scenario, TUNING_SEED, plan, Costs(), early + 2, early + 2 + hours, early))
     assert books
     return float(figures(books, scenario, drained=False)["lost_percent"])
 
