@@ -22,10 +22,12 @@ def two_labs_hold_each_save(run: Evidence) -> Iterator[str]:
             number, holders = status.view["saved_checkpoint"], holders_of(status)
             holders |= {host for host in suspects - holders if _harmed(run, host, status, status.at)}
             saver, epoch = run.saver(job, number)
-            if status is run.saves[job][number] or (status.view["host"], status.view["epoch"]) == (
-                saver,
-                epoch,
-            ):
+            is_first = status is run.saves[job][number]
+            if is_first and saver in holders and status.view["epoch"] > epoch:
+                # It was not seen until a holder had taken the job over, and the saver had stood in for it.
+                earlier = [each for each in run.saves[job].values() if _number(each) < number]
+                holders |= {status.view["host"]} & (holders_of(earlier[-1]) if earlier else set())
+            if is_first or (status.view["host"], status.view["epoch"]) == (saver, epoch):
                 holders -= {saver}
             if len({run.nodes[host].lab for host in holders}) < 2:
                 yield (

@@ -574,3 +574,12 @@ def test_the_command_gives_the_verdict(tmp_path, changes, code, said):
             file.write(json.encode(entry) + b"\n")
     result = CliRunner().invoke(main, [str(tmp_path)])
     assert (result.exit_code, said in result.output) == (code, True)
+
+
+@pytest.mark.parametrize(
+    ("runner", "holders", "is_sound"),
+    [("b1", ["a1", "c1"], True), ("d1", ["a1", "c1"], False), ("b1", ["c1"], False), ("b1", ["a1"], False)],
+)
+def test_a_save_that_is_first_seen_after_its_holder_took_the_job_over(runner, holders, is_sound):
+    late = status(22, 2, epoch=2, host=runner, holders=[{"host": host} for host in holders])
+    assert is_sound != any(saved.two_labs_hold_each_save(evidence({"second save": late})))
