@@ -11,7 +11,7 @@ From falling due to the safe point is the wrong measure: a job with steps of a m
 
 | Option | Verdict |
 |---|---|
-| The least such time over all saves | It approaches the truth only as the step over the number of saves. With steps of 60 s the first estimate is 30 s, which gives an interval of half an hour. Kept for jobs that are signalled, and for disks mounted `noatime`. |
+| The least such time over all saves | It approaches the truth only as the step over the number of saves. With steps of 60 s the first estimate is 30 s, which gives an interval of half an hour. Kept for jobs that are signalled. On a disk mounted `noatime` the link is [elsewhere](checkpoint-signal.md#the-same-with-tidepool_due). |
 | The job's first write after it fell due | A program computes what to write before it writes. |
 | inotify on `TIDEPOOL_DUE` | `access` and `stat` raise no event. |
 | The job tells us | Existing programs do not. |
