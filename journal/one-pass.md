@@ -64,7 +64,7 @@ Soft-dirty bits are blind in the same ways, and our kernel lacks them. QEMU's di
 ## What fingerprints cannot do
 **XOR needs the former page.** On 2,000 MiB, bumped counters cost 421 MB in place of 2.3, and SQLite 115 MB in place of 3.9. Both are still under rsync, but it is a great loss on an uplink.
 So the state stays in spare memory while 48 sampled blocks show that XOR saves 1% of it. A first capture, which is all in memory anyway, stays until the second has judged.
-Emulated VMs show the same: on hosts with no memory to spare, a script's delta went from 2 MB to 10, and xz's, at a like stage, from 5 to 13 MB to 21 to 54.
+Emulated VMs show the same: on hosts with no memory to spare, a script's median delta went from 2.0 MB to 9.3, and xz's from 10 MB to 75. Their median pauses went from 0.11 and 0.16 s to 0.16 and 0.29, at a load of 47.
 Lending held pages the part of a job's own `memory` that it does not use would mend that, but could pass the owner's limit when the job grows. It is not built.
 Keeping every state would have doubled a light job's memory for nothing.
 
