@@ -40,6 +40,12 @@ grew from 32 to 700 MB on hosts of 512 MB started four times. A VM has a footpri
 
 Moving at an offered safe point under the same epoch would cost a second and not half a minute. Rule 7 allows a second start only after exit 85, so we did not.
 
+## Others clean /dev/shm
+
+When an ordinary user logs out, logind removes what they have there. The service has its own, but an agent that was started by hand does not.
+With its files deleted in that way, a job that counted 100 lines printed 0 and succeeded. The directory now lies between two empty files, by name and by age, so
+a cleaner takes one of them first. Both are looked for after each capture, at the job's exit and after its results are read. If one has gone, it is the host's fault.
+
 ## What it gains by itself
 
 [computing-jobs.md](computing-jobs.md) has the runs.

@@ -97,3 +97,24 @@ step("mapped")
     world.status(job, lambda view: view.is_over)
     assert world.run("logs", job).stdout == "mapped in memory\n"
     assert [each.resumed_from for each in world.instances(job)] == [0, 0]
+
+
+@pytest.mark.parametrize("then", ["ends", "fails", "saves"])
+def test_a_job_whose_files_are_cleaned_out_of_memory_goes_back_to_its_checkpoint(up, then):
+    """As at a logout, where logind removes what the user has in /dev/shm."""
+    world = up()
+    program = f"""
+step("one")
+while os.environ["TIDEPOOL_EPOCH"] == "1" and (steps.exists() or {then == "saves"}):
+    guest.safe_point()
+    time.sleep(0.05)
+print(steps.exists())
+sys.exit({then == "fails"} and not steps.exists())
+"""
+    flags = ("--memory=200MB", "--disk=300MB", "--checkpoint-every=1s")
+    job = world.submit(*flags, "--", "python3", "-c", PROGRAM + program)
+    [work] = set(_directories(world, world.saved(job).host))
+    subprocess.run(["find", work.parent, "-type", "f", "-delete"], check=True)
+    world.status(job, lambda view: view.is_over)
+    assert world.run("logs", job).stdout.splitlines() == ["one in memory", "True"]
+    assert "cleaned" in world.instances(job)[0].ended

@@ -22,6 +22,17 @@ class MemoryFolder:
         self._lock = os.open(unnamed, os.O_RDONLY | os.O_DIRECTORY)
         fcntl.flock(self._lock, fcntl.LOCK_EX)
         self.path = unnamed.rename(ROOT / f"{_PREFIX}{unnamed.name}")
+        # A cleaner meets one of these before the job's files, whether it goes by age or by name, up or down.
+        first, self.directory, last = (self.path / name for name in ("first", "state", "ultimate"))
+        first.touch()
+        self.directory.mkdir()
+        last.touch()
+        self._canaries = first, last
+
+    def require_intact(self) -> None:
+        """Others clean /dev/shm and heed no lock, as logind does when its user logs out."""
+        if not all(canary.exists() for canary in self._canaries):
+            raise OSError(f"Another program has cleaned the job's files out of {ROOT}")
 
     def remove(self) -> None:
         with suppress(OSError):  # then it is left to a sweep

@@ -29,6 +29,7 @@ async def upload_end(place: Workplace, order: effects.UploadEnd) -> Ending:
             files = await lent.enter_async_context(services.runtime.job_files(place.launch(order.epoch)))
             packed, missing = await in_thread(pack_results, files, spec.results, given)
         results = await _upload_results(place, order.epoch, packed, output)
+    place.require_intact()
     return Ending(_judge(order.outcome, missing), output, receipts, results)
 
 

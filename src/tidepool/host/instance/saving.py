@@ -118,6 +118,7 @@ class Save(ExitStack):
         try:
             async with self._place.reading:
                 self._taken = await in_thread(capture), positions
+            place.require_intact()
         except (NoRoom, NoCopy, BadCopy) as error:
             self._fail(error)
 

@@ -148,6 +148,7 @@ class Worker:
             if self._killed:
                 break
             if isinstance(event, Outcome):
+                self.place.require_intact()
                 self._stop(unless_outgrown(self.place, event))
                 break
             self._point = event

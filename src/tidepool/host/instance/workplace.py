@@ -41,6 +41,7 @@ class Workplace:
         self.folder = services.work / ticket
         self.directory = self.folder / "state"
         self.memory_room = 0
+        self._in_memory: memory_folders.MemoryFolder | None = None
         self.use = Use()
         self.scratch = self.folder / "scratch"
         self.spool = Spool(order.job, self.folder, order.record.output, services.vault, services.on_damage)
@@ -55,10 +56,16 @@ class Workplace:
         await in_thread(self.folder.mkdir, parents=True)
         most = self.order.record.needs.disk + self.order.spec.extra_disk
         if memory_room and Space.of(memory_folders.ROOT).beyond(2) >= most:
-            folder = memory_folders.MemoryFolder()
+            folder = self._in_memory = memory_folders.MemoryFolder()
             self.borrowed.push_async_callback(in_thread, folder.remove)
-            self.directory, self.memory_room = folder.path / "state", memory_room
-        await in_thread(self.directory.mkdir)
+            self.directory, self.memory_room = folder.directory, memory_room
+        else:
+            await in_thread(self.directory.mkdir)
+
+    def require_intact(self) -> None:
+        """Call after reading the directory or hearing of the job's end, and before believing either."""
+        if self._in_memory:
+            self._in_memory.require_intact()
 
     def launch(self, epoch: int) -> Launch:
         record = self.order.record
