@@ -544,8 +544,10 @@ Other names are under `tests/`. Figures of speed and size are measured, not prom
 | | Neighbours' copies before a rush; moves before a lab closes | Chaos and the simulator. No real run is long enough to learn a rush. |
 | | Links stay within their budgets | History, wherever bytes are counted, and pressed by `paced`, `rescues` and `drafts`; `policy/test_policy_rationing`, `vault/test_vault_uplinks` |
 | copy-store | A version keeps files, links, modes and times; a crash leaves it whole or absent | `checkpoint/`; History for one plain file |
-| | A restore from a standby is exact | History, `standbys`; `checkpoint/test_copy_standby` |
-| | A head start misses no change | History, `standbys` and `power`; `checkpoint/test_copy_pause` |
+| | A runner that keeps only deltas misses no change, and outlasts both holders | History, `large-copies` and `bases`; `checkpoint/` |
+| | A relay may break at any point | History, `relays`; chaos with `--streams` |
+| saving | A directory in memory keeps P1 to P4 | History, `memory`; moves and cleaners by `acceptance/test_directories_in_memory` |
+| | Restart files and background saves | `runtime/`, `drills.programs`. Not History. |
 | brokers | A deputy controller takes a large campus over | History, `large-campus`; `site/test_site_deputy` |
 | | Growing, replacing and cold starts lose nothing | `server/test_broker_faults`, `server/test_cold_start_choice` |
 | administering | A drained lab empties, gets nothing new, and stays drained | History, `upkeep`; chaos; `site/test_site_drains` |
