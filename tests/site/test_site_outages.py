@@ -209,6 +209,23 @@ def test_a_host_that_is_asked_for_a_copy_that_it_lacks_says_what_it_has():
     pool.until_state(job, "held")
 
 
+def test_an_old_copy_that_a_recovered_ledger_names_again_is_served():
+    pool = Pool(grid("north", 4, 2))
+    job = pool.saved_job()
+    pool.run(1)
+    backup, former = dict(pool.ledger.pairs), pool.holders(job)[0]
+    former.kill()
+    pool.run(30)
+    former.is_lent = False  # so it can only send its copy
+    former.start()
+    pool.run(30)
+    assert former not in pool.holders(job) and former.disk.synced
+    rollback.put_back(pool, backup)
+    rollback.expect_halt_and_recover(pool)
+    pool.until(lambda: pool.leader)
+    pool.finish(job)
+
+
 def controlled(pool, job):
     [campus] = pool.controllers["north-site"].core._campuses.values()
     return campus.state.jobs[job]

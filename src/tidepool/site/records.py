@@ -149,6 +149,8 @@ def _concerns(holding: Holding, old: JobRecord, new: JobRecord) -> bool:
         return True
     kept = (*holding.copies, *holding.in_memory)
     if _for_hosts(old) != _for_hosts(new):
-        return holding.instance is not None or not all(map(old.has_outlived, kept))
+        # A recovery can go back to a copy that was only a delta base.
+        is_of_use = not all(old.has_outlived(each) and new.has_outlived(each) for each in kept)
+        return holding.instance is not None or is_of_use
     has_either = old.draft in kept or new.draft in kept
     return old.draft != new.draft and (holding.instance is not None or has_either)
