@@ -36,6 +36,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | Speed | [lost-time](lost-time.md), [baselines](baselines.md) | The scheduling policies, and their rivals |
 | | [two-levels](two-levels.md), [class-changes](class-changes.md) | Copies within a lab: drafts, and neighbours before a rush |
 | | [control-plane-scale](control-plane-scale.md) | 20,000 hosts and a million jobs |
+| | [controller](controller.md) | The controller's states and services, replicas, and one queue for restores |
 | | [health](health.md) | Telling a broken host or lab from a broken job |
 | | [tails](tails.md) | The slowest saves and restores |
 | Evidence | [fault-simulation](fault-simulation.md), [history-checker](history-checker.md), [checks-that-can-fail](checks-that-can-fail.md) | How the promises are tested, and what that found |

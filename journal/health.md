@@ -38,3 +38,6 @@ record's `faults`, so it survives a new controller and a move to another campus.
   job backs off from a lab from its third failure there.
 - The new cold starts found an older fault. A clone on an old disk won a host's name, reported no copy, and the job was given up while
   the real host was being turned away with it. Copies that a refused twin lists now count as awaited.
+- **10,000 more seeds found nine faults in this logic.** The record's `faults` did not say which were failed starts, so after a move or a new controller a job's own exits
+  counted as evidence that it could not start. A drained lab counted as no lab. And a job could wait for ever for a second opinion from a host that it could never use, so the wait for an untried
+  host is now 30 s, and six like failures in two labs are enough. It now takes five plain exits to quarantine a host, not three, and none counts if the job had saved there.

@@ -88,7 +88,9 @@ def test_displaced_jobs_get_another_campus_s_slots_before_new_jobs():
 def test_copies_are_sent_ahead_of_a_closing_only_if_the_jobs_will_not_fit_at_home():
     for jobs, is_sent in ((6, True), (3, False)):
         closing = LabPlan("north-a", closes_at=2 * 3600)
-        pool = Pool((*NORTH, *SOUTH), plans(8 * MIB, closing), replica_share=0.0)
+        pool = Pool(
+            (*NORTH, *SOUTH), plans(8 * MIB, closing), replica_share=0.0, send_ahead_seconds=3 * 3600.0
+        )
         started = start_on_north(pool, *[LONG] * jobs, checkpoint_every=30.0)
         pool.run(120)
         for job in started:

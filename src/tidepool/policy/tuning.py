@@ -98,7 +98,10 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     replica_refreshes_a_second: float = 20.0  # at most, for one campus
     replica_life_seconds: float = 7 * 3600.0  # until its host leaves or its job ends
     seed_margin: float = 2.5  # times what a first copy would take with the whole link
-    send_ahead_seconds: float = 3 * 3600.0  # of a lab's closing, if its jobs will not fit on the campus
+    # How long before a lab closes its jobs' copies go to other campuses, if they will not fit on their own.
+    # It should leave only deltas to send afterwards, but three hours gained nothing on the full reference
+    # pool, so it is off. Try it where deltas are a small part of a copy. See journal/controller.md.
+    send_ahead_seconds: float = 0.0
     ready_restores: float = 1.0  # that wait on each other campus with their copies there,
     slots_a_ready_restore: float = 200.0  # and one more for every so many of its slots
 
