@@ -106,13 +106,30 @@ async def test_a_child_that_never_gets_its_lock_is_ended(start, monkeypatch):
         await save(job)
 
 
-async def test_a_child_that_takes_too_much_memory_goes_and_the_job_then_waits_for_its_saves(start):
+@pytest.mark.parametrize(
+    "delay",
+    ["", "os.register_at_fork(after_in_child=lambda: time.sleep(1))"],
+    ids=["prompt", "slow to start"],
+)
+async def test_a_child_that_takes_too_much_memory_goes_and_the_job_then_waits_for_its_saves(start, delay):
     rewrite = "data[::4096] = bytes([state[0] % 256]) * (len(data) // 4096)"
-    job = await start(program("data = bytearray(b'x') * (100 << 20)", step=rewrite), memory=160 * MIB)
+    command = program(f"data = bytearray(b'x') * (100 << 20); {delay}", step=rewrite)
+    job = await start(command, memory=160 * MIB)
     with pytest.raises(Declined, match="needed over 160 MB"):
         await asyncio.wait_for((await capture(job))[1], 50)
     output, folder = await capture(job)
     assert ((await folder) / "state").read_text().split()[0] == output.split()[-1]
+
+
+async def test_a_job_that_itself_takes_too_much_memory_during_a_save_is_ended(start):
+    job = await start(
+        program(step="if os.path.exists('/tmp/grow'): data = b'x' * (200 << 20)"), memory=160 * MIB
+    )
+    _, folder = await capture(job)
+    (job.launch.scratch / "tmp/grow").touch()
+    assert (await job.finish()).cause is Cause.MEMORY_LIMIT
+    with pytest.raises(Declined):
+        await folder
 
 
 async def test_a_shell_can_follow_the_protocol_in_several_workers_at_once(start):

@@ -220,9 +220,7 @@ class ProcessSandbox:
                 if run.init:
                     lowered = lowered or run.set_session_nice(LOWEST_NICE)
                     self._end(
-                        await asyncio.to_thread(
-                            lambda: limits.check(self._background.spare_memory(run.pids()))
-                        )
+                        await asyncio.to_thread(lambda: self._background.check(run.pids(), limits.check))
                     )
         finally:
             run.kill()

@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import Future
 from contextlib import suppress
+from math import inf
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -24,6 +25,7 @@ FORK, WAIT = b"fork\n", b"wait\n"
 LOOK_SECONDS = 0.05
 MEMORY_LOOK_SHARE = 0.05  # of the time, as sharing out the pages of a large process is slow
 STUCK_SECONDS = 60.0
+UNSEEN_SECONDS = 5.0  # a saver has its memory before it opens the report, and after it has closed it
 MAX_REPORT_BYTES = 1 << 16
 
 
@@ -38,6 +40,9 @@ class Background:
         self._memory_lock = threading.Lock()
         self._savers: Callable[[], set[int]] = set
         self._callers: set[int] = set()
+        self._older: set[int] = set()  # the job's processes when the latest save began
+        self._ended: set[int] = set()  # savers that were killed, until they have gone
+        self._saver_seen_at = -inf
         self._has_child = False
         self._failure = ""
 
@@ -58,6 +63,7 @@ class Background:
         file = os.fstat(reports)
         self._savers, self._failure = lambda: processes.holders_of([file], pids()), ""
         self._callers, self._has_child = callers, self._answer == FORK
+        self._older, self._saver_seen_at = set(pids()), time.monotonic() if self._has_child else -inf
         done: Future[Path | None] = Future()
         arguments = (reports, len(callers), pids, done)
         self._thread = threading.Thread(target=self._run, args=arguments, name="job-background", daemon=True)
@@ -65,29 +71,38 @@ class Background:
         return self._answer, done
 
     def explain(self, verdict: Outcome) -> Outcome:
-        """A cgroup can end the job before `spare_memory` looks."""
+        """A cgroup can end the job before `check` looks."""
         if verdict.cause is not Cause.MEMORY_LIMIT or not self._has_child:
             return verdict
         return replace(
             verdict, detail=f"{verdict.detail}, during a background save, which can need twice as much"
         )
 
-    def spare_memory(self, pids: list[int]) -> list[int]:
-        """Ends the savers if the job is over its limit with them. Returns the processes that still count."""
+    def check(self, pids: list[int], judge: Callable[[list[int]], Outcome | None]) -> Outcome | None:
+        """A job that is over its memory with its savers loses them, and is judged again without them."""
         with self._memory_lock:
-            savers, limit = self._savers() - self._callers, self._launch.limits.memory
-            if not (savers and usage.check_memory(pids, self._launch)):
-                return pids
-            self._answer, self._failure = (
-                WAIT,
-                (
+            self._ended.intersection_update(pids)
+            pids = [pid for pid in pids if pid not in self._ended]
+        verdict = judge(pids)
+        if not verdict or verdict.cause is not Cause.MEMORY_LIMIT:
+            return verdict
+        self._end_savers()
+        in_doubt = time.monotonic() < self._saver_seen_at + UNSEEN_SECONDS
+        own = [pid for pid in pids if pid not in self._ended and (pid in self._older or not in_doubt)]
+        return verdict if own == pids else judge(own)
+
+    def _end_savers(self) -> None:
+        with self._memory_lock:
+            if savers := self._savers() - self._callers:
+                limit = self._launch.limits.memory
+                self._answer = WAIT
+                self._failure = (
                     f"Its background save was ended, as the job and its copy needed over {limit >> 20} MB. "
                     "It will now wait for each save. Give it up to twice the memory."
-                ),
-            )
-            doomed = {pid for saver in savers for pid in process_tree.tree(saver)}
-            _end(doomed)
-            return [pid for pid in pids if pid not in doomed]
+                )
+                doomed = {pid for saver in savers for pid in process_tree.tree(saver)}
+                self._ended |= doomed
+                _end(doomed)
 
     def stop(self) -> None:
         if self._thread:
@@ -132,6 +147,8 @@ class Background:
             with suppress(BlockingIOError):
                 said = (said + os.read(reports, MAX_REPORT_BYTES))[:MAX_REPORT_BYTES]
             lines, now = said.split(b"\n")[:-1], time.monotonic()
+            if alive - self._callers:
+                self._saver_seen_at = now
             if self._stopping.is_set() or self._failure:
                 raise Declined(self._failure)
             if error := next((line for line in lines if line != b"ok"), None):
@@ -146,7 +163,7 @@ class Background:
             elif now - active_at > STUCK_SECONDS:
                 raise _failed("it stood still, perhaps for a lock that another thread held at the fork")
             if now >= memory_at and alive:
-                self.spare_memory(pids())
+                self.check(pids(), lambda counted: usage.check_memory(counted, self._launch))
                 memory_at = now + (time.monotonic() - now) / MEMORY_LOOK_SHARE
 
 
