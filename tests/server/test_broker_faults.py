@@ -51,8 +51,9 @@ def test_a_lone_broker_on_an_old_disk_halts_until_it_is_recovered(brokers, hosts
     pool.submit(3)
     old = pool.photograph("broker1")
     pool.pool.kill("broker1")
+    earlier = pool.log("broker1").count("has connected")  # none, if the controller was slow to start
     pool.pool.start("broker1")  # a new term, which the controller hears of and the old copy lacks
-    pool.eventually(lambda: pool.log("broker1").count("has connected") >= 2)
+    pool.eventually(lambda: pool.log("broker1").count("has connected") > earlier)
     with pool.client() as client:
         lost = client.submit(JobSpec(("true",)))
     pool.pool.kill("broker1")
