@@ -1,0 +1,57 @@
+# Charging the simulator for what a save costs
+
+## The problem
+
+The simulator gave CPU, disk time and programs' own saving away free, and reported 0.35% where real jobs that compute lost 1.6 to 97%.
+Everybody tunes on it, so it had to imitate the new host, and to charge the baselines alike.
+
+## The costs
+
+Each is a rate times the whole state, the changed pages, or the 64 KiB blocks that those lie in. For scattered pages that is
+1 - (1 - f)^16 of the state, so a job that changes 3% of its pages has 39% of its blocks hashed.
+
+| CPU s a GiB | First taken from one machine of 32 cores | On machines of four cores, as charged |
+|---|--:|--:|
+| The pass over the state | 0.06 | 0.18 |
+| Copying changed blocks; hashing them | 0.08; 0.27 | 0.105; 0.47 |
+| New memory for a first capture | 0.9 | 1.75 |
+| A holder's check of changed blocks | 1.15 | 1.65 |
+| A holder's taking of what arrives | 0 | 5.5 |
+| TLS, each end | 1.52 | Not measured again |
+
+The right column is fitted to `experiments.one_pass` and `drills.bench.holders`, one run each. The holder's two rates come from its first copy and its
+medium save, and then give its save of 419 MB as 5.7 s, against 5.9 measured. The pause of a 3 GB job went from 0.06 to 0.15 s. That alone puts
+the floor of the reference pool above 0.3%.
+
+- **Who pays for CPU.** All of it is lost where jobs fill every core. Elsewhere 5% is, which is what three large jobs lost beyond their pauses, over their agents' CPU time.
+  Charging at the end of each piece of work, by pushing back the job's clock, needs no event of its own.
+- **Write-back.** One figure fits all three classes of 0.3.0's runs: at 120 bytes written for each changed, a light job writes 2.7 TB a day (2.8 measured),
+  a medium one loses 17% (15%), and a heavy one 97.5% (97%). It is that kernel's, and one with small pages would be far kinder.
+- **Trials for the baselines** are a favour: a job on a host that is off starts elsewhere at once, and one on a paused host waits, as if the scheduler could tell them apart.
+
+## What it found in the product
+
+| Finding | Change | By itself |
+|---|---|---|
+| A draft that was refused for want of memory counted against its holder, and was offered again at once. | The job's drafts pause, and nobody is blamed. | 7,060 refusals in the small pool's first 200 s, to 232 |
+| Our first pause was 300 s, and its end went unnoticed until the next save, 1,500 s later. | It starts at 15 s and doubles, and its end orders a draft. | Heavy jobs' mean age, 150 s to 105 s, beside other changes to the controller |
+| With four slots and 12 GB, no job of 3 GB ever moved into memory, even on an idle host. It lost 37%, and hosts wrote 39 TB a day. | A hot directory may take free memory beyond its slot's share, and is placed where there is some. | RESIDENCE |
+| Two jobs that moved together were sent to the same room. | A booking includes the footprint. | One of six jobs stalled for good, to none |
+| Placement filled hosts' last cores, and gave such hosts copies. | Both cost 200 s. | CORE |
+| With no delay on messages, a controller asked a runner for its proof for ever, since two sums rounded differently. | It asks a thousandth later. The simulator now fails a moment that does not end. | |
+
+## Slices
+
+Hurrying through the trace, with a save an hour, cost 4.5 s an hour, so a slice late in the week spent longer arriving than counting. A slice now begins with
+jobs that are part of the way through, drawn by length. The controllers then have no history, so the hazard is near its prior.
+
+Wrong guess: that the pool could be filled at once. 2,000 first saves, each captured again every 20 s while it queued, outlasted a sweep's six minutes, and it
+returned one variant of seven. The pool now fills over half an hour. *Whole* needs six hours: its first copies alone fill its links for two,
+and filled in half an hour it had not recovered after six.
+
+| For speed | Effect |
+|---|---|
+| Huge pages through glibc | 16% in one pair of runs; an earlier trial had found them slower |
+| A change of rate goes round the host's core | Not timed alone. Orders to hosts were 24% while links were full. |
+
+The profile is still flat, and the cores now do about twice the work for a checkpoint. So a week of each variant on three seeds would take about 170 core hours, and was not run.
