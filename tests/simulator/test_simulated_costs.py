@@ -18,6 +18,8 @@ from drills.simulator.streams import Load as Bytes
 from drills.simulator.streams import Stream
 from drills.simulator.wires import Wire
 from drills.trace import outages
+from tidepool.host.core import events
+from tidepool.model.host_messages import TransferFault
 from tidepool.policy.tuning import Tuning
 
 CALM = replace(read_scenario(Path(__file__).with_name("tiny.toml")), churn=Churn(), faults=())
@@ -165,3 +167,23 @@ def test_jobs_leave_a_core_to_spare_while_they_can():
     pool = new_pool(four_slots(9, 32 << 30), 1, Tuning(), Costs())
     pool.run(60.0)
     assert [len(desktop.runs) for desktop in pool.desktops.values()] == [3, 3, 3]
+
+
+def test_a_holder_that_refuses_the_base_of_a_draft_is_not_asked_again_at_once():
+    pool = new_pool(with_jobs(CALM, change_time=3000.0), 1, Tuning(daily_save_bytes=1e9), Costs())
+    jobs = pool._servers.campuses["north"].state.jobs
+    while not (
+        drafting := [j for j in jobs.values() if j.save.phase.name == "DRAFTING" and j.pace.drafts_leave_lab]
+    ):
+        assert pool.clock.now < 1200
+        pool.run(pool.clock.now + 0.05)
+    job = drafting[0]
+    holder, saves = pool.desktops[job.save.holders[0].name], job.record.checkpoint.number
+    holder.handle(events.DiskMeasured(0, 0))
+    for checkpoint in list(holder.store.shelves[job.id].copies):
+        holder.store.drop(job.id, checkpoint)
+        holder.handle(events.CopyDamaged(job.id, checkpoint))
+    for carriage in [each for each in holder.carriages.values() if each.order.job == job.id]:
+        pool.transfers.end(carriage, TransferFault.NO_BASE)
+    pool.run(pool.clock.now + 120)
+    assert pool.accounts.refusals["full"] < 20 and job.record.checkpoint.number > saves

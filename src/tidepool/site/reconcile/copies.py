@@ -47,7 +47,7 @@ class Copies:
         return len(job.save.holders) >= HOLDERS
 
     def send_draft(self, job: Job, capture: Capture, runner: Host, peer: Host) -> bool:
-        if self._state.clock.now < job.save.no_drafts_until:
+        if self._state.clock.now < job.save.no_drafts_until or self._state.health.avoids(job, peer):
             return False
         sources = self._state.sources(job, capture.proposal.checkpoint)
         near = [runner] if runner in sources and _has_base(job, capture, peer) else sources
