@@ -37,6 +37,7 @@ Wrong guess: that `%%` in a unit's mount options is unescaped. It is not, and no
 The last puts the cost on the jobs that gain. What was seen is one number in the job's record, its footprint, which only grows. A job that
 outgrows its room reports twice that room, so the next host either gives it more or keeps it on disk, and it cannot loop. In a test, a job that
 grew from 32 to 700 MB on hosts of 512 MB started four times. A VM has a footprint from the start, as its memory is known.
+So it is never moved. At first it could be, on the smaller footprint that was seen while it booted, and was then started again on the disk for nothing.
 
 Moving at an offered safe point under the same epoch would cost a second and not half a minute. Rule 7 allows a second start only after exit 85, so we did not.
 

@@ -226,7 +226,8 @@ class HostCore:
                 instance.piled_up()
             case events.RewritesMuch():
                 most = self.offer.total.memory  # if others have that now, it is restored on another host
-                if not record.footprint and self._memory_room(instance, event.footprint, most):
+                is_news = not footprint_of(record, instance.spec)  # or it was weighed at the start
+                if is_news and self._memory_room(instance, event.footprint, most):
                     instance.move_into_memory(event.footprint)
             case events.Captured():
                 instance.captured(event.proposal)

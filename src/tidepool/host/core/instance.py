@@ -59,6 +59,7 @@ class Instance:
         record = order.record
         self.job = order.job
         self.ticket = ticket
+        self.spec = order.spec
         self.needs = record.needs
         self.origin = record.checkpoint
         self.phase = Phase.PREPARING
@@ -73,7 +74,6 @@ class Instance:
         self.trouble = ""
         self.wake_at = inf
         self._effects = effects
-        self._retries = order.spec.retries
         self._inputs_bytes = first.size if (first := order.spec.first_files) and not self.origin else 0
         self._extra_bytes = order.spec.extra_disk
         self._started_at: float | None = None
@@ -282,7 +282,7 @@ class Instance:
     def _hand_in(self, record: JobRecord, now: float) -> None:
         outcome = self._outcome
         assert outcome is not None
-        if outcome.cause is Cause.EXITED and outcome.exit_code != 0 and record.failures < self._retries:
+        if outcome.cause is Cause.EXITED and outcome.exit_code != 0 and record.failures < self.spec.retries:
             self._ending = Ending(outcome)  # the retry commits nothing of this attempt
         elif not self._uploading:
             self._uploading = True

@@ -4,6 +4,7 @@ import asyncio
 import time
 
 from tidepool.host.core import events
+from tidepool.host.core.residence import footprint_of
 from tidepool.host.instance.cost import CostMeter
 from tidepool.host.instance.workplace import Workplace
 from tidepool.host.runtime.host_memory import OUT_OF_MEMORY
@@ -20,7 +21,7 @@ OUTGROWN = "its files outgrew the memory that its host had for them"
 async def watch_writes(place: Workplace, meter: CostMeter) -> None:
     """A large writable mapping shows it within seconds, long before the kernel has written anything back."""
     began, use, (least, most) = time.monotonic(), place.use, LOOK_SECONDS
-    while not (place.memory_room or place.order.record.footprint):
+    while not (place.memory_room or footprint_of(place.order.record, place.order.spec)):
         age = time.monotonic() - began
         maps_much = min(use.mapped, use.directory) > LEAST_REWRITTEN_BYTES
         rewrites = use.written - use.directory > max(LEAST_REWRITTEN_BYTES, LEAST_REWRITE_RATE * age)
