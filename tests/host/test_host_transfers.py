@@ -1,12 +1,19 @@
 """Whole agents: a push that outgrows its order, and a restore on its holder."""
 
 import asyncio
+import os
+import threading
 
 import pytest
 from msgspec.structs import replace
 
 from tests.host.test_host_agent import QUEUED, pool  # noqa: F401
+from tidepool.checkpoint.capture import outlook
+from tidepool.checkpoint.capture.blocks import Readers
+from tidepool.checkpoint.exchange import Receiver
+from tidepool.checkpoint.store import CopyStore
 from tidepool.host.lending import owner
+from tidepool.host.runtime.sandbox import ProcessSandbox
 from tidepool.model.host_messages import Due, Holding, News, Persist, Transfer, TransferFailed, TransferFault
 from tidepool.model.job import Saved, Stamp
 from tidepool.model.spec import GIB, JobSpec
@@ -98,3 +105,57 @@ async def test_a_reclaim_takes_back_the_memory_of_drafts(pool, monkeypatch):  # 
     await peer.says(Holding, lambda held: held.in_memory)
     await asyncio.to_thread(owner.reclaim, pool.path / "b")
     await peer.says(Holding, lambda held: not held.in_memory)
+
+
+async def test_a_copy_that_arrives_as_its_capture_is_dropped_is_not_vouched_for(pool, monkeypatch):  # noqa: F811
+    """A large capture goes once it is saved, and that deletes a copy of it that has just been written."""
+    written, dropping, ended = (threading.Event() for _ in range(3))
+    finish, drop = Receiver.finish, CopyStore.drop
+
+    def slow_finish(receiver):
+        finish(receiver)
+        written.set()
+        dropping.wait(60)
+
+    def slow_drop(*arguments):
+        dropping.set()
+        ended.wait(60)
+        drop(*arguments)
+
+    monkeypatch.setattr(outlook, "SMALL_BYTES", 0)
+    site = await pool.controller()
+    runner, holder = await pool.start("a", site), await pool.start("b", site)
+    record = await runner.run(QUEUED, SPEC)
+    checkpoint = (await proposed(runner, 1)).checkpoint
+    order(runner, holder, checkpoint, SIZE)
+    await holder.says(Holding, lambda held: held.copies)
+    monkeypatch.setattr(Receiver, "finish", slow_finish)
+    monkeypatch.setattr(CopyStore, "drop", slow_drop)
+    order(holder, runner, checkpoint, SIZE + 1)
+    await asyncio.to_thread(written.wait, 60)
+    record = replace(record, version=record.version + 1, saved=Saved(checkpoint, SIZE, 0.0), holders=("b",))
+    runner.channel.send(News("7", record, Stamp(record.version, "term", "seal")))
+    try:
+        word = await runner.says((Holding, TransferFailed), lambda it: getattr(it, "copies", True))
+    finally:
+        ended.set()
+    assert isinstance(word, TransferFailed)
+
+
+async def test_a_job_that_wakes_and_cuts_a_file_short_in_the_pause_is_captured_again(pool, monkeypatch):  # noqa: F811
+    read, stayed_frozen, wakings = Readers.read, ProcessSandbox.stayed_frozen, [True]
+
+    def cut_and_read(*arguments):
+        if wakings:
+            os.truncate(*pool.path.glob("a/data/work/*/state/state"), 1000)
+        return read(*arguments)
+
+    async def woke_once(sandbox):
+        return not wakings.pop() if wakings else await stayed_frozen(sandbox)
+
+    monkeypatch.setattr(Readers, "read", cut_and_read)
+    monkeypatch.setattr(ProcessSandbox, "stayed_frozen", woke_once)
+    runner = await pool.start("a", await pool.controller())
+    await runner.run(QUEUED, SPEC)
+    told = await runner.says(Holding, lambda held: held.instance.proposal or held.instance.ending)
+    assert (told.instance.ending, told.instance.proposal.changed) == (None, 4096)

@@ -162,6 +162,8 @@ class HostPeers:
             self._tell(TransferEnded(order.job, order.id, None, copy))
             if fault is None:
                 self._spawn(self._adapter.read_ahead(order.job, order.checkpoint))
+        elif current and fault is None and not session.sending:  # it came, and is already being deleted
+            self._tell(TransferEnded(order.job, order.id, TransferFault.BROKEN))
         elif current and fault is TransferFault.BAD_SOURCE and session.is_relay:
             self._tell(
                 TransferEnded(order.job, order.id, TransferFault.BROKEN)

@@ -42,6 +42,7 @@ class StoreAdapter:
         self._tell = tell
         self._is_held = is_held
         self._is_trimming = False
+        self._dropping: list[tuple[JobId, Checkpoint]] = []
         self._clearing: dict[JobId, asyncio.Task[None]] = {}
 
     def divide_memory(self, spare: int) -> None:
@@ -65,7 +66,8 @@ class StoreAdapter:
         return sum(each.held.file_bytes for each in self._trackers)
 
     def will_keep(self, job: JobId, checkpoint: Checkpoint) -> bool:
-        return job not in self._clearing and checkpoint in self._listed(job)
+        is_going = job in self._clearing or (job, checkpoint) in self._dropping
+        return not is_going and checkpoint in self._listed(job)
 
     def describe(self, job: JobId, checkpoint: Checkpoint) -> Copy:
         in_memory = checkpoint not in self.store.versions(job)
@@ -107,7 +109,9 @@ class StoreAdapter:
 
     def drop(self, job: JobId, checkpoint: Checkpoint) -> None:
         if self._is_held(job):
-            self._spawn(self._drop(job, checkpoint))
+            self._dropping.append((job, checkpoint))
+            task = self._spawn(self._drop(job, checkpoint))
+            task.add_done_callback(lambda _: self._dropping.remove((job, checkpoint)))
         else:
             self._clear(job)
 

@@ -95,7 +95,13 @@ class Save(ExitStack):
                 return
             if positions is None:
                 return
-            await self.take(positions)
+            try:
+                await self.take(positions)
+            except OSError:
+                if await sandbox.stayed_frozen():
+                    raise
+                self.discard()  # the job changed its files meanwhile, which is no fault of the host
+                continue
             if self._taken is None:
                 return
             if await sandbox.stayed_frozen():
