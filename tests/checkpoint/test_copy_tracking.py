@@ -7,6 +7,7 @@ import random
 import shutil
 import threading
 import time
+import tracemalloc
 import weakref
 from pathlib import Path
 
@@ -398,3 +399,40 @@ def test_reading_a_file_in_memory_does_not_fill_its_holes(tmp_path):
         assert (work / "state").stat().st_blocks * 512 <= SIZE - MIB
     finally:
         shutil.rmtree(work)
+
+
+def test_a_vast_sparse_file_takes_none_of_the_agents_addresses(runner, work):
+    (work / "state").write_bytes(b"little")
+    os.truncate(work / "state", 2**40)
+    lend(runner, work, 2, lend(runner, work, 1).checkpoint)
+    assert not is_mapped(work / "state")
+
+
+def test_a_holding_that_is_collected_on_a_thread_that_frees_memory_hangs_nothing(runner, work, monkeypatch):
+    (work / "state").write_bytes(noise(SIZE))
+    follower = tracker_of(runner, work)
+    snapshots = [follower.capture(None).seal(1, 1)[0]]
+
+    def collect_on_a_helper(_work, _parts, threads):
+        if threads == 1:
+            return
+        helper = threading.Thread(target=snapshots.clear, daemon=True)
+        helper.start()
+        helper.join(30)
+        assert not helper.is_alive()
+
+    monkeypatch.setattr("tidepool.checkpoint.capture.held.in_parallel", collect_on_a_helper)
+    follower.close()
+    assert not snapshots
+
+
+def test_long_paths_cost_the_agent_no_memory_for_each_file_below_them(runner, work):
+    (deep := work.joinpath(*["d" * 250] * 15)).mkdir(parents=True)
+    for number in range(2000):
+        (deep / str(number)).touch()
+    follower = tracker_of(runner, work)
+    tracemalloc.start()
+    follower.capture(None).seal(1, 1)
+    peak = tracemalloc.get_traced_memory()[1]
+    tracemalloc.stop()
+    assert peak < 2000 * 1500

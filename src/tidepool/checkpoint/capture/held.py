@@ -62,7 +62,7 @@ class HeldPages:
         self._holdings: WeakSet[Holding] = WeakSet()
         self._touched = np.zeros(0, bool)  # for each chunk from the first slot on
         self._captures = self._file_pages = 0
-        self._is_revoked = False
+        self._is_revoked = self._has_helpers = False
 
     @property
     def memory_bytes(self) -> int:
@@ -80,7 +80,7 @@ class HeldPages:
     def claim(self, holding: Holding) -> None:
         with self._lock:
             self._holdings.add(holding)
-        finalize(holding, self.trim).atexit = False
+        finalize(holding, self._end_holding).atexit = False
 
     @contextmanager
     def filling(self, limits: Limits) -> Iterator[None]:
@@ -154,11 +154,20 @@ class HeldPages:
             parts = [
                 run[at : at + _FREED_AT_ONCE] for run in runs for at in range(0, len(run), _FREED_AT_ONCE)
             ]
-            in_parallel(self._give_back, parts, threads)
+            self._has_helpers = threads > 1
+            try:
+                in_parallel(self._give_back, parts, threads)
+            finally:
+                self._has_helpers = False
             if self._file_pages > len(in_file):  # or it might wait for a busy disk for nothing
                 with suppress(OSError):  # it goes with the instance anyway
                     os.ftruncate(self.pool.file, len(in_file) * PAGE)
                 self._file_pages = len(in_file)
+
+    def _end_holding(self) -> None:
+        """A collection may call it on one of `trim`'s own threads, which would wait for the lock for ever."""
+        if not self._has_helpers:
+            self.trim()
 
     def _give_back(self, slots: range) -> None:
         native.calls().madvise(self.pool.memory + slots.start * PAGE, len(slots) * PAGE, mmap.MADV_DONTNEED)

@@ -16,8 +16,10 @@ from weakref import finalize
 
 from tidepool.checkpoint.capture.native import address
 from tidepool.checkpoint.tables.arrays import BLOCK, np
+from tidepool.checkpoint.tables.entries import MAX_BLOCKS
 
 MIN_BYTES = 2 * 2**20
+_MAX_BYTES = MAX_BLOCKS * BLOCK  # a few vast sparse files would use up the agent's addresses
 _MAX_MAPPINGS = 64  # each takes two descriptors
 _OUTGROWN = 1.25
 _IN_ATTRIB = 4  # which a change in the number of links raises
@@ -48,7 +50,7 @@ class Mappings:
         self._seen.add(identity)
         with self._lock:
             kept = self._kept.get(identity)
-            has_room = kept or len(self._kept) < _MAX_MAPPINGS
+            has_room = size <= _MAX_BYTES and (kept or len(self._kept) < _MAX_MAPPINGS)
             is_good = kept and size <= kept.blocks * BLOCK * _OUTGROWN
             if identity in self._seen_before and has_room and not is_good:
                 with suppress(OSError, ValueError):  # it is then read, which is only slower
