@@ -108,7 +108,7 @@ def test_shifted_data_is_found_in_a_base_whose_pages_are_not_held(runner, holder
     push(runner, holder, first := save(runner, work, 1))
     tracker_of(runner, work).shrink()
     splice(work / "state", 0, MIB + 3, b"")
-    assert push(runner, holder, save(runner, work, 2, first)) < SIZE // 100
+    assert push(runner, holder, save(runner, work, 2, first)) < 6000 + PAGE  # the one that was cut
 
 
 def test_numbers_that_drift_are_shuffled(runner, holder, work):
@@ -215,11 +215,12 @@ def test_pages_that_will_not_compress_are_not_stored_twice(runner, holder, work,
     assert describe(restored(holder, sealed.checkpoint, tmp_path)) == describe(work)
 
 
+@pytest.mark.parametrize("changed", [1, 40])
 def test_a_changed_page_that_rots_on_the_source_is_refused_and_then_found(
-    runner, holder, work, tmp_path, first
+    runner, holder, work, tmp_path, first, changed
 ):
     push(runner, holder, first)
-    for page in range(40):  # so many that they are read again as they are sent
+    for page in range(changed):
         write_at(work / "state", 2 * page * PAGE, fresh := noise(PAGE, 9 + page))
     second, pages = save(runner, work, 2, first), tmp_path / "runner/jobs" / JOB / "pages"
     flip(pages, pages.read_bytes().index(fresh))
@@ -277,7 +278,7 @@ def test_a_holder_with_a_bad_base_blames_itself_and_recovers(runner, holder, wor
 async def test_cancelling_at_any_moment_leaves_nothing_open_or_reserved(runner, holder, first):
     gc.collect()  # earlier tests' stores
     descriptors = len(os.listdir("/proc/self/fd"))
-    for turns in range(8):  # it takes nine messages
+    for turns in range(10):  # it takes nine messages
         near, far = pipe()
         tasks = [
             asyncio.create_task(transfer.send(runner, JOB, first, near)),

@@ -68,6 +68,16 @@ def test_a_guest_that_is_refused_gets_its_turn_once_it_is_the_older():
     assert campus.hear(guest("3", "try1", age=1.0), seconds=0.5)["try1"].rate > 7 * MIB
 
 
+def test_a_guest_that_is_refused_again_and_again_gets_its_turn():
+    campus = Campus()
+    campus.hear(guest("2", "hog0"))
+    for turn in range(1, 30):
+        campus.hear(Tell(SOURCE, Abort("2", f"hog{turn - 1}")), guest("2", f"hog{turn}"), seconds=0.5)
+        if campus.hear(guest("3", f"try{turn}", age=turn - 1.0), seconds=0.5):
+            return
+    raise AssertionError("it was never let in")
+
+
 def test_a_guest_s_rate_follows_both_campuses_and_its_controller_is_told():
     campus = Campus()
     assert campus.hear(guest("2", "save", 4 * MIB, priority=Priority.SAVE))["save"].rate == 4 * MIB
