@@ -274,7 +274,8 @@ class Pool:
                 timeout=_COMMAND_SECONDS,
             )
         if done.returncode:
-            raise DrillError(f"`tidepool {' '.join(arguments[:3])}` failed: {done.stderr.strip()}")
+            command = " ".join(arguments[:3])
+            raise DrillError(f"`tidepool {command}` failed, with {done.returncode}: {done.stderr.strip()}")
         return done.stdout
 
 

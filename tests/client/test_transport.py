@@ -3,6 +3,8 @@
 import json
 import socket
 import ssl
+import subprocess
+import sys
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -196,3 +198,26 @@ def test_a_damaged_client_file_is_named_without_its_token(tmp_path, line):
     with pytest.raises(TidepoolError, match="line 1") as refusal:
         ClientConfig.load(tmp_path / "client.toml")
     assert "5ec2e7" not in refusal.value.message
+
+
+LEAVES_A_HANDSHAKE = """
+import atexit, sys, threading
+
+@atexit.register  # before the client's own, so it runs after that
+def at_the_very_end():
+    for thread in threading.enumerate()[1:]:
+        thread.join(20)
+    print(threading.active_count())
+
+from tidepool.client import ClientConfig, transport
+transport.FIRST_DEADLINE_SECONDS = 600
+transport.Transport(ClientConfig(tuple(sys.argv[2:]), "t", sys.argv[1])).request("GET", "/")
+"""
+
+
+def test_no_handshake_is_under_way_when_the_process_exits(broker, folder):
+    """OpenSSL would free its tables under it."""
+    with socket.create_server(("127.0.0.1", 0)) as paused:
+        ports = paused.getsockname()[1], broker(SUBMITTED).server_port
+        arguments = folder.pool_keys().authority, *(f"127.0.0.1:{port}" for port in ports)
+        assert subprocess.check_output([sys.executable, "-c", LEAVES_A_HANDSHAKE, *arguments]) == b"1\n"

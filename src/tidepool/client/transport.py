@@ -20,6 +20,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from tidepool import linux
+from tidepool.client import handshakes
 from tidepool.client.config import ClientConfig
 from tidepool.client.last_stamp import LastStamp
 from tidepool.client.progress import ignore
@@ -63,7 +64,7 @@ class _Connection(http.client.HTTPConnection):
         plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         # Or a write on a slow link would wait for megabytes to drain, and pass for silence.
         plain.setsockopt(socket.IPPROTO_TCP, linux.TCP_NOTSENT_LOWAT, PIECE_BYTES)
-        self.sock = context.wrap_socket(plain, server_hostname=tls_name(Role.BROKER))
+        self.sock = handshakes.secure(plain, context, tls_name(Role.BROKER))
         self._unsent = bytearray()
 
     def send(self, data: Any) -> None:
