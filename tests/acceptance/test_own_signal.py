@@ -9,6 +9,9 @@ number, told, state = signal.Signals[sys.argv[1]], [], pathlib.Path("state")
 time.sleep(float(sys.argv[3]))  # loading
 signal.signal(number, lambda *_: told.append(1))
 for step in range(int(state.read_text()) if state.exists() else 0, {STEPS}):
+    while step == {STEPS // 2} and "HELD" in os.environ and not told:
+        if os.path.exists("/tmp/finish-" + os.environ["TIDEPOOL_JOB"]): break
+        time.sleep(0.02)
     if told:
         state.write_text(str(step)); exec(sys.argv[2])
     print(step, flush=True); time.sleep(0.02)
@@ -26,7 +29,12 @@ CASES = {
 def test_a_trainer_takes_every_step_once(up, case):
     world = up()
     flags = ("--checkpoint-every", "1s", "--checkpoint-signal", CASES[case][0], "--retries", "0")
-    job = world.submit(*flags, "--", "python3", "-c", TRAINER, *CASES[case])
+    # The signal is put off by a multiple of the time that the job took to die, which could outlast its steps.
+    held = ["--env=HELD=1"] if case == "is still loading" else []
+    job = world.submit(*flags, *held, "--", "python3", "-c", TRAINER, *CASES[case])
+    if held:
+        world.saved(job)
+        world.status(job, lambda view: view.is_over or (view.host and world.tell_to_finish(job, view.host)))
     world.run("wait", job)
     assert world.run("logs", job).stdout.split() == [str(step) for step in range(STEPS)]
     assert world.status(job).saved_checkpoint or case != "is still loading"
