@@ -73,6 +73,11 @@ def test_a_long_job_is_checked_as_far_as_it_gets_with_its_software(check, tmp_pa
         assert words in said
 
 
+def test_the_job_keeps_the_priority_of_whoever_checks_it(check):
+    exit_code, said = check("echo nice $(nice). >&2; exit 2")
+    assert (exit_code, f"nice {os.nice(0)}." in said) == (1, True), said
+
+
 LONG = counting("echo $n; sleep 0.02", until=10**9)
 SLIPS = {
     "a redirection": (f"({LONG}) >out.txt", "'out.txt', which the command would empty"),

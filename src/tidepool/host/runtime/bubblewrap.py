@@ -26,6 +26,7 @@ from tidepool.model.restart_files import pattern_of
 
 PYTHON = "/usr/bin/python3"
 SYSTEM_PATH = "/usr/bin:/bin:/usr/local/bin"
+NICE_RANGE = 39  # added to any priority, it gives the lowest
 MAX_PROCESSES = 1024  # threads count too
 JOB_USER = 65533  # when the agent is root: Debian leaves it unassigned, while daemons share `nobody`
 
@@ -113,6 +114,7 @@ def prepare(launch: Launch) -> None:
         launch.limits.memory,
         _oom_score(launch),
         pattern_of(launch.spec.restart_files),
+        NICE_RANGE if launch.gives_way else 0,
     )
     contents = {
         "order": marshal.dumps(order, 4),  # a format that every Python 3 reads without an import

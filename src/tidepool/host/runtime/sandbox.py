@@ -213,7 +213,7 @@ class ProcessSandbox:
 
     async def _watch(self, run: Run) -> Outcome:
         ending, asking = asyncio.create_task(run.wait()), asyncio.create_task(self._keep_asking(run))
-        limits, lowered = self._limits, False
+        limits, lowered = self._limits, not self._launch.gives_way
         assert limits is not None
         try:
             while not (await asyncio.wait([ending], timeout=limits.gap))[0]:

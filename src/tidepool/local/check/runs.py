@@ -146,6 +146,7 @@ class Runner:
             stderr=run.stderr,
             software=subject.software,
             data=subject.data,
+            gives_way=False,  # its time is short, and whoever asked for it is waiting
         )
 
     @asynccontextmanager

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from tidepool.checkpoint.capture.tracker import Tracker
 from tidepool.checkpoint.store import CopyStore
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.client.drives import drives_of
@@ -92,6 +93,7 @@ async def _in_a_vm(subject: Subject, folder: Path, kvm: bool, say: Say) -> Subje
 
 
 async def _try(subject: Subject, folder: Path, seconds: float, say: Say) -> Verdict:
+    await in_thread(lambda: Tracker(JOB, folder, folder).close())  # loads numpy, and not in the job's time
     deadline = time.monotonic() + seconds
     plain = await Runner(subject, folder / "plain").undisturbed(seconds / 4)
     say("Plain run", _describe(plain))

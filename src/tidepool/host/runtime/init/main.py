@@ -57,7 +57,7 @@ def confine(max_processes: int, memory: int) -> None:
     signal.pthread_sigmask(signal.SIG_BLOCK, AWAITED)  # for `watch` to take
 
 
-def become_job(command: list[str], environment: dict[str, str], descriptors: list[int]) -> None:
+def become_job(command: list[str], environment: dict[str, str], descriptors: list[int], nice: int) -> None:
     """Moves stdout, stderr and the safe-point socket into place, and executes the command."""
     agent = os.dup(0)  # closed by a successful exec
     try:
@@ -72,7 +72,7 @@ def become_job(command: list[str], environment: dict[str, str], descriptors: lis
         for number in signal.valid_signals() - {signal.SIGKILL, signal.SIGSTOP}:
             signal.signal(number, signal.SIG_DFL)
         signal.pthread_sigmask(signal.SIG_SETMASK, [])
-        os.nice(39)  # SCHED_IDLE would slow a pipeline by a sixth: journal/idle-priority.md
+        os.nice(nice)  # SCHED_IDLE would slow a pipeline by a sixth: journal/idle-priority.md
         os.chdir(environment["PWD"])
         os.execvpe(command[0], command, environment)
     except (OSError, ValueError) as error:
@@ -87,6 +87,7 @@ def start(
     environment: dict[str, str],
     descriptors: list[int],
     oom_score: int,
+    nice: int,
     prepare: "Callable[[], object]",
 ) -> int:
     """None of the job's code runs before this process is the first victim, and out of the job's reach."""
@@ -100,7 +101,7 @@ def start(
             except OSError as error:
                 report(f"cannot_watch {error.strerror}")
             else:
-                become_job(command, environment, descriptors)
+                become_job(command, environment, descriptors, nice)
         os._exit(127)
     adjust_oom_score(FIRST_VICTIM)
     libc.prctl(PR_SET_DUMPABLE, 0, 0, 0, 0)  # or the job could trace this process and forge its reports
@@ -166,7 +167,7 @@ def hand_on_tee_logs(is_restarting: bool) -> None:
 
 def main() -> None:
     with open(sys.argv[1], "rb") as file:
-        command, environment, max_processes, memory, oom_score, restart_files = marshal.load(file)
+        command, environment, max_processes, memory, oom_score, restart_files, nice = marshal.load(file)
     confine(max_processes, memory)
     report("ready")
     if not os.read(0, 1):
@@ -176,10 +177,10 @@ def main() -> None:
         from tidepool.host.runtime.init.restart_files import Server
 
         server = Server(descriptors.pop(), restart_files)
-        job = start(command, environment, descriptors, oom_score, server.install_filter)
+        job = start(command, environment, descriptors, oom_score, nice, server.install_filter)
         server.start()
     else:
-        job = start(command, environment, descriptors, oom_score, int)
+        job = start(command, environment, descriptors, oom_score, nice, int)
     ending = watch(job)
     hand_on_tee_logs(ending == RESTART)
     report(ending)
