@@ -44,4 +44,5 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [runs-up-to-0.3.0](runs-up-to-0.3.0.md) | The runs, seeds and failures behind the manual's figures |
 | | [controller-memory](controller-memory.md) | Why a controller seemed to leak |
 | | [simulator-speed](simulator-speed.md), [the-hour](the-hour.md) | A simulated week; 4,000 real agents |
+| | [simulated-costs](simulated-costs.md), [simulated-0.3.0](simulated-0.3.0.md) | What the simulator charges for a save, and what that found; its results without those charges |
 | | [dependencies](dependencies.md) | What etcd, SQLite, aiohttp and bubblewrap really promise |

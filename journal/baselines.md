@@ -5,9 +5,8 @@ costs, and a badly tuned baseline proves nothing. Every figure here is simulated
 
 ```
 python -m drills.simulator SCENARIO --policy campus --tune roommate=false   # one run
-python -m drills.simulator.baselines run out/ --seed 1 --seed 2             # the tables: 6 minutes a seed on 6 cores
-python -m drills.simulator.baselines tune --variant thin                    # each setting in turn
-python -m drills.simulator.picture day.svg Tidepool=t.json Server=out/server-reference-1.json
+python -m drills.simulator.baselines --variant thin                         # each setting in turn
+python -m drills.simulator.picture day.svg Tidepool=t.json Server=s.json
 ```
 
 ## Results
@@ -60,7 +59,7 @@ not have by itself. They also get these favours:
 - Inputs and results take no link budget. Tidepool's inputs do, which shows in the first hour of a run.
 - They are told the hosts' true failure rate, and which labs close.
 
-They lack trial starts, repair between saves, and moving out before a lab closes. On the campus of a single lab, both peers
+They have since been given trial starts. They lack repair between saves, and moving out before a lab closes. On the campus of a single lab, both peers
 are in that lab. Placing by link load leaves about 30 jobs in a lab of 300, so Surprise hits them lightly.
 
 ## Tuning
@@ -92,3 +91,17 @@ themselves; the other settings were not swept again for the final pause of 0.10 
 - After a reboot every job fetched 3 GB from the server, although its own disk had the copy: 1.3 points on Reboot.
 - The reference pool's settings cost the server 4.3% on Thin, against 2.6% with a longer backlog. Thin now has its own.
   On Full no other setting that we tried was better.
+
+## Tuned again, with CPU charged and trials given
+One setting at a time, on 18 hours of seed 101. Settings that should not matter moved a figure by up to 0.02 points, so that is the noise.
+
+| Lost time, % | As it was | The best single change | The worst |
+|---|--:|---|---|
+| Server with deltas, reference | 0.602 | None | Intervals that fill 140%: 0.675 |
+| *Thin* | 1.081 | 20 s of backlog: 1.046 | Filling 70%: 1.118 |
+| *Programs* (nine of its twelve changes) | 1.152 | 120 s of backlog: 1.138 | 1.160 |
+| *Whole*, on 800 hosts | 2.960 | Intervals that count 30% of a save's CPU: 2.924 | Only 15% of a campus filled last: 3.229 |
+| Classic on campus, reference, with the earlier and lower costs | 0.745 | 120 s of backlog: 0.742 | Counting 30% of the CPU: 1.178 |
+
+No change gained more than 3.3%, so the settings stayed, but for two from a round with the lower costs. The server's runners keep no copy on their own disks, except on *Reboot*,
+and on *Thin* its intervals fill whole links. The two that send whole copies to a server or to any peer are far behind, and were not tuned again.

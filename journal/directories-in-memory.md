@@ -51,8 +51,14 @@ a cleaner takes one of them first. Both are looked for after each capture, at th
 
 [computing-jobs.md](computing-jobs.md) has the runs.
 
+## On a host that lends every core
+
+A footprint first had to fit its slot's share of the memory. In the simulator, jobs of 3 GB on hosts of four slots and 12 GB then never moved, even on idle hosts.
+Now one may take any free memory, the move is made if the host's whole offer would do, and placement looks for the room. [simulated-costs.md](simulated-costs.md) has the figures.
+
 ## Left
 
+- A job that was restored on a host without the room stays on the disk until it is next restored, though room may come free.
 - A VM whose disk image outgrows its share goes to the disk with its memory. A capture has one root, so the two cannot be parted.
 - `/tmp` and the job's own `/dev/shm` stay on the disk.
 - A job that writes its state only just before exit 85 is not seen to rewrite much, since its writes end with its processes.

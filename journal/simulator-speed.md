@@ -31,7 +31,7 @@ At 30e6f8f, with Python 3.13, an hour took 42 s, one of *Thin* 30 s, one of *Ful
 | A process for each campus | Not built. Every save goes through the broker, so they would move in lockstep, and the largest campus is 35% of the pool |
 | Slices that start from an empty pool | Not built. Jobs would all be young, and controllers would have learnt nothing |
 
-**Slices.** Each plays the whole trace up to its start with one save an hour for each job, and warms up for three hours. Jobs have their
+**Slices,** as they were until [0.4.0](simulated-costs.md#slices). Each plays the whole trace up to its start with one save an hour for each job, and warms up for three hours. Jobs have their
 ages, and controllers their history. The same job may run on other hosts in two slices, so one that outlasts its slice counts only in
 the mean. On 16 hours of the small pool, two slices against one run gave
 247,417 saves against 247,654, and lost time of 0.545% against 0.583%. Nearly all of that difference is in one hour's starts and ends.
