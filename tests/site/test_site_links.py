@@ -70,9 +70,11 @@ def test_a_newer_capture_takes_the_place_of_one_that_waits():
             pool.run(0.5)
             views = (pool.status(job) for job in jobs if job not in ages)
             ages |= {view.id: view.at_risk_seconds for view in views if view.saved_checkpoint}
-        return sum(ages.values())
+        return sorted(ages.values())
 
-    assert ages_at_commit() < 0.7 * ages_at_commit(recapture_share=1e-9)
+    ages = ages_at_commit()
+    assert sum(ages) < 0.7 * sum(ages_at_commit(recapture_share=1e-9))
+    assert ages[-2] < 50 and ages[-1] < 60  # one whose second hop waits is not captured again
 
 
 def test_a_young_job_that_loses_its_host_resumes_from_its_draft():
