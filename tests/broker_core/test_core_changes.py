@@ -223,6 +223,15 @@ def test_kills_and_failed_starts_fail_the_job_only_when_they_repeat(pool, job, f
     assert pool.record(job).state is JobState.FAILED
 
 
+def test_a_doubted_exit_is_no_evidence_against_a_job_that_is_then_killed(pool, job):
+    exited = Ending(Outcome(Cause.EXITED, 1))
+    assert not pool.change(job, site.End(pool.record(job).epoch, exited, 1.0, doubted=True))
+    for state in (JobState.QUEUED, JobState.QUEUED, JobState.FAILED):
+        assert not pool.claim(job, "north-a2")
+        pool.end(job, Cause.KILLED, None)
+        assert pool.record(job).state is state
+
+
 def test_a_save_forgives_earlier_kills(pool, job):
     pool.end(job, Cause.KILLED, None)
     pool.claim(job, "north-a2")
