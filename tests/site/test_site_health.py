@@ -254,3 +254,9 @@ def test_a_job_that_starts_nowhere_fails_although_one_lab_can_never_try_it():
     pool = Pool(grid("north", 3, 2))
     spoil(pool, "north-c", Cause.HOST_FAULT)
     pool.until_state(pool.submit(Program(starts=False)), "failed", 240)
+
+
+def test_a_job_that_cannot_start_does_not_wait_for_ever_for_the_word_of_a_broken_lab():
+    pool = Pool((*lab("north-a", 20), *lab("north-b", 2)))
+    spoil(pool, "north-a", Cause.HOST_FAULT)
+    pool.until_state(pool.submit(Program(starts=False)), "failed", 600)

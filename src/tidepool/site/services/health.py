@@ -242,7 +242,10 @@ class Health:
             eligible = [each for each in eligible if each is host or each.lab not in closed]
         elif len(seen) >= PERSISTENT:  # the hosts that it has still not got to may be of no use to it
             labs = {each.lab for each in witnesses}
-            return len(labs) < min(2, len(labs.union(each.lab for each in eligible)))
+            broken = self._closed_labs(job) & {
+                f.host.lab for f in self._failures(job) if f.kind is Kind.SET_UP
+            }
+            return len(labs) < min(2, len(labs | {each.lab for each in eligible} - broken))
         return not self._are_enough(witnesses, LABS_TO_BLAME[kind], eligible)
 
     def cannot_be_set_up(self, job: Job) -> bool:
