@@ -155,8 +155,8 @@ class Users:
         for _ in range(15):
             await sleep(2.0)
             page = await self.call(lambda core: core.exports.page(user, job, None, 1))
-            if isinstance(page, TidepoolError):
-                return
+            if isinstance(page, TidepoolError) or (world.oracle.ledger_went_back and not page.checkpoints):
+                return  # an old ledger may have given its id to an array
             if not (view := page.checkpoints[0]).pending:
                 break
         if view.files is None or before is None or before.saved is None or before.saved.end:

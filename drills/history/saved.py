@@ -74,8 +74,19 @@ def claims(run: Evidence) -> Iterator[tuple[Survey, Status, Status]]:
                 each for each in saves if _number(each) > _number(claim) and each.view["saved_at"] < moment
             ]
             is_replaced = newer and survey.host not in holders_of(newer[-1])
+            if not newer and _number(after) > _number(claim) + 1 and survey.host not in holders_of(after):
+                is_replaced = _had_an_unseen_save(run, claim)
             if not (is_replaced or _harmed(run, survey.host, claim, survey.at)):
                 yield survey, claim, after
+
+
+def _had_an_unseen_save(run: Evidence, before: Status) -> bool:
+    """Whether a reader of output met one, next after that save, which no status showed."""
+    shown = {heads_of(each.view)[0][0] for each in run.statuses[before.job]}
+    lengths = {each.length for each in run.reads.get(before.job, ())} - shown
+    following = next(each for number, each in run.saves[before.job].items() if number > _number(before))
+    least, most = (heads_of(each.view)[0][0] for each in (before, following))
+    return any(least < length < most for length in lengths)
 
 
 def _harmed(run: Evidence, host: str, save: Status, until: float) -> bool:

@@ -67,6 +67,7 @@ class _Drill:
         self._record = record
         self._brokers = {name: pool.address(name) for name in pool.with_role("broker")}
         self._outages = trace.Outages()
+        self._recording = asyncio.Lock()  # so that a crash during a fault is not recorded after its end
         self._zero = 0.0
 
     async def run(self) -> None:
@@ -146,7 +147,9 @@ class _Drill:
             probes: list[asyncio.Task[None]] = []
 
             async def play(same: list[tuple[float, bool, trace.Outage]]) -> None:
-                if (at := await self._inject(same, admin, people)) is not None:
+                async with self._recording:
+                    at = await self._inject(same, admin, people)
+                if at is not None:
                     probes.append(group.create_task(probe(admin, self._record, at)))
 
             async def play_rest() -> None:
@@ -239,7 +242,9 @@ class _Drill:
             await self._note_crashes()
 
     async def _note_crashes(self) -> None:
-        for node, code in (await self._on_pool(self._pool.crashes)).items():
+        async with self._recording:
+            codes = await self._on_pool(self._pool.crashes)
+        for node, code in codes.items():
             log.error("%4.0f s  %s ended by itself, with %d", self._now(), node, code)
             self._record.write(Crash(node, code, bool(self._outages.actions(node) & ON_VAULTS)))
 

@@ -583,3 +583,26 @@ def test_the_command_gives_the_verdict(tmp_path, changes, code, said):
 def test_a_save_that_is_first_seen_after_its_holder_took_the_job_over(runner, holders, is_sound):
     late = status(22, 2, epoch=2, host=runner, holders=[{"host": host} for host in holders])
     assert is_sound != any(saved.two_labs_hold_each_save(evidence({"second save": late})))
+
+
+@pytest.mark.parametrize(
+    ("holder", "was_read", "is_sound"), [("d1", True, True), ("d1", False, False), ("b1", True, False)]
+)
+def test_a_holder_may_have_been_replaced_by_a_save_that_only_a_reader_saw(holder, was_read, is_sound):
+    changes = on_disk(at=8) | {"second save": None, "second read": read(7, 1, 2) if was_read else None}
+    changes["third save"] = status(23, 3, epoch=2, holders=[{"host": holder}, {"host": "c1"}])
+    assert is_sound != any(saved.holders_have_their_copies(evidence(changes)))
+
+
+@pytest.mark.parametrize(
+    ("why", "written_at", "is_sound"),
+    [("its disk was full", 20, True), ("its disk was full", 13, False), ("its host was lost", 20, False)],
+)
+def test_a_loss_to_a_full_disk_is_recorded_when_the_ledger_writes_again(why, written_at, is_sound):
+    changes = {
+        "runner dies": fault(10, Action.FILL_DISK, "a1"),
+        "room": fault(12, Action.FILL_DISK, "a1", begins=False),
+        "written": Attempt(11, "w3", "3", at=written_at),
+        "history": History("1", [instance(1, "a1", 0, 2) | {"ended": why}, instance(2, "d1", 2, 3)], at=32),
+    }
+    assert is_sound != any(disruption.no_healthy_job_is_interrupted(evidence(changes)))
