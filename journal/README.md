@@ -39,7 +39,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [controller](controller.md) | The controller's states and services, replicas, and one queue for restores |
 | | [health](health.md) | Telling a broken host or lab from a broken job |
 | | [tails](tails.md) | The slowest saves and restores |
-| Evidence | [fault-simulation](fault-simulation.md), [history-checker](history-checker.md), [checks-that-can-fail](checks-that-can-fail.md) | How the promises are tested, and what that found |
+| Evidence | [fault-simulation](fault-simulation.md), [history-checker](history-checker.md), [checks-that-can-fail](checks-that-can-fail.md), [checking-0.4](checking-0.4.md) | How the promises are tested, and what that found |
 | | [scenario-runner](scenario-runner.md), [simulator-against-real-runs](simulator-against-real-runs.md) | Real drills, and whether the simulator predicts them |
 | | [runs-up-to-0.3.0](runs-up-to-0.3.0.md) | The runs, seeds and failures behind the manual's figures |
 | | [controller-memory](controller-memory.md) | Why a controller seemed to leak |

@@ -1,0 +1,39 @@
+# Checking the promises after the rebuild
+
+The save path and the controller were both rebuilt for 0.4.0, and were then checked by someone who had written neither.
+
+## What no scenario covered
+
+| Gap | How it was closed |
+|---|---|
+| Every drill's jobs asked for 6 GB of disk, so none had its directory in memory. | `promises-memory` |
+| States were so small that runners held all of them, and a relay took milliseconds. | `promises-bases` wipes both holders of a job whose runner has only a delta. `promises-relays` restarts holders during saves of several seconds. |
+| The standard job has one file. | By hand: four jobs renamed, linked, truncated and mapped the files of a tree of 75 to 90 MB, and verified it at each start. All were right after 334 saves and 43 restores. |
+| Mixed versions met no faults. | By hand: `promises-hosts` and `promises-rescues` with each lab's first host at 0.3.0. Both held. |
+
+## Faults of the product
+
+| Found by | Fault | Kind |
+|---|---|---|
+| Asking who else uses `/dev/shm` | A job whose files were [cleaned away](directories-in-memory.md#others-clean-devshm) succeeded. | A wrong answer |
+| Seed 8410492 | A resumed job [gave out its origin](kept-checkpoints.md#what-else-threw-work-away) after saving later checkpoints. | A wrong answer |
+| Seed 9140493 | A doubted exit on one host counted towards the three kills that fail a job. | Rule 12 |
+| Seed 6300099, `--upkeep --streams` | A recovery went back to a checkpoint that one host still had as a delta base. News went only to hosts whose copies had been of use, so this one refused to send it for ever. | No progress |
+| Seed 9145207, `--damage --streams` | A job that could not start waited for the word of a lab that could set nothing up. | No progress |
+| The drill of backups | A rehearsed restore [halted the live pool](trusting-the-ledger.md). The drill had been changed to avoid that, and uses the live client files again. | An outage |
+| A `host join` that died silently | A handshake that had lost its race was still in OpenSSL when the command exited. With twelve dials on two busy cores, 10 of 240 commands crashed. Breaking those off first left none of 480. | A wrong exit code |
+
+## Faults of the checks
+
+Each was told from a fault of the product by the nodes' logs, and has tests of what must still fail.
+
+- **The first status of a checkpoint was taken for its commit.** A holder took the job over within 0.3 s, and the old runner had become a holder.
+- **A save came and went between two statuses,** without one holder, which rightly deleted its copy. It used to keep a delta base, which hid this. That is now allowed if a reader of output met the save.
+- **A loss was dated by its record.** Full disks had stopped the job and the ledger together, and a starved machine took 11 s to start the ledger again. Such a loss may now be recorded until 5 s after the next acknowledgement.
+- **A crash was recorded after the end of the fault that caused it.** The drill now records one or the other at a time.
+- **A clone excused giving up a job for ever.** It does so now only until its twin is welcomed back. The hold then lifts by itself.
+
+## Runs
+
+The first round ran each scenario once, three to a machine, on fresh seeds. 28 of 34 held. Four failed for the reasons above. `machines` took 5.1 s
+and `vaults` 5.8 s where 5 are promised, on machines with no idle CPU for most of the run. Of 10,000 seeds of the fault simulation, three failed: two are above, and one was in the drill's own code.
