@@ -241,6 +241,9 @@ class Transfer(Message, frozen=True):
     in_memory: bool = False  # the target keeps it as a draft, and writes nothing
     priority: int = 0  # this and its age in seconds place it in the queues of another campus's links
     age: float = 0.0
+    wanted_rate: int = (
+        0  # another campus that has slowed it books up to this, but sends no faster than `rate`
+    )
 
 
 class Persist(Message, frozen=True):

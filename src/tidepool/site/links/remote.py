@@ -1,8 +1,11 @@
 """Books this campus's links for what other campuses' controllers order of its hosts.
 
 Such a transfer is scheduled like any other, at no more than the rate that its own controller has given it. If
-it gets less here, that controller is told. If it gets nothing it is refused, since one that waited here would
-hold links there. A booking is a lease, and also ends with its controller's generation.
+it gets less here, that controller is told, and gives the rest to others. So when there is room again, it is
+booked and offered, but not used until that controller has booked it too.
+
+If it gets nothing it is refused, since one that waited here would hold links there. A booking is a lease, and
+also ends with its controller's generation.
 """
 
 from dataclasses import dataclass, field
@@ -38,7 +41,7 @@ class RemoteBookings:
         lapses_at = state.clock.now + state.tuning.lease_seconds
         if booking := self._bookings.get(order.id):
             booking.order, booking.lapses_at = order, lapses_at
-            state.links.limit(booking.flow, order.rate)
+            state.links.limit(booking.flow, _wanted(order))
             if priority is not booking.flow.priority:
                 state.links.rerank(booking.flow, priority, order.size)
         else:
@@ -46,7 +49,7 @@ class RemoteBookings:
             links = _home_links(*state.named((order.source.name, order.target.name)))
             changed = partial(self._changed, booking, host)
             booking.flow = flow = Flow(links, order.size, priority, state.clock.now - order.age, changed)
-            flow.ceiling, flow.bypasses_vault, flow.is_small = float(order.rate), True, False
+            flow.ceiling, flow.bypasses_vault, flow.is_small = float(_wanted(order)), True, False
             state.links.request(flow)
         before = booking.flow.told
         state.links.grant()
@@ -57,7 +60,7 @@ class RemoteBookings:
         if booking.flow.rate == before:
             self._answer(booking, order, host)
         if booking.flow.rate == before or host.name != order.source.name:
-            state.order(host, replace(order, rate=booking.flow.rate))
+            state.order(host, _as_booked(order, booking.flow))
 
     def admit_inputs(self, order: Prepare, host: Host, sender: CampusName | None) -> None:
         """Room is kept for about as long as they will take. With none, its controller tries another host."""
@@ -105,17 +108,26 @@ class RemoteBookings:
         order = booking.order
         assert isinstance(order, Transfer)
         if (source := self._state.fleet.hosts[order.source.name]).local:
-            self._state.order(source, replace(order, rate=booking.flow.rate))
+            self._state.order(source, _as_booked(order, booking.flow))
         self._answer(booking, order, host)
 
     def _answer(self, booking: _Booking, order: Transfer, host: Host) -> None:
-        rate = booking.flow.rate
-        booking.was_slowed |= rate < order.rate
+        rate, wanted = booking.flow.rate, _wanted(order)
+        booking.was_slowed |= rate < wanted
         if booking.was_slowed:
-            allowed = rate if rate < order.rate else ANY_RATE
+            allowed = rate if rate < wanted else ANY_RATE
             self._state.forward(
                 host, TransferFailed(order.job, order.id, TransferFault.BUSY, allowed=allowed)
             )
+
+
+def _wanted(order: Transfer) -> int:
+    return max(order.rate, order.wanted_rate)
+
+
+def _as_booked(order: Transfer, flow: Flow) -> Transfer:
+    """At the rate that both campuses have room for."""
+    return replace(order, rate=min(order.rate, flow.rate))
 
 
 def _home_links(source: Host, target: Host) -> list[Link]:

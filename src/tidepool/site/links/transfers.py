@@ -255,15 +255,11 @@ class Transfers:
         if both_ends:
             leg.ordered_at = state.clock.now
         for end in (shipment.target, leg.source):
-            campus, rate = end.lab.campus, flow.rate
-            if end.local:
-                is_news = end is leg.source
-            elif is_news := leg.allowed.get(campus) != rate:
-                leg.asked[campus] = rate
-            else:
-                rate = leg.asked[campus]
+            campus, is_news = end.lab.campus, end is leg.source
+            if not end.local and leg.allowed.get(campus) != flow.rate:
+                leg.asked[campus], is_news = flow.rate, True
             if both_ends or is_news:
-                state.order(end, _as_order(shipment, leg, rate, state.clock.now))
+                state.order(end, _as_order(shipment, leg, leg.asked.get(campus, 0), state.clock.now))
 
     def _fed_by(self, feed: Shipment) -> list[tuple[Shipment, Leg]]:
         return [
@@ -316,7 +312,7 @@ _OF_ITS_FEED = (TransferFault.BROKEN, TransferFault.BAD_SOURCE)
 _LINKS_ON_A_CAMPUS = 4  # two hosts' and two labs'
 
 
-def _as_order(shipment: Shipment, leg: Leg, rate: int, now: float) -> Transfer:
+def _as_order(shipment: Shipment, leg: Leg, wanted_rate: int, now: float) -> Transfer:
     job, flow = shipment.job, leg.flow
     return Transfer(
         job.id,
@@ -325,11 +321,12 @@ def _as_order(shipment: Shipment, leg: Leg, rate: int, now: float) -> Transfer:
         leg.source.peer,
         shipment.target.peer,
         flow.size,
-        rate,
+        flow.rate,
         _limit(job),
         shipment.in_memory,
         int(flow.priority),
         now - flow.since,
+        wanted_rate,
     )
 
 

@@ -1,0 +1,87 @@
+"""A transfer between campuses goes no faster than both have booked. Both controllers are played by hand."""
+
+from random import Random
+
+from drills.chaos.layout import MIB, SLOT, grid
+from drills.chaos.program import Program
+from tidepool.model.fleet import CampusPlan, HostInfo, HostState, Room
+from tidepool.model.host_messages import Hello, Holding, Transfer, Vitals
+from tidepool.model.job import Checkpoint, JobRecord, JobState, Saved, Stamp
+from tidepool.model.site_messages import Assign, Directory, Heard, JobNews, Tell
+from tidepool.policy.bandwidth import Flow, Priority
+from tidepool.policy.tuning import Tuning
+from tidepool.site.campus import CampusCore
+
+STAMP = Stamp(1, "term", "")
+CHECKPOINT = Checkpoint(1, 1, "root")
+SOURCE = "south-a1"
+PLANS = (CampusPlan("north", uplink=8 * MIB), CampusPlan("south", uplink=8 * MIB))
+
+
+class Campuses:
+    """North's job has its only copy in the south, and north fetches another."""
+
+    def __init__(self):
+        self.now, self.rate = 0.0, 0  # as the source was last told
+        desktops = (*grid("north", 1, 1), *grid("south", 1, 1))
+        lines = tuple(HostInfo(each.name, each.campus, each.lab, HostState.AWAY) for each in desktops)
+        self.cores = {each.campus: CampusCore(each.campus, Tuning(), Random(0), 0.0) for each in desktops}
+        holding = Holding("1", "run", 1, copies=(CHECKPOINT,))
+        for each in desktops:
+            core, holdings = self.cores[each.campus], (holding,) if each.name == SOURCE else ()
+            core.from_broker((Assign(PLANS, lines, ()),), STAMP, 0.0)
+            hello = Hello("run", 1, each.offer, Vitals(0, Room(1, each.offer.total)), holdings, 0, None)
+            core.host_joined(core.host(each.name), hello, each.name, 0.0)
+        self.run(10)
+        saved = Saved(CHECKPOINT, 640 * MIB, 0.0)
+        record = JobRecord("1", "ada", 1, JobState.HELD, SLOT, campus="north", saved=saved, holders=(SOURCE,))
+        news = (JobNews(record, Program().spec()), Heard(SOURCE, holding))
+        self.cores["north"].from_broker(news, STAMP, self.now)
+        self.run(1)
+        self.way_in = self.cores["north"].state.fleet.uplink.inward
+        self.way_out = self.cores["south"].state.fleet.uplink.outward
+
+    def run(self, seconds=0.01):
+        self.now += seconds
+        for _ in range(10):
+            for name, other in (("north", "south"), ("south", "north")):
+                orders, said = self.cores[name].drain(self.now, self.now)
+                for host, order in orders:
+                    if host == SOURCE and isinstance(order, Transfer):
+                        self.rate = order.rate
+                passed = [each for each in said if isinstance(each, Tell | Heard | Directory)]
+                self.cores[other].from_broker(passed, STAMP, self.now)
+
+    def take(self, campus, link):
+        """For something that goes first."""
+        flow = Flow([link], 1, Priority.RESTORE, 0.0)
+        flow.is_small = False
+        self.cores[campus].state.links.request(flow)
+        self.run()
+        return flow
+
+    def give_back(self, campus, flow):
+        self.cores[campus].state.links.close(flow)
+        self.run()
+
+
+def test_a_far_source_speeds_up_only_into_room_that_both_campuses_have():
+    both = Campuses()
+    full = both.rate
+    assert full == int(both.way_in.budget)
+    in_the_south = both.take("south", both.way_out)
+    assert both.rate < full / 5
+    in_the_north = both.take("north", both.way_in)
+    both.give_back("south", in_the_south)
+    assert both.rate + in_the_north.rate <= both.way_in.budget
+    both.give_back("north", in_the_north)
+    assert both.rate == full
+
+
+def test_a_far_source_speeds_up_at_once_if_its_own_campus_was_all_that_slowed_it():
+    both = Campuses()
+    full = both.rate
+    in_the_south = both.take("south", both.way_out)
+    assert both.rate < full / 5
+    both.give_back("south", in_the_south)
+    assert both.rate == full
