@@ -26,7 +26,7 @@ SCRATCH_PAGES = 2048  # for each thread
 MAX_THREADS = 8
 _SCRATCH_SPACES = MAX_THREADS + 1  # their caller reads too
 _FIRST_SLOT = 1 + _SCRATCH_SPACES * SCRATCH_PAGES  # after a page of zeros, and those
-_MAP_NORESERVE, _MADV_WIPEONFORK = 0x4000, 18
+_MAP_NORESERVE, _MADV_WIPEONFORK, _MADV_POPULATE_WRITE = 0x4000, 18, 23
 _FREED_AT_ONCE = 8192
 _CHUNK = 256  # pages that are given back together
 
@@ -104,6 +104,25 @@ class HeldPages:
                 self._note_touched(listed[0], len(in_memory), min(self.pool.in_memory.taken, free))
                 self._file_pages += self.pool.in_file.taken
                 self.trim()
+
+    def prefault(self, free_pages: int, memory: int) -> None:
+        """Has the kernel find memory for so many free slots now, and not during the pause."""
+        wanted = min(int(self._in_use()[0].sum()) + free_pages, memory // PAGE, self._most)
+        for chunk in range(wanted // _CHUNK):
+            with self._lock:
+                if self.is_closing or self._is_revoked or self._captures:
+                    return
+                self.kept = max(self.kept, (chunk + 1) * _CHUNK)
+                if chunk == len(self._touched):
+                    self._touched = np.append(self._touched, False)
+                if not self._touched[chunk]:
+                    self._touched[chunk], start = (
+                        True,
+                        self.pool.memory + (_FIRST_SLOT + chunk * _CHUNK) * PAGE,
+                    )
+                    native.calls().madvise(
+                        start, _CHUNK * PAGE, _MADV_POPULATE_WRITE
+                    )  # it changes no content
 
     def scratch(self, thread: int) -> int:
         assert thread < _SCRATCH_SPACES

@@ -32,6 +32,7 @@ class Outlook:
     def __init__(self, held: HeldPages) -> None:
         self.changed_pages = 0
         self.packing = 1.0  # the share of the state that compression leaves
+        self.staged_pages: int | None = None  # that the next capture may need, once there have been two
         self._held = held
         self._xor_pays = False
         self._sample: _Sample | None = None

@@ -37,6 +37,7 @@ from tidepool.model.ids import JobId
 from tidepool.model.job import Checkpoint
 
 UNLIMITED = Limits()
+_GROWTH = 2  # of a delta from one capture to the next, as a job's interval lengthens
 _DRAFT_BASES = 2  # the latest checkpoints that a delta can be made from, besides the saved one
 
 
@@ -85,6 +86,12 @@ class Tracker:
             ):
                 imprint = Imprint(manifest, blocks.prints, blocks.rows["anchor"].copy())
                 self.advance(imprint, [], Holding(self.held, blocks.slots), is_small)
+
+    def prepare(self, directory_bytes: int, memory: int) -> None:
+        """Call before the job is asked for a safe point. New memory took most of a large state's pause."""
+        staged, most = self.outlook.staged_pages, directory_bytes // PAGE
+        if directory_bytes > outlook.SMALL_BYTES:
+            self.held.prefault(most if staged is None else min(staged, most), memory)
 
     def capture(self, saved: Checkpoint | None, limits: Limits = UNLIMITED) -> Capture:
         """The part inside the pause. It holds what has changed since `saved`, or else everything.
@@ -203,6 +210,7 @@ class Capture(ExitStack):
             if self._latest:
                 pending = len(self._inherited.used) if self._inherited and not self._latest.kept else 0
                 beside = 2 * len(holding.used) if is_kept else pending
+                tracker.outlook.staged_pages = staged = min(_GROWTH * staged, manifest.page_bytes // PAGE)
                 tracker.outlook.keep_memory(staged + beside, self._limits.memory)
             snapshot = Snapshot(imprint, holding, ancestors, tracker.held, tracker.key)
             size, tracker.outlook.packing = snapshot.size(tracker.outlook.packing)

@@ -221,6 +221,10 @@ class Worker:
         sandbox.set_due(True)
 
     async def _show_due(self) -> None:
+        if tracker := self._tracker:
+            await in_thread(
+                tracker.prepare, self.place.use.directory, self._services.adapter.memory_for(tracker)
+            )
         if self._sandbox and self._due:
             self._ask(self._sandbox)
 
