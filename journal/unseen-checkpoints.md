@@ -30,8 +30,9 @@ These fell on paper:
 ## How it works
 `host/runtime/freezer/` looks at each thread's call in procfs.
 
-- **A thread asleep in a transfer** is never touched. Nor, at first, is one in a wait that would begin anew, such as `sigtimedwait`.
+- **A thread asleep in a transfer** is not touched at first. Nor is one in a wait that would begin anew, such as `sigtimedwait`.
   Its count of context switches shows afterwards that it did not run. If it did, the capture is discarded and the thread is held next time.
+  A writer that has run since the first look is held too. Draining its output wakes it, and on a busy machine it was asleep again at all five looks.
 - **Any other is held** with `PTRACE_SEIZE` and `PTRACE_INTERRUPT`, for the capture alone. That sends no signal and tells no parent.
   Threads in `futex`, `poll` or a sleep are held although they are asleep, since the kernel resumes those exactly and they may wake at any moment.
 - **A running thread can enter a write between the look and the hold.** No look can prevent that. So at the thaw we read its registers.

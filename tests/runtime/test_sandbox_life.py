@@ -10,7 +10,9 @@ import pytest
 
 from tidepool import guest, process_tree
 from tidepool.host.runtime import bubblewrap, host_memory, process, usage
+from tidepool.host.runtime.channels import Channels
 from tidepool.host.runtime.freezer import calls
+from tidepool.host.runtime.freezer.calls import IS_X86_64
 from tidepool.host.runtime.interface import OutputPositions, SafePoint
 from tidepool.host.runtime.safe_points.offers import Offers
 from tidepool.model.errors import TidepoolError
@@ -257,6 +259,23 @@ async def test_the_checkpoint_signal_never_cuts_short_the_wait_at_a_safe_point(s
         await job.sandbox.resume()
         await asyncio.sleep(0.1)
     assert job.launch.stderr.read_text() == ""
+
+
+@pytest.mark.skipif(not IS_X86_64, reason="calls are mended only there")
+async def test_a_writer_that_refills_its_pipe_after_every_drain_is_frozen(start, monkeypatch):
+    drain = Channels.drain
+    monkeypatch.setattr(Channels, "_carry", lambda _: None)  # so it is asleep whenever it is looked at
+    monkeypatch.setattr(Channels, "drain", lambda channels: (drain(channels), time.sleep(0.05))[0])
+    writer = "import os\nwhile os.write(1, bytes(1 << 20)) == 1 << 20: pass"
+    job = await start(f"yes >&$TIDEPOOL_FD & exec python3 -c '{writer}'")
+    await job.reach_safe_point()
+    while not job.sandbox._channels.drain().stdout:
+        pass
+    assert (await job.sandbox.freeze()).stdout == job.launch.stdout.stat().st_size
+    assert await job.sandbox.stayed_frozen()
+    await job.sandbox.resume()
+    while job.sandbox._channels.drain().stdout <= 1 << 20:  # its first write was not cut short
+        await asyncio.sleep(0)
 
 
 async def test_a_job_that_floods_its_descriptors_can_still_be_frozen_and_killed(start):

@@ -90,9 +90,10 @@ class Freezer:
             return count if state == "D" and call.name == "vfork" else None  # until its child goes on
         if state in "Tt":  # by the job's own doing, unless an earlier hold is about to let go
             return None if os.path.exists(f"/proc/self/task/{status['TracerPid']}") else count
-        if state == "S" and call.is_transfer:
-            return count
         is_restless = self._sleepers.setdefault(thread, count) != count
+        # A writer of output wakes whenever its pipe is drained, and may be asleep again at every look.
+        if state == "S" and call.is_transfer and not (is_restless and call.is_mendable_write):
+            return count
         if may_hold and (state != "S" or call.resumes_unseen or is_restless) and self._hold.ask(thread):
             return None
         return count if state == "S" or call.name == "vfork" else None

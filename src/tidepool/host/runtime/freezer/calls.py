@@ -54,6 +54,10 @@ class Call(NamedTuple):
         return self.name in _SENDS
 
     @property
+    def is_mendable_write(self) -> bool:
+        return IS_X86_64 and self.name in ("write", "writev")
+
+    @property
     def flags(self) -> int:
         place = {"sendto": 3, "recvfrom": 3, "sendmsg": 2, "recvmsg": 2}.get(self.name)
         return self.arguments[place] if place else 0
