@@ -31,9 +31,13 @@ Each was told from a fault of the product by the nodes' logs, and has tests of w
 - **A save came and went between two statuses,** without one holder, which rightly deleted its copy. It used to keep a delta base, which hid this. That is now allowed if a reader of output met the save.
 - **A loss was dated by its record.** Full disks had stopped the job and the ledger together, and a starved machine took 11 s to start the ledger again. Such a loss may now be recorded until 5 s after the next acknowledgement.
 - **A crash was recorded after the end of the fault that caused it.** The drill now records one or the other at a time.
+- **Two machines' clocks were compared to the millisecond.** A running holder's disk lacked a checkpoint 3 ms after its commit, by a leader whose clock was
+  over 20 ms behind. A survey by another machine is now allowed 50 ms. The moment of a power cut is allowed nothing.
 - **A clone excused giving up a job for ever.** It does so now only until its twin is welcomed back. The hold then lifts by itself.
 
 ## Runs
 
 The first round ran each scenario once, three to a machine, on fresh seeds. 28 of 34 held. Four failed for the reasons above. `machines` took 5.1 s
 and `vaults` 5.8 s where 5 are promised, on machines with no idle CPU for most of the run. Of 10,000 seeds of the fault simulation, three failed: two are above, and one was in the drill's own code.
+
+`power` ran on eight machines, with 16 real cuts. All 75 answers were right, and its one finding was the clocks'. With that allowance, 161 of its 161 tests of a holder's disk remain.

@@ -12,6 +12,7 @@ from drills.history.testimony import Survey
 from drills.record import Status
 
 _CLOCKS_DIFFER_SECONDS = 0.5
+_MACHINES_DIFFER_SECONDS = 0.05  # the most that a drill on many machines allows
 
 
 def two_labs_hold_each_save(run: Evidence) -> Iterator[str]:
@@ -60,13 +61,15 @@ def claims(run: Evidence) -> Iterator[tuple[Survey, Status, Status]]:
     """
     for survey in run.every(Survey):
         naming, moment = run.naming.get(survey.host, {}), run.last_changed(survey)
+        # A whole disk is read by its own machine, and so by another clock than the leader's or the client's.
+        began = survey.sent - (0.0 if survey.job else _MACHINES_DIFFER_SECONDS)
         for job in [survey.job] if survey.job else naming:
             after = next((each for each in run.statuses.get(job, ()) if each.sent > survey.at), None)
-            named = [each for each in naming.get(job, ()) if each.at < survey.sent]
+            named = [each for each in naming.get(job, ()) if each.at < began]
             if not (named and after and has_a_save(after)):
                 continue
             saves = [each for number, each in run.saves[job].items() if number <= _number(after)]
-            before = [each for each in saves if each.view["saved_at"] < min(moment, survey.sent)]
+            before = [each for each in saves if each.view["saved_at"] < min(moment, began)]
             claim = max(
                 named + [each for each in before[-1:] if survey.host in holders_of(each)], key=_number
             )

@@ -606,3 +606,12 @@ def test_a_loss_to_a_full_disk_is_recorded_when_the_ledger_writes_again(why, wri
         "history": History("1", [instance(1, "a1", 0, 2) | {"ended": why}, instance(2, "d1", 2, 3)], at=32),
     }
     assert is_sound != any(disruption.no_healthy_job_is_interrupted(evidence(changes)))
+
+
+@pytest.mark.parametrize(
+    ("job", "after_save", "is_sound"), [(None, 0.04, True), (None, 0.06, False), ("1", 0.001, False)]
+)
+def test_only_a_disk_that_another_machine_read_is_allowed_that_machines_clock(job, after_save, is_sound):
+    at = 5.5 + after_save
+    survey = Survey(at, "b1", job, [copy(1)], unchanged_since=None if job else at, at=at)
+    assert is_sound != any(saved.holders_have_their_copies(evidence({"survey": survey})))
