@@ -40,4 +40,4 @@ Each was told from a fault of the product by the nodes' logs, and has tests of w
 The first round ran each scenario once, three to a machine, on fresh seeds. 28 of 34 held. Four failed for the reasons above. `machines` took 5.1 s
 and `vaults` 5.8 s where 5 are promised, on machines with no idle CPU for most of the run. Of 10,000 seeds of the fault simulation, three failed: two are above, and one was in the drill's own code.
 
-`power` ran on eight machines, with 16 real cuts. All 75 answers were right, and its one finding was the clocks'. With that allowance, 161 of its 161 tests of a holder's disk remain.
+`power` ran on eight machines, with 16 real cuts. All 75 answers were right, and its one finding was the clocks'. The allowance leaves all 161 tests of a holder's disk.
