@@ -98,7 +98,7 @@ def test_a_first_save_does_not_wait_for_a_campus_that_lost_the_same_controller(m
 
     pool.until(lambda: pool.status(job).saved_checkpoint or could_be_saved(), 5)
     pool.until(lambda: pool.status(job).saved_checkpoint, 0.6)
-    assert pool.clock.now - killed_at < 5
+    assert pool.clock.now - killed_at < 4
 
 
 def test_a_crowd_that_reconnects_slowly_is_not_declared_dead():
