@@ -29,7 +29,7 @@ Each was told from a fault of the product by the nodes' logs, and has tests of w
 
 - **The first status of a checkpoint was taken for its commit.** A holder took the job over within 0.3 s, and the old runner had become a holder.
 - **A save came and went between two statuses,** without one holder, which rightly deleted its copy. It used to keep a delta base, which hid this. That is now allowed if a reader of output met the save.
-- **A loss was dated by its record.** Full disks had stopped the job and the ledger together, and a starved machine took 11 s to start the ledger again. Such a loss may now be recorded until 5 s after the next acknowledgement.
+- **A loss was dated by its record.** Full disks had stopped the job and the ledger together, and a starved machine took 11 s to start the ledger again. Where most brokers' disks were full too, such a loss may now be recorded until 5 s after the next acknowledgement.
 - **A crash was recorded after the end of the fault that caused it.** The drill now records one or the other at a time.
 - **Two machines' clocks were compared to the millisecond.** A running holder's disk lacked a checkpoint 3 ms after its commit, by a leader whose clock was
   over 20 ms behind. A survey by another machine is now allowed 50 ms. The moment of a power cut is allowed nothing.

@@ -124,15 +124,19 @@ def _explains(run: Evidence, fault: Outage, instance: Json) -> bool:
             fails_over = len(outage.nodes) == 1 and outage.action is not Action.CUT_OFF
             served_by = outage.begins + STALL_SECONDS if fails_over else outage.ends
             heard_by = max(heard_by, served_by + _AFTERMATH_SECONDS)
-    if (
-        fault.action is Action.FILL_DISK
-        and "disk" in instance["ended"]
-        and instance["started_at"] < fault.ends
-    ):
-        # The brokers' disks may have been full too. No loss is recorded until they are seen to write again.
+    if "disk" in instance["ended"] and instance["started_at"] < fault.ends and _filled_the_ledger(run, fault):
+        # No loss is recorded until the brokers are seen to write again.
         acks = (each.at for each in run.every(Attempt) if each.id and each.at > fault.ends)
         heard_by = max(heard_by, min(acks, default=-math.inf) + _AFTERMATH_SECONDS)
     return bool(fault.begins <= ended <= heard_by)
+
+
+def _filled_the_ledger(run: Evidence, fault: Outage) -> bool:
+    """Whether it filled a disk while most of the brokers' were full too."""
+    brokers = [node.name for node in run.nodes.values() if node.role == "broker"]
+    fills = [e for e in run.outages if e.action is Action.FILL_DISK and e.overlaps(fault.begins, fault.ends)]
+    full = {node for each in fills for node in each.nodes}.intersection(brokers)
+    return fault.action is Action.FILL_DISK and 2 * len(full) > len(brokers)
 
 
 def _was_held(run: Evidence, job: str, instance: Json) -> bool:

@@ -595,13 +595,16 @@ def test_a_holder_may_have_been_replaced_by_a_save_that_only_a_reader_saw(holder
 
 
 @pytest.mark.parametrize(
-    ("why", "written_at", "is_sound"),
-    [("its disk was full", 20, True), ("its disk was full", 13, False), ("its host was lost", 20, False)],
+    ("why", "full_brokers", "written_at", "is_sound"),
+    [("disk", 2, 20, True), ("disk", 1, 20, False), ("disk", 2, 13, False), ("lost", 2, 20, False)],
 )
-def test_a_loss_to_a_full_disk_is_recorded_when_the_ledger_writes_again(why, written_at, is_sound):
+def test_a_loss_to_a_full_disk_is_recorded_when_the_ledger_writes_again(
+    why, full_brokers, written_at, is_sound
+):
+    nodes = ("a1", "broker2", "broker3")[: 1 + full_brokers]
     changes = {
-        "runner dies": fault(10, Action.FILL_DISK, "a1"),
-        "room": fault(12, Action.FILL_DISK, "a1", begins=False),
+        "runner dies": Fault(True, Action.FILL_DISK, "test", nodes, at=10),
+        "room": Fault(False, Action.FILL_DISK, "test", nodes, at=12),
         "written": Attempt(11, "w3", "3", at=written_at),
         "history": History("1", [instance(1, "a1", 0, 2) | {"ended": why}, instance(2, "d1", 2, 3)], at=32),
     }
