@@ -9,6 +9,7 @@ import threading
 import time
 import tracemalloc
 import weakref
+from contextlib import closing
 from pathlib import Path
 
 import pytest
@@ -34,6 +35,8 @@ from tidepool.checkpoint.capture.held import Limits
 from tidepool.checkpoint.capture.tracker import Tracker
 from tidepool.checkpoint.disk.pages import punch_hole
 from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom
+from tidepool.checkpoint.exchange import Receiver, Sender
+from tidepool.checkpoint.transfer import Bounds
 from tidepool.model.host_messages import TransferFault
 
 SEEDS = int(os.environ.get("TIDEPOOL_TEST_SEEDS", 25))
@@ -338,6 +341,16 @@ def test_an_interrupted_capture_stops_and_leaves_nothing(runner, work, base, mon
         follower.capture(None)
     assert len(parts) <= blocks.MAX_THREADS  # of 32
     assert follower.held.memory_bytes == 0
+
+
+def test_a_closed_sender_keeps_no_capture_in_memory(runner, holder, work):
+    (work / "state").write_bytes(noise(SIZE))
+    checkpoint = lend(runner, work, 1, None, Limits(SIZE)).checkpoint
+    with closing(Sender(runner, JOB, checkpoint)) as sender:
+        sender.offer((receiver := Receiver(holder, JOB, checkpoint, Bounds())).have())
+    receiver.close(resumable=False)
+    runner.drop(JOB, checkpoint)
+    assert tracker_of(runner, work).held.memory_bytes == 0
 
 
 def test_a_first_captures_memory_goes_when_it_is_saved_with_no_help_from_the_collector(runner, holder, work):

@@ -69,7 +69,10 @@ class Sender:
         return codec.joined(frames) if self._have.takes_raw else map(_compressed, frames)
 
     def close(self) -> None:
+        """It lets go of the source, since a capture's memory must not wait for the sending thread to end."""
         self._cleanup.close()
+        for name in ("_source", "_delta"):
+            vars(self).pop(name, None)
 
     def _frames(self, wanted: Array, backwards: bool) -> Iterator[Frame]:
         with self._guarding():

@@ -45,8 +45,9 @@ class Ancestor:
 
     def then(self, formers: Array, changed: Array) -> Ancestor:
         """The same checkpoint, as the next capture sees it."""
-        sources, dirty = np.append(self.sources, -1)[formers], np.append(self.dirty, np.uint16(0))[formers]
-        return Ancestor(self.manifest, sources.astype(np.int32), dirty | changed, self.imprint, self.holding)
+        sources = np.append(self.sources, np.int32(-1))[formers]
+        dirty = np.append(self.dirty, np.uint16(0))[formers]
+        return Ancestor(self.manifest, sources, dirty | changed, self.imprint, self.holding)
 
 
 class Snapshot:
