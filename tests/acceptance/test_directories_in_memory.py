@@ -46,6 +46,12 @@ step("large")
 """
 
 
+@pytest.fixture
+def on_disk(tmp_path):
+    if subprocess.check_output(["stat", "-fc%T", tmp_path], text=True).strip() == "tmpfs":
+        pytest.skip("its hosts need a disk: set TMPDIR")
+
+
 def test_a_job_that_fits_lives_in_memory_and_gives_it_back(up):
     world = up()
     program = PROGRAM + "while os.environ['TIDEPOOL_EPOCH'] == '1': step('one'); time.sleep(0.1)\nstep('two')"
@@ -59,9 +65,8 @@ def test_a_job_that_fits_lives_in_memory_and_gives_it_back(up):
     assert world.run("logs", job).stdout.splitlines() == ["one in memory", "two in memory"]
 
 
-def test_a_job_that_rewrites_much_moves_into_memory_and_out_when_it_outgrows_it(up, tmp_path):
-    if subprocess.check_output(["stat", "-fc%T", tmp_path], text=True).strip() == "tmpfs":
-        pytest.skip("its hosts need a disk: set TMPDIR")
+@pytest.mark.usefixtures("on_disk")
+def test_a_job_that_rewrites_much_moves_into_memory_and_out_when_it_outgrows_it(up):
     world = up(labs=['memory = "512MB"'] * 3)
     flags = ("--memory=64MB", "--checkpoint-every=1s", "--results=steps")
     job = world.submit(*flags, "--", "python3", "-c", PROGRAM + REWRITES)
@@ -82,6 +87,7 @@ def _directories(world, host):
                 yield memory_folders.ROOT / fields[3].lstrip("/")
 
 
+@pytest.mark.usefixtures("on_disk")
 def test_a_young_job_that_maps_a_large_file_starts_again_in_memory_at_once(up):
     world = up()
     maps = """
