@@ -131,7 +131,9 @@ EXPECTATIONS = {
     "so does a watched thread's": "poll = select.epoll(); poll.register(ours, 1)\n"
     "def wait(): print(libc.epoll_wait(poll.fileno(), ctypes.create_string_buffer(16), 1, -1) == 1)\n"
     "threading.Thread(target=wait).start(); time.sleep(0.1); os.kill(os.getpid(), signal.SIGWINCH)\n"
-    "slowly(lambda: time.sleep(0.3)); [os.wait() for _ in range(21)]",
+    # glibc 2.41 blocks signals during a fork, so anywhere a child that ended then would wake the thread.
+    "gate = os.pipe(); os.register_at_fork(after_in_child=lambda: os.read(gate[0], 1))\n"
+    "slowly(lambda: time.sleep(0.3)); os.write(gate[1], bytes(21)); [os.wait() for _ in range(21)]",
     "an endless device fills the buffer": "slowly(int); source = os.open('/dev/urandom', 0)\n"
     "print(all(len(os.read(source, 10**7)) == 10**7 for _ in range(5)))",
     "so does getrandom": "slowly(int); print(all(len(os.getrandom(10**7)) == 10**7 for _ in range(5)))",
