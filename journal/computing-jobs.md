@@ -1,1 +1,41 @@
 # Jobs that compute
+
+## The problem
+
+0.3.0 reported 0.35% of lost time, from jobs that sleep and a simulator that gave CPU and disk away free. So the first step was a drill whose job computes:
+`drills/computing`. [The manual](../docs/lost-time.md) has its method and today's figures. This entry has the runs that led there.
+
+Unless it says otherwise, each figure is one run of one job on separate AMD EPYC VMs, as expected lost time in %.
+
+## 0.3.0, reproduced
+
+| Program | Host | Expected lost | Age s | Its host wrote, GB a day |
+|---|---|--:|--:|--:|
+| 32 MiB, mapped | Two cores | 1.9 | 48 | 42 |
+| 1.3 s to save; 5 s; exit 85 with 1.3 and 5 s | The same | 3.4; 7.5; 10.6 | 41 to 44 | 75 to 108 |
+| 2,000 MiB: light; medium; heavy | One slot on four cores | 1.8; 5.0; 96 | 100; 143; never saved | 2,800; 13,300; 18,100 |
+| Eight of those | Two to a host of two cores | 30 to 49 | 190 to 400 | 1,800 to 9,000 |
+
+## What each change gained by itself
+
+Each row adds to the one above. The first three ran side by side, on different machines.
+
+| Adds | Light | Medium | Heavy | Their hosts wrote, GB a day | 32 MiB: mapped; 1.3 s; 5 s; exit 85 |
+|---|--:|--:|--:|---|---|
+| No tracer, a quieter watch, and the holders' log (d7512e1) | 0.77 | 1.70 | 96 | 2,600; 13,700; 18,100 | 0.70; 1.96; 5.83; 7.00 |
+| Directories in memory (0f82455) | 0.64 | 1.06 | 5.5 | 390; 400; 670 | |
+| The interval from the whole cost, a write budget, and drafts (1a1e1d9) | 0.81 | 0.64 | 1.43 | 100; 210; 1,040 | 0.82; 1.49; 1.64; 1.97 |
+| One pass, and no copy on the runner (bd2179f) | 1.02 | 0.72 | 1.55 | 430; 230; 110 | 0.60; 1.78; 2.33; 2.62 |
+
+Directories in memory cured the collapse, and the interval cured the slow savers. The new capture did not lower lost time where a core is spare: the old one hid most of
+its work in a head start. It took the heavy job's host from 1,040 to 110 GB a day, and a small job's agent from 1.3% of a core to 0.55%. Differences of under
+0.5 points in this table are noise, for the reason below.
+
+## Wrong guesses
+
+- *The run outside can be on any like machine.* On the servers it lost 0.03 to 0.9%, as they were busy with the drill's own polling. And a VM of one core
+  loses 2% to its platform's daemons and to stolen time, with no pool at all. That made the same job on such a host seem to lose 4 to 6%. The run outside is now made on each host, before it is lent.
+- *Offers that are not due are free.* A numpy loop that offers after each short epoch lost 6%, as each went through the agent's core. Frequent ones are now answered by the runtime alone.
+- *A hot job can wait for its first save before it moves into memory.* On crowded hosts that took 80 to 300 s, during which it flooded the disk. A young job that maps a large file now starts again at once, and lost 16 s.
+- *The pause is the pass over the state.* On these VMs new memory costs 1.5 s a GiB, and an instance's second capture needed 2 GB of it: 3 s, against 0.1 to 0.2 s for the pass. That pause then set an
+  interval of nine minutes. The memory is now found before the job is asked.
