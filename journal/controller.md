@@ -39,7 +39,7 @@ Waiting jobs' copies are sent to other campuses before a slot is free there. On 
 against about 55 in 0.3.0's runs of a whole day and a floor of 17. The closing campus's uplink carries about 133 whole copies an hour, which alone puts the median above 40 minutes.
 Copies sent ahead were meant to turn those into deltas. They gained nothing, and we did not find out why, so they are off.
 
-**In four of those five runs an uplink passed its budget in some 10 s,** by 4 to 71%. The cause was not traced, and the runs with no staging did not finish.
+**In four of those five runs an uplink passed its budget in some 10 s,** by 4 to 71%. Staging was suspected, but the cause that we found was [in the far end's booking](link-scheduler.md#a-far-source-that-sped-up-too-soon).
 
 ## What each rule gains
 

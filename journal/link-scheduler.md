@@ -76,6 +76,30 @@ The large jobs of `peak-servers` share one uplink that needs 7 s for a round of 
 `promises-machines`, which used to fail, passed its one run, with a slowest save of 4.9 s on a busy machine.
 `uplinks-faults` is all waiting for links, and 0.3.0 overspent them; we did not find out whether that is the whole of its lead.
 
+## A far source that sped up too soon
+
+On *Full*, an uplink reached 104 to 171% of its budget in four runs of five. We suspected the staging of restores, wrongly: with it off, `six-full` still reached 124%.
+Listing each transfer on a link that was over, beside both controllers' bookings, showed a source sending at 72% of the link where its job's controller had booked a trickle.
+
+When the source's campus slowed a transfer, the job's controller gave the rest to others, but went on ordering the old rate, so as to hear when there was room again.
+The source's campus took that for a grant, and sped the source up. The job's controller, with nothing to give, had no change of rate to send, and put it right
+only with its next repeat, up to 3 s later. **One field meant both "granted" and "wanted".** Now there are two. The far campus books up to `wanted_rate`, and
+its source never passes `rate`. Speeding up costs one more round trip between the controllers, which the simulator does not charge.
+
+| Simulated: the busiest 10 s of any link, of its budget | Before | After |
+|---|--:|--:|
+| `six-full` from 17:00 to 20:00, seeds 11 to 18 | 115, 99, 96, 105, 95, 99, 99, 114% | 95 to 96% |
+| The same with no replicas, seed 5 | 109% | 97% |
+| *Full* with no replicas, seed 8102, from 17:00 until stopped at about 19:30 | 104.5% | 97% |
+
+`python -m drills.simulator drills/scenarios/six-full.toml --seed 11 --from 18h --duration 20h` gives the first figure. Its lost time is 18.3% before and after.
+
+**Not shown.** The runs that gave 166 and 171% were not repeated to their end. One run of `surprise-building` took a *lab's* link to 104%, which is untraced;
+the same seed on the later code stayed at 90%.
+
+**Left.** Any slowing by a far target reaches the source a round trip late. The vaults hear of a rise up to 0.25 s late, so a transfer that is pre-empted and
+resumed every second took a link to 119% for 0.2 s each time. No window passed its budget by that alone, but nothing bounds how often it happens.
+
 ## What did not work
 
 Simulated on *Start* unless it says otherwise, each against the state of that time.
