@@ -101,6 +101,7 @@ One setting at a time, on 18 hours of seed 101. Settings that should not matter 
 | *Thin* | 1.081 | 20 s of backlog: 1.046 | Filling 70%: 1.118 |
 | *Programs* (nine of its twelve changes) | 1.152 | 120 s of backlog: 1.138 | 1.160 |
 | *Whole*, on 800 hosts | 2.960 | Intervals that count 30% of a save's CPU: 2.924 | Only 15% of a campus filled last: 3.229 |
+| *Full* | 1.998 | 35 s of backlog: 1.952 | No restore leaves a full campus: 2.231 |
 | Classic on campus, reference, with the earlier and lower costs | 0.745 | 120 s of backlog: 0.742 | Counting 30% of the CPU: 1.178 |
 
 No change gained more than 3.3%, so the settings stayed, but for two from a round with the lower costs. The server's runners keep no copy on their own disks, except on *Reboot*,

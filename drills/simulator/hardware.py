@@ -10,6 +10,7 @@ class Hardware:
     def __init__(self, cores: int, disk_rate: float, costs: Costs, clock: Clock) -> None:
         self.runs: dict[str, Run] = {}  # by ticket
         self.written = 0.0
+        self.computed = 0.0  # the agent's CPU seconds
         self._cores = cores
         self._disk_rate = disk_rate
         self._costs = costs
@@ -18,6 +19,7 @@ class Hardware:
 
     def compute(self, seconds: float) -> None:
         """The agent comes before its jobs, so those that fill every core lose what it takes."""
+        self.computed += seconds
         if self.runs:
             working = self._working()
             lost = seconds if len(working) >= self._cores else seconds * self._costs.spare_core_loss
@@ -26,6 +28,7 @@ class Hardware:
 
     def capture(self, paused: Run, seconds: float) -> None:
         """Its threads take the paused job's core first, then the idle ones, and then other jobs'."""
+        self.computed += seconds
         others = [run for run in self._working() if run is not paused]
         threads = self._costs.capture_threads
         taken = min(len(others), len(others) + threads - self._cores)
@@ -34,6 +37,7 @@ class Hardware:
 
     def watch(self, run: Run, seconds: float) -> None:
         """What it cost to look after that job for so long."""
+        self.computed += seconds * self._costs.watch_share
         share = 1.0 if len(self._working()) >= self._cores else self._costs.spare_core_loss
         run.hold_up(Part.CPU, seconds * self._costs.watch_share * share, self._clock.now)
 

@@ -2,15 +2,16 @@
 
 import json
 from collections import Counter, defaultdict
+from math import nan
 from pathlib import Path
 from statistics import fmean
 from typing import Any
 
 import click
 
-from drills.computing.measure import HAZARD, RESTORES_AND_PAUSES
+from drills.computing.measure import expected_lost
 from drills.computing.programs import PROGRAMS, Program
-from drills.scenario import MB, Hosts, JobClass, Scenario
+from drills.scenario import DAY, MB, Hosts, JobClass, Scenario
 from drills.simulator.costs import Costs
 from drills.simulator.pool import Pool
 from drills.simulator.slices import changed
@@ -21,8 +22,16 @@ WARM_UP_SECONDS = 240.0
 SAMPLE_SECONDS = 2.0
 STEP_SECONDS = 0.01
 LEAST_HOSTS = 3
-CLOSE_SHARE, CLOSE_POINTS = 0.2, 0.001
+CLOSE_SHARE, CLOSE_POINTS = 0.2, 0.1
+HEADINGS = {
+    "Expected lost, %": 2,
+    "Age, s": 0,
+    "Checkpoints": 0,
+    "Agent CPU, %": 1,
+    "GB a day": 0,
+}  # and places
 Line = dict[str, Any]
+Figures = tuple[float, ...]
 
 
 @click.command()
@@ -30,45 +39,71 @@ Line = dict[str, Any]
 @click.option("--cores", type=click.IntRange(1), default=4, help="Of each machine, which has 4 GiB a core.")
 @click.option("--cost", multiple=True, metavar="KEY=VALUE")
 def main(files: tuple[Path, ...], cores: int, cost: tuple[str, ...]) -> None:
-    """Each file is what `python -m drills.computing` printed for one pool, with one host to a lab."""
-    click.echo(f"{'real; simulated':24}{'expected, %':>16}{'lost, %':>16}{'age, s':>12}{'checkpoints':>14}")
-    for file in files:
-        real = [json.loads(line) for line in file.read_text().splitlines()]
-        real = [line for line in real if isinstance(PROGRAMS[line["program"]], Program)]
-        by_program = defaultdict(list)
-        for pair in zip(real, simulate(real, cores, changed(Costs(), cost)), strict=True):
-            by_program[pair[0]["program"]].append(pair)
-        for program, pairs in by_program.items():
-            expected, lost, age, count = (
-                [fmean(pair[side][key] for pair in pairs) for side in (0, 1)]
-                for key in ("expected_lost", "lost", "mean_age", "checkpoints")
-            )
-            is_close = abs(expected[1] - expected[0]) <= max(CLOSE_SHARE * expected[0], CLOSE_POINTS)
-            click.echo(
-                f"{file.stem + ' ' + program:24}{100 * expected[0]:9.2f}{100 * expected[1]:7.2f}"
-                f"{100 * lost[0]:9.2f}{100 * lost[1]:7.2f}{age[0]:7.0f}{age[1]:5.0f}"
-                f"{count[0]:9.0f}{count[1]:5.0f}"
-                f"  {'close' if is_close else 'MISSED'}"
-            )
+    """FILES are as for `python -m drills.computing report`. One pool's jobs are in one, with a host to a lab."""
+    read = [[json.loads(line) for line in file.read_text().splitlines()] for file in files]
+    lines = [line for each in read for line in each]
+    by_program: defaultdict[str, list[tuple[Figures, Figures]]] = defaultdict(list)
+    for each in read:
+        if runs := [
+            line for line in each if "useful" in line and isinstance(PROGRAMS[line["program"]], Program)
+        ]:
+            for run, simulated in zip(runs, simulate(runs, cores, changed(Costs(), cost)), strict=True):
+                by_program[run["program"]].append((_measured(run, lines), simulated))
+    click.echo(f"| Real; simulated | Runs | {' | '.join(HEADINGS)} | Close |")
+    for program, pairs in by_program.items():
+        real, ours = (
+            [fmean(column) for column in zip(*side, strict=True)] for side in zip(*pairs, strict=True)
+        )
+        cells = (
+            f"{a:.{places}f}; {b:.{places}f}"
+            for a, b, places in zip(real, ours, HEADINGS.values(), strict=True)
+        )
+        is_close = abs(ours[0] - real[0]) <= max(CLOSE_SHARE * real[0], CLOSE_POINTS)
+        click.echo(f"| {program} | {len(pairs)} | {' | '.join(cells)} | {'Yes' if is_close else 'No'} |")
 
 
-def simulate(real: list[Line], cores: int, costs: Costs) -> list[Line]:
-    seconds = real[0]["until"] - real[0]["since"]
-    pool = Pool(_scenario(real, cores), 1, Tuning(), costs)
+def simulate(runs: list[Line], cores: int, costs: Costs) -> list[Figures]:
+    seconds = runs[0]["until"] - runs[0]["since"]
+    pool = Pool(_scenario(runs, cores), 1, Tuning(), costs)
+    jobs = {
+        f"{number + 1}.0": pool.desktops[f"{run['host']}-host1"].hardware for number, run in enumerate(runs)
+    }
+
+    def totals(job: str) -> tuple[float, ...]:
+        return (
+            pool.accounts_by_job[job].kept,
+            pool.protected(job).number,
+            jobs[job].computed,
+            jobs[job].written,
+        )
+
     pool.run(WARM_UP_SECONDS)
-    jobs = [f"{number + 1}.0" for number in range(len(real))]
-    before = {job: (pool.accounts_by_job[job].kept, pool.protected(job).number) for job in jobs}
-    ages = defaultdict(list)
+    before, ages = {job: totals(job) for job in jobs}, defaultdict(list)
     while pool.clock.now < WARM_UP_SECONDS + seconds:
         pool.run(pool.clock.now + SAMPLE_SECONDS)
         for job in jobs:
             ages[job].append(pool.accounts_by_job[job].kept - float(pool.protected(job).root))
     found = []
-    for job, (kept, number) in before.items():
-        lost, age = 1 - (pool.accounts_by_job[job].kept - kept) / seconds, fmean(ages[job])
-        expected, count = lost + HAZARD * age + RESTORES_AND_PAUSES, pool.protected(job).number - number
-        found.append({"expected_lost": expected, "lost": lost, "mean_age": age, "checkpoints": count})
+    for job in jobs:
+        kept, count, cpu, written = (b - a for a, b in zip(before[job], totals(job), strict=True))
+        found.append(_figures(kept / seconds, fmean(ages[job]), count, cpu / seconds, written / seconds))
     return found
+
+
+def _measured(run: Line, lines: list[Line]) -> Figures:
+    there = [line for line in lines if line["host"] == run["host"]]
+    alone = [line["outside"] for line in there if "outside" in line and line["program"] == run["program"]]
+    samples = [line for line in there if "agent_cpu" in line and run["since"] <= line["at"] <= run["until"]]
+    cpu, written = (
+        (samples[-1][name] - samples[0][name]) / (samples[-1]["at"] - samples[0]["at"]) if samples else nan
+        for name in ("agent_cpu", "written")
+    )
+    useful = run["useful"] / (fmean(alone) if alone else run["useful_outside"])
+    return _figures(useful, run["mean_age"], run["checkpoints"], cpu, written)
+
+
+def _figures(useful: float, age: float, count: float, cpu: float, written: float) -> Figures:
+    return 100 * expected_lost(useful, 1.0, age), age, count, 100 * cpu, written * DAY / 1e9
 
 
 def _scenario(real: list[Line], cores: int) -> Scenario:
