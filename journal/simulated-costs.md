@@ -35,11 +35,24 @@ the floor of the reference pool above 0.3%.
 |---|---|---|
 | A draft that was refused for want of memory counted against its holder, and was offered again at once. | The job's drafts pause, and nobody is blamed. | 7,060 refusals in the small pool's first 200 s, to 232 |
 | Our first pause was 300 s, and its end went unnoticed until the next save, 1,500 s later. | It starts at 15 s and doubles, and its end orders a draft. | Heavy jobs' mean age, 150 s to 105 s, beside other changes to the controller |
-| With four slots and 12 GB, no job of 3 GB ever moved into memory, even on an idle host. It lost 37%, and hosts wrote 39 TB a day. | A hot directory may take free memory beyond its slot's share, and is placed where there is some. | See the manual |
+| With four slots and 12 GB, no job of 3 GB ever moved into memory, even on an idle host. It lost 37%, and hosts wrote 39 TB a day. | A hot directory may take free memory beyond its slot's share, and is placed where there is some. | 14% and 8.7 TB, on a smaller pool and with higher costs. A fourth job still stalls. |
 | Two jobs that moved together were sent to the same room. | A booking includes the footprint. | One of six jobs stalled for good, to none |
 | Placement filled hosts' last cores, and gave such hosts copies. | Both cost 200 s. | *Whole* with 14 GB, 5.1% to 4.6%, in one pair of runs of 10 and 9 hours |
 | A holder whose disk was full was sent a draft's base again at once, for ever. | No draft goes to a host that the job is avoiding. | It ended one run of *Whole* in its 13th hour |
 | With no delay on messages, a controller asked a runner for its proof for ever, since two sums rounded differently. | It asks a thousandth later. The simulator now fails a moment that does not end. | |
+
+One is open. Two controllers can renegotiate a replica's rate in a circle, each change re-ordering the other flows at its source. With no delay on messages
+it never ends, and it killed about a third of one sweep's slices. We first took it for the loop over a draft's base, which had the same symptom.
+
+## Against real runs
+
+[The manual](../docs/simulator.md#how-true-it-is) has the table. The agent's CPU is close for small states, yet real jobs lost 0.2 to 1.3 points more than predicted with a
+core to spare, and 3 to 8 more with none. We did not find where that goes. The machines' tunnels run on the same cores, and the same runs with no pool lose up to 0.7%.
+We did not fit a constant to it, as that would make the table agree and predict nothing. Large jobs also saved a third as often as simulated. An instance's second
+pause is several times its later ones, which the simulator leaves out.
+
+Wrong guess: that charging every cost would leave Tidepool ahead of the server with deltas. Its two holders pay in CPU for what the server's own machine does free,
+and drafts of heavy jobs are paced as if that CPU cost nothing where a core is spare.
 
 ## Slices
 

@@ -39,7 +39,7 @@ Figures = tuple[float, ...]
 @click.option("--cores", type=click.IntRange(1), default=4, help="Of each machine, which has 4 GiB a core.")
 @click.option("--cost", multiple=True, metavar="KEY=VALUE")
 def main(files: tuple[Path, ...], cores: int, cost: tuple[str, ...]) -> None:
-    """FILES are as for `python -m drills.computing report`. One pool's jobs are in one, with a host to a lab."""
+    """FILES are as for `python -m drills.computing report`. Each pool has a host to a lab."""
     read = [[json.loads(line) for line in file.read_text().splitlines()] for file in files]
     lines = [line for each in read for line in each]
     by_program: defaultdict[str, list[tuple[Figures, Figures]]] = defaultdict(list)
