@@ -42,7 +42,7 @@ the floor of the reference pool above 0.3%.
 | With no delay on messages, a controller asked a runner for its proof for ever, since two sums rounded differently. | It asks a thousandth later. The simulator now fails a moment that does not end. | |
 
 One is open. Two controllers can renegotiate a replica's rate in a circle, each change re-ordering the other flows at its source. With no delay on messages
-it never ends, and it killed about a third of one sweep's slices. We first took it for the loop over a draft's base, which had the same symptom.
+it never ends, and it killed about a quarter of one sweep's slices. We first took it for the loop over a draft's base, which had the same symptom.
 
 ## Against real runs
 
