@@ -41,3 +41,13 @@ The first round ran each scenario once, three to a machine, on fresh seeds. 28 o
 and `vaults` 5.8 s where 5 are promised, on machines with no idle CPU for most of the run. Of 10,000 seeds of the fault simulation, three failed: two are above, and one was in the drill's own code.
 
 `power` ran on eight machines, with 16 real cuts. All 75 answers were right, and its one finding was the clocks'. The allowance leaves all 161 tests of a holder's disk.
+
+The second round, at 0ae5899, had all the product's fixes above. 28 of its first 32 scenarios held, and no record shows a wrong answer or a lost save.
+The four that failed ran on machines with no idle CPU for most of the run.
+
+| Scenario | Finding | Cause |
+|---|---|---|
+| `machines` | Saves took 5.1 s, twice | The product's, in time only. Open. |
+| `frozen` | Saves took 5.6 s after a controller's pause, and 7.0 s after the leader's | Likewise. It met the 5 s in the first round. |
+| `large-copies` | A lost instance that no fault explained | The check's. A kill was imposed a second after it was recorded, and the instance started in between. That now explains it. |
+| `cold` | A `fetch` gave up after its 60 s, so one job's results were never checked | The drill fell behind, and kept a broker down for 40 s in place of 8, just before the next power cut. Left as it is. |

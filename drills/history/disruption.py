@@ -112,7 +112,10 @@ def no_healthy_job_is_interrupted(run: Evidence) -> Iterator[str]:
 def _explains(run: Evidence, fault: Outage, instance: Json) -> bool:
     """A fault that ends instances does, if it came in this one's life. Any other must be recent."""
     ended = instance["ended_at"]
-    if fault.action in (*DEATHS, Action.RECLAIM) and instance["started_at"] < fault.begins <= ended:
+    # A death is recorded before it is imposed, and whatever is granted to that host meanwhile dies too.
+    began_before = fault.ends if fault.action in DEATHS else fault.begins
+    is_in_its_life = instance["started_at"] < began_before and fault.begins <= ended
+    if fault.action in (*DEATHS, Action.RECLAIM) and is_in_its_life:
         return True
     silence = min(ended, fault.ends) - fault.begins
     is_campus_cut = (fault.action, fault.cause) == (Action.CUT_OFF, run.nodes[instance["host"]].campus)

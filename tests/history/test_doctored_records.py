@@ -618,3 +618,10 @@ def test_only_a_disk_that_another_machine_read_is_allowed_that_machines_clock(jo
     at = 5.5 + after_save
     survey = Survey(at, "b1", job, [copy(1)], unchanged_since=None if job else at, at=at)
     assert is_sound != any(saved.holders_have_their_copies(evidence({"survey": survey})))
+
+
+@pytest.mark.parametrize(("returned_at", "is_sound"), [(1.1, True), (0.9, False)])
+def test_an_instance_that_was_granted_while_its_host_was_being_killed_dies_too(returned_at, is_sound):
+    changes = {"runner dies": fault(0.8, Action.KILL, "a1")}
+    changes["runner returns"] = fault(returned_at, Action.KILL, "a1", begins=False)
+    assert is_sound != any(disruption.no_healthy_job_is_interrupted(evidence(changes)))
