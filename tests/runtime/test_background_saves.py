@@ -135,7 +135,8 @@ async def test_a_job_that_itself_takes_too_much_memory_during_a_save_is_ended(st
 async def test_a_shell_can_follow_the_protocol_in_several_workers_at_once(start):
     worker = """
     while sleep 0.01; do
-        [ -e "$TIDEPOOL_DUE" ] && read how <"$TIDEPOOL_BACKGROUND" || continue
+        [ -e "$TIDEPOOL_DUE" ] && head -c 5 "$TIDEPOOL_BACKGROUND" >/tmp/how$1 &&
+            read how </tmp/how$1 || continue
         (exec 8>"$TIDEPOOL_BACKGROUND_REPORT"; sleep 0.$1
          echo $how >"$TIDEPOOL_BACKGROUND_FOLDER/$1"; echo ok >&8) &
     done"""
