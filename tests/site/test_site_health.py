@@ -260,3 +260,8 @@ def test_a_job_that_cannot_start_does_not_wait_for_ever_for_the_word_of_a_broken
     pool = Pool((*lab("north-a", 20), *lab("north-b", 2)))
     spoil(pool, "north-a", Cause.HOST_FAULT)
     pool.until_state(pool.submit(Program(starts=False)), "failed", 600)
+
+
+def test_a_job_that_cannot_start_uses_its_retries_without_ever_longer_waits():
+    pool = Pool(lab("north-a", 2))
+    pool.until_state(pool.submit(Program(starts=False), retries=10), "failed", 120)

@@ -100,6 +100,8 @@ class Records:
             job.save.committed(now)
             run.trial_failed = False
             state.health.saved(job)
+        if record.failures > old.failures:
+            state.health.retried(job)
         if record.draft != old.draft:
             job.save.drafted(record.draft)
         if record.runner != old.runner:

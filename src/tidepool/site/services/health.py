@@ -278,6 +278,11 @@ class Health:
                     self._release(host)
         self.forget(job)
 
+    def retried(self, job: Job) -> None:
+        """Failed starts that have cost it a retry were its own, so it need not keep away from those hosts."""
+        if (last := self.last_failure(job)) and last.kind is Kind.START:
+            self.forget(job)
+
     def forget(self, job: Job) -> None:
         self._jobs.pop(job.id, None)
 
