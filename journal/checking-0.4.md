@@ -42,12 +42,18 @@ and `vaults` 5.8 s where 5 are promised, on machines with no idle CPU for most o
 
 `power` ran on eight machines, with 16 real cuts. All 75 answers were right, and its one finding was the clocks'. The allowance leaves all 161 tests of a holder's disk.
 
-The second round, at 0ae5899, had all the product's fixes above. 28 of its first 32 scenarios held, and no record shows a wrong answer or a lost save.
-The four that failed ran on machines with no idle CPU for most of the run.
+The second round, at 0ae5899, had all the product's fixes above. 29 of its 34 scenarios held, and no record shows a wrong answer or a lost save.
+The five that failed ran on machines with no idle CPU for 70 to 244 s.
 
 | Scenario | Finding | Cause |
 |---|---|---|
 | `machines` | Saves took 5.1 s, twice | The product's, in time only. Open. |
 | `frozen` | Saves took 5.6 s after a controller's pause, and 7.0 s after the leader's | Likewise. It met the 5 s in the first round. |
+| `large-campus` | A save took 8.5 s when a controller lost power, 16 s after the large campus had lost another | In time only. Not traced. Open. |
 | `large-copies` | A lost instance that no fault explained | The check's. A kill was imposed a second after it was recorded, and the instance started in between. That now explains it. |
 | `cold` | A `fetch` gave up after its 60 s, so one job's results were never checked | The drill fell behind, and kept a broker down for 40 s in place of 8, just before the next power cut. Left as it is. |
+
+To tell load from logic, `machines` and `cold` were run on the same seeds with CPU to spare. Both held, with saves of at most 4.2 s in `machines`. The failures above still stand.
+
+Of 10,000 more seeds, 9305932 and 9306109 stalled under `--damage --streams`. A job that could never start waited twice as long before each retry, up to five minutes.
+Failed starts are now forgotten once they have cost a retry. That fix came after the last round, and has only its test, those seeds and 500 fresh ones behind it.
