@@ -31,6 +31,19 @@ Directories in memory cured the collapse, and the interval cured the slow savers
 its work in a head start. It took the heavy job's host from 1,040 to 110 GB a day, and a small job's agent from 1.3% of a core to 0.55%. Differences of under
 0.5 points in this table are noise, for the reason below.
 
+## Finding the memory first
+
+Three runs of each, on hosts with one slot and four cores.
+
+| Light; medium; heavy | Expected lost, each run | Mean pause s | Age s | Agent, % of a core |
+|---|---|---|---|---|
+| Before (3f68cf9) | 0.83, 0.85, 5.16; 0.79, 1.12, 1.25; 1.28, 1.51, 1.52 | 0.20; 1.2; 1.9 | 82; 265; 312 | 6; 5; 7 |
+| After (34aba53) | 1.35, 1.82, 2.78; 0.52, 0.71, 0.76; 0.53, 1.52, 1.95 | 0.14; 0.14; 0.16 | 65; 77; 106 | 14; 5; 13 |
+
+It did what it was meant to: pauses are level, the cost that the agent reports is near the job's own, and checkpoints are a third as old. **Lost time did not fall in all.** Medium gained, and light lost as much.
+Medium and heavy now save three times as often, and the light job's host holds their copies. So the interval is too short: it charges nothing for a holder's work where a core is free, and that seems not to be free.
+That is the next thing to measure. The change stays, as the long interval was an accident of one slow pause.
+
 ## Wrong guesses
 
 - *The run outside can be on any like machine.* On the servers it lost 0.03 to 0.9%, as they were busy with the drill's own polling. And a VM of one core
