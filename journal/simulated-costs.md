@@ -41,8 +41,10 @@ the floor of the reference pool above 0.3%.
 | A holder whose disk was full was sent a draft's base again at once, for ever. | No draft goes to a host that the job is avoiding. | It ended one run of *Whole* in its 13th hour |
 | With no delay on messages, a controller asked a runner for its proof for ever, since two sums rounded differently. | It asks a thousandth later. The simulator now fails a moment that does not end. | |
 
-One is open. Two controllers can renegotiate a replica's rate in a circle, each change re-ordering the other flows at its source. With no delay on messages
-it never ends, and it killed about a quarter of one sweep's slices. We first took it for the loop over a draft's base, which had the same symptom.
+Two controllers could also renegotiate a replica's rate in a circle, each change re-ordering the other flows at its source. With no delay on messages
+it never ended, and it killed about a quarter of one sweep's slices. We first took it for the loop over a draft's base, which had the same symptom.
+The limit on a flow's preemptions lasted for one round of grants, and the other campus's answer began a new round. It now lasts until the controller's next chores,
+within 2 s. Switched on at the moment at which one slice had died, that ended the loop. What it costs in lost time was not measured.
 
 ## Against real runs
 

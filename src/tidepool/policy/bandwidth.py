@@ -28,7 +28,7 @@ class Priority(IntEnum):
     SPARE = 4  # nothing waits for it, and it has no floor
 
 
-MOST_PREEMPTIONS = 3  # by one flow in one round, since floors and relays could take in a circle for ever
+MOST_PREEMPTIONS = 3  # by one flow in a few seconds, since floors and relays could take in a circle for ever
 
 Band: TypeAlias = tuple[int, int]  # lower goes first
 Rank: TypeAlias = tuple[Band, float, int]
@@ -166,6 +166,12 @@ class LinkScheduler:
                 if flow.on_change and flow.rate != flow.told:
                     flow.told = flow.rate
                     flow.on_change()
+
+    def allow_preemptions(self) -> None:
+        """Call every few seconds. Another campus's answer can begin a new round at once."""
+        for flow, preemptions in self._preemptions.items():
+            if preemptions >= MOST_PREEMPTIONS:
+                self._examine(flow)
         self._preemptions.clear()
 
     def _examine(self, flow: Flow) -> None:

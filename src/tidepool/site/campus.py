@@ -303,6 +303,7 @@ class CampusCore:
         self._jobs_seen, self._load, self._resync_at = 0, None, -inf
 
     def _do_chores(self) -> None:
+        self.state.links.allow_preemptions()
         state = self.state
         self._chores_at = state.clock.now + CHORES_SECONDS
         self._load_stale = True
