@@ -48,6 +48,8 @@ That is the next thing to measure. The change stays, as the long interval was an
 
 - *The run outside can be on any like machine.* On the servers it lost 0.03 to 0.9%, as they were busy with the drill's own polling. And a VM of one core
   loses 2% to its platform's daemons and to stolen time, with no pool at all. That made the same job on such a host seem to lose 4 to 6%. The run outside is now made on each host, before it is lent.
+- *One spare core is enough.* On two cores the mapped job lost 1.3 and 1.5, and the background save 1.4 to 1.6, with pauses worth 0.03. On four they lost 0.44 to 0.89 and 0.25 to 0.78, in three runs each.
+  A job outside the pool loses 1% on two cores and almost nothing on four, so whatever wakes seems to land on the job's core. Keeping the agent off the job's cores has not been tried.
 - *Offers that are not due are free.* A numpy loop that offers after each short epoch lost 6%, as each went through the agent's core. Frequent ones are now answered by the runtime alone.
 - *A hot job can wait for its first save before it moves into memory.* On crowded hosts that took 80 to 300 s, during which it flooded the disk. A young job that maps a large file now starts again at once, and lost 16 s.
 - *The pause is the pass over the state.* On these VMs new memory costs 1.5 s a GiB, and an instance's second capture needed 2 GB of it: 3 s, against 0.1 to 0.2 s for the pass. That pause then set an
