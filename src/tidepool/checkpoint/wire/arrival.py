@@ -167,9 +167,6 @@ class Arrivals:
                     arrival.relays -= 1
                 self._close_idle(lambda each: each.is_over or each.shelf.deleted)
 
-    def is_expected(self, job: JobId, checkpoint: Checkpoint) -> bool:
-        return self._expected[job, checkpoint] > 0
-
     def discard(self, shelf: JobShelf, up_to_number: float = float("inf")) -> None:
         self._close_idle(lambda kept: kept.shelf is shelf and kept.manifest.checkpoint.number <= up_to_number)
 
