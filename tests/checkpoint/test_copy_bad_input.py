@@ -95,7 +95,7 @@ def test_a_mutated_manifest_is_refused_or_stays_inside_its_directory(runner, wor
     os.link(work / "folder/file", work / "same")
     (tmp_path / "box/outside").mkdir(parents=True)
     untouched, rng, accepted = describe(tmp_path / "box/outside"), random.Random(0), 0
-    with runner.shelf(JOB).open(save(runner, work, 1)) as reader:
+    with runner.job_store(JOB).open(save(runner, work, 1)) as reader:
         original = reader.manifest.encoded
         for _ in range(10 * ROUNDS):
             try:

@@ -49,7 +49,7 @@ def test_versions_can_be_dropped_in_any_order(runner, work, tmp_path, order):
 
 def test_a_reader_outlasts_drops(runner, work):
     first, second = history(runner, work, 2)
-    with runner.shelf(JOB).open(first) as old, runner.shelf(JOB).open(second) as new:
+    with runner.job_store(JOB).open(first) as old, runner.job_store(JOB).open(second) as new:
         runner.drop(JOB, first)
         write_at(work / "state", 0, noise(MIB, 9))
         save(runner, work, 3, second)
@@ -173,7 +173,7 @@ def test_an_unknown_format_is_refused_untouched(runner, work, tmp_path):
 
 def test_a_job_id_cannot_name_a_path(runner, work):
     with pytest.raises(TidepoolError, match="not a job id"):
-        runner.shelf("../7")
+        runner.job_store("../7")
 
 
 def test_threads_that_save_drop_and_verify_one_job_do_not_disturb_each_other(runner, work, tmp_path):

@@ -10,9 +10,9 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from tidepool.checkpoint.disk.job_store import GOOD, JobStore, Standing
 from tidepool.checkpoint.disk.record import record_bytes
 from tidepool.checkpoint.disk.room import full_disk_as_no_room
-from tidepool.checkpoint.disk.shelf import GOOD, JobShelf, Standing
 from tidepool.checkpoint.disk.version import Reader
 from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom, Outgrown
 from tidepool.checkpoint.store import CopyStore
@@ -134,7 +134,7 @@ def _compressed(frame: Frame) -> Frame:
 
 
 class Receiver:
-    _shelf: JobShelf
+    _job_store: JobStore
     _owed: Array  # flags the rows that this sender has yet to send
 
     def __init__(self, store: CopyStore, job: JobId, checkpoint: Checkpoint, bounds: Bounds) -> None:
@@ -150,11 +150,11 @@ class Receiver:
 
     def have(self) -> Have | None:
         """None if the copy is here already."""
-        shelf = self._shelf = self._store.shelf(self._job)
-        for checkpoint in shelf.listed(Standing.UNVERIFIED):
-            shelf.verify(checkpoint)
-        self._alarms = shelf.alarms
-        versions = shelf.listed(*GOOD)
+        job_store = self._job_store = self._store.job_store(self._job)
+        for checkpoint in job_store.listed(Standing.UNVERIFIED):
+            job_store.verify(checkpoint)
+        self._alarms = job_store.alarms
+        versions = job_store.listed(*GOOD)
         if self._checkpoint not in versions:
             return Have(
                 Format.MANIFEST.version, versions[-MAX_HAVE:], takes_short_pieces=True, takes_raw=True
@@ -165,8 +165,8 @@ class Receiver:
 
     def want(self, offer: Offer) -> Want:
         """Raises `NoRoom` unless room for all that is wanted has been reserved."""
-        watch, shelf, in_memory = spill.Watch(), self._shelf, self._bounds.in_memory
-        self._base = shelf.open_if_verified(offer.base)
+        watch, job_store, in_memory = spill.Watch(), self._job_store, self._bounds.in_memory
+        self._base = job_store.open_if_verified(offer.base)
         if offer.base and not self._base:
             raise NoCopy("The base of the delta is no longer here.")
         offer = replace(offer, manifest=spill.copied(offer.manifest))
@@ -175,10 +175,10 @@ class Receiver:
         if manifest.page_bytes > self._bounds.state_bytes:
             raise NoRoom("The checkpoint is larger than its job's disk limit allows.")
         arrival = self._arrival = self._store.arrivals.join(
-            shelf,
+            job_store,
             self._checkpoint,
             in_memory,
-            lambda: Arrival(shelf, manifest, self._alarms, watch, in_memory),
+            lambda: Arrival(job_store, manifest, self._alarms, watch, in_memory),
         )
         with arrival.lock:
             self._adopt_known_blocks(arrival)
@@ -216,7 +216,7 @@ class Receiver:
             raise BadCopy("The sender left out some blocks.")
         arrival.finish()
         self._store.take_back(self._job, self._checkpoint)  # a former runner's, which may be only a delta
-        self._store.arrivals.discard(self._shelf, self._checkpoint.number)
+        self._store.arrivals.discard(self._job_store, self._checkpoint.number)
 
     def close(self, resumable: bool) -> None:
         if self._base:
@@ -229,7 +229,7 @@ class Receiver:
         try:
             table = codec.store_frame(frame, arrival.manifest, self._base, arrival.draft)
         except BadCopy:
-            if self._base and not self._shelf.recheck(self._base, frame.sources + frame.reference):
+            if self._base and not self._job_store.recheck(self._base, frame.sources + frame.reference):
                 raise NoCopy("The receiver's own base has gone bad, and has been set aside.") from None
             raise
         assert arrival.delta is not None
@@ -241,8 +241,8 @@ class Receiver:
             arrival.share(self._base)
             arrival.adopt(self._base)
             return  # a delta brings all that its base lacks anyway
-        for checkpoint in reversed(self._shelf.listed(*GOOD)[-MAX_HAVE:]):
-            if arrival.missing_rows and (donor := self._shelf.open_if_verified(checkpoint)):
+        for checkpoint in reversed(self._job_store.listed(*GOOD)[-MAX_HAVE:]):
+            if arrival.missing_rows and (donor := self._job_store.open_if_verified(checkpoint)):
                 with donor:
                     arrival.share(donor)
                     arrival.adopt(donor)

@@ -10,8 +10,8 @@ from functools import partial
 from pathlib import Path
 
 from tidepool import durable
+from tidepool.checkpoint.disk.job_store import JobStore, Standing
 from tidepool.checkpoint.disk.room import Room, Rooms, full_disk_as_no_room
-from tidepool.checkpoint.disk.shelf import JobShelf, Standing
 from tidepool.checkpoint.errors import BadCopy, NoCopy
 from tidepool.checkpoint.restore.directory import restore
 from tidepool.checkpoint.tables import spill
@@ -51,41 +51,41 @@ class CopyStore:
         self._rooms = Rooms(self._room, self._memory)
         self._lent: dict[JobId, dict[Checkpoint, Source]] = {}
         self._lock = threading.Lock()
-        self._shelves: dict[JobId, JobShelf] = {}
+        self._job_stores: dict[JobId, JobStore] = {}
         for directory in self._jobs_directory.iterdir():
             if re.match(JOB_ID_PATTERN, directory.name):
-                shelf = self.shelf(directory.name)
-                shelf.recover()
-                if not shelf.listed(Standing.UNVERIFIED):
+                job_store = self.job_store(directory.name)
+                job_store.recover()
+                if not job_store.listed(Standing.UNVERIFIED):
                     self.drop_job(directory.name)
 
     def jobs(self) -> list[JobId]:
         """Every job that has anything here, a broken transfer's remains included."""
         with self._lock:
-            return sorted(self._shelves.keys() | self._lent.keys())
+            return sorted(self._job_stores.keys() | self._lent.keys())
 
     def has(self, job: JobId) -> bool:
-        return job in self._shelves or job in self._lent
+        return job in self._job_stores or job in self._lent
 
     def versions(self, job: JobId) -> tuple[Checkpoint, ...]:
         """What this run has verified and synced, oldest first: the copies that the host may vouch for."""
-        shelf = self._shelves.get(job)
-        return shelf.listed(Standing.VERIFIED) if shelf else ()
+        job_store = self._job_stores.get(job)
+        return job_store.listed(Standing.VERIFIED) if job_store else ()
 
     def in_memory(self, job: JobId) -> tuple[Checkpoint, ...]:
         """Drafts, and what has been lent: the versions that can only be sent."""
-        shelf = self._shelves.get(job)
-        return (*(shelf.listed(Standing.IN_MEMORY) if shelf else ()), *self._lent.get(job, {}).copy())
+        job_store = self._job_stores.get(job)
+        return (*(job_store.listed(Standing.IN_MEMORY) if job_store else ()), *self._lent.get(job, {}).copy())
 
     def sizes(self, job: JobId, checkpoint: Checkpoint) -> tuple[int, int]:
         """The disk that a version would take alone, and what it added. Dead space is free for the asking."""
-        version = shelf.versions.get(checkpoint) if (shelf := self._shelves.get(job)) else None
+        version = job_store.versions.get(checkpoint) if (job_store := self._job_stores.get(job)) else None
         return (version.size, version.added) if version else (0, 0)
 
     def unverified(self, job: JobId) -> tuple[Checkpoint, ...]:
         """What an earlier run left, until `verify` or `materialise` has read it whole."""
-        shelf = self._shelves.get(job)
-        return shelf.listed(Standing.UNVERIFIED) if shelf else ()
+        job_store = self._job_stores.get(job)
+        return job_store.listed(Standing.UNVERIFIED) if job_store else ()
 
     def used(self, job: JobId | None = None) -> int:
         """Bytes of disk taken or reserved, by one job or by all."""
@@ -115,7 +115,7 @@ class CopyStore:
         if self._memory.used() > self._memory.limit:
             return True
         is_over = self._room.used() > self._room.limit
-        return is_over and any(shelf.has_dead_pages for shelf in self._shelves.copy().values())
+        return is_over and any(job_store.has_dead_pages for job_store in self._job_stores.copy().values())
 
     def lend(self, job: JobId, source: Source) -> None:
         """Lets transfers send a version that the store does not keep, until it is dropped."""
@@ -136,11 +136,13 @@ class CopyStore:
             steps = self._give_up_caches(in_memory=room is self._memory)
             while room.used() > room.limit and next(steps, True) is None:
                 pass
-        for shelf in sorted(self._shelves.copy().values(), key=lambda each: -self._memory.used(each.job)):
+        for job_store in sorted(
+            self._job_stores.copy().values(), key=lambda each: -self._memory.used(each.job)
+        ):
             if self._memory.used() > self._memory.limit:
-                for draft in shelf.listed(Standing.IN_MEMORY):
-                    shelf.drop(draft)
-                shelf.sweep(in_memory=True, every_page=True)
+                for draft in job_store.listed(Standing.IN_MEMORY):
+                    job_store.drop(draft)
+                job_store.sweep(in_memory=True, every_page=True)
 
     def materialise(self, job: JobId, checkpoint: Checkpoint, directory: Path) -> bytes:
         """Writes a version into an empty or new directory, verifying it whole, and returns its `extra`.
@@ -148,57 +150,57 @@ class CopyStore:
         Raises `NoCopy`, `NoRoom`, or `BadCopy` once the copy has been set aside. After any failure the
         directory is the caller's to remove, as `tree.remove_tree` can.
         """
-        shelf = self.existing_shelf(job)
+        job_store = self.existing_job_store(job)
         with (
             full_disk_as_no_room(),
-            shelf.open(checkpoint) as reader,
-            shelf.guarding(checkpoint),
+            job_store.open(checkpoint) as reader,
+            job_store.guarding(checkpoint),
         ):
             restore(reader, directory)
             reader.watch.check()
-        shelf.credit(checkpoint)
+        job_store.credit(checkpoint)
         return reader.manifest.extra
 
     def manifest(self, job: JobId, checkpoint: Checkpoint) -> Manifest:
-        with self.existing_shelf(job).open(checkpoint) as reader:
+        with self.existing_job_store(job).open(checkpoint) as reader:
             return reader.manifest
 
     def persist(self, job: JobId, checkpoint: Checkpoint) -> None:
         """Makes a draft one of `versions`. Raises `NoCopy` or `NoRoom`."""
-        shelf = self.existing_shelf(job)
+        job_store = self.existing_job_store(job)
         if checkpoint not in self.versions(job):
             with full_disk_as_no_room():
-                shelf.persist(checkpoint)
+                job_store.persist(checkpoint)
 
     def read_ahead(self, job: JobId, checkpoint: Checkpoint) -> None:
         """Call once a version has arrived, so that the next need not wait for it to be read back."""
         with suppress(NoCopy, BadCopy, OSError):
-            self.existing_shelf(job).read_ahead(checkpoint)
+            self.existing_job_store(job).read_ahead(checkpoint)
 
     def verify(self, job: JobId, checkpoint: Checkpoint) -> bool:
         """Reads a version whole. A good one is listed from now on, and a bad one is set aside."""
         if checkpoint in self._lent.get(job, ()):
             return True  # it is checked as it is sent
-        shelf = self._shelves.get(job)
-        return shelf is not None and shelf.verify(checkpoint)
+        job_store = self._job_stores.get(job)
+        return job_store is not None and job_store.verify(checkpoint)
 
     def drop(self, job: JobId, checkpoint: Checkpoint) -> None:
         """Deletes one version, if it is here. Those who are reading it finish undisturbed."""
         self.take_back(job, checkpoint)
-        if shelf := self._shelves.get(job):
-            shelf.drop(checkpoint)
-            shelf.compact()
+        if job_store := self._job_stores.get(job):
+            job_store.drop(checkpoint)
+            job_store.compact()
 
     def drop_job(self, job: JobId) -> None:
         """Deletes all of a job. A transfer that is still arriving fails with `NoCopy`."""
         with self._lock:
             self._lent.pop(job, None)
-        if shelf := self._shelves.get(job):
-            shelf.delete()
-            self.arrivals.discard(shelf)
+        if job_store := self._job_stores.get(job):
+            job_store.delete()
+            self.arrivals.discard(job_store)
             with self._lock:
-                if self._shelves.get(job) is shelf:
-                    del self._shelves[job]
+                if self._job_stores.get(job) is job_store:
+                    del self._job_stores[job]
 
     @contextmanager
     def source(self, job: JobId, checkpoint: Checkpoint, stop: threading.Event) -> Iterator[Source]:
@@ -209,10 +211,10 @@ class CopyStore:
                 arrival = cleanup.enter_context(self.arrivals.following(job, checkpoint, stop))
                 source = Relayed(arrival, self.arrivals, stop) if arrival else None
             if source is None:
-                shelf = self.existing_shelf(job)
+                job_store = self.existing_job_store(job)
                 reader, version = (
-                    cleanup.enter_context(shelf.open(checkpoint)),
-                    shelf.versions.get(checkpoint),
+                    cleanup.enter_context(job_store.open(checkpoint)),
+                    job_store.versions.get(checkpoint),
                 )
                 source = Stored(reader, version.delta if version else None)
             yield source
@@ -226,28 +228,30 @@ class CopyStore:
         except BadCopy as error:
             if self.take_back(job, checkpoint):
                 self._on_damage(f"checkpoint {checkpoint.number} of job {job}")
-            elif shelf := self._shelves.get(job):
-                shelf.set_aside(checkpoint, error)
+            elif job_store := self._job_stores.get(job):
+                job_store.set_aside(checkpoint, error)
             raise
 
-    def shelf(self, job: JobId) -> JobShelf:
-        """For `transfer`, like `existing_shelf` and `arrivals`."""
+    def job_store(self, job: JobId) -> JobStore:
+        """For `transfer`, like `existing_job_store` and `arrivals`."""
         check_job_id(job)
         with self._lock:
-            if job not in self._shelves:
-                self._shelves[job] = JobShelf(job, self._jobs_directory / job, self._rooms, self._on_damage)
-            return self._shelves[job]
+            if job not in self._job_stores:
+                self._job_stores[job] = JobStore(
+                    job, self._jobs_directory / job, self._rooms, self._on_damage
+                )
+            return self._job_stores[job]
 
-    def existing_shelf(self, job: JobId) -> JobShelf:
-        if shelf := self._shelves.get(job):
-            return shelf
+    def existing_job_store(self, job: JobId) -> JobStore:
+        if job_store := self._job_stores.get(job):
+            return job_store
         raise NoCopy(f"This host has no copy of job {job[:40]}.")
 
     def _give_up_caches(self, in_memory: bool) -> Iterator[None]:
         """The cheapest to lose goes first. It pauses after each, in case that was enough."""
         for every_page in (False, True):
-            for shelf in self._shelves.copy().values():
-                shelf.sweep(in_memory=in_memory, every_page=every_page)
+            for job_store in self._job_stores.copy().values():
+                job_store.sweep(in_memory=in_memory, every_page=every_page)
                 yield
             self.arrivals.discard_all(in_memory)
             yield

@@ -1,1 +1,1 @@
-"""How a host keeps versions: a `shelf` for each job, on which each `version` names pages of one `heap`."""
+"""How a host keeps versions: a `job_store` for each job, on which each `version` names pages of one `heap`."""

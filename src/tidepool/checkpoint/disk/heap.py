@@ -31,7 +31,7 @@ ZONE_GROUPS = 16  # 1 MiB
 _ALL = 0xFFFF
 
 
-class Claim:
+class SlotSet:
     """Stands for a set of slots."""
 
 
@@ -45,16 +45,16 @@ class Heap:
         self._path: Path | None = path
         self._first_slot = first_slot
         self._lock = threading.Lock()
-        self._claims: dict[Claim, Array] = {}
+        self._claims: dict[SlotSet, Array] = {}
 
-    def hold(self, slots: Array, claim: Claim) -> None:
+    def hold(self, slots: Array, claim: SlotSet) -> None:
         """Those that are this file's. The caller makes sure that they are claimed already."""
         parts = [self._masks_of(slots[span]) for span in spill.spans(len(slots), 16 * spill.SPAN_ROWS)]
         with self._lock:
             for masks in parts:
                 self._add(claim, masks)
 
-    def allocate(self, claim: Claim, count: int) -> Array:
+    def allocate(self, claim: SlotSet, count: int) -> Array:
         """Adds the lowest free zones to the claim, and returns their groups: at least `count` of them."""
         with self._lock:
             taken = self._taken()
@@ -69,7 +69,7 @@ class Heap:
             self.read_back.forget(groups)
         return np.asarray(groups + self._first_slot // BLOCK_PAGES)
 
-    def release(self, claim: Claim, *, sweep: bool) -> None:
+    def release(self, claim: SlotSet, *, sweep: bool) -> None:
         with self._lock:
             if (masks := self._claims.pop(claim, None)) is not None:
                 freed = masks & ~_padded(self._taken(), len(masks))[: len(masks)]
@@ -77,7 +77,7 @@ class Heap:
                     self._punch(freed)
                 self.may_have_dead_pages |= bool(freed.any())
 
-    def claimed_pages(self, claim: Claim | None = None) -> Array:
+    def claimed_pages(self, claim: SlotSet | None = None) -> Array:
         """In each zone: of that claim, or of any."""
         with self._lock:
             masks = self._claims.get(claim, np.zeros(0, "<u2")) if claim else self._taken()
@@ -117,7 +117,7 @@ class Heap:
         flags[own] = True
         return to_masks(flags)
 
-    def _add(self, claim: Claim, masks: Array) -> None:
+    def _add(self, claim: SlotSet, masks: Array) -> None:
         if len(masks):
             merged = self._claims[claim] = _padded(self._claims.get(claim, masks), len(masks))
             merged[: len(masks)] |= masks
@@ -153,13 +153,13 @@ class Heaps:
     def open(self) -> PageFile:
         return PageFile(os.open(self._path, os.O_RDWR), os.dup(self._memory))
 
-    def hold(self, slots: Array, claim: Claim | None = None) -> Claim:
-        claim = claim or Claim()
+    def hold(self, slots: Array, claim: SlotSet | None = None) -> SlotSet:
+        claim = claim or SlotSet()
         for heap in (self.disk, self.memory):
             heap.hold(slots.reshape(-1), claim)
         return claim
 
-    def release(self, claim: Claim, *, sweep: bool = False) -> None:
+    def release(self, claim: SlotSet, *, sweep: bool = False) -> None:
         """Its space is kept for the next save to overwrite, unless it is swept."""
         for heap in (self.disk, self.memory):
             heap.release(claim, sweep=sweep)

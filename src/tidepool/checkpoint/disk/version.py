@@ -10,7 +10,7 @@ from typing import Self
 from blake3 import blake3
 
 from tidepool.checkpoint.disk import read_back
-from tidepool.checkpoint.disk.heap import Claim, Heaps
+from tidepool.checkpoint.disk.heap import Heaps, SlotSet
 from tidepool.checkpoint.disk.pages import IN_MEMORY, PageFile, aligned_pages
 from tidepool.checkpoint.disk.record import Table
 from tidepool.checkpoint.disk.room import Reservation, Room
@@ -36,7 +36,7 @@ class Lease:
         self.heaps = heaps
         self.watch = watch  # over every table that it rests on
         self.file = heaps.open()
-        self.claim = Claim()
+        self.claim = SlotSet()
         self.cleanup = ExitStack()
         self.cleanup.callback(closed)
         self.cleanup.callback(heaps.release, self.claim)
@@ -98,7 +98,7 @@ class Reader(Lease):
         self.read_back(self.manifest, self.table, lambda slots: slots != 0)
 
 
-class Draft(Lease):
+class PendingVersion(Lease):
     """Appends the pages of a version that is not listed yet, to the disk or to memory."""
 
     def __init__(
@@ -118,7 +118,7 @@ class Draft(Lease):
         self._room = room
         self._reservation = reservation
         self._lock = threading.Lock()
-        self._own = Claim()
+        self._own = SlotSet()
         self._taken: list[Array] = [np.zeros(0, np.int64)]
         self._free_groups = self._taken[0]
         # Pages of blocks that are not wholly new are packed into one group after another.

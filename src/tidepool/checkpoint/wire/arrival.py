@@ -10,8 +10,8 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
+from tidepool.checkpoint.disk.job_store import JobStore
 from tidepool.checkpoint.disk.record import Table
-from tidepool.checkpoint.disk.shelf import JobShelf
 from tidepool.checkpoint.disk.version import Reader
 from tidepool.checkpoint.errors import NoCopy
 from tidepool.checkpoint.tables import spill
@@ -28,16 +28,16 @@ _LOOK_SECONDS = 0.1  # at whether a relay that waits has been cancelled
 
 class Arrival:
     def __init__(
-        self, shelf: JobShelf, manifest: Manifest, alarms: int, watch: spill.Watch, in_memory: bool
+        self, job_store: JobStore, manifest: Manifest, alarms: int, watch: spill.Watch, in_memory: bool
     ) -> None:
-        self.shelf = shelf
+        self.job_store = job_store
         self.manifest = manifest
-        self.alarms = alarms  # the shelf's, from before any block was adopted
+        self.alarms = alarms  # the job store's, from before any block was adopted
         self.table = Table.blank(len(manifest))
         self.missing: Array = np.ones(len(manifest), bool)
         self.missing_rows = len(manifest)
         self.delta: Delta | None = None  # None until it is under way
-        self.draft = shelf.draft(watch, in_memory)
+        self.draft = job_store.draft(watch, in_memory)
         self.lock = threading.Lock()  # of whoever adds to it
         self.is_over = False  # it has been listed, or has failed
         self.receivers = self.relays = 0
@@ -71,18 +71,18 @@ class Arrival:
             if not self.is_over:
                 self.is_over = True
                 delta = self.delta.settle() if self.delta is not None else None
-                self.shelf.commit(self.draft, self.manifest, self.table, self.alarms, delta)
+                self.job_store.commit(self.draft, self.manifest, self.table, self.alarms, delta)
                 self.draft.release_room()
-                self.shelf.measure()
+                self.job_store.measure()
             elif not self.draft.is_listed:
                 raise NoCopy("The copy has failed in another transfer.")
 
     @property
     def is_sound(self) -> bool:
-        shelf = self.shelf
+        job_store = self.job_store
         return (
-            not (self.is_over or shelf.deleted)
-            and self.alarms == shelf.alarms
+            not (self.is_over or job_store.deleted)
+            and self.alarms == job_store.alarms
             and self.draft.watch.is_clear()
         )
 
@@ -107,13 +107,13 @@ class Arrivals:
                 self._changed.notify_all()
 
     def join(
-        self, shelf: JobShelf, checkpoint: Checkpoint, in_memory: bool, new: Callable[[], Arrival]
+        self, job_store: JobStore, checkpoint: Checkpoint, in_memory: bool, new: Callable[[], Arrival]
     ) -> Arrival:
         """As a receiver."""
         self._close_idle(lambda arrival: not arrival.is_sound)
         with self._making:
             with self._changed:
-                for arrival in self._of(shelf.job, checkpoint):
+                for arrival in self._of(job_store.job, checkpoint):
                     if arrival.draft.in_memory == in_memory and arrival.is_sound:
                         arrival.receivers += 1
                         return arrival
@@ -130,9 +130,9 @@ class Arrivals:
                 arrival.is_over |= not resumable
                 arrival.draft.release_room()
             self._changed.notify_all()
-        arrival.shelf.measure()
+        arrival.job_store.measure()
         self._close_idle(
-            lambda each: each.is_over or each.shelf.deleted or each in self._idle()[:-MAX_BROKEN]
+            lambda each: each.is_over or each.job_store.deleted or each in self._idle()[:-MAX_BROKEN]
         )
 
     def advanced(self) -> None:
@@ -165,16 +165,20 @@ class Arrivals:
             if arrival:
                 with self._changed:
                     arrival.relays -= 1
-                self._close_idle(lambda each: each.is_over or each.shelf.deleted)
+                self._close_idle(lambda each: each.is_over or each.job_store.deleted)
 
-    def discard(self, shelf: JobShelf, up_to_number: float = float("inf")) -> None:
-        self._close_idle(lambda kept: kept.shelf is shelf and kept.manifest.checkpoint.number <= up_to_number)
+    def discard(self, job_store: JobStore, up_to_number: float = float("inf")) -> None:
+        self._close_idle(
+            lambda kept: kept.job_store is job_store and kept.manifest.checkpoint.number <= up_to_number
+        )
 
     def discard_all(self, in_memory: bool = False) -> None:
         self._close_idle(lambda kept: kept.draft.in_memory or not in_memory)
 
     def _of(self, job: JobId, checkpoint: Checkpoint) -> list[Arrival]:
-        return [each for each in self._all if (each.shelf.job, each.manifest.checkpoint) == (job, checkpoint)]
+        return [
+            each for each in self._all if (each.job_store.job, each.manifest.checkpoint) == (job, checkpoint)
+        ]
 
     def _idle(self) -> list[Arrival]:
         return [arrival for arrival in self._all if not (arrival.receivers or arrival.relays)]

@@ -8,7 +8,7 @@ from contextlib import contextmanager
 import zstandard
 from msgspec.structs import replace
 
-from tidepool.checkpoint.disk.version import Draft, Reader, Table
+from tidepool.checkpoint.disk.version import PendingVersion, Reader, Table
 from tidepool.checkpoint.errors import BadCopy
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tables.arrays import PAGE, Array, np, to_flags
@@ -164,7 +164,7 @@ def check_frame(frame: Frame, manifest: Manifest, base: Reader | None) -> None:
         raise BadCopy("A frame has other pages than its blocks do.")
 
 
-def store_frame(frame: Frame, manifest: Manifest, base: Reader | None, draft: Draft) -> Table:
+def store_frame(frame: Frame, manifest: Manifest, base: Reader | None, draft: PendingVersion) -> Table:
     """Rebuilds a checked frame's blocks, verifies them, writes them, and says where they are."""
     rows, sources = np.array(frame.rows), np.array(frame.sources)
     present, sent = manifest.present(rows), to_flags(np.array(frame.sent))

@@ -18,11 +18,11 @@ from pathlib import Path
 
 from tidepool import durable
 from tidepool.checkpoint.disk import compaction, pages, read_back
-from tidepool.checkpoint.disk.heap import Claim, Heaps
+from tidepool.checkpoint.disk.heap import Heaps, SlotSet
 from tidepool.checkpoint.disk.pages import IN_MEMORY
 from tidepool.checkpoint.disk.record import Table, read_record, record_bytes, write_record
 from tidepool.checkpoint.disk.room import Reservation, Rooms
-from tidepool.checkpoint.disk.version import Draft, Reader
+from tidepool.checkpoint.disk.version import PendingVersion, Reader
 from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tables.arrays import BLOCK_PAGES, PAGE, np
@@ -50,7 +50,7 @@ GOOD = (Standing.VERIFIED, Standing.IN_MEMORY)
 @dataclass
 class Version:
     standing: Standing
-    claim: Claim = field(default_factory=Claim)
+    claim: SlotSet = field(default_factory=SlotSet)
     size: int = 0  # on the disk, if it were the only one
     added: int = 0  # to the disk, when it was written
     is_first: bool = False  # there was no other then
@@ -58,7 +58,7 @@ class Version:
     held: tuple[Manifest, Table, spill.Watch] | None = None  # in place of a record
 
 
-class JobShelf:
+class JobStore:
     def __init__(self, job: JobId, directory: Path, rooms: Rooms, on_damage: Callable[[str], None]) -> None:
         self.job = job
         self.directory = directory
@@ -120,13 +120,18 @@ class JobShelf:
                 return self.open(checkpoint)
         return None
 
-    def draft(self, watch: spill.Watch, in_memory: bool = False) -> Draft:
+    def draft(self, watch: spill.Watch, in_memory: bool = False) -> PendingVersion:
         room = self._rooms.memory if in_memory else self._rooms.disk
         with self._lock:
-            return Draft(self._load(), self.measure, watch, room, Reservation(self.job), in_memory)
+            return PendingVersion(self._load(), self.measure, watch, room, Reservation(self.job), in_memory)
 
     def commit(
-        self, draft: Draft, manifest: Manifest, table: Table, alarms: int | None, delta: Delta | None = None
+        self,
+        draft: PendingVersion,
+        manifest: Manifest,
+        table: Table,
+        alarms: int | None,
+        delta: Delta | None = None,
     ) -> None:
         """Lists a version. If it rests on pages of others, pass `alarms` from before it took them."""
         checkpoint = manifest.checkpoint
@@ -283,7 +288,7 @@ class JobShelf:
             self._heaps = heaps
         return self._heaps
 
-    def _secure(self, draft: Draft, manifest: Manifest, table: Table) -> None:
+    def _secure(self, draft: PendingVersion, manifest: Manifest, table: Table) -> None:
         """Brings to the disk what a new version shares with drafts, and reads back the rest (rule 4)."""
         is_stale = draft.is_stale(manifest)
         try:
@@ -295,7 +300,7 @@ class JobShelf:
             self.alarms += 1  # even if only this one had those pages left
             raise NoCopy(f"A copy of job {self.job} that the new one builds on has gone bad.") from None
 
-    def _list(self, version: Version, draft: Draft, manifest: Manifest, table: Table) -> None:
+    def _list(self, version: Version, draft: PendingVersion, manifest: Manifest, table: Table) -> None:
         """Writes or replaces a version's record, and its claim."""
         former = self.versions.get(manifest.checkpoint)
         self._hold(version, draft.heaps, manifest.encoded, table)  # first, so that the watch covers it
