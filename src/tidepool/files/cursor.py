@@ -123,6 +123,11 @@ def open_file(parent: int, name: bytes, force: bool) -> int:
     return descriptor
 
 
+def set_attributes(descriptor: int, mode: int, mtime_ns: int) -> None:
+    os.utime(descriptor, ns=(mtime_ns, mtime_ns))
+    os.fchmod(descriptor, mode)
+
+
 def _open_granting(parent: int | None, name: bytes, flags: int, bits: int) -> tuple[int, int]:
     """Gives the owner `bits` and opens. Returns the descriptor, and the mode to put back."""
     handle = os.open(name, os.O_PATH | os.O_NOFOLLOW | (flags & os.O_DIRECTORY), dir_fd=parent)

@@ -11,7 +11,7 @@ from pathlib import Path
 from tidepool.files import tree
 from tidepool.files.blobs import BlobSource
 from tidepool.files.bundle import Entry, Kind, Part, parent_of, read_index, read_manifest, read_part, shown
-from tidepool.files.cursor import Cursor, Place
+from tidepool.files.cursor import Cursor, Place, set_attributes
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.spec import Bundle
 
@@ -41,7 +41,7 @@ def unpack(bundle: Bundle, source: BlobSource, directory: Path, *, overwrite: bo
         # Last and from the inside out, since a directory's mode may shut us out of it.
         for entry in reversed(wanted):
             if entry.kind is Kind.DIRECTORY:
-                _set_attributes(cursor.directory(Place(directory, entry.path)), entry)
+                set_attributes(cursor.directory(Place(directory, entry.path)), entry.mode, entry.mtime_ns)
     return entries
 
 
@@ -158,14 +158,9 @@ def _write_file(parent: int, name: bytes, entry: Entry, data: _Data) -> None:
                     run, offset = run[written:], offset + written
         if not entry.extents or sum(entry.extents[-1]) < entry.size:
             os.ftruncate(descriptor, entry.size)
-        _set_attributes(descriptor, entry)
+        set_attributes(descriptor, entry.mode, entry.mtime_ns)
     finally:
         os.close(descriptor)
-
-
-def _set_attributes(descriptor: int, entry: Entry) -> None:
-    os.utime(descriptor, ns=(entry.mtime_ns, entry.mtime_ns))
-    os.fchmod(descriptor, entry.mode)
 
 
 def _remove(parent: int, name: bytes) -> None:

@@ -15,7 +15,7 @@ from tidepool.checkpoint.disk.version import READ_PAGES, Reader
 from tidepool.checkpoint.tables.arrays import PAGE, Array, in_parallel, np
 from tidepool.checkpoint.tables.entries import Entry, Kind
 from tidepool.checkpoint.tree import remove_tree
-from tidepool.files.cursor import Cursor
+from tidepool.files.cursor import Cursor, set_attributes
 from tidepool.model.errors import Code, TidepoolError
 
 _THREADS = 2  # one hashes while the other writes; the kernel lets only one write to a file at a time
@@ -64,11 +64,8 @@ class _Builder:
 
     def _leave_until(self, open_directories: list[Entry], depth: int) -> None:
         while len(open_directories) > depth:
-            self._cursor.leave(partial(self._set_metadata, open_directories.pop()))
-
-    def _set_metadata(self, entry: Entry, descriptor: int) -> None:
-        os.utime(descriptor, ns=(entry.mtime_ns, entry.mtime_ns))
-        os.fchmod(descriptor, entry.mode)
+            left = open_directories.pop()
+            self._cursor.leave(partial(set_attributes, mode=left.mode, mtime_ns=left.mtime_ns))
 
     def _make_special(self, parent: int, entry: Entry) -> None:
         if entry.kind is Kind.SYMLINK:
@@ -89,7 +86,7 @@ class _Builder:
                 os.ftruncate(descriptor, entry.size)
                 batches = self._reader.batches(np.arange(first, self._next_row))
                 in_parallel(partial(self._write_rows, descriptor, entry.size), batches, _THREADS)
-            self._set_metadata(entry, descriptor)
+            set_attributes(descriptor, entry.mode, entry.mtime_ns)
         finally:
             os.close(descriptor)
 
