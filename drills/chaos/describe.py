@@ -11,7 +11,7 @@ _DULL = frozenset(
         "command",
         "needs",
         "spec",
-        "seal",
+        "mac",
         "receipts",
         "results",
         "at",

@@ -115,7 +115,7 @@ def test_a_finished_job_leaves_no_invitation(pool):
     ("record", "name", "value"),
     [
         (Appointment("north", 1, "north:1", True, deputy="south:1"), "standby", "south:1"),
-        (site.Posting("north", 1, "north:1", True, deputy="south:1"), "standby", "south:1"),
+        (site.ControllerAssignment("north", 1, "north:1", True, deputy="south:1"), "standby", "south:1"),
         (Welcome(1, (), (), deputy="south:1"), "standby", "south:1"),
         (site.SiteHello("south:1", None, can_deputise=True), "can_stand_by", True),
     ],

@@ -64,7 +64,7 @@ def test_output_must_chain_exactly_from_the_committed_head(pool, job):
     for receipts in (
         (),
         (*first.receipts, good),
-        (replace(good, seal="forged"),),
+        (replace(good, mac="forged"),),
         (SIGNER.segment("99", Stream.STDOUT, good.before, good.after),),
         (SIGNER.segment(job, Stream.STDOUT, Head(10, "another history"), good.after),),
         (SIGNER.segment(job, Stream.STDERR, Head(), good.after),),

@@ -166,7 +166,7 @@ def test_known_and_forged_stamps_halt_nothing(pool):
     stamp = pool.stamp
     pool.restart()
     pool.connect("north", stamp=stamp)
-    forged = [Stamp(10**6, stamp.term, stamp.seal), replace(stamp, term="other")]
+    forged = [Stamp(10**6, stamp.term, stamp.mac), replace(stamp, term="other")]
     pool.say("north", *map(site.Witness, [pool.stamp, *forged]))
     assert pool.core.halted is None
 

@@ -7,7 +7,7 @@ from drills.chaos.program import Program
 from tidepool.model.fleet import CampusPlan, HostInfo, Peer, Room
 from tidepool.model.host_messages import Abort, Hello, Summons, Transfer, TurnAway, Vitals
 from tidepool.model.job import Checkpoint, JobRecord, JobState, Placement, Stamp
-from tidepool.model.site_messages import Assign, JobNews, Posting, Roster, Tell, ToCampus
+from tidepool.model.site_messages import Assign, ControllerAssignment, JobNews, Roster, Tell, ToCampus
 from tidepool.policy.tuning import Tuning
 from tidepool.site.controller import ControllerCore, ToConnection
 from tidepool.site.waiting_room import MOST_UNANSWERED
@@ -26,7 +26,7 @@ def sent(core, now=0.0):
 
 def deputising():
     core = ControllerCore("me", Tuning(), Random(0), 0.0)
-    post(core, Posting("north", 1, "home", yours=False, deputy="me"))
+    post(core, ControllerAssignment("north", 1, "home", yours=False, deputy="me"))
     for name in NAMES:
         core.host_awaits_summons(name, name, "north")
     assert not sent(core)
@@ -40,7 +40,7 @@ def test_runners_and_holders_are_summoned_first_and_absent_hosts_hold_nobody_up(
         "1", "ada", 1, JobState.RUNNING, SLOT, campus="north", runner=runner, holders=needed[1:]
     )
     assign = Assign((CampusPlan("north"),), HOSTS, (JobNews(record, Program().spec()),))
-    post(core, Posting("north", 2, "me", yours=True))
+    post(core, ControllerAssignment("north", 2, "me", yours=True))
     core.from_broker(ToCampus("north", 2, Stamp(1, "term", ""), (assign,)), 0.0)
     first, rest = sent(core), sent(core, 0.3)
     assert [each.connection for each in first[:3]] == needed
@@ -50,7 +50,7 @@ def test_runners_and_holders_are_summoned_first_and_absent_hosts_hold_nobody_up(
 
 def test_waiting_hosts_are_sent_on_when_another_controller_gets_their_campus():
     core = deputising()
-    post(core, Posting("north", 2, "third", yours=False))
+    post(core, ControllerAssignment("north", 2, "third", yours=False))
     core.host_awaits_summons("late", NAMES[0], "north")
     assert {each.connection: each.message.try_instead for each in sent(core)} == dict.fromkeys(
         [*NAMES, "late"], "third"
@@ -67,7 +67,9 @@ def test_a_host_has_one_place():
 def test_what_another_campus_has_booked_ends_with_its_controller():
     core = ControllerCore("me", Tuning(), Random(0), 0.0)
     desktops = (*grid("north", 1, 1), *grid("south", 1, 1), *grid("west", 1, 1))
-    postings = [Posting(each.campus, 1, each.campus, yours=each.campus == "north") for each in desktops]
+    postings = [
+        ControllerAssignment(each.campus, 1, each.campus, yours=each.campus == "north") for each in desktops
+    ]
     lines = tuple(HostInfo(each.name, each.campus, each.lab) for each in desktops)
 
     def hear(*items):
@@ -85,6 +87,6 @@ def test_what_another_campus_has_booked_ends_with_its_controller():
     core.host_connected("north-a1", "north-a1", "north", "here", hello, 0.0)
     assert Transfer in hear(copy_from("south"))
     assert not hear(copy_from("west"))
-    postings[1] = Posting("south", 2, "west", yours=False)
+    postings[1] = ControllerAssignment("south", 2, "west", yours=False)
     core.from_broker(Roster(tuple(postings), (), ()), 0.0)
     assert hear(copy_from("west")) == [Abort, Transfer]

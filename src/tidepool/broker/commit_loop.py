@@ -55,11 +55,11 @@ class CommitLoop:
 
     @property
     def is_trusted(self) -> bool:
-        return not (self._core.halted or self._core.doubts.is_grave)
+        return not (self._core.halted or self._core.trust.is_grave)
 
     @property
     def doubt(self) -> str:
-        return self._core.doubts.explain()
+        return self._core.trust.explain()
 
     @property
     def stamp_for_clients(self) -> Stamp | None:

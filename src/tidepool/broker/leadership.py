@@ -11,7 +11,7 @@ from typing import NoReturn, TypeVar
 
 from tidepool.broker.commit_loop import CommitLoop
 from tidepool.broker.core import BrokerCore, recover
-from tidepool.broker.core.doubts import review_of
+from tidepool.broker.core.trust import review_of
 from tidepool.broker.ledger.checksum import CheckedTerm, last_term_was_checked
 from tidepool.broker.ledger.interface import Ledger, Record, Term, TermLost, read_all
 from tidepool.broker.recovery import Notes
@@ -139,11 +139,11 @@ class Leadership:
         if was_asked:
             has_halted = commit_loop.halted is not None
             # A copy may lack writes whose witnesses come only later, and one word must be enough for those.
-            if has_halted or commit_loop.apply(lambda core: core.doubts.is_copy):
+            if has_halted or commit_loop.apply(lambda core: core.trust.is_copy):
                 await _recover(term, has_halted=has_halted)
                 commit_loop = await load()
             commit_loop.apply(
-                lambda core: core.doubts.accept_recovered() if has_halted else core.doubts.accept()
+                lambda core: core.trust.accept_recovered() if has_halted else core.trust.accept()
             )
             log.warning("The ledger is accepted as it stands")
             self._notes.clear_recovery()

@@ -59,9 +59,9 @@ class LoneLeader:
         ):
 
             def prepare(core: BrokerCore) -> None:
-                core.doubts.witness(last.read())
+                core.trust.witness(last.read())
                 if self._is_new_start:
-                    core.doubts.begin(copied=self._origin.is_copy())
+                    core.trust.begin(copied=self._origin.is_copy())
 
             self._peers.say("")
             await first_of(self._leadership.run(ledger, prepare, last.write), self._adopt(), self._scrub())

@@ -173,7 +173,7 @@ class Broker:
         """A ledger that may be old announces nothing, or its list of brokers would pass for the latest."""
         commit_loop, roster = self._leadership.commit_loop(), self._peers.roster
         if roster.replicated and self._is_lone:
-            commit_loop.apply(lambda core: core.doubts.witness_brokers(roster.brokers))
+            commit_loop.apply(lambda core: core.trust.witness_brokers(roster.brokers))
         if commit_loop.is_trusted and commit_loop.apply(_brokers_in) != roster.brokers:
             brokers = await self._leadership.call(_brokers_in)
             if self._peers.roster == roster:

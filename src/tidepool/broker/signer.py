@@ -1,4 +1,4 @@
-"""MACs (`seal` on the wire) that only brokers can make. The core can trust what hosts bring back."""
+"""MACs (`mac` on the wire) that only brokers can make. The core can trust what hosts bring back."""
 
 import hmac
 
@@ -30,16 +30,16 @@ class Signer:
         return Withdrawal(number, kind, name, self._mac("withdrawal", number, kind, name))
 
     def made_withdrawal(self, shown: Withdrawal) -> bool:
-        return _same(shown.seal, self.withdrawal(shown.number, shown.kind, shown.name).seal)
+        return _same(shown.mac, self.withdrawal(shown.number, shown.kind, shown.name).mac)
 
     def made_segment(self, job: JobId, receipt: SegmentReceipt) -> bool:
-        return _same(receipt.seal, self.segment(job, receipt.stream, receipt.before, receipt.after).seal)
+        return _same(receipt.mac, self.segment(job, receipt.stream, receipt.before, receipt.after).mac)
 
     def made_results(self, job: JobId, receipt: ResultsReceipt) -> bool:
-        return _same(receipt.seal, self.results(job, receipt.bundle).seal)
+        return _same(receipt.mac, self.results(job, receipt.bundle).mac)
 
     def made_stamp(self, stamp: Stamp) -> bool:
-        return _same(stamp.seal, self.stamp(stamp.sequence, stamp.term).seal)
+        return _same(stamp.mac, self.stamp(stamp.sequence, stamp.term).mac)
 
     def _mac(self, *facts: object) -> str:
         return blake3(msgspec.msgpack.encode(facts), key=self._secret).hexdigest(16)

@@ -11,7 +11,7 @@ _WIDTH = 120  # so that one write replaces any stamp, and no other command finds
 
 
 class LastStamp:
-    """Kept beside the client file, if there is one and that can be done. A damaged one fails its seal."""
+    """Kept beside the client file, if there is one and that can be done. A damaged one fails its MAC."""
 
     def __init__(self, client_file: Path | None) -> None:
         self._path: Path | None = None

@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 from enum import StrEnum
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from tidepool.model.ids import CampusName, Digest, HostName, JobId, Ticket, UserName
 from tidepool.model.spec import Bundle, Resources
@@ -50,7 +50,7 @@ class SegmentReceipt(Struct, frozen=True):
     stream: Stream
     before: Head
     after: Head
-    seal: str
+    mac: str = field(name="seal")
 
 
 def beyond(committed: Output, receipts: Iterable[SegmentReceipt]) -> tuple[SegmentReceipt, ...]:
@@ -62,7 +62,7 @@ class ResultsReceipt(Struct, frozen=True):
     """The vault's word that it durably has every part of the bundle."""
 
     bundle: Bundle
-    seal: str
+    mac: str = field(name="seal")
 
 
 class Checkpoint(Struct, frozen=True, array_like=True):
@@ -272,8 +272,8 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
 
 
 class Stamp(Struct, frozen=True, array_like=True):
-    """A place in the ledger, sealed by a broker. `sequence` rises with every write, across terms."""
+    """A place in the ledger, signed by a broker. `sequence` rises with every write, across terms."""
 
     sequence: int
     term: str  # random, so that a ledger that went back in time cannot make the same one again
-    seal: str
+    mac: str = field(name="seal")

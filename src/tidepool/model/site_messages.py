@@ -214,7 +214,7 @@ class ToCampus(Message, frozen=True):
     wall: float | None = None  # the leader's, so that no two machines' clocks are ever compared
 
 
-class Posting(Message, frozen=True):
+class ControllerAssignment(Message, frozen=True, tag="Posting"):
     campus: CampusName
     generation: int
     address: Address  # of its controller
@@ -227,7 +227,7 @@ class Posting(Message, frozen=True):
 class Roster(Message, frozen=True):
     """Who serves what. Sent first, and again on every change, before the `Assign` that follows from it."""
 
-    postings: tuple[Posting, ...]
+    postings: tuple[ControllerAssignment, ...]
     controllers: tuple[Address, ...]
     brokers: tuple[Address, ...]
 

@@ -2,7 +2,7 @@
 
 from enum import StrEnum
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 KEPT_WITHDRAWALS = 4_000
 
@@ -16,9 +16,9 @@ class Withdrawn(StrEnum):
 
 
 class Withdrawal(Struct, frozen=True, array_like=True):
-    """Sealed by a broker. They are numbered in order, so a gap shows."""
+    """Signed by a broker. They are numbered in order, so a gap shows."""
 
     number: int
     kind: Withdrawn
     name: str
-    seal: str
+    mac: str = field(name="seal")

@@ -37,7 +37,7 @@ class StampFile:
         try:
             if self._withdrawals_path.exists():
                 self.withdrawals = read_checked(self._withdrawals_path, _Withdrawals).latest
-            self.stored = msgspec.json.decode(self._path.read_bytes(), type=Stamp)  # it has a seal
+            self.stored = msgspec.json.decode(self._path.read_bytes(), type=Stamp)  # it has a MAC
         except FileNotFoundError:
             pass
         except ValueError:

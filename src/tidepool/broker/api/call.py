@@ -40,7 +40,7 @@ class Call:
 
     def _user(self, core: BrokerCore) -> UserName:
         if self.stamp:
-            core.doubts.refuse_other_recovery(self.stamp)
+            core.trust.refuse_other_recovery(self.stamp)
             core.sites.witness(self.stamp)
             core.require_running()
         return core.accounts.acting_user(self.token, self.as_user, self.needs_admin)

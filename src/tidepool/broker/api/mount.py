@@ -32,7 +32,7 @@ def api_routes(leadership: Leadership, vault: Reach[Vault]) -> list[web.RouteDef
                 call = Call(leadership, vault, token, route.admin, who, subject, shown)
                 response = json_response(await handler(call, await arguments_of(request, route)))
             if route.method != "GET" and (stamp := leadership.stamp):
-                response.headers[STAMP_HEADER] = f"{stamp.sequence}/{stamp.term}/{stamp.seal}"
+                response.headers[STAMP_HEADER] = f"{stamp.sequence}/{stamp.term}/{stamp.mac}"
             return response
 
         return web.route(route.method, route.path, handle)

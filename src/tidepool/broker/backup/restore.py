@@ -17,10 +17,10 @@ from tidepool.broker.backup.files import Inventory, Reader
 from tidepool.broker.backup.folder import Backup, BackupFolder
 from tidepool.broker.backup.summary import Summary, summarise
 from tidepool.broker.core import recover
-from tidepool.broker.core.doubts import review_of
 from tidepool.broker.core.jobs import SUBMISSION_COUNTER
 from tidepool.broker.core.recovery import NUMBERS_PER_ERA
 from tidepool.broker.core.schema import ONLY, Halt, Snapshot, Table
+from tidepool.broker.core.trust import review_of
 from tidepool.broker.ledger.checksum import last_term_was_checked, with_checksum
 from tidepool.broker.ledger.interface import Record
 from tidepool.broker.ledger.sqlite import create

@@ -21,8 +21,8 @@ from tidepool.model.site_messages import (
     SITE_BEAT_SECONDS,
     SITE_SILENCE_SECONDS,
     Assign,
+    ControllerAssignment,
     JobNews,
-    Posting,
     Roster,
 )
 
@@ -121,7 +121,7 @@ class Assignments:
             self._announce()
 
     def reserve(self, rates: dict[CampusName, tuple[int, int]]) -> None:
-        """See `Posting.reserved`."""
+        """See `ControllerAssignment.reserved`."""
         if rates != self._reserved:
             self._reserved = rates
             self._announce()
@@ -218,7 +218,7 @@ class Assignments:
 
     def _roster(self, reader: Controller) -> Roster:
         assignments = tuple(
-            Posting(
+            ControllerAssignment(
                 campus,
                 each.generation,
                 each.address,

@@ -9,7 +9,6 @@ from tidepool.broker.core.changes import Changes
 from tidepool.broker.core.control import Control
 from tidepool.broker.core.directory import Demand, Directory
 from tidepool.broker.core.dispatch import Dispatcher
-from tidepool.broker.core.doubts import Doubts
 from tidepool.broker.core.drains import Drainer
 from tidepool.broker.core.exports import Exports
 from tidepool.broker.core.history import Histories
@@ -22,6 +21,7 @@ from tidepool.broker.core.settings import Clock, Settings
 from tidepool.broker.core.sites import Sites
 from tidepool.broker.core.storage import Storage
 from tidepool.broker.core.survey import Surveyor
+from tidepool.broker.core.trust import LedgerTrust
 from tidepool.broker.core.uplinks import UplinkDivider
 from tidepool.broker.core.usage import Meter
 from tidepool.broker.signer import Signer
@@ -69,9 +69,9 @@ class BrokerCore:
             outbox, jobs, queue, accounts, directory, storage, exports, clock, settings
         )
         self.control = Control(outbox, jobs, histories, directory, storage, exports)
-        doubts = self.doubts = Doubts(outbox, accounts, members, self.control, signer, clock)
+        trust = self.trust = LedgerTrust(outbox, accounts, members, self.control, signer, clock)
         self.sites = Sites(
-            outbox, members, directory, jobs, storage, dispatcher, assignments, changes, doubts, clock
+            outbox, members, directory, jobs, storage, dispatcher, assignments, changes, trust, clock
         )
         self.reports = Reports(
             jobs,
@@ -125,7 +125,7 @@ class BrokerCore:
 
     def tick(self) -> None:
         if not self.halted:
-            self.doubts.tick()
+            self.trust.tick()
             self._assignments.review()
             self._dispatcher.tick()
             self.storage.expire_pins()

@@ -9,12 +9,12 @@ from tidepool.broker.core.assignments import Assignments, Controller
 from tidepool.broker.core.changes import Changes
 from tidepool.broker.core.directory import Directory
 from tidepool.broker.core.dispatch import Dispatcher
-from tidepool.broker.core.doubts import Doubts
 from tidepool.broker.core.jobs import Jobs, looked_after_by
 from tidepool.broker.core.members import Members
 from tidepool.broker.core.outbox import LinkId, Outbox
 from tidepool.broker.core.settings import Clock
 from tidepool.broker.core.storage import Storage
+from tidepool.broker.core.trust import LedgerTrust
 from tidepool.model import site_messages
 from tidepool.model.errors import TidepoolError
 from tidepool.model.fleet import HostInfo
@@ -48,7 +48,7 @@ class Sites:
         dispatcher: Dispatcher,
         assignments: Assignments,
         changes: Changes,
-        doubts: Doubts,
+        trust: LedgerTrust,
         clock: Clock,
     ) -> None:
         self._outbox = outbox
@@ -59,7 +59,7 @@ class Sites:
         self._dispatcher = dispatcher
         self._assignments = assignments
         self._changes = changes
-        self._doubts = doubts
+        self._trust = trust
         self._clock = clock
         self._names: dict[LinkId, str] = {}
         self._last_link = 0
@@ -84,8 +84,8 @@ class Sites:
         self._names[link] = name
         self.witness(hello.stamp)
         if not self._outbox.halt:
-            self._doubts.hear(name, hello)
-            if self._doubts.is_grave or (self._members.get(name) or member).revoked:
+            self._trust.hear(name, hello)
+            if self._trust.is_grave or (self._members.get(name) or member).revoked:
                 self._close(link)
                 return link
             if hello.withdrawals is not None:
@@ -131,7 +131,7 @@ class Sites:
             case Change():
                 self._changes.apply(campus, item)
             case site_messages.Directory():
-                self._doubts.hear_hosts(item.hosts)
+                self._trust.hear_hosts(item.hosts)
                 reported = (self._directory.report(campus, line) for line in item.hosts)
                 self._share(tuple(line for line in reported if line), but_not_with=campus)
                 self._dispatcher.wake()

@@ -3,10 +3,10 @@
 Every write compares the term, so no lease or clock has a part in safety. The leader rewrites the term's key
 a few times a second, only so that the others can see that it lives.
 
-Each write is followed by a second one, its seal, before it counts. etcd acknowledges an entry once a majority
-has it, but a member learns that it was committed, durably, only with the next entry. After the seal, a
-majority of disks can each show the write unaided, which is what a cold start relies on. A busy leader's next
-write or confirmation is the seal of its last.
+Each write is followed by a second one, its barrier, before it counts. etcd acknowledges an entry once a
+majority has it, but a member learns that it was committed, durably, only with the next entry. After the
+barrier, a majority of disks can each show the write unaided, which is what a cold start relies on. A busy
+leader's next write or confirmation is the barrier of its last.
 """
 
 import asyncio
@@ -69,7 +69,7 @@ def steering_keys(revision: int = 0) -> list[Body]:
     return [{"request_range": {**each, "revision": revision}} for each in ranges]
 
 
-async def seal(gateway: Gateway, raft_term: int = 0) -> int:
+async def barrier(gateway: Gateway, raft_term: int = 0) -> int:
     """Make a majority of disks show all that is committed. Returns etcd's term, to pass next time.
 
     A leader that was elected since `raft_term` may not yet know what is committed, so then it takes another.
@@ -166,13 +166,13 @@ class EtcdTerm:
 
     async def settle(self) -> None:
         with _lost_if_unanswered():
-            self._raft_term = await seal(self._gateway, self._raft_term)
+            self._raft_term = await barrier(self._gateway, self._raft_term)
 
     async def confirm(self) -> None:
         await self._settle_if_elected(await self._confirm_through(self._gateway))
 
     async def _settle_if_elected(self, outcome: Outcome) -> bool:
-        """After an election in etcd, one entry is no seal."""
+        """After an election in etcd, one entry is no barrier."""
         if outcome.header.raft_term == self._raft_term:
             return False
         await self.settle()

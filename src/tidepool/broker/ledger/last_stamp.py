@@ -12,7 +12,7 @@ _BYTES = 256
 
 
 class LastStamp:
-    """It is never synced, so it may lag the ledger but is never ahead. A stamp's seal shows any damage."""
+    """It is never synced, so it may lag the ledger but is never ahead. A stamp's MAC shows any damage."""
 
     def __init__(self, path: Path) -> None:
         self._descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)

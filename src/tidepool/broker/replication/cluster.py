@@ -2,7 +2,7 @@
 
 from msgspec import Struct, field
 
-from tidepool.broker.ledger.etcd import OPEN, record_steps, seal
+from tidepool.broker.ledger.etcd import OPEN, barrier, record_steps
 from tidepool.broker.ledger.gateway import Gateway, Header, Range, delete, put, unchanged_since
 from tidepool.broker.ledger.hedge import Unanswered
 from tidepool.broker.ledger.interface import Record, split_writes
@@ -99,7 +99,7 @@ class Cluster:
             await self.gateway.transact(still_copying, record_steps(writes))
         seats = [put(SEATS + seat.encode(), name.encode()) for seat, name in plan.seats.items()]
         await self.gateway.transact(still_copying, [*seats, put(GENERATION, str(plan.generation).encode())])
-        await seal(self.gateway)
+        await barrier(self.gateway)
 
     async def open(self) -> None:
         await self.gateway.transact([], [put(OPEN, str(Format.LEDGER.version).encode())])
@@ -110,7 +110,7 @@ class Cluster:
 
     async def take_seat(self, broker: Address, name: str) -> None:
         await self.gateway.transact([], [put(SEATS + broker.encode(), name.encode())])
-        await seal(self.gateway)
+        await barrier(self.gateway)
 
     async def promote(self, member: Member) -> None:
         await self.gateway.ask_once("cluster/member/promote", {"ID": str(member.id)}, _Members)
@@ -125,4 +125,4 @@ class Cluster:
         """Does nothing if its broker has taken it again since `view`."""
         key = SEATS + seat.encode()
         await self.gateway.transact([unchanged_since(key, view.seat_revisions[seat])], [delete(key)])
-        await seal(self.gateway)
+        await barrier(self.gateway)

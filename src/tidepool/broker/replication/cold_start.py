@@ -1,7 +1,7 @@
 """Which disk a new generation starts from, when no cluster has a quorum. No I/O.
 
 A broker takes a seat, in the ledger, before it votes, and loses it only after it has stopped voting. Suppose
-that a write came after the furthest disk heard from. The first such write was sealed on two disks that this
+that a write came after the furthest disk heard from. The first such write was durable on two disks that this
 disk names as seats. So once every seat has answered, and if no more than one of them is old or empty, there
 was no such write.
 """

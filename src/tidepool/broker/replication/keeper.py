@@ -13,9 +13,9 @@ from typing import NoReturn
 import aiohttp
 from msgspec.structs import replace
 
-from tidepool.broker.core.doubts import after_cold_start
+from tidepool.broker.core.trust import after_cold_start
 from tidepool.broker.ledger.checksum import with_checksum
-from tidepool.broker.ledger.etcd import seal
+from tidepool.broker.ledger.etcd import barrier
 from tidepool.broker.ledger.gateway import Gateway, open_gateway
 from tidepool.broker.ledger.hedge import Unanswered
 from tidepool.broker.ledger.interface import LedgerDamaged
@@ -127,7 +127,7 @@ class Keeper:
         self._storage.require_room_for_a_member((await cluster.status()).db_size)
         if former := view.member_at(self._me):
             await cluster.remove(former)
-        await seal(cluster.gateway)  # from here on, the others' disks can do without the former member's
+        await barrier(cluster.gateway)  # from here on, the others' disks can do without the former member's
         if view.disk.opened and self._me in view.disk.seats:
             await cluster.clear_seat(self._me, view)  # or a cold start would count this disk as one lost
         self._stand(Standing(running=True, generation=view.disk.generation))
@@ -208,7 +208,7 @@ class Keeper:
         while True:
             with suppress(Unanswered):
                 if (view := await self._own.view()) and view.disk.opened:
-                    await seal(self._own.gateway)
+                    await barrier(self._own.gateway)
                     break
                 await Upkeep(self._own, self._peers).tend_members()
             await asyncio.sleep(STEP_SECONDS)

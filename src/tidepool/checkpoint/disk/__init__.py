@@ -1,1 +1,1 @@
-"""How a host keeps versions: a `job_store` for each job, on which each `version` names pages of one `heap`."""
+"""How a host keeps versions: in the `job_store` of a job, each `version` names pages of one `heap`."""

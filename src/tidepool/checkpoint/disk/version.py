@@ -19,7 +19,7 @@ from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tables.arrays import BLOCK_PAGES, PAGE, Array, batches, block_pages, np
 from tidepool.checkpoint.tables.manifest import Manifest, hash_blocks
 
-__all__ = ["READ_PAGES", "Draft", "Reader", "Table"]
+__all__ = ["READ_PAGES", "PendingVersion", "Reader", "Table"]
 
 READ_PAGES = 512  # at a time, by one thread
 _MOST_GROUPS_AHEAD = 1024  # that a writer claims; it costs no disk

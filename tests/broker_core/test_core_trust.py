@@ -77,7 +77,7 @@ def test_with_no_witness_nothing_runs_and_nobody_is_let_in_without_the_administr
     assert "broker recover" in refused(Code.UNAVAILABLE, pool.core.accounts.authenticate, "bob-token")
     refused(Code.UNAVAILABLE, pool.core.members.enrol, "join", "stranger", "key")
     assert pool.core.accounts.authenticate("admin-token").admin
-    pool.core.doubts.accept()
+    pool.core.trust.accept()
     pool.connect("north", "south")
     assert pool.open("north", 9) == []
     assert pool.record(pool.unwanted).state is JobState.HELD
@@ -101,7 +101,7 @@ def test_failovers_drop_no_usage_and_count_none_twice():
 def test_a_withdrawal_is_given_back_even_after_the_administrator_has_gone_on_without_it():
     pool = Witnessed()
     stamp = pool.withdraw_and_restore()
-    pool.core.doubts.accept()
+    pool.core.trust.accept()
     assert pool.core.accounts.authenticate("ada-token")
     pool.connect("north", stamp=stamp)
     refused(Code.UNAUTHENTICATED, pool.core.accounts.authenticate, "ada-token")
@@ -111,7 +111,7 @@ def test_a_withdrawal_is_given_back_even_after_the_administrator_has_gone_on_wit
 def start_from_disk_with_new_controllers(pool):
     stamp = pool.core.stamp()
     pool.restart()
-    pool.core.doubts.begin(copied=False)
+    pool.core.trust.begin(copied=False)
     for campus in ("north", "south"):
         hello = site.SiteHello(f"{campus}:1", stamp, is_new=True)
         pool.links[campus] = pool.core.sites.connect(f"{campus}-site", hello)
@@ -134,6 +134,6 @@ def test_a_ledger_from_before_any_controller_joined_does_not_vouch_for_itself():
     pool.ledger = {key: value for key, value in pool.ledger.items() if not key.endswith("-site")}
     pool.ledger = {key: value for key, value in pool.ledger.items() if not key.startswith("posting/")}
     pool.restart()
-    pool.core.doubts.begin(copied=False)
+    pool.core.trust.begin(copied=False)
     pool.wait(60)
     refused(Code.UNAVAILABLE, pool.submit)

@@ -85,7 +85,7 @@ class _RollCall:
         return now >= self.ends_at or (bool(self.heard) and enrolled <= self.heard)
 
 
-class Doubts:
+class LedgerTrust:
     def __init__(
         self,
         outbox: Outbox,
@@ -167,7 +167,7 @@ class Doubts:
         if doubt == Doubt() or self._outbox.halt:
             return
         self._outbox.boundary()
-        chance = int(self._outbox.stamp().seal, 16)  # as random as the term
+        chance = int(self._outbox.stamp().mac, 16)  # as random as the term
         for counter in (SUBMISSION_COUNTER, UPLOAD_COUNTER, WITHDRAWAL_COUNTER):
             self._outbox.skip(counter, LEAST_SKIP + chance % LEAST_SKIP)
         if doubt.review and not doubt.review.is_covered:
