@@ -25,7 +25,7 @@ from msgspec import Struct
 from tidepool.client.config import ClientConfig
 from tidepool.client.transport import Transport
 from tidepool.host.core import HostCore, effects, events
-from tidepool.host.link import Link
+from tidepool.host.link import ControllerLink
 from tidepool.host.memory import Memory
 from tidepool.model.fleet import Offer
 from tidepool.model.host_messages import (
@@ -101,7 +101,7 @@ class Outfit(NamedTuple):
 
 class ImitatedHost:
     def __init__(self, outfit: Outfit) -> None:
-        self.link = Link(outfit.http, outfit.memory, outfit.brokers, self)
+        self.link = ControllerLink(outfit.http, outfit.memory, outfit.brokers, self)
         self._core = outfit.core
         self._port = outfit.port
         self._memory = outfit.memory

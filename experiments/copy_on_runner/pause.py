@@ -8,12 +8,13 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
+from tidepool.checkpoint.disk.shelf import JobShelf, Standing
+
 from experiments.copy_on_runner.compare import Base, Comparer
 from experiments.copy_on_runner.crew import Crew
 from experiments.copy_on_runner.head_start import HeadStart, worth_sweeping
 from experiments.copy_on_runner.scan import Scan
 from tidepool.checkpoint.disk.room import full_disk_as_no_room
-from tidepool.checkpoint.disk.shelf import JobShelf, Standing
 from tidepool.checkpoint.errors import BadCopy, NoRoom
 from tidepool.checkpoint.tables.spill import Watch
 from tidepool.model.job import Checkpoint

@@ -7,11 +7,11 @@ from functools import partial
 from math import inf
 
 import msgspec
+from tidepool.checkpoint.disk.shelf import JobShelf
 
 from experiments.copy_on_runner.compare import Blocks
 from experiments.copy_on_runner.encoder import DeltaEncoder
 from experiments.copy_on_runner.scan import Scan
-from tidepool.checkpoint.disk.shelf import JobShelf
 from tidepool.checkpoint.disk.version import READ_PAGES, Draft, Reader
 from tidepool.checkpoint.errors import BadCopy, TooLarge
 from tidepool.checkpoint.tables import spill

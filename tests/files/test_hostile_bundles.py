@@ -12,7 +12,7 @@ from blake3 import blake3
 
 from tidepool.files import blobs, segments
 from tidepool.files.blobs import PART_BYTES, BlobFolder, DamagedBlob
-from tidepool.files.bundle import MAX_FILE_BYTES, Entry, Kind, Manifest, Part, parse_manifest
+from tidepool.files.bundle import MAX_FILE_BYTES, BundleManifest, Entry, Kind, Part, parse_manifest
 from tidepool.files.unpack import unpack
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job import Head
@@ -22,7 +22,7 @@ from tidepool.model.spec import Bundle
 def forge(index, data=(), version=1):
     encoded = {content: blobs.encode(content) for content in {index, *data}}
     parts = [Part(encoded[content][0], len(content)) for content in (index, *data)]
-    manifest = Manifest(version, tuple(parts[:1]), tuple(parts[1:]))
+    manifest = BundleManifest(version, tuple(parts[:1]), tuple(parts[1:]))
     digest, root = blobs.encode(msgspec.msgpack.encode(manifest))
     return Bundle(digest, manifest.size), dict([*encoded.values(), (digest, root)]).__getitem__
 

@@ -9,7 +9,7 @@ from aiohttp import web
 from tests.host.test_host_agent import Pool
 from tidepool.broker.tasks import until
 from tidepool.host import line, pulse
-from tidepool.host.link import Link
+from tidepool.host.link import ControllerLink
 from tidepool.host.memory import Memory
 from tidepool.model.fleet import Offer, Room
 from tidepool.model.host_messages import Ask, Beat, FromHost, Hello, Summons, TurnAway, Vitals, Welcome
@@ -78,7 +78,7 @@ async def served(tmp_path, monkeypatch, sites):
         memory, host = Memory(tmp_path / "known.json"), Host()
         memory.accept(Welcome(1, (home.address,), ()))
         tls = client_context(pool.enrol(Role.HOST, "a").credentials)
-        link = Link(await stack.enter_async_context(client_session(tls)), memory, (), host)
+        link = ControllerLink(await stack.enter_async_context(client_session(tls)), memory, (), host)
         running = asyncio.create_task(link.keep_connected())
         channel = await home.calls.get()
         yield link, host, channel, home, other

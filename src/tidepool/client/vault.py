@@ -13,7 +13,7 @@ from tidepool.client.progress import Progress, ignore
 from tidepool.client.transport import Transport
 from tidepool.files import wire
 from tidepool.files.blobs import BlobFolder
-from tidepool.files.bundle import Manifest, read_index, read_manifest
+from tidepool.files.bundle import BundleManifest, read_index, read_manifest
 from tidepool.files.environments import packed_software
 from tidepool.files.pack import Packed, pack_inputs
 from tidepool.files.unpack import survey, unpack
@@ -112,7 +112,9 @@ def _fetch(
     return [os.fsdecode(entry.path) for entry in entries]
 
 
-def _describe(download: Callable[[Digest], bytes], blobs: dict[Digest, bytes], bundle: Bundle) -> Manifest:
+def _describe(
+    download: Callable[[Digest], bytes], blobs: dict[Digest, bytes], bundle: Bundle
+) -> BundleManifest:
     """Adds to `blobs` those that say what the bundle holds."""
 
     def get(digest: Digest) -> bytes:

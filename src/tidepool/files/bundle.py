@@ -56,7 +56,7 @@ class Part(Struct, frozen=True, array_like=True):
     size: Annotated[int, Meta(gt=0, le=blobs.PART_BYTES)]
 
 
-class Manifest(Struct, frozen=True):
+class BundleManifest(Struct, frozen=True):
     format: int
     index: tuple[Part, ...]
     data: tuple[Part, ...]
@@ -75,11 +75,11 @@ class _Versioned(Struct):
     format: int
 
 
-def parse_manifest(digest: Digest, blob: bytes) -> Manifest:
+def parse_manifest(digest: Digest, blob: bytes) -> BundleManifest:
     content = blobs.decode(digest, blob)
     try:
         Format.BUNDLE.require(msgspec.msgpack.decode(content, type=_Versioned).format)
-        manifest = msgspec.msgpack.decode(content, type=Manifest)
+        manifest = msgspec.msgpack.decode(content, type=BundleManifest)
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
         raise _malformed(f"its manifest cannot be read: {error}") from None
     parts, sizes = manifest.index + manifest.data, manifest.parts
@@ -90,7 +90,7 @@ def parse_manifest(digest: Digest, blob: bytes) -> Manifest:
     return manifest
 
 
-def read_manifest(bundle: Bundle, source: BlobSource) -> Manifest:
+def read_manifest(bundle: Bundle, source: BlobSource) -> BundleManifest:
     manifest = parse_manifest(bundle.digest, source(bundle.digest))
     if manifest.size != bundle.size:
         raise _malformed("its parts do not add up to its stated size")

@@ -25,9 +25,9 @@ from tidepool.files.bundle import (
     MAX_PARTS,
     PERMISSIONS,
     STICKY,
+    BundleManifest,
     Entry,
     Kind,
-    Manifest,
     Part,
     parent_of,
     shown,
@@ -86,7 +86,7 @@ class Packed:
         if len(index) > MAX_INDEX_BYTES or len(pages) + len(cutter.parts) > MAX_PARTS:
             raise too_large(f"a bundle has at most {MAX_PARTS:,} parts of {PART_BYTES >> 20} MB")
         index_parts = tuple(Part(blobs.digest_of(page), len(page)) for page in pages)
-        self.manifest = Manifest(Format.BUNDLE.version, index_parts, tuple(cutter.parts))
+        self.manifest = BundleManifest(Format.BUNDLE.version, index_parts, tuple(cutter.parts))
         root = msgspec.msgpack.encode(self.manifest)
         self.bundle = Bundle(blobs.digest_of(root), self.manifest.size)
         self._in_memory = {part.digest: page for part, page in zip(index_parts, pages, strict=True)}

@@ -20,7 +20,7 @@ from tidepool.host.instance.worker import Worker
 from tidepool.host.instance.workplace import Services, Workplace
 from tidepool.host.lending.status import Status
 from tidepool.host.lending.throttle import Throttle
-from tidepool.host.link import Link
+from tidepool.host.link import ControllerLink
 from tidepool.host.memory import Memory
 from tidepool.host.peers import COPY_PATH, HostPeers
 from tidepool.host.runtime.interface import Runtime
@@ -68,7 +68,7 @@ class Agent:
     ) -> None:
         self.port = 0
         self.advertise: Address | None = None
-        self.link = Link(http, memory, brokers, self)
+        self.link = ControllerLink(http, memory, brokers, self)
         self.adapter = StoreAdapter(store, self.spawn, self.tell, core.has_any_of)
         self._core = core
         self._memory = memory

@@ -52,7 +52,7 @@ class Host(Protocol):
     def stand_down(self) -> None: ...
 
 
-class Link:
+class ControllerLink:
     def __init__(
         self, http: aiohttp.ClientSession, memory: Memory, first_brokers: Sequence[Address], host: Host
     ) -> None:

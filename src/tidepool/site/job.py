@@ -84,7 +84,7 @@ class Run:
         return Capture(proposal, min(starts, default=0.0) + proposal.ran_seconds)
 
 
-class Save:
+class SaveState:
     def __init__(self, now: float) -> None:
         self.phase = SavePhase.IDLE
         self.capture: Capture | None = None  # None exactly when idle
@@ -162,7 +162,7 @@ class Job:
         self.spec = spec
         self.turn = crc32(record.id.encode()) / 2**32  # its place, where all jobs must not act at once
         self.run = Run()
-        self.save = Save(now)
+        self.save = SaveState(now)
         self.pace = Pace()
         self.changing = False  # a change to this version of the record is in flight
         self.rest_until = 0.0  # after a refusal

@@ -28,7 +28,7 @@ from tidepool.broker.vault.questions import (
 from tidepool.broker.vault.replicas import Replicas
 from tidepool.broker.vault.upkeep import Collector, scrub
 from tidepool.files import blobs, segments
-from tidepool.files.bundle import Manifest, parse_manifest
+from tidepool.files.bundle import BundleManifest, parse_manifest
 from tidepool.files.wire import LARGE_BLOB_BYTES, Wanted
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address, CampusName, Digest, HostName, JobId, UserName
@@ -211,7 +211,7 @@ class Vault:
         await self.replicas.write(namespace, digest, blob, brokers)
 
     async def _offer(
-        self, namespace: Namespace, brokers: Brokers, digest: Digest, blob: bytes, manifest: Manifest
+        self, namespace: Namespace, brokers: Brokers, digest: Digest, blob: bytes, manifest: BundleManifest
     ) -> tuple[Digest, ...]:
         lacking = await self.replicas.not_on_majority(namespace, [digest, *manifest.parts], brokers)
         if (size := sum(manifest.parts.get(part, 0) for part in lacking)) > LARGE_BLOB_BYTES:

@@ -68,7 +68,7 @@ def lay_over(capture: Capture, folder: Path) -> None:
         remove_tree(folder)
 
 
-class Save(ExitStack):
+class SaveAttempt(ExitStack):
     """One `Capture` order: `take` or `take_frozen`, then `finish`. Leaving the block frees what is left."""
 
     def __init__(self, place: Workplace, tracker: Tracker, order: effects.Capture) -> None:

@@ -16,7 +16,7 @@ from tidepool.host.core import effects, events
 from tidepool.host.instance.cost import CostMeter
 from tidepool.host.instance.ending import upload_end
 from tidepool.host.instance.residence import unless_outgrown, watch_writes
-from tidepool.host.instance.saving import Save, begin_tracking, end_tracking, restore
+from tidepool.host.instance.saving import SaveAttempt, begin_tracking, end_tracking, restore
 from tidepool.host.instance.workplace import Workplace
 from tidepool.host.runtime.interface import SafePoint, Sandbox
 from tidepool.host.runtime.safe_points import Declined
@@ -50,7 +50,7 @@ class Worker:
         self._meter = CostMeter(place.scratch, place.order.spec, saved.cost if saved else None)
         self._timing: asyncio.Task[None] | None = None
         self._point = SafePoint()
-        self._saving: tuple[Save, asyncio.Task[object]] | None = None
+        self._saving: tuple[SaveAttempt, asyncio.Task[object]] | None = None
         self._may_go_on = asyncio.Event()
         self._pile_bytes = min(place.order.record.needs.disk // PILE_SHARE_OF_DISK, MAX_PILE_BYTES)
 
@@ -131,12 +131,12 @@ class Worker:
     async def _track(self, origin: Manifest | None = None) -> None:
         self._tracker = await in_thread(begin_tracking, self.place, origin)
 
-    async def _begin_save(self, order: effects.Capture) -> Save:
+    async def _begin_save(self, order: effects.Capture) -> SaveAttempt:
         if self._tracking and not self._tracker:
             await asyncio.wait([self._tracking])
         if not self._tracker:
             raise OSError("The directory's checkpoints cannot be tracked")
-        return Save(self.place, self._tracker, order)
+        return SaveAttempt(self.place, self._tracker, order)
 
     async def _run(self, epoch: int) -> None:
         sandbox = await uninterrupted(self._start(epoch))
