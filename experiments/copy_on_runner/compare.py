@@ -16,7 +16,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from functools import reduce
 
-from tidepool.checkpoint.disk.version import Draft, Reader, Table
+from tidepool.checkpoint.disk.version import PendingVersion, Reader, Table
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tables.arrays import (
     BLOCK,
@@ -116,7 +116,7 @@ class Blocks:
 
 
 class Comparer:
-    def __init__(self, draft: Draft, base: Base | None) -> None:
+    def __init__(self, draft: PendingVersion, base: Base | None) -> None:
         self.draft = draft
         self.base = base
         self._buffers = threading.local()

@@ -23,7 +23,7 @@ from experiments.copy_on_runner.survey import Names, Survey
 from experiments.copy_on_runner.sweeper import LENGTH_BYTES, Identity, Listed
 from experiments.copy_on_runner.tag_sets import TAG_BYTES
 from tidepool import linux
-from tidepool.checkpoint.disk.version import Draft
+from tidepool.checkpoint.disk.version import PendingVersion
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tables.arrays import BLOCK, Array, np
 from tidepool.checkpoint.tables.entries import MAX_BLOCKS, MAX_FILE_BYTES
@@ -129,7 +129,7 @@ class _Member:
 
 
 class Crew:
-    def __init__(self, directory: Path, found: Survey, scratch: Draft, folder: Path) -> None:
+    def __init__(self, directory: Path, found: Survey, scratch: PendingVersion, folder: Path) -> None:
         """Stages in `folder`, on the account of `scratch`. Closing that ends the sweepers."""
         self._top = str(directory)
         self._scratch = scratch

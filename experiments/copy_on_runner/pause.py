@@ -8,12 +8,11 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from tidepool.checkpoint.disk.shelf import JobShelf, Standing
-
 from experiments.copy_on_runner.compare import Base, Comparer
 from experiments.copy_on_runner.crew import Crew
 from experiments.copy_on_runner.head_start import HeadStart, worth_sweeping
 from experiments.copy_on_runner.scan import Scan
+from tidepool.checkpoint.disk.job_store import JobStore, Standing
 from tidepool.checkpoint.disk.room import full_disk_as_no_room
 from tidepool.checkpoint.errors import BadCopy, NoRoom
 from tidepool.checkpoint.tables.spill import Watch
@@ -25,17 +24,17 @@ log = logging.getLogger(__name__)
 class Capture:
     """Pass it to `CopyStore.seal`, or close it. A step that fails closes it."""
 
-    def __init__(self, shelf: JobShelf, base: Checkpoint | None, used_before: int) -> None:
-        self.shelf = shelf
+    def __init__(self, job_store: JobStore, base: Checkpoint | None, used_before: int) -> None:
+        self.job_store = job_store
         self.used_before = used_before  # by the job, on this host's disk
         self._lock = threading.RLock()
         self._early: HeadStart | None = None
         self._scan: Scan | None = None
         self._watch = Watch()
         with ExitStack() as cleanup:
-            reader = shelf.open_if_verified(base)
+            reader = job_store.open_if_verified(base)
             self._base = Base(cleanup.enter_context(reader)) if reader else None
-            self._comparer = Comparer(cleanup.enter_context(shelf.draft(self._watch)), self._base)
+            self._comparer = Comparer(cleanup.enter_context(job_store.draft(self._watch)), self._base)
             self._cleanup = cleanup.pop_all()
 
     def suits(self, directory: Path | None, base: Checkpoint | None) -> bool:
@@ -44,7 +43,7 @@ class Capture:
             return False
         if self._early and self._early.directory != directory:
             return False  # a former instance's, which is still being cleared away
-        usable = base in self.shelf.listed(Standing.VERIFIED)
+        usable = base in self.job_store.listed(Standing.VERIFIED)
         return (usable and self._base.checkpoint == base) if self._base else bool(self._early and not usable)
 
     def prepare(self, directory: Path | None) -> None:
@@ -89,18 +88,18 @@ class Capture:
         if not (found := worth_sweeping(directory, in_pause)):
             return
         with ExitStack() as cleanup:
-            scratch = cleanup.enter_context(self.shelf.draft(self._watch))
-            comparer = Comparer(cleanup.enter_context(self.shelf.draft(self._watch)), self._base)
+            scratch = cleanup.enter_context(self.job_store.draft(self._watch))
+            comparer = Comparer(cleanup.enter_context(self.job_store.draft(self._watch)), self._base)
             try:
                 if not self._base:
                     comparer.draft.reserve(found.large_bytes + found.small_bytes)
-                crew = Crew(directory, found, scratch, self.shelf.directory)
+                crew = Crew(directory, found, scratch, self.job_store.directory)
                 early = HeadStart(comparer, crew, directory, [] if in_pause else found.large_files)
                 # The first is slow, as it maps the files and finds all that changed since the copy.
                 for _ in range(0 if in_pause else 2):
                     crew.sweep(still=False)
             except (OSError, NoRoom) as error:
-                log.info("Job %s: no head start on its checkpoint: %s", self.shelf.job, error)
+                log.info("Job %s: no head start on its checkpoint: %s", self.job_store.job, error)
                 return
             self._comparer, self._early = comparer, early
             self._cleanup.push(cleanup.pop_all())
@@ -114,6 +113,6 @@ class Capture:
                     yield
             except BadCopy as error:
                 if self._base:
-                    self.shelf.set_aside(self._base.checkpoint, error)
+                    self.job_store.set_aside(self._base.checkpoint, error)
                 raise
             on_failure.pop_all()

@@ -7,12 +7,12 @@ from functools import partial
 from math import inf
 
 import msgspec
-from tidepool.checkpoint.disk.shelf import JobShelf
 
 from experiments.copy_on_runner.compare import Blocks
 from experiments.copy_on_runner.encoder import DeltaEncoder
 from experiments.copy_on_runner.scan import Scan
-from tidepool.checkpoint.disk.version import READ_PAGES, Draft, Reader
+from tidepool.checkpoint.disk.job_store import JobStore
+from tidepool.checkpoint.disk.version import READ_PAGES, PendingVersion, Reader
 from tidepool.checkpoint.errors import BadCopy, TooLarge
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tables.arrays import (
@@ -53,20 +53,22 @@ class Sealed:
     delta_size: int  # on the wire, for a holder of the base
 
 
-def seal(shelf: JobShelf, scan: Scan, epoch: int, number: int, extra: bytes) -> Sealed:
+def seal(job_store: JobStore, scan: Scan, epoch: int, number: int, extra: bytes) -> Sealed:
     if len(extra) > MAX_EXTRA_BYTES:
         raise TooLarge(f"A checkpoint's extra may have at most {MAX_EXTRA_BYTES:,} bytes.")
     with scan.draft.watch.explaining():
-        return _seal(shelf, scan, epoch, number, extra)
+        return _seal(job_store, scan, epoch, number, extra)
 
 
-def _seal(shelf: JobShelf, scan: Scan, epoch: int, number: int, extra: bytes) -> Sealed:
+def _seal(job_store: JobStore, scan: Scan, epoch: int, number: int, extra: bytes) -> Sealed:
     draft, base = scan.draft, scan.base.reader if scan.base else None
     blocks = _without_zeros(scan.blocks)
-    encoded = _encode(shelf.job, epoch, number, extra, scan, blocks)
-    manifest = Manifest(encoded, shelf.job, Checkpoint(epoch, number, digest_of(spill.pieces(encoded)).hex()))
+    encoded = _encode(job_store.job, epoch, number, extra, scan, blocks)
+    manifest = Manifest(
+        encoded, job_store.job, Checkpoint(epoch, number, digest_of(spill.pieces(encoded)).hex())
+    )
 
-    with Reader(draft.heaps, shelf.measure, draft.watch, manifest, blocks.table) as new:
+    with Reader(draft.heaps, job_store.measure, draft.watch, manifest, blocks.table) as new:
         size = delta_size = _estimate_size(new)
         delta = None
         if base:
@@ -74,10 +76,10 @@ def _seal(shelf: JobShelf, scan: Scan, epoch: int, number: int, extra: bytes) ->
                 delta, delta_size = _encode_delta(new, base, blocks.sources)
             except BadCopy as error:
                 # The capture compared content, so the new version is exact even though its base is not.
-                shelf.set_aside(base.manifest.checkpoint, error)
+                job_store.set_aside(base.manifest.checkpoint, error)
                 new.verify()
         # Closing the reader measures the shelf, which would count the draft's pages twice.
-        shelf.commit(draft, manifest, blocks.table, None, delta)
+        job_store.commit(draft, manifest, blocks.table, None, delta)
     return Sealed(manifest.checkpoint, size, delta_size)
 
 
@@ -108,7 +110,7 @@ def _without_zeros(parts: list[Blocks]) -> Blocks:
     return blocks.take(order)
 
 
-def _name_blocks(draft: Draft, base: Reader | None, blocks: Blocks) -> Array:
+def _name_blocks(draft: PendingVersion, base: Reader | None, blocks: Blocks) -> Array:
     names = spill.zeros(len(blocks.owners), NAME_TYPE)
     for span in spill.spans(len(names)):
         slots, sources = blocks.table.slots[span], blocks.sources[span]
@@ -122,7 +124,7 @@ def _name_blocks(draft: Draft, base: Reader | None, blocks: Blocks) -> Array:
     return names
 
 
-def _hash_rows(draft: Draft, slots: Array, names: Array, rows: Array) -> None:
+def _hash_rows(draft: PendingVersion, slots: Array, names: Array, rows: Array) -> None:
     octets, present = names.view(np.uint8).reshape(-1, NAME_BYTES), slots[rows] != 0
     digests = hash_blocks(draft.file.read(slots[rows][present]), present.sum(axis=1))
     octets[rows, :DIGEST_BYTES] = np.frombuffer(b"".join(digests), np.uint8).reshape(-1, DIGEST_BYTES)

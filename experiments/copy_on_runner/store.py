@@ -26,9 +26,9 @@ class CapturingStore(CopyStore):
         """
         warm_up()
         self.cool(job)
-        shelf = self.shelf(job)
+        job_store = self.job_store(job)
         with suppress(OSError, TidepoolError), ExitStack() as cleanup:  # the capture will report it
-            capture = Capture(shelf, base, self.used(job))
+            capture = Capture(job_store, base, self.used(job))
             cleanup.callback(capture.close)
             capture.prepare(directory)
             with self._lock:
@@ -54,7 +54,7 @@ class CapturingStore(CopyStore):
             capture.close()
             capture = None
         with full_disk_as_no_room():
-            capture = capture or Capture(self.shelf(job), base, self.used(job))
+            capture = capture or Capture(self.job_store(job), base, self.used(job))
         try:
             capture.secure(directory)
         except BadCopy:
@@ -79,9 +79,9 @@ class CapturingStore(CopyStore):
         capture.settle()
         scan, cleanup = capture.take()
         with full_disk_as_no_room(), cleanup:
-            if scan is None or capture.shelf.deleted:
+            if scan is None or capture.job_store.deleted:
                 raise NoCopy("The capture has been given up.")
             try:
-                return seal(capture.shelf, scan, epoch, number, extra)
+                return seal(capture.job_store, scan, epoch, number, extra)
             except FileNotFoundError:
                 raise NoCopy("The job was dropped while its capture was being sealed.") from None
