@@ -54,6 +54,7 @@ class Figures(Struct, frozen=True):
     problems: list[str]  # the run passes only if there are none
     lost_time: float  # the mean, by job hours
     lost_time_by_job: Spread | None
+    lost_time_by_class: dict[str, float]
     goodput: float
     uplink_bytes_a_job_hour: float | None
     saves: int
@@ -68,6 +69,7 @@ class Figures(Struct, frozen=True):
 
 @dataclass
 class _Job:
+    kind: str
     length: float
     submitted: float
     started: float = math.inf
@@ -99,7 +101,7 @@ def figures_of(events: list[Event]) -> Figures:
     everyone = _jobs(events)
     _mark_eligible(list(everyone.values()), only(record.Lent, events))
     jobs = {name: job for name, job in everyone.items() if not job.withdrawn}
-    hours = sum(job.length for job in jobs.values())
+    kinds = sorted({job.kind for job in jobs.values()})
     kept = sum(job.length for job in jobs.values() if job.is_right)
     cutoff = min(begin.at + begin.duration, events[-1].at)
     links = only(record.Links, events)
@@ -112,15 +114,16 @@ def figures_of(events: list[Event]) -> Figures:
         jobs=len(jobs),
         withdrawn=len(everyone) - len(jobs),
         problems=_problems(jobs, events),
-        lost_time=sum(job.length * job.lost for job in jobs.values()) / hours if hours else 1.0,
-        lost_time_by_job=_spread([job.lost for job in jobs.values()]) if jobs else None,
+        lost_time=_lost_time(list(jobs.values())),
+        lost_time_by_job=spread_of([job.lost for job in jobs.values()]) if jobs else None,
+        lost_time_by_class={kind: _lost_time([j for j in jobs.values() if j.kind == kind]) for kind in kinds},
         goodput=sum(job.worked_by(cutoff) for job in jobs.values()) / _lent_seconds(events, cutoff),
         uplink_bytes_a_job_hour=crossed / kept * 3600 if links and kept else None,
         saves=sum(max((view["saved_checkpoint"] for view in job.views), default=0) for job in jobs.values()),
         restores=sum(map(len, delays.values())),
         unprovoked_restores=len(delays.get("", ())),
         stranded=sum(_times_stranded(job) for job in jobs.values()),
-        running_again={fault: _spread(seconds) for fault, seconds in sorted(delays.items()) if fault},
+        running_again={fault: spread_of(seconds) for fault, seconds in sorted(delays.items()) if fault},
         stalls=_stalls(begin, events),
         peak_link_use=_peak_link_use(begin, links),
         saturated_seconds=_saturated_seconds(only(record.Cores, events)),
@@ -133,7 +136,8 @@ def _jobs(events: list[Event]) -> dict[str, _Job]:
         match event:
             case record.Submit(id=str()):
                 jobs |= {
-                    id: _Job(task.length, event.at) for id, task in zip(event.jobs, event.tasks, strict=True)
+                    id: _Job(event.kind, task.length, event.at)
+                    for id, task in zip(event.jobs, event.tasks, strict=True)
                 }
             case record.Status():
                 job = jobs[event.job]
@@ -150,6 +154,11 @@ def _jobs(events: list[Event]) -> dict[str, _Job]:
             case record.Answer():
                 jobs[event.job].answer = event
     return jobs
+
+
+def _lost_time(jobs: list[_Job]) -> float:
+    hours = sum(job.length for job in jobs)
+    return sum(job.length * job.lost for job in jobs) / hours if hours else 1.0
 
 
 def _mark_eligible(jobs: list[_Job], lent: list[record.Lent]) -> None:
@@ -248,7 +257,7 @@ def _name(fault: record.Fault) -> str:
     return f"{fault.action} of {fault.cause}" if fault.cause != "churn" else f"{fault.action} by churn"
 
 
-def _spread(values: list[float]) -> Spread:
+def spread_of(values: list[float]) -> Spread:
     ordered = sorted(values)
     median, p99 = (ordered[math.ceil(share * len(ordered)) - 1] for share in (0.5, 0.99))
     return Spread(len(ordered), median, p99, ordered[-1])

@@ -11,6 +11,7 @@ from typing import Annotated, Literal, TypeAlias
 
 from msgspec import Meta, Struct, field, structs
 
+from drills.computing.programs import PROGRAMS, Program
 from tidepool.config.fields import Count, Duration, Name, Rate, Size
 from tidepool.config.fleet_file import CampusEntry, Fleet, LabEntry
 from tidepool.config.reader import BadValue, read_toml
@@ -130,6 +131,7 @@ class JobClass(Struct, frozen=True):
     input_size: Size = 0  # shared by an array
     result_size: Size = 4096
     step: Duration = 0.25  # between safe points
+    computes: str | None = None  # a program of drills.computing, which it runs in place of its steps
     # What the program itself spends, which only a simulation can impose.
     save_time: Duration = 0.0  # to write its state, when a checkpoint is due
     start_time: Duration = 0.0  # to resume
@@ -144,6 +146,10 @@ class JobClass(Struct, frozen=True):
             raise BadValue((), "`command` and `check` go together, so that every answer is checked.")
         if not self.command and self.working_set > min(self.state):
             raise BadValue((), "`working_set` is a part of `state`, so it cannot be larger.")
+        if self.computes is not None and not isinstance(PROGRAMS.get(self.computes), Program):
+            raise BadValue(
+                ("computes",), "`computes` names a style of drills/computing/job.c, as mapped does."
+            )
         if 0 in (self.step, self.change_time):
             raise BadValue((), "`step` and `change_time` must be longer than 0s.")
 

@@ -1,4 +1,4 @@
-/* A job that computes: job STYLE STATE_MIB WORKING_MIB CHANGE_SECONDS SAVE_SECONDS START_SECONDS
+/* A job that computes: job STYLE STATE_MIB WORKING_MIB CHANGE_SECONDS SAVE_SECONDS START_SECONDS [USEFUL_SECONDS]
  *
  * It works in steps of 10 ms, rewrites random pages of its working set, and looks for TIDEPOOL_DUE after each.
  *   mapped  Its state is a mapped file, so a safe point needs no work.
@@ -6,7 +6,7 @@
  *   exits   It dumps and exits with 85, and works for START_SECONDS before it loads.
  *   forks   A forked child does what `dumps` does, as a background save.
  * `useful` counts the steps' user time alone, so faults and the kernel's work on its pages count as lost.
- * A restored job checks every byte of its state.
+ * A restored job checks every byte of its state. It ends after USEFUL_SECONDS, or never.
  *
  * job watch COMMAND... runs another program, and reports that program's user time in the same way.
  */
@@ -164,7 +164,7 @@ static int watch(char **command) {
 int main(int count, char **arguments) {
     setvbuf(stdout, NULL, _IOLBF, 0);
     if (count > 2 && !strcmp(arguments[1], "watch")) return watch(arguments + 2);
-    need(count == 7, "six arguments");
+    need(count == 7 || count == 8, "six or seven arguments");
     const char *style = arguments[1], *due = getenv("TIDEPOOL_DUE");
     int is_mapped = !strcmp(style, "mapped"), exits = !strcmp(style, "exits");
     page_count = atol(arguments[2]) * PAGES_A_MIB;
@@ -186,15 +186,16 @@ int main(int count, char **arguments) {
     header->epoch = epoch;
     report_save();
 
-    double owed = 0, reported_at = 0;
-    for (;;) {
-        double began = user_time();
+    double owed = 0, reported_at = 0, length = count == 8 ? atof(arguments[7]) : 1e18;
+    while (header->useful < length) {
+        double began = user_time(), report_at = reported_at + REPORT_EVERY;
+        if (now() + length - header->useful < report_at) report_at = now() + length - header->useful;
         int is_due;
         do {
             compute(STEP);
             for (owed += pages_a_step; owed >= 1; owed--) rewrite(draw() % working * spacing);
             is_due = due && !access(due, F_OK);
-        } while (!is_due && now() < reported_at + REPORT_EVERY);
+        } while (!is_due && now() < report_at);
         header->useful += user_time() - began;
         if (!is_due) {
             reported_at = now();
@@ -214,4 +215,5 @@ int main(int count, char **arguments) {
         offer();
         report_save();
     }
+    verify();
 }

@@ -78,18 +78,30 @@ def safe_point() -> None:
         os.read(int(descriptor), 1)
 
 
+def compute(command: list[str]) -> None:
+    """That program offers the safe points, and checks its own state. What it prints is not in the chain."""
+    pid = os.posix_spawn(command[0], command, os.environ, file_actions=[(os.POSIX_SPAWN_DUP2, 2, 1)])
+    if os.waitpid(pid, 0)[1]:
+        sys.exit("The program failed.")
+
+
 def main() -> None:
     began = time.monotonic()
     plan = json.loads(sys.argv[1])
     length, size = plan["tasks"][int(os.environ.get("TIDEPOOL_TASK", 0))]
     if zlib.crc32(INPUT.read_bytes()) != plan["input_checksum"]:
         sys.exit("The input is not the one that was submitted.")
-    state = State(size)
+    program = plan.get("program")
+    state = State(0 if program else size)
     epoch = os.environ.get("TIDEPOOL_EPOCH", 0)
     job, checkpoint = os.environ.get("TIDEPOOL_JOB", ""), os.environ.get("TIDEPOOL_CHECKPOINT", 0)
     state.say("start", job=job, epoch=epoch, checkpoint=checkpoint)
 
-    steps = steps_in(length, plan["step"])
+    if program:
+        compute([*program, str(length)])
+        state.step = 1
+        state.say("step", epoch=epoch)
+    steps = 1 if program else steps_in(length, plan["step"])
     working_set = state.pages[: plan["working_set"] // PAGE]
     pages_a_step = len(working_set) * -math.expm1(-length / steps / plan["change_time"])
     behind = min(time.monotonic() - began, SET_UP_SECONDS) if state.is_new else 0.0

@@ -38,7 +38,7 @@ def check_standard(
             in_time += float(line["time"]) <= cutoff
         if int(line["step"]) != done or epoch != max(starts, default=None):
             raise WrongAnswer(f"line {number} is out of order")
-    steps = standard.steps_in(task.length, kind.step)
+    steps = 1 if kind.computes else standard.steps_in(task.length, kind.step)
     if done != steps:
         raise WrongAnswer(f"the output has {done} steps of {steps}")
     result = folder / "results" / standard.RESULT

@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from random import Random
 
+from drills.computing.programs import PROGRAMS, build
 from drills.jobs import standard
 from drills.real.answers import WrongAnswer, check_program, check_standard
 from drills.real.api import Api, DrillError
@@ -216,6 +217,9 @@ def submit_arguments(key: str, batch: Batch, scratch: Path) -> list[str]:
         "input_checksum": zlib.crc32(content),
         "result_size": kind.result_size,
     }
+    if kind.computes:
+        plan["program"] = PROGRAMS[kind.computes].command()
+        flags.append(f"--input={build(scratch)}")
     flags += [
         f"--input={standard.__file__}",
         f"--input={scratch / standard.INPUT}",

@@ -23,8 +23,10 @@ from drills.spread.gauges import UplinkMeter
 from drills.spread.kit import Kit
 from drills.spread.merge import merge as merge_notes
 from drills.spread.notes import Notebook, read_notes
+from drills.spread.outside import describe_classes, run_outside
 from drills.spread.player import Player
 from drills.spread.share import Share
+from drills.windows import describe_windows
 from tidepool.client.deployment import ADMIN_FILE
 from tidepool.model.errors import TidepoolError
 
@@ -57,6 +59,18 @@ def prepare(scenario: Path, layout: Path, kit_folder: Path, seed: int | None) ->
     for outage in trace.outages(kit.scenario, kit.seed):
         if outage.action is Action.CUT_OFF:
             click.echo(f"Cut off {outage.cause} yourself, from {outage.at:.0f} s to {outage.until:.0f} s.")
+
+
+@main.command()
+@_kit
+@_address
+@_notes
+@click.option("--seconds", default=60.0, show_default=True)
+def outside(kit_folder: Path, address: str, notes: Path, seconds: float) -> None:
+    """Run here, with no pool, a program for each slot that is lent to jobs that compute."""
+    with closing(Notebook(notes, address)) as notebook:
+        for run in run_outside(Kit.read(kit_folder), address, seconds):
+            notebook.write(run)
 
 
 @main.command()
@@ -132,7 +146,8 @@ def merge(kit_folder: Path, folder: Path, notes: Path, faults: Path | None) -> N
     merge_notes(kit, folder, noted, outside)
     events = read_record(folder)
     figures = figures_of(events)
-    click.echo("\n".join([describe(events, figures), "", *describe_costs(noted)]))
+    parts = describe_classes(figures, noted), describe_windows(events), describe_costs(noted)
+    click.echo("\n\n".join([describe(events, figures), *map("\n".join, parts)]))
     sys.exit(1 if figures.problems else 0)
 
 

@@ -5,8 +5,10 @@ import statistics
 from collections import defaultdict
 from collections.abc import Iterator
 
-from drills.spread.notes import Note, Usage
+from drills.spread.notes import Note, Outside, Usage
 from tidepool.model.units import format_size
+
+_TARGET = 0.7  # of a core
 
 
 def describe_costs(notes: dict[str, list[Note]]) -> Iterator[str]:
@@ -21,11 +23,14 @@ def describe_costs(notes: dict[str, list[Note]]) -> Iterator[str]:
                 cores[name].append(spent / (later.at - earlier.at))
                 memory[name].append(later.servers[name].memory)
     for name, shares in sorted(cores.items()):
+        over = sum(each > _TARGET for each in shares) / len(shares)
         yield (
-            f"{name:<15}{statistics.mean(shares):.0%} of a core, at most {max(shares):.0%}; "
-            f"{format_size(max(memory[name]))}"
+            f"{name:<15}{statistics.mean(shares):.0%} of a core, at most {max(shares):.0%}, "
+            f"and over {_TARGET:.0%} for {over:.1%} of the time; {format_size(max(memory[name]))}"
         )
-    if of_hosts := [own for own in readings if len(own) > 1 and not any(each.servers for each in own)]:
+    computing = {address for address, own in notes.items() if any(isinstance(each, Outside) for each in own)}
+    others = (own for address, own in zip(notes, readings, strict=True) if address not in computing)
+    if of_hosts := [own for own in others if len(own) > 1 and not any(each.servers for each in own)]:
         busy = [[_busy(*pair) for pair in itertools.pairwise(own)] for own in of_hosts]
         most_memory = max(each.memory for own in of_hosts for each in own)
         most_disk = max(each.disk - own[0].disk for own in of_hosts for each in own)

@@ -38,7 +38,14 @@ class Usage(Entry, frozen=True):
     servers: dict[str, Spent]  # a broker's children are NAME-ledger and NAME-vault
 
 
-Note: TypeAlias = Imposed | Crossed | Usage | Survey | Crash
+class Outside(Entry, frozen=True):
+    """One run of a class's program with no pool."""
+
+    kind: str
+    useful: float  # the share of its time that it computed
+
+
+Note: TypeAlias = Imposed | Crossed | Usage | Outside | Survey | Crash
 
 
 class Notebook:
