@@ -15,7 +15,7 @@ from drills.bench.printing import RESULT_FILE, output_of, result_of
 from tidepool.client import Client
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JobId
-from tidepool.model.job import JobState
+from tidepool.model.job import JobState, Stream
 from tidepool.model.spec import JobSpec
 
 T = TypeVar("T")
@@ -23,7 +23,8 @@ Waits: TypeAlias = dict[str, list[float]]
 
 INPUT_BYTES = 2_000_000
 POLLERS = 8
-GAVE_UP = "gave up"
+FOLLOW_SECONDS, END_SECONDS = 20.0, 120.0
+GAVE_UP, READ_BACK = "gave up", "exit to read back"
 
 
 class Part(NamedTuple):
@@ -35,16 +36,18 @@ class Part(NamedTuple):
     polls_a_second: float
     polled: Sequence[JobId]
     ends: Sequence[tuple[float, JobId]]
-    successor: JobSpec
+    successor: JobSpec  # submitted with new inputs, whenever as many jobs have ended as it has tasks
 
 
 def attend(part: Part) -> Waits:
     with Client(part.client_file) as client, ThreadPoolExecutor(POLLERS + len(part.ends)) as threads:
         user = _User(client, part)
         work = [threads.submit(user.poll) for _ in range(POLLERS)]
-        for due, job in part.ends:
+        for count, (due, job) in enumerate(part.ends):
             _sleep_until(due)
             work.append(threads.submit(user.see_out, job, due))
+            if count % (part.successor.array or 1) == 0:
+                work.append(threads.submit(user.submit))
         for each in work:
             try:
                 each.result()
@@ -71,21 +74,35 @@ class _User:
             due += gap
 
     def see_out(self, job: JobId, due: float) -> None:
+        """As the scenario runner's researcher does, whose `fetch` is a command with a new connection."""
         client = self._client
-        view = client.wait(job, timeout=120)
+        followed, deadline = b"", time.time() + END_SECONDS
+        while True:
+            part = client.output(job, Stream.STDOUT, len(followed), wait=FOLLOW_SECONDS)
+            followed += part.data
+            if part.final and len(followed) >= part.length:
+                break
+            if time.time() > deadline:
+                raise TimeoutError
         self.waits["exit to succeeded"].append(time.time() - due)
+        view, history = client.status(job), self._time("history", lambda: client.history(job))
         require(view.state is JobState.SUCCEEDED, f"{job} succeeded: {view.reason}")
-        for _ in range(2):
-            output = self._time("logs", lambda: b"".join(client.logs(job)))
-            require(output and output == output_of(job, view.output_bytes), f"{job}'s output is right")
-        history = self._time("history", lambda: client.history(job))
         require(any(each.exit_code == 0 for each in history.instances), f"{job}'s history has its end")
+        output = self._time("logs", lambda: b"".join(client.logs(job)))
+        require(
+            output and output == followed == output_of(job, view.output_bytes), f"{job}'s output is right"
+        )
+        require(not any(client.logs(job, Stream.STDERR)), f"{job} wrote no errors")
+        with tempfile.TemporaryDirectory() as folder, Client(self._part.client_file) as command:
+            self._time("fetch", lambda: command.fetch(job, folder))
+            result = Path(folder, RESULT_FILE).read_bytes()
+        require(result == result_of(job, view.output_bytes), f"{job}'s result follows from its output")
+        self.waits[READ_BACK].append(time.time() - due)
+
+    def submit(self) -> None:
         with tempfile.TemporaryDirectory() as folder:
-            self._time("fetch", lambda: client.fetch(view, folder))
-            result, given = Path(folder, RESULT_FILE).read_bytes(), Path(folder, "input")
-            require(result == result_of(job, view.output_bytes), f"{job}'s result follows from its output")
-            given.write_bytes(os.urandom(INPUT_BYTES))
-            self._time("submit", lambda: client.submit(self._part.successor, inputs=[given]))
+            (given := Path(folder, "input")).write_bytes(os.urandom(INPUT_BYTES))
+            self._time("submit", lambda: self._client.submit(self._part.successor, inputs=[given]))
 
     def _time(self, name: str, call: Callable[[], T]) -> T:
         seconds, answer = timed(call)

@@ -1,34 +1,35 @@
-"""Imitated hosts whose jobs use the vault, through the product's own client and spool.
+"""Imitated hosts whose jobs use the vault, through the product's own client.
 
 A job downloads its inputs, prints a little before each save, and leaves a result. Both follow from its id,
-so a reader can check them.
+so a reader can check them. It uses only what 0.3.0 has too, so that `drills.bench.against` can measure that.
 """
 
 import asyncio
+import functools
 import random
 import shutil
+import struct
 import time
-from collections.abc import Awaitable, Coroutine
-from contextlib import closing
+import zlib
+from collections.abc import Awaitable, Callable, Coroutine
 from pathlib import Path
 from typing import Any, TypeVar
 
+import msgspec
 from blake3 import blake3
 
 from drills.bench.imitation import PAUSE_SECONDS, ImitatedHost, Kind, Outfit
-from tidepool.files import blobs
+from tidepool.files import blobs, segments
 from tidepool.files.pack import pack_inputs
 from tidepool.host.core import effects, events
-from tidepool.host.instance.output import Spool
-from tidepool.host.retry import with_retries
-from tidepool.host.runtime.spool_file import SpoolFile
 from tidepool.host.vault import VaultClient
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.host_messages import Prepare
 from tidepool.model.ids import Digest, JobId, Ticket
-from tidepool.model.job import Cause, Ending, Outcome, Output, SegmentReceipt, Stream
+from tidepool.model.job import Cause, Ending, Head, Outcome, Output, SegmentReceipt, Stream, beyond
 from tidepool.net import tls
 from tidepool.net.http import client_session
+from tidepool.node.folder import Folder
 
 T = TypeVar("T")
 
@@ -37,12 +38,12 @@ SEGMENT_BYTES = (200, 1000)
 RESULT_FILE, RESULT_BYTES = "result", 200_000
 SIGNAL_FILE = "signal"  # in the pool's folder: the Unix time from which jobs count towards their ends
 ENDLESS = ("print",)
-
-_past_uploads = asyncio.Semaphore(4)  # in a process, so that warming up does not itself swamp the brokers
+PASSING_CODES = (Code.UNAVAILABLE, Code.OVERLOADED, Code.CONFLICT)
+RETRY_SECONDS = 0.1
 
 
 def ending_command(past_segments: int, end_after: float) -> tuple[str, ...]:
-    """Of a job that first makes up for a long life, and ends that many seconds after the signal."""
+    """Of a job that has the output of a long life behind it, and ends that many seconds after the signal."""
     return (*ENDLESS, str(past_segments), str(end_after))
 
 
@@ -68,34 +69,71 @@ class _BlobsInMemory(blobs.BlobFolder):
         self._blobs[digest] = blob
 
 
+@functools.cache
+def _brokers_of(pool: Path) -> list[Folder]:
+    return [Folder.load(path) for path in pool.glob("nodes/broker*")]
+
+
+async def _patiently(call: Callable[[], Awaitable[T]]) -> T:
+    while True:
+        try:
+            return await call()
+        except TidepoolError as error:
+            if error.code not in PASSING_CODES:
+                raise
+        await asyncio.sleep(RETRY_SECONDS)
+
+
 class _Instance:
     def __init__(self, order: Prepare, folder: Path, vault: VaultClient) -> None:
         folder.mkdir()
         self.job = order.job
         self.folder = folder
-        self.spool = Spool(order.job, folder, order.record.output, vault)
+        self.turn = asyncio.Lock()
         self.tasks: list[asyncio.Task[None]] = []
-        self._printed = order.record.output.stdout.length
+        self._vault = vault
+        self._head = order.record.output.stdout
+        self._receipts: tuple[SegmentReceipt, ...] = ()
+
+    def plant_past(self, user: str, count: int, brokers: list[Folder]) -> None:
+        """Writes that many segments straight into every vault, as docs/formats/vault.md describes them.
+
+        Uploading them would take far longer than the measurement.
+        """
+        records = []
+        for _ in range(count):
+            self._head, blob = segments.extend(self._head, self._print())
+            records.append(struct.pack("<4sII", b"\xf7TPb", len(blob), zlib.crc32(blob)) + blob)
+        for broker in brokers:
+            (folder := broker.data / f"vault/users/{user}/jobs/{self.job}").mkdir(parents=True, exist_ok=True)
+            with (folder / "pack").open("ab") as pack:
+                pack.write(b"".join(records))
+        facts = msgspec.msgpack.encode(("segment", self.job, Stream.STDOUT, Head(), self._head))
+        mac = blake3(facts, key=brokers[0].pool_keys().secret).hexdigest(16)
+        self._receipts = (SegmentReceipt(Stream.STDOUT, Head(), self._head, mac),)
 
     async def print_and_upload(
         self, epoch: int, committed: Output
     ) -> tuple[Output, tuple[SegmentReceipt, ...]]:
-        """Hold the spool's turn."""
-        output = output_of(self.job, random.randint(*SEGMENT_BYTES), self._printed)
-        self._printed += len(output)
-        with closing(SpoolFile(self.spool.path(Stream.STDOUT))) as file:
-            file.append(output)
-            file.mark()
-        return await self.spool.upload(epoch, self.spool.positions(), committed)
+        """Hold `turn`."""
+        with (spool := self.folder / "stdout").open("ab") as file:
+            start, end = file.tell(), file.tell() + file.write(self._print())
+        [receipt] = await _patiently(
+            lambda: self._vault.upload_output(self.job, epoch, Stream.STDOUT, self._head, spool, start, end)
+        )
+        self._head, self._receipts = receipt.after, beyond(committed, (*self._receipts, receipt))
+        return Output(self._head), self._receipts
+
+    def _print(self) -> bytes:
+        return output_of(self.job, random.randint(*SEGMENT_BYTES), self._head.length)
 
 
 class PrintingHost(ImitatedHost):
     def __init__(self, outfit: Outfit) -> None:
         super().__init__(outfit)
         self._outfit = outfit
-        self._vault = VaultClient(
-            client_session(tls.vault_context(outfit.credentials), outfit.ip), self.link.brokers
-        )
+        session = client_session(tls.vault_context(outfit.credentials), outfit.ip)
+        self._vault = VaultClient(session, self.link.brokers, near=self.link.near_brokers)
         self._instances: dict[Ticket, _Instance] = {}
 
     def _imitate(self, effect: effects.Effect) -> None:
@@ -123,7 +161,7 @@ class PrintingHost(ImitatedHost):
     async def _prepare(self, effect: effects.MakeCandidate) -> None:
         job, inputs = effect.job, effect.order.spec.inputs
         if inputs and not effect.order.record.saved:
-            download = with_retries(job, lambda: self._vault.download_inputs(job, inputs, _BlobsInMemory()))
+            download = _patiently(lambda: self._vault.download_inputs(job, inputs, _BlobsInMemory()))
             await self._timed("inputs", job, download)
         super()._imitate(effect)
 
@@ -135,9 +173,9 @@ class PrintingHost(ImitatedHost):
     async def _live(self, order: Prepare, ticket: Ticket, epoch: int) -> None:
         instance, (_, past_segments, end_after) = self._instances[ticket], order.spec.command
         if not order.record.output.stdout.length:
-            async with instance.spool.turn, _past_uploads:
-                for _ in range(int(past_segments)):
-                    await instance.print_and_upload(epoch, order.record.output)
+            instance.plant_past(
+                order.record.user, int(past_segments), _brokers_of(self._outfit.folder.parent)
+            )
         self._note("past", order.job, epoch, 0)
         signal = self._outfit.folder.parent / SIGNAL_FILE
         while not signal.exists():
@@ -147,7 +185,7 @@ class PrintingHost(ImitatedHost):
 
     async def _save(self, order: effects.Capture) -> None:
         instance = self._instances[order.ticket]
-        async with instance.spool.turn:
+        async with instance.turn:
             await asyncio.sleep(PAUSE_SECONDS)
             upload = instance.print_and_upload(order.epoch, order.committed)
             output, receipts = await self._timed("output", order.job, upload)
@@ -155,14 +193,12 @@ class PrintingHost(ImitatedHost):
 
     async def _upload_end(self, order: effects.UploadEnd) -> None:
         job, instance = order.job, self._instances[order.ticket]
-        async with instance.spool.turn:
+        async with instance.turn:
             upload = instance.print_and_upload(order.epoch, order.committed)
             output, receipts = await self._timed("output", job, upload)
         (instance.folder / RESULT_FILE).write_bytes(result_of(job, output.stdout.length))
         packed = pack_inputs([(RESULT_FILE, instance.folder / RESULT_FILE)])
-        sending = with_retries(
-            job, lambda: self._vault.upload_results(job, order.epoch, packed, uploaded=output)
-        )
+        sending = _patiently(lambda: self._vault.upload_results(job, order.epoch, packed, uploaded=output))
         results = await self._timed("results", job, sending)
         self._tell(events.EndUploaded(job, order.ticket, Ending(order.outcome, output, receipts, results)))
 

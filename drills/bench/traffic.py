@@ -1,9 +1,10 @@
 """Measures three real brokers under the vault's traffic: output, inputs, results and their readers.
 
-    python -m drills.bench.traffic [--saves 90] [--ends 8] [--polls 200] [--times 1] [--seconds 45]
+    python -m drills.bench.traffic [--saves 400] [--ends 40] [--polls 200] [--seconds 25] [--pause 40]
 
-The defaults are the peak of the hour with 4,000 real agents. Hosts are imitated. Each job that ends has
-first uploaded `--segments` of output; a user then checks it, and submits another with new inputs.
+Hosts are imitated, each with its own TLS identity, and every save has output. A job that ends has
+`--segments` of it. A user reads and checks it as the hour's client does, and submits others with new inputs.
+With `--pause`, every server then stands still for so long, and each job's next save is timed.
 """
 
 import argparse
@@ -12,6 +13,8 @@ import random
 import time
 from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import suppress
+from math import inf
 
 from msgspec.structs import replace
 
@@ -42,7 +45,9 @@ from tidepool.model.views import Role
 HOSTS_A_JOB = 1.25
 USER_PROCESSES = 4
 LEAD_SECONDS = 4.0  # for the users' processes to start, and the hosts to see the signal
-WARM_UP_SECONDS = 900.0
+WARM_UP_SECONDS = 300.0
+SETTLE_SECONDS = 10.0
+PROMISED_SECONDS = 5.0
 
 
 class Bench:
@@ -65,16 +70,16 @@ class Bench:
             self._jobs = [each for each in client.submit_many(specs) if isinstance(each, str)]
         require(len(self._jobs) == len(specs), "every job was admitted")
         self._ends = list(zip(moments, self._jobs, strict=False))
-        seconds, _ = timed(lambda: self._wait_for("past", len(moments)))
-        show("Warming up", f"{len(moments) * options.segments / seconds:,.0f} more segments a second")
-        self._wait_for("save", len(specs))
+        seconds, _ = timed(lambda: self._wait_for("save", len(specs)))
+        show("Warming up", f"every job had saved after {seconds:.0f} s")
 
     def measure(self) -> None:
         options, start = self._options, time.time() + LEAD_SECONDS
         ends = [(start + moment, job) for moment, job in self._ends]
         polls, client_file = options.polls / USER_PROCESSES, self._pool.client_file
+        successor = replace(self._spec, array=options.array if options.array > 1 else None)
         parts = [
-            audience.Part(client_file, start, options.seconds, polls, self._jobs, share, self._spec)
+            audience.Part(client_file, start, options.seconds, polls, self._jobs, share, successor)
             for share in (ends[index::USER_PROCESSES] for index in range(USER_PROCESSES))
         ]
         terms, waits = self._terms(), defaultdict[str, list[float]](list)
@@ -82,7 +87,7 @@ class Bench:
             answers = processes.map(audience.attend, parts)
             durable.write_file(self._pool.path / SIGNAL_FILE, str(start).encode())
             time.sleep(max(0.0, start - time.time()))
-            self._show_servers()
+            self._show_servers(options.seconds)
             for answer in answers:
                 for name, seconds in answer.items():
                     waits[name] += seconds
@@ -94,15 +99,36 @@ class Bench:
         saved, ended = (self._rate(kind, start) for kind in ("save", "results"))
         polled = len(waits["status"]) / options.seconds
         show("A second", f"{saved:.0f} saves, {ended:.1f} ends, {polled:.0f} polls")
+        show("Read back", f"{len(waits[audience.READ_BACK])} of {len(ends)} jobs")
         elections = f"{self._terms() - terms} elections ({terms - 1} in warming up)"
         restarts = sum(each.epoch > 1 for each in self._crowd.sightings("start", start))
         show("Trouble", f"{elections}, {restarts} restarts, {gave_up} users gave up")
+
+    def pause(self) -> None:
+        time.sleep(SETTLE_SECONDS)
+        running = self._crowd.jobs_with("save") - {job for _, job in self._ends}
+        servers = [node.name for node in self._pool.with_role(Role.BROKER, Role.SITE)]
+        self._pool.pause(*servers)
+        time.sleep(self._options.pause)
+        self._pool.resume(*servers)
+        woke = time.time()
+        self._show_servers(PROMISED_SECONDS, " on waking")
+        time.sleep(SETTLE_SECONDS)  # since looking takes CPU
+        with suppress(TimeoutError):
+            wait_until("saves", lambda: running <= self._crowd.jobs_with("save", woke), every=2, seconds=60)
+        for kind in ("output", "save"):
+            first = {each.job: each for each in reversed(self._crowd.sightings(kind, woke))}
+            waits = [first[job].at - woke if job in first else inf for job in running]
+            late = sum(wait > PROMISED_SECONDS for wait in waits)
+            show(f"Waking to each job's {kind}", f"{spread(waits)}, {late} after {PROMISED_SECONDS:.0f} s")
+            if kind == "output":
+                show("Of that, at the vault", spread([each.seconds for each in first.values()]))
 
     def _uneven_interval(self) -> float:
         """Jobs that start together would otherwise save in waves."""
         return float(self._options.jobs / (self._options.saves * random.uniform(0.4, 1.6)))
 
-    def _show_servers(self) -> None:
+    def _show_servers(self, seconds: float, when: str = "") -> None:
         leader = leader_of(self._pool)
         followers = [broker for broker in self._pool.with_role(Role.BROKER) if broker != leader]
         biggest = self._pool.with_role(Role.SITE)[0]
@@ -114,11 +140,11 @@ class Bench:
         }
         families = {title: server_processes(self._pool, node) for title, node in nodes.items()}
         pids = [pid for family in families.values() for pid in family.values()] + self._crowd.pids
-        used = dict(zip(pids, cores_used(pids, self._options.seconds), strict=True))
+        used = dict(zip(pids, cores_used(pids, seconds), strict=True))
         for title, family in families.items():
             each = (f"{name} {used[pid]:.0%} {resident_mib(pid):.0f} MiB" for name, pid in family.items())
-            show(title, ", ".join(each))
-        show("Busiest imitator", f"{max(used[pid] for pid in self._crowd.pids):.0%}")
+            show(title + when, ", ".join(each))
+        show("Busiest imitator" + when, f"{max(used[pid] for pid in self._crowd.pids):.0%}")
 
     def _wait_for(self, kind: str, jobs: int) -> None:
         def seen() -> bool:
@@ -138,16 +164,15 @@ class Bench:
 def main() -> None:
     parser = parser_of(__doc__)
     parser.add_argument("--jobs", type=int, default=2000, help="running at any time")
-    parser.add_argument("--saves", type=float, default=90, help="a second")
-    parser.add_argument("--ends", type=float, default=8, help="a second")
+    parser.add_argument("--saves", type=float, default=400, help="a second")
+    parser.add_argument("--ends", type=float, default=40, help="a second")
     parser.add_argument("--polls", type=float, default=200, help="a second")
-    parser.add_argument("--times", type=float, default=1, help="multiplies those three rates")
+    parser.add_argument("--array", type=int, default=20, help="new jobs that share one upload of inputs")
+    parser.add_argument("--pause", type=float, default=0, help="seconds")
     parser.add_argument("--segments", type=int, default=65, help="of output, behind each job that ends")
-    parser.add_argument("--seconds", type=float, default=45)
+    parser.add_argument("--seconds", type=float, default=25)
     parser.add_argument("--imitators", type=int, default=6, help="processes for the hosts")
     options = parser.parse_args()
-    for rate in ("saves", "ends", "polls"):
-        setattr(options, rate, getattr(options, rate) * options.times)
     if options.ends * options.seconds > options.jobs:
         parser.error("more jobs would end than there are: raise --jobs, or lower --seconds")
     campuses = labs_of(int(options.jobs * HOSTS_A_JOB))
@@ -157,6 +182,8 @@ def main() -> None:
             bench = Bench(pool, crowd, options)
             bench.warm_up()
             bench.measure()
+            if options.pause:
+                bench.pause()
 
 
 if __name__ == "__main__":
