@@ -1,7 +1,10 @@
 """What happens inside the emulated desktop, as root. It changes the whole system, so it runs only there."""
 
+import ctypes
 import json
+import os
 import re
+import struct
 import subprocess
 import time
 from collections.abc import Callable
@@ -23,6 +26,10 @@ for step in range(STEPS):
     print(step, digest.hex(), flush=True)
     time.sleep(PAUSE)
 """
+COUNT = (
+    "until [ -e /tmp/go ] || [ $TIDEPOOL_EPOCH -gt 1 ]; do sleep 0.1; done; "
+    "head -c 60000000 /dev/zero >big 2>/dev/null; size=$(wc -c <big); rm big; echo $size"
+)
 _began = time.monotonic()
 
 
@@ -166,7 +173,61 @@ def kvm() -> None:
     say("Its 300 lines are those of an undisturbed run.")
 
 
-SCENES = {"sleep": sleep, "kvm": kvm}
+def shared() -> None:
+    """Another user sees nothing of a job, and neither they nor a quota make its write fail unnoticed."""
+    sh("truncate -s 4G /srv/disk; mkfs.ext4 -q -O quota /srv/disk")
+    sh(f"mkdir {HOME}; mount -o loop,usrquota /srv/disk {HOME}")
+    sh(f"useradd -m other; mkdir -m 1777 {HOME}/everyone")
+    admin, other = deploy(), "runuser -u other --"
+    job = sh(f"{admin} submit --disk 200MB -- sh -c '{COUNT}' private-argument")
+    until(lambda: "private-argument" in sh("ps -eww -o args | grep '^sh -c until'", check=False))
+    manager = "busctl call org.freedesktop.systemd1 /org/freedesktop/systemd1"
+    for look in (
+        "sh -c 'cat /proc/*/cmdline'",
+        "systemctl status --full tidepool-host",
+        "systemctl status --full",
+        "systemd-cgls --full",
+        f"{manager} org.freedesktop.systemd1.Manager GetUnitProcesses s tidepool-host.service",
+        f"{manager}/unit/_2d_2eslice org.freedesktop.systemd1.Slice GetProcesses",
+    ):
+        assert "private-argument" in sh(look, check=False), look
+        assert "private-argument" not in sh(f"{other} {look}", check=False), look
+    say(f"Root sees the job's argument in six ways, and another user in none.\n{doctor('Privacy')}")
+    agent = sh("systemctl show --value -p MainPID tidepool-host")
+    assert "hidepid" not in sh(f"grep ' /proc ' /proc/{agent}/mounts | tail -n 1")
+
+    def quota(kilobytes: int) -> None:
+        limits = struct.pack("8QI4x", kilobytes, *[0] * 7, 1)
+        user, folder = int(sh("id -u tidepool")), os.open(HOME, os.O_RDONLY)
+        assert ctypes.CDLL(None).syscall(443, folder, ctypes.c_uint(0x80000800), user, limits) == 0
+
+    quota(40_000)
+    sh(f"touch {HOST}/data/work/*/scratch/tmp/go", check=False)
+    until(lambda: "lost" in sh(f"{admin} history {job}") or "succeeded" in sh(f"{admin} status {job}"))
+    quota(0)
+    sh(f"{admin} wait {job}")
+    say(sh(f"{admin} history {job}"))
+    assert sh(f"{admin} logs {job}") == "60000000"
+    say("Under a quota of 40 MB the job left, and it ended right once that was lifted.")
+    write_some = f"dd if=/dev/zero of={HOME}/everyone/$(id -un).some bs=1M count=60 conv=fsync"
+    sh(f"{other} fallocate -l 1T {HOME}/everyone/all; ! {other} sh -c '{write_some}'")
+    sh(f"runuser -u tidepool -- sh -c '{write_some}'; code=$?; rm {HOME}/everyone/*; exit $code")
+    say("With the disk filled by another user, the service's user could still write.")
+
+    sh("systemctl restart gdm; loginctl enable-linger other")
+    until(lambda: sh("pgrep -x gsd-power", check=False))
+    until(lambda: sh("systemctl is-active user@$(id -u other)", check=False) == "active")
+    sh(f"{admin} submit --disk 200MB -- sleep 10000")
+    until(lambda: "Tidepool" in sh("systemd-inhibit --list"))
+    sh("pkcheck --action-id org.freedesktop.login1.power-off --process $(pgrep -nx gsd-power)")
+    say("GNOME's login screen and a user's systemd start, and polkit still knows the active session.")
+    say(f"Failed units: {sh('systemctl --failed --no-legend') or 'none'}")
+    sh(f"tidepool host leave {HOST} --yes")
+    assert not re.search("hidepid|resgid", sh("cat /proc/mounts"))
+    say("Leaving undid both mounts' options.")
+
+
+SCENES = {"sleep": sleep, "kvm": kvm, "shared": shared}
 
 if __name__ == "__main__":
     options = dict(word.partition("=")[::2] for word in Path("/proc/cmdline").read_text().split())

@@ -91,6 +91,13 @@ def test_a_refused_fallocate_leaves_no_trace_and_still_does_not_count(small_disk
     assert output_elsewhere(world, job) == f"{150 * MIB}\n"
 
 
+def test_nor_does_that_of_a_job_whose_disk_is_overcommitted(small_disk):
+    world, disk = small_disk("size=200m")
+    job, go = waiting_job(world, disk, "fallocate -l 250MiB big; wc -c <big; rm big")
+    go.touch()
+    assert output_elsewhere(world, job) == f"{250 * MIB}\n"
+
+
 def test_a_job_that_ran_out_of_inodes_runs_again_elsewhere(small_disk):
     world, disk = small_disk("size=400m,nr_inodes=10000")
     script = "mkdir d; (cd d; seq 12000 | xargs touch 2>/dev/null); ls d | wc -l; rm -r d"

@@ -23,7 +23,7 @@ from tidepool.host.runtime import bubblewrap
 
 async def main():
     sandbox = await at_safe_point(pathlib.Path("/mnt"), "private")
-    print(doctor._privacy(open("/proc/self/mounts").read()).text, flush=True)
+    print(doctor._privacy(open("/proc/self/mounts").read(), True).text, flush=True)
     sys.stdin.readline()
     await sandbox.resume()
     print((await sandbox.next_event()).exit_code)
@@ -77,4 +77,5 @@ def test_with_hidepid_a_job_is_still_saved_and_other_users_see_nothing():
 
 
 def test_doctor_says_when_arguments_show():
-    assert "can see the arguments" in doctor._privacy("proc /proc proc rw,relatime 0 0\n").text
+    finding = doctor._privacy("proc /proc proc rw,relatime 0 0\n", is_service=True)
+    assert "can see the arguments" in finding.text and not finding.is_well

@@ -418,7 +418,7 @@ async def test_a_probe_takes_arm64_and_refuses_a_machine_whose_calls_it_does_not
 
 async def test_a_probe_refuses_a_kernel_that_is_too_old(tmp_path, monkeypatch):
     monkeypatch.setattr(process.platform, "release", lambda: "4.19.0-27-amd64")
-    with pytest.raises(TidepoolError, match=r"Linux 4\.19\.0-27-amd64\. Upgrade it to 5\.3"):
+    with pytest.raises(TidepoolError, match=r"Linux 4\.19\.0-27-amd64\. Upgrade it to 5\.5"):
         await process.ProcessRuntime().probe(tmp_path)
     monkeypatch.setattr(process.platform, "release", lambda: "5.10.0")
     await process.ProcessRuntime().probe(tmp_path)

@@ -114,6 +114,11 @@ async def test_a_job_written_for_the_process_runtime_runs_unchanged(prepare):
     assert launch.stderr.read_text() == "complaint\n"
 
 
+async def test_a_job_that_hides_an_exit_with_85_fails(prepare):
+    outcome = await finish(await prepare("sh -c 'exit 85' | cat"))
+    assert (outcome.exit_code, "pipefail" in outcome.detail) == (1, True)
+
+
 async def test_a_missing_command_cannot_start(prepare):
     outcome = await finish(await prepare(("no-such-program",)))
     assert outcome == Outcome(

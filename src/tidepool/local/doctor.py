@@ -30,6 +30,7 @@ from tidepool.net.addresses import split_address
 from tidepool.net.http import client_session
 from tidepool.net.identity import Role, tls_name
 from tidepool.net.tls import client_context
+from tidepool.node import service
 from tidepool.node.enrolment import Servers
 from tidepool.node.folder import Folder
 from tidepool.node.servers import ask_for_neighbours, ask_for_servers
@@ -58,7 +59,7 @@ async def examine_node(folder: Folder) -> AsyncIterator[Finding]:
     role = folder.identity.role
     if role is Role.HOST:
         yield await _sandbox(folder.path)
-        yield _privacy(Path("/proc/self/mounts").read_text())
+        yield _privacy(Path("/proc/self/mounts").read_text(), folder.path.absolute() == service.HOME / role)
         for finding in _ask_agent(folder):
             yield finding
     yield _disk(
@@ -115,15 +116,17 @@ async def _sandbox(folder: Path) -> Finding:
     return Finding("Sandbox", True, "A trial job ran.")
 
 
-def _privacy(mounts: str) -> Finding:
-    """Only `hidepid` hides a process's arguments. It changes the whole machine, so it is left to root."""
+def _privacy(mounts: str, is_service: bool) -> Finding:
+    """Only `hidepid` hides a process's arguments, and only root can set it."""
     options = [words[3] for words in map(str.split, mounts.splitlines()) if words[1] == "/proc"]
     if any("hidepid=" in each for each in options[-1:]):
         return Finding("Privacy", True, "/proc has hidepid, so other users cannot see jobs' processes.")
     shown = (
         "Other users of this machine can see the arguments of jobs' programs in `ps`, but not their `env`."
     )
-    return Finding("Privacy", True, f"{shown}\nTo hide them, mount /proc with hidepid: see docs/deploy.md.")
+    if is_service:
+        return Finding("Privacy", False, f"{shown}\nSee `systemctl status tidepool-privacy`.")
+    return Finding("Privacy", True, f"{shown}\nA host that joins with --service hides them.")
 
 
 def _ask_agent(folder: Folder) -> Iterator[Finding]:

@@ -17,6 +17,12 @@ USER = "tidepool"
 HOME = Path("/var/lib/tidepool")
 UNITS = Path("/etc/systemd/system")
 POLKIT_RULE = Path("/etc/polkit-1/rules.d/50-tidepool.rules")
+DBUS_POLICY = Path("/etc/dbus-1/system.d/tidepool-dbus.conf")
+HOST_HELPERS = ("tidepool-privacy.service", "tidepool-reserve.service")
+# They do not run as root, and look at their clients' or their victims' processes.
+PROCESS_READERS = tuple(
+    f"{name}.service" for name in ("polkit", "rtkit-daemon", "earlyoom", "systemd-oomd", "colord", "geoclue")
+)
 _USUAL_PROGRAM = "/usr/local/bin/tidepool"
 
 
@@ -58,7 +64,10 @@ def start_service(role: Role) -> None:
     write_file(UNITS / unit_name(role), unit_text(role).encode(), 0o644)
     if role is Role.HOST:
         _grant_hosts_rights()
+        _shield_jobs()
     _call("systemctl", "daemon-reload")
+    if role is Role.HOST:
+        _restart_process_readers()
     _call("systemctl", "enable", unit_name(role))
     _call("systemctl", "restart", unit_name(role), advice=f"See `journalctl -u {unit_name(role)}`.")
 
@@ -72,6 +81,14 @@ def remove_service(role: Role, path: Path) -> bool:
     unit.unlink()
     if role is Role.HOST:
         POLKIT_RULE.unlink(missing_ok=True)
+        for name in HOST_HELPERS:
+            if (UNITS / name).is_file():
+                _call("systemctl", "stop", name)
+        for each in _files_for_jobs():
+            each.unlink(missing_ok=True)
+            if each.parent.suffix == ".d" and each != DBUS_POLICY:
+                with suppress(OSError):  # it has the administrator's own files too
+                    each.parent.rmdir()
     _call("systemctl", "daemon-reload")
     return True
 
@@ -82,6 +99,26 @@ def _grant_hosts_rights() -> None:
         _call("usermod", "--append", "--groups", grp.getgrnam("kvm").gr_name, USER)
     if POLKIT_RULE.parent.is_dir():
         write_file(POLKIT_RULE, (files("tidepool.node") / "units" / POLKIT_RULE.name).read_bytes(), 0o644)
+
+
+def _files_for_jobs() -> list[Path]:
+    readers = (UNITS / f"{name}.d" / "50-tidepool-proc.conf" for name in PROCESS_READERS)
+    return [*(UNITS / name for name in HOST_HELPERS), DBUS_POLICY, *readers]
+
+
+def _shield_jobs() -> None:
+    """From other users' `ps`, and from their filling the disk. A unit that was masked stays so."""
+    for path in _files_for_jobs():
+        with suppress(FileExistsError):
+            path.parent.mkdir(parents=True)
+            path.parent.chmod(0o755)
+        if not path.is_symlink():
+            write_file(path, (files("tidepool.node") / "units" / path.name).read_bytes(), 0o644)
+
+
+def _restart_process_readers() -> None:
+    """A pattern matches only a unit that is loaded, so one that is not installed is no error."""
+    _call("systemctl", "try-restart", *(f"{name[:-1]}[e]" for name in PROCESS_READERS))
 
 
 def _program() -> Path:

@@ -9,8 +9,8 @@ from pathlib import Path
 from tidepool.host import memory_folders
 from tidepool.host.inputs import Inputs, Mounts
 from tidepool.host.instance.output import Spool
-from tidepool.host.runtime.host_disk import Space
 from tidepool.host.runtime.interface import Launch, Runtime, Use
+from tidepool.host.runtime.space import Space
 from tidepool.host.store_adapter import StoreAdapter
 from tidepool.host.tasks import Spawn, Tell, in_thread
 from tidepool.host.vault import VaultClient

@@ -112,6 +112,7 @@ def prepare(launch: Launch) -> None:
         environment(launch),
         MAX_PROCESSES,
         launch.limits.memory,
+        launch.limits.disk,
         _oom_score(launch),
         pattern_of(launch.spec.restart_files),
         NICE_RANGE if launch.gives_way else 0,
@@ -124,9 +125,7 @@ def prepare(launch: Launch) -> None:
         f"{package}/guest.py": (files("tidepool") / "guest.py").read_bytes(),
     } | {name: text.encode() for name, text in _ETC.items()}
     contents |= {f"machine{path}": text.encode() for path, text in machine.files(launch.limits).items()}
-    for source in files(_INIT).iterdir():
-        if source.name.endswith(".py"):
-            contents[f"init/{_INIT.replace('.', '/')}/{source.name}"] = source.read_bytes()
+    contents |= {f"init/{name}": source for name, source in init_sources().items()}
     for name, content in (contents | launch.control_files).items():
         path = launch.scratch / "control" / name
         path.parent.mkdir(parents=True, exist_ok=True)
@@ -134,6 +133,11 @@ def prepare(launch: Launch) -> None:
     (launch.scratch / "control/bin/tee").chmod(0o755)
     give_to_jobs(launch.scratch)
     give_to_jobs(launch.directory)
+
+
+def init_sources() -> dict[str, bytes]:
+    sources = (source for source in files(_INIT).iterdir() if source.name.endswith(".py"))
+    return {f"{_INIT.replace('.', '/')}/{source.name}": source.read_bytes() for source in sources}
 
 
 def give_to_jobs(folder: Path) -> None:

@@ -5,27 +5,26 @@ No kernel tells an ordinary user that another process was refused a write, so tw
 - A job runs only while the rest of its `disk` is really free. So it cannot run out alone, however suddenly.
 - A thread notes any moment at which the disk is nearly full, whoever filled it.
 
+Only `fallocate` outruns the thread. A job's own is checked first (`init/allocations.py`), XFS counts anyone
+else's, and on ext4 the service lets jobs write into the reserved blocks (`tidepool-reserve.service`).
+
 A job that ran while either did not hold is lost, and nothing that it did since is saved (rule 12).
 """
 
 import asyncio
-import os
 import threading
 import time
 from contextlib import suppress
 from math import inf
 from pathlib import Path
-from typing import NamedTuple
 
 from tidepool.host.runtime import usage
 from tidepool.host.runtime.interface import Launch, OutputPositions, SafePoint, Sandbox
+from tidepool.host.runtime.space import Allocated, Space
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.spec import GIB, Resources
 from tidepool.model.units import format_size
 
-# With less than this free, the disk may have been full between two samples. Twice as much is never offered.
-RESERVE_BYTES = 64 << 20
-RESERVE_INODES = 4096
 FASTEST_FILL_BYTES_A_SECOND = 100 * GIB  # ten times any disk's writes; `fallocate` can be faster yet
 FASTEST_MEMORY_FILL_BYTES_A_SECOND = 20 * GIB  # there even `fallocate` must find each page
 FASTEST_INODES_A_SECOND = 2_000_000
@@ -35,23 +34,8 @@ OVERCOMMIT_PAUSE_SECONDS = 10.0  # after a loss, doubled for each further one
 MOST_OVERCOMMIT_HEADROOM = GIB
 DEFAULT_DISK = Resources().disk
 FULL = "the host's disk was full"
+NO_ROOM = Outcome(Cause.LOST, detail="the host's disk had no room for its `fallocate`")
 _OWN_FAULTS = (Cause.DISK_LIMIT, Cause.TOO_LARGE, Cause.MEMORY_LIMIT)
-
-
-class Space(NamedTuple):
-    free: int  # bytes
-    inodes: int | None  # None if the file system makes them as it goes
-
-    @classmethod
-    def of(cls, path: Path) -> "Space":
-        space = os.statvfs(path)
-        return cls(space.f_bavail * space.f_frsize, space.f_favail if space.f_files else None)
-
-    def beyond(self, reserves: int) -> int:
-        """The bytes that are free above that many reserves. Negative if either kind is short."""
-        if self.inodes is not None and self.inodes < reserves * RESERVE_INODES:
-            return -1
-        return self.free - reserves * RESERVE_BYTES
 
 
 class HostDisk:
@@ -75,6 +59,8 @@ class HostDisk:
         self._overcommit_pause = OVERCOMMIT_PAUSE_SECONDS
         self._guarded: frozenset[GuardedSandbox] = frozenset()  # replaced whole, as the thread reads it
         self._stop_sampling = threading.Event()
+        self._allocated: Allocated | None = None
+        self._latest = (0, 0)  # a mark of `_allocated`, and what could be taken just after it
 
     def usable(self, stored: int) -> tuple[int, int]:
         """What jobs and copies could really take in all, and how much more is offered without being free."""
@@ -89,6 +75,7 @@ class HostDisk:
         guarded = GuardedSandbox(self, sandbox, launch)
         was_idle, self._guarded = not self._guarded, self._guarded | {guarded}
         if was_idle:
+            self._allocated = None
             self._stop_sampling = threading.Event()
             threading.Thread(target=self._keep_sampling, args=(self._stop_sampling,), daemon=True).start()
         return guarded
@@ -116,10 +103,13 @@ class HostDisk:
             detail = f"the host's disk has only {format_size(free)} free, too little for the job's `disk`"
         else:
             return None
+        self.pause_overcommit()
+        return Outcome(Cause.LOST, detail=detail)
+
+    def pause_overcommit(self) -> None:
         if (now := time.monotonic()) >= self._overcommit_at:
             self._overcommit_at = now + self._overcommit_pause
             self._overcommit_pause *= 2
-        return Outcome(Cause.LOST, detail=detail)
 
     def _is_in_doubt(self, guarded: "GuardedSandbox", free: int) -> bool:
         launch = guarded.launch
@@ -134,8 +124,11 @@ class HostDisk:
         return min(rest, used, MOST_OVERCOMMIT_HEADROOM) if self._is_overcommitted(launch) else rest
 
     def _sample(self) -> Space:
-        guarded, space = self._guarded, Space.of(self._folder)
-        if space.beyond(1) < 0:
+        guarded, earlier, (mark, spare) = self._guarded, self._allocated, self._latest
+        allocated = earlier or Allocated(self._folder)
+        now, space = allocated.mark(), Space.of(self._folder)
+        self._latest, self._allocated = (now, space.beyond(1)), allocated
+        if space.beyond(1) < 0 or (earlier and earlier.since(mark) > max(spare, 0)):
             for each in guarded:
                 each.saw_full_disk = True
         return space
@@ -179,6 +172,8 @@ class GuardedSandbox:
         event = await self._sandbox.next_event()
         if isinstance(event, SafePoint) or event.cause in _OWN_FAULTS:
             return event
+        if event == NO_ROOM:
+            self._disk.pause_overcommit()
         await self._check()
         self._watching.cancel()
         return self._verdict or event

@@ -20,7 +20,7 @@ from tidepool.model.job import Cause, Outcome
 from tidepool.model.job_paths import SOFTWARE
 from tidepool.model.spec import JobSpec
 
-OLDEST_LINUX = (5, 3)  # for pidfd_open
+OLDEST_LINUX = (5, 5)  # for seccomp to let a held call go on
 ARCHITECTURES = ("x86_64", "aarch64")  # whose system calls the sandbox knows by number
 APPARMOR_SWITCH = Path("/proc/sys/kernel/apparmor_restrict_unprivileged_userns")
 APPARMOR_FIX = (
@@ -93,7 +93,7 @@ def _check_machine(folder: Path) -> None:
             "The machine can still be a server, or submit jobs."
         )
     if tuple(map(int, re.findall(r"\d+", platform.release())[:2])) < OLDEST_LINUX:
-        raise _unfit(f"its kernel is Linux {platform.release()}. Upgrade it to 5.3 or newer.")
+        raise _unfit(f"its kernel is Linux {platform.release()}. Upgrade it to 5.5 or newer.")
     if not shutil.which("bwrap"):
         raise _unfit("bubblewrap is not installed. Install it with `sudo apt install bubblewrap`.")
     if not os.path.exists(bubblewrap.PYTHON):

@@ -11,8 +11,9 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from tidepool import linux, process_tree
-from tidepool.host.runtime import bubblewrap, machine
+from tidepool.host.runtime import bubblewrap, machine, usage
 from tidepool.host.runtime.cgroups import JobCgroup
+from tidepool.host.runtime.host_disk import NO_ROOM
 from tidepool.host.runtime.interface import Launch
 from tidepool.host.runtime.safe_points.lingering import finish_filters
 from tidepool.host.tasks import in_thread
@@ -32,6 +33,7 @@ class Run:
         self._cgroup = cgroup
         self._init_handle: int | None = None
         self.is_lingering = False  # the command has ended, but not all that it started
+        self.objection = ""  # to a checkpoint or a success, while an exit with 85 has not been answered
         self._killed = threading.Event()
         self._unfinished = ""
         self._reports, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
@@ -102,8 +104,14 @@ class Run:
         return True
 
     async def _next_report(self) -> str:
-        packet = await asyncio.get_running_loop().sock_recv(self._reports, 1024)
-        return packet.decode(errors="replace")
+        while True:
+            report = (await asyncio.get_running_loop().sock_recv(self._reports, 1024)).decode(
+                errors="replace"
+            )
+            kind, _, text = report.partition(" ")
+            if kind != "left_off":
+                return report
+            self.objection = text
 
     async def _let_filters_finish(self) -> str:
         self.is_lingering = True
@@ -144,12 +152,18 @@ class Run:
         if kind == "cannot_start":
             return Outcome(Cause.CANNOT_START, 127, detail)
         if kind == "cannot_watch":
-            return Outcome(Cause.HOST_FAULT, detail=f"the sandbox cannot watch for restart files: {detail}")
+            return Outcome(Cause.HOST_FAULT, detail=f"the sandbox cannot watch the job: {detail}")
+        if kind == "too_much":
+            return usage.over_disk_limit(int(detail), self._launch.limits.disk)
+        if kind == "no_room":
+            return NO_ROOM
         code = self._process.returncode
         if kind == "signalled" or code in (-signal.SIGTERM, -signal.SIGHUP):
             return Outcome(Cause.LOST, detail="the host signalled the whole sandbox, as a shutdown does")
         if kind == "ended" and self._unfinished and int(detail) in (0, CHECKPOINT_EXIT_CODE):
             return Outcome(Cause.EXITED, 1, self._unfinished)
+        if report == "ended 0" and self.objection:
+            return Outcome(Cause.EXITED, 1, self.objection)
         if kind == "ended":
             return _ending(int(detail), self._launch.spec.checkpoint_signal)
         if not complaint and (code < 0 or code > 128):

@@ -11,6 +11,7 @@ from tidepool.host.runtime.due_file import DueFile
 from tidepool.host.runtime.freezer import Freezer
 from tidepool.host.runtime.interface import Launch, OutputPositions, SafePoint
 from tidepool.host.runtime.run import Run
+from tidepool.host.runtime.safe_points import Declined
 from tidepool.host.runtime.safe_points.background import Background
 from tidepool.host.runtime.safe_points.gate import Gate
 from tidepool.host.runtime.signaller import RESTART, Signaller
@@ -92,6 +93,8 @@ class ProcessSandbox:
                 if await asyncio.to_thread(freezer.is_still):
                     break
         self._end(self._limits.check_host() if self._limits else None)  # or we might save half-done work
+        if run.objection:
+            raise Declined(f"{run.objection}.", positions)
         if self._launch.spec.restart_files:
             await asyncio.to_thread(gate.inspect, positions)
         return positions if self._init() == init and not run.is_lingering else None

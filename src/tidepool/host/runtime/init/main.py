@@ -7,12 +7,15 @@ A shutdown signals it along with the rest, and an out-of-memory killer picks it 
 The job cannot kill it, or pass for a sender outside the sandbox.
 """
 
-import ctypes
 import marshal
 import os
 import resource
 import signal
 import sys
+
+from tidepool.host.runtime.init import seccomp
+from tidepool.host.runtime.init.allocations import Allocations
+from tidepool.host.runtime.init.exits import Exits
 
 TYPE_CHECKING = False  # importing `typing` would slow every start
 if TYPE_CHECKING:
@@ -31,11 +34,14 @@ IOPRIO_WHO_PROCESS = 1
 IOPRIO_IDLE = 3 << 13
 KEYCTL, IOPRIO_SET = {"x86_64": (250, 251), "aarch64": (219, 30)}[os.uname().machine]
 
-libc = ctypes.CDLL(None)
-
 
 def report(message: str) -> None:
     os.write(0, message.encode(errors="replace")[:1000])
+
+
+def end(message: str) -> None:
+    report(message)
+    os._exit(0)
 
 
 def adjust_oom_score(adjustment: int) -> None:
@@ -47,9 +53,9 @@ def adjust_oom_score(adjustment: int) -> None:
 
 
 def confine(max_processes: int, memory: int) -> None:
-    libc.syscall(KEYCTL, KEYCTL_JOIN_SESSION_KEYRING, None)  # no namespace hides the owner's keyring
-    libc.syscall(IOPRIO_SET, IOPRIO_WHO_PROCESS, 0, IOPRIO_IDLE)
-    resource.setrlimit(resource.RLIMIT_NPROC, (max_processes, max_processes))
+    seccomp.libc.syscall(KEYCTL, KEYCTL_JOIN_SESSION_KEYRING, None)  # no namespace hides the owner's keyring
+    seccomp.libc.syscall(IOPRIO_SET, IOPRIO_WHO_PROCESS, 0, IOPRIO_IDLE)
+    resource.setrlimit(resource.RLIMIT_NPROC, (max_processes + 1,) * 2)  # for our listening thread
     resource.setrlimit(resource.RLIMIT_RSS, (memory // 2, memory))  # not enforced, but `sort` heeds it
     for limit in (resource.RLIMIT_CORE, resource.RLIMIT_NICE, resource.RLIMIT_RTPRIO):
         resource.setrlimit(limit, (0, 0))
@@ -104,7 +110,9 @@ def start(
                 become_job(command, environment, descriptors, nice)
         os._exit(127)
     adjust_oom_score(FIRST_VICTIM)
-    libc.prctl(PR_SET_DUMPABLE, 0, 0, 0, 0)  # or the job could trace this process and forge its reports
+    seccomp.libc.prctl(
+        PR_SET_DUMPABLE, 0, 0, 0, 0
+    )  # or the job could trace this process and forge its reports
     os.write(go_on, b"g")
     return job
 
@@ -130,7 +138,7 @@ def is_from_outside(info: signal.struct_siginfo) -> bool:
     return info.si_signo in TERMINATIONS and info.si_pid == 0
 
 
-def watch(job: int) -> str:
+def watch(job: int, exits: Exits) -> str:
     """How the job ended. A signal to this process outranks that, even if it comes a moment later."""
     code = None
     while code is None:
@@ -148,7 +156,7 @@ def watch(job: int) -> str:
             return f"signalled {number}"
     if (late := signal.sigtimedwait(TERMINATIONS, STRAGGLER_SECONDS)) and is_from_outside(late):
         return f"signalled {late.si_signo}"
-    return f"ended {code}"
+    return f"ended {exits.meant(code)}"
 
 
 def hand_on_tee_logs(is_restarting: bool) -> None:
@@ -167,21 +175,26 @@ def hand_on_tee_logs(is_restarting: bool) -> None:
 
 def main() -> None:
     with open(sys.argv[1], "rb") as file:
-        command, environment, max_processes, memory, oom_score, restart_files, nice = marshal.load(file)
+        command, environment, max_processes, memory, disk, oom_score, restart_files, nice = marshal.load(file)
     confine(max_processes, memory)
     report("ready")
     if not os.read(0, 1):
         return  # the agent died before bubblewrap had tied our life to it
     descriptors = [int(number) for number in sys.argv[2:]]
+    exits = Exits(lambda text: report(f"left_off {text}"))
+    watchers: list[seccomp.Watcher] = [exits, Allocations(disk, end)]
     if restart_files:
         from tidepool.host.runtime.init.restart_files import Server
 
-        server = Server(descriptors.pop(), restart_files)
+        server = Server(descriptors.pop(), restart_files, watchers)
         job = start(command, environment, descriptors, oom_score, nice, server.install_filter)
         server.start()
     else:
+        try:
+            seccomp.listen(watchers)
+        except OSError as error:
+            end(f"cannot_watch {error.strerror}")
         job = start(command, environment, descriptors, oom_score, nice, int)
-    ending = watch(job)
+    ending = watch(job, exits)
     hand_on_tee_logs(ending == RESTART)
-    report(ending)
-    os._exit(0)
+    end(ending)

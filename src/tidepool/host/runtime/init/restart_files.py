@@ -17,50 +17,52 @@ import stat
 import struct
 import threading
 
+from tidepool.host.runtime.init import seccomp
+from tidepool.host.runtime.init.seccomp import (
+    ALLOW,
+    IF_ABOVE,
+    IF_ANY_BIT,
+    IF_AT_LEAST,
+    LOAD,
+    NATIVE,
+    NOTIFY,
+    libc,
+    step,
+)
+
 FIRST, LAST = 900, 963  # the descriptors for restart files, which are below the limit of `select`
 CROWDED = 800  # a process with so many open might be given one of those at the same moment
 WORK = b"/work/"
 _AT_FDCWD = -100
-_SECCOMP, _ARCHITECTURE, _CALLS = {
-    "x86_64": (
-        317,
-        0xC000003E,
-        {2: "open", 85: "creat", 257: "openat", 3: "close", 82: "rename", 264: "renameat", 316: "renameat2"},
-    ),
-    "aarch64": (277, 0xC00000B7, {56: "openat", 57: "close", 38: "renameat", 276: "renameat2"}),
+_CALLS = {
+    "x86_64": {
+        2: "open",
+        85: "creat",
+        257: "openat",
+        3: "close",
+        82: "rename",
+        264: "renameat",
+        316: "renameat2",
+    },
+    "aarch64": {56: "openat", 57: "close", 38: "renameat", 276: "renameat2"},
 }[os.uname().machine]
-_SET_MODE_FILTER = 1
-_SPEC_ALLOW, _NEW_LISTENER, _WAIT_KILLABLE = 4, 8, 32  # once a call has been taken up, no signal repeats it
-_LOAD, _IF_EQUAL, _IF_ABOVE, _IF_AT_LEAST, _IF_ANY_BIT, _RETURN = 0x20, 0x15, 0x25, 0x35, 0x45, 0x06
-_ALLOW, _NOTIFY = 0x7FFF0000, 0x7FC00000
-_RECEIVE, _SEND, _ADD_DESCRIPTOR = 0xC0502100, 0xC0182101, 0x40182103
-_CONTINUE, _SET_NUMBER = 1, 1
-_NOTIFICATION = struct.Struct("QIIiIQ6Q")
-
-libc = ctypes.CDLL(None, use_errno=True)
+_ADD_DESCRIPTOR = 0x40182103
+_SET_NUMBER = 1
 
 
-def _install(to_server: socket.socket) -> None:
+def _install(to_server: socket.socket, watchers: "list[seccomp.Watcher]") -> None:
     """For this process and all its descendants."""
-    code = _step(_LOAD, 4) + _step(_IF_EQUAL, _ARCHITECTURE, 1, 0) + _step(_RETURN, _ALLOW) + _step(_LOAD, 0)
+    rules = {}
     for number, name in _CALLS.items():
-        rule = _step(_RETURN, _NOTIFY) + _step(_RETURN, _ALLOW)
+        rule = NOTIFY + ALLOW
         if name == "close":
-            rule = _step(_LOAD, 16) + _step(_IF_AT_LEAST, FIRST, 0, 2) + _step(_IF_ABOVE, LAST, 1, 0) + rule
+            rule = step(LOAD, 16) + step(IF_AT_LEAST, FIRST, 0, 2) + step(IF_ABOVE, LAST, 1, 0) + rule
         elif name in ("open", "openat"):
-            rule = _step(_LOAD, 24 if name == "open" else 32) + _step(_IF_ANY_BIT, os.O_ACCMODE, 0, 1) + rule
-        code += _step(_IF_EQUAL, number, 0, len(rule) // 8) + rule
-    steps = ctypes.create_string_buffer(code := code + _step(_RETURN, _ALLOW))
-    program = struct.pack("HP", len(code) // 8, ctypes.addressof(steps))
-    listener = libc.syscall(_SECCOMP, _SET_MODE_FILTER, _SPEC_ALLOW | _NEW_LISTENER | _WAIT_KILLABLE, program)
-    if listener < 0:
-        raise OSError(ctypes.get_errno(), f"seccomp is refused: {os.strerror(ctypes.get_errno())}")
+            rule = step(LOAD, 24 if name == "open" else 32) + step(IF_ANY_BIT, os.O_ACCMODE, 0, 1) + rule
+        rules[number] = rule
+    listener = seccomp.install([{NATIVE: rules}, *(watcher.rules for watcher in watchers)])
     socket.send_fds(to_server, [b"l"], [listener])
     os.close(listener)
-
-
-def _step(operation: int, operand: int, skip_if: int = 0, skip_unless: int = 0) -> bytes:
-    return struct.pack("HBBI", operation, skip_if, skip_unless, operand)
 
 
 class Server:
@@ -69,7 +71,8 @@ class Server:
     It is `began`, `finished`, or `redirected` for a close that leaves the file open under another number.
     """
 
-    def __init__(self, agent: int, pattern: bytes) -> None:
+    def __init__(self, agent: int, pattern: bytes, watchers: "list[seccomp.Watcher]") -> None:
+        self._watchers = watchers
         self._from_job, self._to_server = socket.socketpair()
         self._agent = agent
         self._pattern = re.compile(pattern, re.DOTALL)
@@ -79,7 +82,7 @@ class Server:
 
     def install_filter(self) -> None:
         """In the job's first process."""
-        _install(self._to_server)
+        _install(self._to_server, self._watchers)
 
     def start(self) -> None:
         self._to_server.close()
@@ -117,14 +120,13 @@ class Server:
             pass
 
     def _receive(self) -> None:
-        notification = bytearray(_NOTIFICATION.size)
-        try:
-            fcntl.ioctl(self._listener, _RECEIVE, notification)
-        except FileNotFoundError:  # a signal has called it off
+        if not (notification := seccomp.receive(self._listener)):
             return
-        call, thread, _, number, _, _, *arguments = _NOTIFICATION.unpack(notification)
+        call, thread, architecture, number, arguments = notification
+        seccomp.show(self._watchers, notification)
+        is_ours = architecture == NATIVE and number in _CALLS
         try:
-            is_taken = self._take(call, thread, _CALLS[number], *arguments)
+            is_taken = is_ours and self._take(call, thread, _CALLS[number], *arguments)
         except OSError:  # the kernel will give the job the error that it deserves
             is_taken = False
         if not is_taken:
@@ -212,9 +214,7 @@ class Server:
         os.write(self._agent, b"%s %d %d %d %d %s" % (kind, call, thread, number, replaces, path))
 
     def _respond(self, call: int, result: "int | None") -> None:
-        """With no result, the kernel carries the call out."""
-        response = struct.pack("QqiI", call, result or 0, 0, _CONTINUE if result is None else 0)
-        libc.ioctl(self._listener, ctypes.c_ulong(_SEND), response)  # it fails only if the thread has died
+        seccomp.respond(self._listener, call, result)
 
 
 def _path(thread: int, folder: int, address: int) -> bytes:

@@ -10,6 +10,7 @@ import re
 import socket
 import string
 import subprocess
+import sys
 import threading
 import time
 from pathlib import Path
@@ -136,9 +137,12 @@ def take_new_identity() -> None:
     Path("/proc/sys/kernel/ns_last_pid").write_text(str(300 + int.from_bytes(os.urandom(4), "big") % 32000))
 
 
-def run_job(order: "dict[str, Any]", stdout: int, stderr: int, carriers: "set[int]") -> "list[object]":
+def run_job(
+    order: "dict[str, Any]", stdout: int, stderr: int, carriers: "set[int]", exits: Any
+) -> "list[object]":
     """How it ended, as a kind and its particulars."""
     take_new_identity()
+    exits.forget()
     try:
         job = subprocess.Popen(
             order["command"],
@@ -156,7 +160,20 @@ def run_job(order: "dict[str, Any]", stdout: int, stderr: int, carriers: "set[in
         return ["cannot_start", f"cannot run {order['command'][0]!r}: {error.strerror}"]
     code = wait_for(job.pid, carriers)
     subprocess.run(["/bin/sh", "-c", "kill -KILL -1 2>/dev/null"], user=JOB_USER, check=False)
-    return ["out_of_memory"] if code is None or ran_out_of_memory() else ["exited", code]
+    if code is None or ran_out_of_memory():
+        return ["out_of_memory"]
+    return (
+        ["left_off", exits.objection()] if code == 0 and exits.objection() else ["exited", exits.meant(code)]
+    )
+
+
+def watch_exits() -> Any:
+    sys.path.append("/run/tidepool/python")
+    from tidepool.host.runtime.init.exits import Exits
+    from tidepool.host.runtime.init.seccomp import listen
+
+    listen([exits := Exits()])
+    return exits
 
 
 def wait_for(job: int, carriers: "set[int]") -> "int | None":
@@ -191,8 +208,9 @@ def live(status: int) -> "list[object]":
     answer_offers()
     ctypes.CDLL(None).mlockall(LOCK_WHAT_IS_TOUCHED)  # so that we can still act when memory runs out
     (stdout, first), (stderr, second) = carry("stdout"), carry("stderr")
+    exits, carriers = watch_exits(), {first.pid, second.pid}
     report(status, ["started"])
-    while (ending := run_job(order, stdout, stderr, {first.pid, second.pid})) == ["exited", RESTART_CODE]:
+    while (ending := run_job(order, stdout, stderr, carriers, exits)) == ["exited", RESTART_CODE]:
         pass
     for pipe, carrier in ((stdout, first), (stderr, second)):
         os.close(pipe)

@@ -181,6 +181,8 @@ def guests_ending() -> "Ending | None":
     kind, *particulars = json.loads(lines[-1] if lines else '["booting"]')
     if kind == "cannot_start":
         return "cannot_start", 127, particulars[0]
+    if kind == "left_off":
+        return "exited", 1, particulars[0]
     if kind == "out_of_memory":
         return "exited", 137, f"the guest ran out of its {os.path.getsize('memory') // MIB} MB of memory"
     if kind != "exited":

@@ -85,7 +85,7 @@ def monitors_launch(launch: Launch, salvage: bool = False, command: list[str] | 
         ),
         "orders/tidepool/python/tidepool/__init__.py": b"",
         "orders/tidepool/python/tidepool/guest.py": (files("tidepool") / "guest.py").read_bytes(),
-    }
+    } | {f"orders/tidepool/python/{name}": source for name, source in bubblewrap.init_sources().items()}
     monitor = (f"{bubblewrap.CONTROL}/monitor.py", f"{bubblewrap.CONTROL}/monitor.json")
     return dataclasses.replace(
         launch,

@@ -1,0 +1,86 @@
+"""A job never succeeds, and is never saved, while one of its programs has left off with exit code 85."""
+
+import shutil
+import subprocess
+
+import pytest
+
+from tidepool.host.runtime.interface import SafePoint
+from tidepool.host.runtime.safe_points import Declined
+from tidepool.model.job import Cause, Outcome
+
+SUCCESS = Outcome(Cause.EXITED, 0)
+STEP = "sh -c 'sleep 0.3; echo >>steps; [ $(wc -l <steps) = 3 ] || exit 85; echo whole'"
+BOTH_FILTERS = pytest.mark.parametrize(
+    "options", [{}, {"restart_files": ("*.cpt",)}], ids=["plain", "restart"]
+)
+# Its timer's handler is set without SA_RESTART, so it calls off many an exit that is being handed over.
+TIMED = """
+#include <signal.h>
+#include <sys/time.h>
+static void tick(int number) {}
+int main(void) {
+    sigaction(SIGALRM, &(struct sigaction){.sa_handler = tick}, 0);
+    setitimer(ITIMER_REAL, &(struct itimerval){{0, 50}, {0, 50}}, 0);
+    return 85;
+}
+"""
+
+
+@BOTH_FILTERS
+@pytest.mark.parametrize(
+    "script",
+    [
+        f"{STEP} | tee log",
+        f"{STEP}; echo tidied",
+        f"{STEP} & wait",
+        f"{STEP}; {STEP}; true",
+        f"CASE=a {STEP}; CASE=b {STEP} || CASE=b {STEP}",
+        "(exit 85) | cat; (sleep 0.1)",
+        "python3 -c 'import os; os._exit(256 + 85)' | cat",
+        "python3 -c 'import os, subprocess, sys; subprocess.run(sys.argv[1:])' sh -c 'exit 85'",
+    ],
+)
+async def test_a_job_that_hides_the_code_fails_and_names_the_fix(start, script, options):
+    outcome = await (await start(script, **options)).finish()
+    assert (outcome.cause, outcome.exit_code, "pipefail" in outcome.detail) == (Cause.EXITED, 1, True)
+
+
+@BOTH_FILTERS
+@pytest.mark.parametrize(
+    "script",
+    [
+        f"set -o pipefail; {STEP} | cat",
+        f"{STEP}; code=$?; sleep 0.05; exit $code",
+        f"until {STEP}; do :; done",
+        "TIDEPOOL_OWN_85=1 sh -c 'exit 85' || echo whole",
+        "sh -c 'exit 84'; sh -c 'exit 86'; echo whole",
+    ],
+)
+async def test_a_job_that_deals_with_the_code_ends_right(start, script, options):
+    job = await start(["bash", "-c", script], **options)
+    assert (await job.finish(), job.stdout) == (SUCCESS, "whole\n")
+
+
+async def test_its_own_failure_keeps_its_code(start):
+    assert await (await start(f"{STEP} || exit 3")).finish() == Outcome(Cause.EXITED, 3)
+
+
+async def test_what_builds_on_half_done_work_is_not_saved(start):
+    job = await start(f'{STEP}; cat "$TIDEPOOL_SAFE_POINT"')
+    await job.reach_safe_point()
+    with pytest.raises(Declined, match="exited with 85"):
+        await job.sandbox.freeze()
+
+
+@pytest.mark.skipif(not shutil.which("cc"), reason="needs a C compiler")
+async def test_a_signal_during_the_exit_changes_nothing(start, tmp_path):
+    (work := tmp_path / "work").mkdir()
+    subprocess.run(["cc", "-xc", "-", "-o", work / "timed"], input=TIMED.encode(), check=True)
+    job = await start(["./timed"], work=work)
+    for _ in range(20):
+        assert await job.sandbox.next_event() == SafePoint(exited=True)
+        await job.sandbox.resume()
+    await job.sandbox.kill()
+    for _ in range(5):
+        assert (await (await start("./timed | cat", work=work)).finish()).exit_code == 1

@@ -1,0 +1,59 @@
+"""A write that the host refused is noticed, though it leaves no trace. `drills.desktop` has a real quota."""
+
+import os
+import subprocess
+
+import pytest
+
+from tidepool.host.runtime import host_disk, space
+from tidepool.model.job import Cause, Outcome
+
+MIB = 1 << 20
+WAIT = 'cat "$TIDEPOOL_SAFE_POINT"'
+
+
+@pytest.mark.parametrize("options", [{}, {"restart_files": ("*.cpt",)}], ids=["plain", "restart"])
+async def test_an_fallocate_above_the_limit_holds_the_job_and_takes_nothing(start, options):
+    job = await start("fallocate -l 1000T big; rm big", **options)
+    assert (await job.finish()).cause is Cause.DISK_LIMIT
+    assert (job.work / "big").stat().st_blocks == 0
+
+
+async def test_one_that_fits_or_punches_a_hole_is_carried_out(start):
+    job = await start("fallocate -l 70MiB big && fallocate -p -l 5GiB big && wc -c <big", disk=100 * MIB)
+    assert (await job.finish(), job.stdout) == (Outcome(Cause.EXITED, 0), f"{70 * MIB}\n")
+
+
+@pytest.mark.parametrize("kind", [0, 1], ids=["user", "group"])
+@pytest.mark.parametrize(
+    "quota",
+    [(1 << 20, 0, 1000 * MIB, 0, 0, 9), (0, 1 << 20, 1000 * MIB, 0, 0, 9), (0, 0, 0, 5000, 0, 4000)],
+    ids=["hard", "soft", "inodes"],
+)
+async def test_a_job_near_a_quota_is_lost(start, tmp_path, monkeypatch, kind, quota):
+    job = await start(WAIT, disk=10 * MIB)
+    disk = host_disk.HostDisk(tmp_path)
+    job.sandbox = disk.guard(job.sandbox, job.launch)
+    await job.reach_safe_point()
+    monkeypatch.setattr(space, "_quota", lambda folder, asked, owner: quota if asked == kind else None)
+    assert (await job.finish()).cause is Cause.LOST
+    assert space.Space.of(tmp_path).beyond(1) < 0
+
+
+@pytest.mark.parametrize("share, cause", [(1.0, Cause.LOST), (0.5, Cause.EXITED)])
+async def test_xfs_that_was_filled_between_two_looks_loses_the_job(
+    start, mount, tmp_path, monkeypatch, share, cause
+):
+    with (tmp_path / "image").open("wb") as image:
+        image.truncate(2 << 30)
+    if subprocess.run(["sh", "-c", 'PATH=$PATH:/usr/sbin mkfs.xfs -q "$0"', image.name]).returncode:
+        pytest.skip("needs mkfs.xfs")
+    folder = mount(tmp_path / "xfs", "-o", "loop", image.name)
+    monkeypatch.setattr(host_disk, "SAMPLE_SECONDS", (60, 60))
+    job = await start(WAIT, disk=10 * MIB)
+    job.sandbox = host_disk.HostDisk(folder).guard(job.sandbox, job.launch)
+    await job.reach_safe_point()
+    with (folder / "owners").open("wb") as file:
+        os.posix_fallocate(file.fileno(), 0, int(share * (space.Space.of(folder).free - 8 * MIB)))
+        file.truncate(0)
+    assert (await job.finish()).cause is cause
