@@ -106,7 +106,7 @@ All 4,418 jobs were read and right, and the run passed [the history checker](../
 in bold: the tail of restores, the servers' peaks of CPU, and one uplink's budget as its broker returned.
 
 `hour.toml` has the reference pool's 4,000 hosts, as real agents, and keeps 2,000 sandboxed jobs of 32 MB running, with ten times its
-churn and a tenth of its link rates. Timeouts are at their defaults. It ran [on many machines](../docs/drills.md#on-many-machines): 80 AMD EPYC VMs
+churn and a tenth of its link rates. Timeouts are at their defaults. It ran [on many machines](../drills/README.md#on-many-machines): 80 AMD EPYC VMs
 with 239 cores, of which each broker had four. Their traffic is tunnelled and their speeds vary.
 
 - Each lab had a machine, capped at its link; the lab of 300 that loses power had three, with a third each. Hosts' links were not capped.

@@ -30,4 +30,4 @@ No one interface serves every runtime, so we tried each. A job of 2 cores and 51
 - **Java's heap is 70%,** not the 25% of a container, since programs that ran in 0.3.0 with a large heap must go on running. Java says on stderr that it has picked the options up.
 - **A preloaded library** could answer the system calls too, but it is native code for each architecture, and static programs escape it.
 
-`python -m drills.programs drills/runtimes/*` runs R, Java, `multiprocessing` and MPI on their defaults through host losses. [jobs.md](../docs/jobs.md#real-programs) has the results.
+`python -m drills.programs drills/runtimes/*` runs R, Java, `multiprocessing` and MPI on their defaults through host losses. [real-programs.md](real-programs.md) has the results.

@@ -1,6 +1,6 @@
 """Runs a scenario's jobs and the witness against a pool that is already up, on machines of its own.
 
-Breaking that pool is up to you. docs/drills.md says how to add your faults and surveys to the record.
+Breaking that pool is up to you. drills/README.md says how to add your faults and surveys to the record.
 """
 
 import asyncio
