@@ -79,10 +79,12 @@ def test_slices_count_each_hour_once_and_agree_with_a_whole_run():
     assert len(sliced["hours"]) == 10
     for figure in ("kept_hours", "unfinished", "goodput_percent", "saves"):
         assert sliced[figure] == pytest.approx(whole[figure], rel=0.1)
-    for part in (Part.PAUSES, Part.CPU):  # a slice has jobs of its own, and so other starts and ends
-        assert sliced["lost_percent_by_part"][part] == pytest.approx(
-            whole["lost_percent_by_part"][part], rel=0.1
+    for part in Part:  # a slice draws jobs of its own, so their starts and ends are compared job for job
+        ours, theirs = (
+            run["lost_percent_by_part"][part] / (run["jobs"] if part is Part.ENDS else 1)
+            for run in (sliced, whole)
         )
+        assert ours == pytest.approx(theirs, rel=0.1), part
     assert sliced["lost_percent"] == pytest.approx(sum(sliced["lost_percent_by_part"].values()), rel=0.1)
 
 
