@@ -11,6 +11,7 @@ from drills.scenario import ON_VAULTS, Action
 
 STALL_SECONDS = 5.0
 _TAKES_EFFECT_SECONDS = 0.3  # a fault is recorded just before it is imposed
+_IMPOSED_SECONDS = 5.0  # at the latest, on a starved machine. A later grant is a grant to a dead host.
 _AFTERMATH_SECONDS = 5.0  # a host that has just returned may not have been heard from yet
 _NOTICED_SECONDS = 2.0  # a shorter silence is no reason to give a host up
 KEPT_SECONDS = 300.0  # for which a cut-off campus keeps its jobs
@@ -113,7 +114,8 @@ def _explains(run: Evidence, fault: Outage, instance: Json) -> bool:
     """A fault that ends instances does, if it came in this one's life. Any other must be recent."""
     ended = instance["ended_at"]
     # A death is recorded before it is imposed, and whatever is granted to that host meanwhile dies too.
-    began_before = fault.ends if fault.action in DEATHS else fault.begins
+    imposed_by = min(fault.ends, fault.begins + _IMPOSED_SECONDS)
+    began_before = imposed_by if fault.action in DEATHS else fault.begins
     is_in_its_life = instance["started_at"] < began_before and fault.begins <= ended
     if fault.action in (*DEATHS, Action.RECLAIM) and is_in_its_life:
         return True

@@ -33,6 +33,8 @@ _WANTED = {
     "promises-signals": ["jobs signalled from outside"],
     "promises-frozen": ["saves held up in flight"],
     "promises-delayed": ["saves held up in flight"],
+    "promises-relays": ["saves in flight at a holder's death"],
+    "promises-bases": ["restores from a save after both holders were wiped"],
     "promises-holds": ["holds"],
     "promises-resume": ["cancelled jobs resumed"],
     "promises-decay": ["restores of a job with a damaged copy"],
@@ -50,6 +52,8 @@ def reached(run: Evidence) -> dict[str, int]:
         "drafts saved after their runner's death": sum(_rescues(run)),
         "restores on a holder": sum(_restores_on_holders(run)),
         "saves held up in flight": sum(_held_up(run)),
+        "saves in flight at a holder's death": sum(_past_a_holders_death(run)),
+        "restores from a save after both holders were wiped": sum(_restores_after_wipes(run)),
         "cancelled jobs resumed": len(run.every(Resumed)),
         "holds": len(run.every(Hold)),
         "restores of a job with a damaged copy": sum(_restores_past_damage(run)),
@@ -85,12 +89,36 @@ def _gaps(run: Evidence) -> Iterator[bool]:
             yield is_close and other.view["saved_checkpoint"] > one.view["saved_checkpoint"] + 1
 
 
-def _held_up(run: Evidence) -> Iterator[bool]:
-    """For long enough that the work at risk would be seen to be wrong, if it were counted from the commit."""
+def _saves(run: Evidence) -> Iterator[tuple[str, float, float]]:
+    """Each one's job, and the times of its safe point and of its commit."""
     for job, statuses in run.statuses.items():
         steps = run.steps(job)
         for place, saved_at in {(heads_of(each.view)[0][0], each.view["saved_at"]) for each in statuses}:
-            yield place in steps and (saved_at or 0) > steps[place] + STALL_SECONDS + 1
+            if place in steps and saved_at:
+                yield job, steps[place], saved_at
+
+
+def _held_up(run: Evidence) -> Iterator[bool]:
+    """For long enough that the work at risk would be seen to be wrong, if it were counted from the commit."""
+    return (committed > taken + STALL_SECONDS + 1 for _, taken, committed in _saves(run))
+
+
+def _holders_at(run: Evidence, job: str, moment: float) -> set[str]:
+    views = [each.view for each in run.statuses.get(job, ()) if each.at <= moment]
+    return {holder["host"] for holder in views[-1]["holders"]} if views else set()
+
+
+def _past_a_holders_death(run: Evidence) -> Iterator[bool]:
+    for job, taken, committed in _saves(run):
+        deaths = (each for each in run.outages if each.action in DEATHS and taken < each.begins < committed)
+        yield any(_holders_at(run, job, each.begins).intersection(each.nodes) for each in deaths)
+
+
+def _restores_after_wipes(run: Evidence) -> Iterator[bool]:
+    for wipe in (each for each in run.outages if each.action is Action.WIPE):
+        for job, instances in run.instances.items():
+            if len(_holders_at(run, job, wipe.begins).intersection(wipe.nodes)) >= 2:
+                yield any(each["started_at"] > wipe.begins and each["resumed_from"] for each in instances)
 
 
 def _restores_past_damage(run: Evidence) -> Iterator[bool]:

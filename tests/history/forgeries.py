@@ -266,6 +266,8 @@ FORGERIES = {
         called("promises-deposed"),
         called("promises-rescues") | rescue(saved_at=5),
         called("promises-large-copies") | copy_on("b2"),
+        called("promises-relays"),
+        called("promises-bases"),
         UPKEEP | drained("b2"),
         UPKEEP | {"backup": None},
         UPKEEP | {"leader returns": None},

@@ -1,5 +1,7 @@
 """The history checker passes sound records, and catches each forgery."""
 
+from dataclasses import replace
+
 import pytest
 from click.testing import CliRunner
 from msgspec import json, structs
@@ -188,3 +190,9 @@ def test_an_instance_that_was_granted_while_its_host_was_being_killed_dies_too(r
     changes = {"runner dies": fault(0.8, Action.KILL, "a1")}
     changes["runner returns"] = fault(returned_at, Action.KILL, "a1", begins=False)
     assert is_sound != any(disruption.no_healthy_job_is_interrupted(evidence(changes)))
+
+
+def test_a_death_does_not_explain_the_late_loss_of_an_instance_granted_long_after_it():
+    run = evidence({"runner dies": fault(-10, Action.KILL, "a1")})
+    (death,) = run.outages_of("a1")
+    assert not disruption._explains(run, replace(death, ends=1.1), run.instances["1"][0] | {"ended_at": 60})
