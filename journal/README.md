@@ -9,6 +9,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | Shape | [shape](shape.md) | A broker, a controller for each campus, and hosts that report states |
 | | [what-counts-as-saved](what-counts-as-saved.md) | Two holders, output with its checkpoint, and when a copy may go |
 | | [work-at-risk](work-at-risk.md) | Dating a safe point without comparing clocks |
+| | [manual](manual.md) | How the manual is arranged, and which names stay on the wire |
 | | [identity](identity.md) | Certificates and enrolment |
 | | [looking-after](looking-after.md) | Renewal, drains, backups and upgrades |
 | Broker | [broker-core](broker-core.md), [fair-share](fair-share.md) | The state machine, and whose job starts next |
