@@ -42,6 +42,14 @@ version, and so told the real brokers that they were revoked. A doubted ledger n
 had called, and a ledger from before any controller had joined needed nobody. Now a controller that has met no host must bring hosts, and nobody
 vouches by absence. Clients carry a stamp too, since an idle pool's hosts hear of no queued job. If every witness is off or as old, nothing can tell.
 
+**Timeouts were the remaining hole.** The ledger was believed 1.5 s after any one controller and 3 s after any one host, and an idle host knew of no write at all.
+- *Wait for every enrolled node.* One retired desktop would block every restart.
+- *Wait for those that were in touch.* Chosen. For each campus the ledger keeps its controller and a count of hosts, changed only when it moves by a tenth and never
+  while in doubt. All those controllers must answer, and more than half of the hosts. Hosts get the latest stamp on a heartbeat's answer, once a minute at most.
+  A failover reads no disk, so it waits for nobody. The price: if a power cut leaves most desktops off, new jobs wait for them or for `broker recover`.
+
+**A wrong guess:** that a controller which has met a host is a survivor. It may have met one old host of this very ledger, so the ledger remembers who restarted.
+
 **Clients' stamps then let a rehearsed restore halt the live pool:** one command sent to each was enough. A recovered broker with no controller now
 gives clients no stamp. A stamp from a later recovery looks the same whether that was a rehearsal or this ledger is from before a real one, so only its
 client is refused. That client still loses no job, and any controller or host still halts the pool.

@@ -6,6 +6,7 @@ from tests.broker_core.harness import Pool, commit, refused
 from tidepool.broker.backup.restore import _recovered
 from tidepool.model import site_messages as site
 from tidepool.model.errors import Code
+from tidepool.model.fleet import HostState
 from tidepool.model.job import JobState
 from tidepool.model.views import JoinGrant, Role, UserRequest
 
@@ -122,7 +123,8 @@ def test_controllers_that_started_from_disk_too_do_not_vouch_without_a_host():
     pool = Pool()
     start_from_disk_with_new_controllers(pool)
     assert "needs a host" in refused(Code.UNAVAILABLE, pool.submit)
-    pool.report("north", "north-a1")
+    pool.report("north", *(f"north-{lab}{number}" for lab in "abc" for number in "12"))
+    pool.report("south", "south-a1")
     pool.wait(1)
     refused(Code.UNAVAILABLE, pool.submit)
     pool.wait(3)
@@ -137,3 +139,61 @@ def test_a_ledger_from_before_any_controller_joined_does_not_vouch_for_itself():
     pool.core.trust.begin(copied=False)
     pool.wait(60)
     refused(Code.UNAVAILABLE, pool.submit)
+
+
+def restart_a_running_pool(pool, *, new=(), kept_running=()):
+    pool.wait(1)
+    stamp = pool.core.stamp()
+    pool.restart()
+    pool.core.trust.begin(copied=False)
+    for campus in (*new, *kept_running):
+        hello = site.SiteHello(f"{campus}:1", stamp, is_new=campus in new)
+        pool.links[campus] = pool.core.sites.connect(f"{campus}-site", hello)
+    pool.wait(60)
+
+
+@pytest.mark.parametrize("way_out", ["it returns", "it is revoked", "the administrator's word"])
+def test_every_controller_that_served_is_heard_however_long_that_takes(way_out):
+    pool = Pool()
+    restart_a_running_pool(pool, kept_running=["north"])
+    pool.report("north", "north-a1")
+    pool.report("south", "south-a1")
+    pool.wait(3600)
+    restart_a_running_pool(pool, kept_running=["north"])  # by now north has been given both campuses
+    assert "waits for south-site" in refused(Code.UNAVAILABLE, pool.submit)
+    if way_out == "it returns":
+        pool.connect("south")
+    elif way_out == "it is revoked":
+        pool.core.members.revoke("south-site")
+        pool.report("south", "south-a1")
+    else:
+        pool.core.trust.accept()
+    pool.wait(1)
+    assert pool.submit()
+
+
+def test_most_of_the_hosts_are_heard_if_the_controllers_started_from_disk_too():
+    pool = Pool()
+    restart_a_running_pool(pool, new=["north", "south"])
+    for _ in range(2):
+        pool.report("north", *(f"north-{lab}{number}" for lab in "abc" for number in "12"))
+        pool.connect("north", "south")  # having met hosts, they no longer call themselves new
+        pool.wait(3600)
+    assert "1 more of its hosts" in refused(Code.UNAVAILABLE, pool.submit)
+    pool.report("south", "south-a1")
+    pool.wait(1)
+    assert pool.submit()
+
+
+def test_hosts_and_controllers_that_had_left_are_not_waited_for():
+    pool = Pool()
+    pool.wait(1)
+    pool.disconnect("south")
+    pool.report("north", "north-a1", "north-a2", "north-b1", "north-b2", "north-c1", state=HostState.AWAY)
+    pool.report("south", *(f"south-{lab}{n}" for lab in "abc" for n in "12"), state=HostState.AWAY)
+    pool.wait(1)
+    pool.wait(60)
+    restart_a_running_pool(pool, new=["north"])
+    pool.report("north", "north-c2")
+    pool.wait(5)
+    assert pool.submit()

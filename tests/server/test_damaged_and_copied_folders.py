@@ -14,10 +14,12 @@ import pytest
 from tests.server.test_broker_faults import assert_refuses
 from tidepool.broker.recovery import recover
 from tidepool.client import Client
+from tidepool.host.memory import Known
 from tidepool.local.plan import new_plan, regular_fleet
 from tidepool.model.errors import TidepoolError
 from tidepool.model.spec import JobSpec
 from tidepool.model.views import Role
+from tidepool.node.checked_file import read_checked
 
 
 def flip(path, text, at, copies=None):
@@ -158,6 +160,22 @@ def test_a_host_is_heard_before_snapshots_of_every_server_take_a_job(brokers):
     pool.eventually(lambda: pool.log("broker1").count("has connected") > earlier)
     assert_refuses(pool, "broker1", "needs a host")
     pool.pool.resume(host.name)
+    pool.wait_until_it_says("broker1", "lost writes")
+
+
+def test_an_idle_host_is_the_witness_of_writes_that_concern_no_host(brokers):
+    pool = brokers(1, hosts=1)
+    (host,) = pool.pool.with_role(Role.HOST)
+    old = {name: pool.photograph(name) for name in ("broker1", *controllers(pool))}
+    pool.pool.kill(host.name)
+    with Client(pool.pool.client_file) as client:
+        client.hold(client.submit(JobSpec(("true",))))
+    memory = pool.folder(host.name).data / "known.json"
+    written = int(pool.pool.client_file.with_name(".client.toml.stamp").read_text().partition("/")[0])
+    pool.pool.start(host.name)
+    pool.eventually(lambda: memory.exists() and read_checked(memory, Known).stamp.sequence >= written)
+    roll_back_whole_disks(pool, old)
+    pool.pool.start(*old)
     pool.wait_until_it_says("broker1", "lost writes")
 
 

@@ -260,6 +260,8 @@ class ControllerLink:
                     self._greeted[line].heard()
                     if not isinstance(message, Beat | Summons):
                         self._host.obey(message)
+                    elif isinstance(message, Beat) and message.stamp:
+                        self._memory.witness(message.stamp)
         return TurnAway(line.channel.reason)
 
     def _settle_with(self, line: Line, welcome: Welcome) -> None:

@@ -91,11 +91,12 @@ class Hello(Message, frozen=True):
     streams: bool = False  # it understands `Persist` and `Transfer.in_memory`, and relays while it receives
 
 
-class Beat(Message, frozen=True):
+class Beat(Message, frozen=True, omit_defaults=True):
     """The controller answers with one of its own, if asked. Answers are a large part of its work."""
 
     next_in: float = BUSY_BEAT_SECONDS
     wants_answer: bool = True
+    stamp: Stamp | None = None  # now and then in an answer: the latest, for the host to keep
 
 
 class TransferFault(StrEnum):

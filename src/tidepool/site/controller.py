@@ -40,6 +40,7 @@ from tidepool.site.waiting_room import WaitingRoom, most_needed_first
 MANY_HOSTS = 1500  # later hosts ask for fewer answers to their beats, which are much of our work
 ORPHAN_SECONDS = 10.0  # without a broker for this long, another controller may have been given our campuses
 ONLY_ORPHAN_SECONDS = 120.0  # if there was no other, someone would first have to set one up
+STAMP_SECONDS = 60.0  # even an idle host is a witness of the ledger, at the price of a write to its disk
 CROWD_HOSTS = 20  # connecting between two checks; a healthy host may be waiting behind so many handshakes
 CLONE = (
     "Another running agent has this host's name and key. If this machine was cloned from an image, "
@@ -190,6 +191,9 @@ class ControllerCore:
         if isinstance(message, Beat):
             self._liveness.expect(session.host.name, min(IDLE_BEAT_SECONDS, message.next_in), now)
             if message.wants_answer:
+                if now >= session.stamp_due_at and session.stamp != self._stamp:
+                    session.stamp, session.stamp_due_at = self._stamp, now + STAMP_SECONDS
+                    message = Beat(stamp=self._stamp)
                 self._effects.append(ToConnection(connection, message))
         else:
             session.campus.host_said(session.host, message, now)

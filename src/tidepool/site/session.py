@@ -6,6 +6,7 @@ from typing import TypeAlias
 
 from tidepool.model.host_messages import TurnAway
 from tidepool.model.ids import Address
+from tidepool.model.job import Stamp
 from tidepool.site.campus import CampusCore
 from tidepool.site.fleet import Host
 
@@ -33,5 +34,7 @@ class Session:
     address: Address
     heard_at: float
     is_open: bool = True
+    stamp: Stamp | None = None  # the latest that it was sent on a beat
+    stamp_due_at: float = 0.0
     was_dialled: bool = False
     contested_at: float | None = None  # when another run first came under the same name

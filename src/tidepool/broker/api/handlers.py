@@ -46,6 +46,16 @@ def _step(route: Route[Q, A], step: Callable[[BrokerCore, UserName, str, Q], A])
     _serve(route, lambda call, request: call.run(lambda core, user: step(core, user, call.subject, request)))
 
 
+def _change(route: Route[Q, A], step: Callable[[BrokerCore, UserName, str, Q], A]) -> None:
+    """As `_step`, for a change to a job."""
+
+    def once_believed(core: BrokerCore, user: UserName, subject: str, request: Q) -> A:
+        core.trust.require_belief()
+        return step(core, user, subject, request)
+
+    _step(route, once_believed)
+
+
 async def _status(call: Call, query: StatusQuery) -> JobView:
     return await call.watch(
         lambda core, user: core.reports.status(user, call.subject),
@@ -137,10 +147,10 @@ _step(routes.SUBMIT_BATCH, _submit_batch)
 _step(routes.RERUN, lambda core, user, job, request: core.admission.rerun(user, job, request))
 _step(routes.EXPORT, lambda core, user, job, r: core.exports.ask(user, job, to_resume=r.to_resume))
 _step(routes.CHECKPOINTS, lambda core, user, job, q: core.exports.page(user, job, q.after, q.limit))
-_step(routes.CANCEL, lambda core, user, job, _: core.control.cancel(user, job))
-_step(routes.HOLD, lambda core, user, job, _: core.control.hold(user, job))
-_step(routes.RELEASE, lambda core, user, job, request: core.control.release(user, job, request))
-_step(routes.REMOVE, lambda core, user, job, _: core.control.remove(user, job))
+_change(routes.CANCEL, lambda core, user, job, _: core.control.cancel(user, job))
+_change(routes.HOLD, lambda core, user, job, _: core.control.hold(user, job))
+_change(routes.RELEASE, lambda core, user, job, request: core.control.release(user, job, request))
+_change(routes.REMOVE, lambda core, user, job, _: core.control.remove(user, job))
 _step(routes.SPEC, lambda core, user, job, _: core.reports.spec(user, job))
 _step(routes.HISTORY, lambda core, user, job, _: core.reports.history(user, job))
 _step(

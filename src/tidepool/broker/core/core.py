@@ -24,6 +24,7 @@ from tidepool.broker.core.survey import Surveyor
 from tidepool.broker.core.trust import LedgerTrust
 from tidepool.broker.core.uplinks import UplinkDivider
 from tidepool.broker.core.usage import Meter
+from tidepool.broker.core.witnesses import Witnesses
 from tidepool.broker.signer import Signer
 from tidepool.model.job import Stamp
 from tidepool.model.views import Role
@@ -69,7 +70,8 @@ class BrokerCore:
             outbox, jobs, queue, accounts, directory, storage, exports, clock, settings
         )
         self.control = Control(outbox, jobs, histories, directory, storage, exports)
-        trust = self.trust = LedgerTrust(outbox, accounts, members, self.control, signer, clock)
+        witnesses = Witnesses(snapshot, outbox, members, directory, assignments, clock)
+        trust = self.trust = LedgerTrust(outbox, accounts, members, self.control, witnesses, signer, clock)
         self.sites = Sites(
             outbox, members, directory, jobs, storage, dispatcher, assignments, changes, trust, clock
         )

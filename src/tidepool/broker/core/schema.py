@@ -42,6 +42,7 @@ class Table(StrEnum):
     DRAIN = "drain"  # lab or host: its campus
     USAGE = "usage"  # month/user/USER/campus or month/lab/LAB/campus: a UserUsage's or LabUsage's seconds
     POSTING = "posting"  # campus: Appointment
+    ATTENDANCE = "attendance"  # campus: Attendance
     INPUTS = "inputs"  # user/digest: Inputs
     SUBMISSION = "submission"  # id: Submission
     JOB = "job"  # id: JobRecord, or nil for a task that was removed from its array
@@ -78,12 +79,23 @@ class Review(Struct, frozen=True):
     is_covered: bool = False  # one of them had every later withdrawal
 
 
+class Attendance(Struct, frozen=True):
+    """Who was in touch on one campus."""
+
+    controller: str
+    hosts: int
+
+
 class Doubt(Struct, frozen=True):
     """Why the ledger may not be the latest."""
 
     unwitnessed: bool = False
     copied: bool = False
     review: Review | None = None
+    # While it is unwitnessed:
+    restarted: tuple[str, ...] = ()  # controllers that have started from their disks too
+    missing_controllers: tuple[str, ...] = ()
+    missing_hosts: int = 0
 
     def explain(self) -> str:
         accept = "run `tidepool broker recover DIR` on a broker"
@@ -101,10 +113,13 @@ class Doubt(Struct, frozen=True):
                 f"To go on without that, repeat any lost `revoke` as the user admin, then {accept}.{held}"
             )
         if self.unwitnessed:
+            missing = [*self.missing_controllers]
+            missing += [f"{self.missing_hosts} more of its hosts"] * bool(self.missing_hosts)
+            waits = f"It waits for {' and '.join(missing)}. " if missing else ""
             return (
                 "The ledger has just been read from disk, and takes no job until a controller has confirmed "
-                "that it is the latest. One that has just started needs a host for that. "
-                f"Start them, or {accept}."
+                f"that it is the latest. One that has just started needs a host for that. {waits}"
+                f"Start them. If they are gone, and this disk is no old snapshot, {accept}."
             )
         return ""
 

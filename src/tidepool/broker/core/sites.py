@@ -96,6 +96,7 @@ class Sites:
             self._assignments.arrive(
                 Controller(name, member.campus, hello.address, link, now, hello.can_deputise)
             )
+            self._trust.tick()
         return link
 
     def disconnect(self, link: LinkId) -> None:
@@ -131,9 +132,9 @@ class Sites:
             case Change():
                 self._changes.apply(campus, item)
             case site_messages.Directory():
-                self._trust.hear_hosts(item.hosts)
                 reported = (self._directory.report(campus, line) for line in item.hosts)
                 self._share(tuple(line for line in reported if line), but_not_with=campus)
+                self._trust.hear_hosts(campus, item.hosts)
                 self._dispatcher.wake()
             case Load():
                 self._dispatcher.take_load(campus, item)
@@ -196,6 +197,7 @@ class Sites:
                 self._share((line,))
                 if campus_is_new:
                     self._assignments.review()
+                    self._trust.tick()
             case Role.SITE:
                 if member.revoked and (controller := self._assignments.connected.get(member.name)):
                     self._close(controller.link)

@@ -2,11 +2,12 @@
 
 | After | Until | Refused meanwhile |
 |---|---|---|
-| Any start from disk | Controllers have shown their stamps, and hosts too if those are new | New jobs |
+| Any start from disk | Its controllers and most of its hosts have shown their stamps | Changes to jobs |
 | A start from a copy of a folder | An administrator has it recovered | Everything |
 | A restore or a recovery | Every controller has shown the withdrawals it lost | All but the administrator |
 """
 
+from collections import Counter
 from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -24,9 +25,11 @@ from tidepool.broker.core.recovery import SEQUENCES_PER_ERA
 from tidepool.broker.core.schema import ONLY, Doubt, Halt, Review, Snapshot, Table
 from tidepool.broker.core.settings import Clock
 from tidepool.broker.core.storage import UPLOAD_COUNTER
+from tidepool.broker.core.witnesses import Witnesses
 from tidepool.broker.signer import Signer
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import HostInfo
+from tidepool.model.ids import CampusName
 from tidepool.model.job import Stamp
 from tidepool.model.site_messages import SiteHello
 from tidepool.model.views import Role, UserRequest
@@ -92,6 +95,7 @@ class LedgerTrust:
         accounts: Accounts,
         members: Members,
         control: Control,
+        witnesses: Witnesses,
         signer: Signer,
         clock: Clock,
     ) -> None:
@@ -99,11 +103,13 @@ class LedgerTrust:
         self._accounts = accounts
         self._members = members
         self._control = control
+        self._witnesses = witnesses
         self._signer = signer
         self._clock = clock
         self._controllers = _RollCall(OTHER_CONTROLLERS_SECONDS)
         self._hosts = _RollCall(OTHER_HOSTS_SECONDS)
-        self._hosts_are_spoken_for = False  # by a controller that had them before this ledger was read
+        self._callers: set[str] = set()  # controllers, with a stamp or without
+        self._hosts_heard: Counter[CampusName] = Counter()
 
     @property
     def is_grave(self) -> bool:
@@ -116,6 +122,10 @@ class LedgerTrust:
 
     def explain(self) -> str:
         return self._outbox.doubt.explain()
+
+    def require_belief(self) -> None:
+        """Before a user's change is acknowledged, which an old ledger would lose when it is found out."""
+        self._outbox.refuse_if(self._outbox.doubt.unwitnessed)
 
     def begin(self, *, copied: bool) -> None:
         """The ledger has just been read from a lone broker's disk."""
@@ -141,25 +151,30 @@ class LedgerTrust:
         """Of a controller whose stamp has not halted the broker."""
         stamp = hello.stamp if hello.stamp and self._signer.made_stamp(hello.stamp) else None
         self._controllers.hear([name] if stamp else [], self._clock.now)
-        self._hosts_are_spoken_for |= not hello.is_new
+        self._callers.add(name)
         if not self._enrolled(Role.HOST):  # any that it has no record of get the same time to call
             self._hosts.hear([], self._clock.now)
         shown = None
         if hello.withdrawals is not None and self._outbox.has_recovered:
             shown = self._repeat_lost(hello.withdrawals)
         doubt = self._outbox.doubt
+        if doubt.unwitnessed and hello.is_new:
+            doubt = replace(doubt, restarted=tuple(sorted({*doubt.restarted, name})))
         if doubt.review:
             doubt = replace(doubt, review=_reviewed(doubt.review, name, stamp, shown))
         self._settle(doubt)
 
-    def hear_hosts(self, lines: Iterable[HostInfo]) -> None:
+    def hear_hosts(self, campus: CampusName, lines: Iterable[HostInfo]) -> None:
         """A controller passes on a host's stamp before it reports that host."""
         if self._outbox.doubt.unwitnessed and (names := [each.name for each in lines if each.state.in_touch]):
+            self._hosts_heard[campus] += len(set(names) - self._hosts.heard)
             self._hosts.hear(names, self._clock.now)
+        self._witnesses.record([campus])
 
     def tick(self) -> None:
         if self._outbox.doubt.unwitnessed or self._outbox.doubt.review:
             self._settle(self._outbox.doubt)
+        self._witnesses.record(self._outbox.routes)
 
     def accept(self) -> None:
         """An administrator's word. What no witness has ruled out is guarded against."""
@@ -183,13 +198,9 @@ class LedgerTrust:
 
     def _settle(self, doubt: Doubt) -> None:
         """Stores what is left of it."""
-        controllers, now = self._enrolled(Role.SITE), self._clock.now
-        if (
-            doubt.unwitnessed
-            and self._controllers.is_over(controllers, now)
-            and (self._hosts_are_spoken_for or self._hosts.is_over(self._enrolled(Role.HOST), now))
-        ):
-            doubt = replace(doubt, unwitnessed=False)
+        controllers = self._enrolled(Role.SITE)
+        if doubt.unwitnessed:
+            doubt = self._call_roll(doubt, controllers)
         if review := doubt.review:
             awaited = tuple(sorted(controllers.difference(review.heard)))
             is_over = review.is_covered and not awaited
@@ -201,6 +212,19 @@ class LedgerTrust:
                 self._outbox.delete(_KEY)
             else:
                 self._outbox.put(_KEY, doubt)
+
+    def _call_roll(self, doubt: Doubt, controllers: set[str]) -> Doubt:
+        """Those that the ledger knew to be in touch must answer. Any others are given a moment."""
+        now, survivors = self._clock.now, self._callers.difference(doubt.restarted)
+        absent = self._witnesses.missing_controllers(self._callers)
+        hosts = self._witnesses.missing_hosts(self._hosts_heard, survivors)
+        if (
+            not (absent or hosts)
+            and self._controllers.is_over(controllers, now)
+            and (survivors or self._hosts.is_over(self._enrolled(Role.HOST), now))
+        ):
+            return Doubt(copied=doubt.copied, review=doubt.review)
+        return replace(doubt, missing_controllers=absent, missing_hosts=hosts)
 
     def _repeat_lost(self, shown: Iterable[Withdrawal]) -> list[int]:
         """However late a controller shows them. Returns the numbers of all that are genuine."""
