@@ -21,7 +21,7 @@ reference and figures, which are looked up.
 
 ## What running it found
 
-The commands were run against a local pool of three brokers, and against a pool made by `init` and `join` on loopback. The steps that need systemd, apt or a guest image were not.
+The commands were run against a local pool of three brokers, and against a pool made by `init` and `join` on loopback. The examples of software, conda, pipelines, wrappers and virtual machines ran too. The steps that need systemd, apt or a remount of `/proc` did not.
 Two labels of `status` were too long for their column. Job, fleet, node and client files were tried in about 25 spellings each (line ends, byte-order
 marks, other scripts, pasted fences). None was misread, and each rejection named its cause.
 
@@ -36,5 +36,5 @@ A listing of every message's tag and fields was the same before and after. A cap
 |---|---|
 | A death explains an instance that was granted before it was imposed | Too wide: it excused any grant during the whole outage. Now only the first 5 s. |
 | A clone's excuse ends when its twin is back | Stricter than before, and tested. |
-| The faults of `promises-relays` and `promises-bases` | The rewrite was right, since wiping every copy rightly holds a job. But nothing showed that a fault had met a save. Each run must now meet its case. |
+| The faults of `promises-relays` and `promises-bases` | The rewrite was right, since wiping every copy rightly holds a job. But nothing showed that a fault had met a save. Each run must now meet its case. One run of each met it, 15 times and twice, and held. |
 | Slices compared by pauses and CPU only | Too wide: a slice could have invented any other loss. The difference was in starts and ends, since slices ran 9 jobs against 7. Every part is now compared, that one job for job. |
