@@ -44,12 +44,43 @@ It did what it was meant to: pauses are level, the cost that the agent reports i
 Medium and heavy now save three times as often, and the light job's host holds their copies. So the interval is too short: it charges nothing for a holder's work where a core is free, and that seems not to be free.
 That is the next thing to measure. The change stays, as the long interval was an accident of one slow pause.
 
+## Where a spare core's loss goes
+
+A small job lost more than its pauses, though a core was free. The guess was that the agent wakes on the job's core, since a core with only a job at nice 19 looks idle.
+So we read the kernel's `schedstat` of every process, at 22fa25f, on three VMs of two cores. Each cell has the two jobs that run one process, for 40 s.
+
+| The job, % of its time | Waiting for a core | In the kernel |
+|---|--:|--:|
+| Outside the pool | 0.01 to 0.04 | 0.00 to 0.03 |
+| Outside, at nice 19 | 0.03 to 0.05 | 0.00 to 0.03 |
+| Outside, but looking for a `TIDEPOOL_DUE` that does not exist | 0.04 to 0.07 | 0.10 to 0.23 |
+| In the pool | 0.25; 0.10 | 0.27; 0.10 |
+| The agent pinned to one core, and the job to the other | 0.17; 0.08 | 0.30; 0.10 |
+| The same, the other way round | 0.23; 0.11 | 0.30; 0.10 |
+| The job at nice 0 | 0.07; 0.05 | 0.22; 0.20 |
+
+**Pinning gains nothing,** so it was not built. It also cost the job that saves in the background 6.6%, as its child shared its core. What the job waits for is not the agent, but
+the network's interrupts and the kernel's threads for each core, which follow the packets of a save. Nice 0 would gain 0.1 points, at the owner's cost.
+
+| What a mapped job of 32 MiB loses there | Points |
+|---|--:|
+| Its own look, a system call every 10 ms. Any path costs the same. | 0.1 to 0.2 |
+| Interrupts and kernel threads, for its saves and the two copies that its host keeps | 0.1 to 0.25 |
+| Pauses | 0.03 |
+| Work at risk, restores and hosts' pauses | 0.11 |
+
+An idle agent took 0.08 to 0.18% of a core and woke 4 times a second. With such a job it took 0.4 to 0.8%, and woke 24 times. So a save of 4.5 MB cost a host about 0.25 s, mostly not for its bytes.
+A job lost all of that on one core, about 40% of it on two, and about 3% of a busy agent's time on four.
+
+**The rest was the machines.** Their neighbours stole 0.0 to 0.65% of a core, differently from minute to minute. On the quiet ones the same commit that had given 1.4, 1.6 and 3.4 gave
+0.51 for the mapped job, 0.96 for the one that takes 1.3 s to save, and 0.63 on one core. The drill now measures steal in both runs, and prints the figure without it beside the plain one.
+
 ## Wrong guesses
 
 - *The run outside can be on any like machine.* On the servers it lost 0.03 to 0.9%, as they were busy with the drill's own polling. And a VM of one core
   loses 2% to its platform's daemons and to stolen time, with no pool at all. That made the same job on such a host seem to lose 4 to 6%. The run outside is now made on each host, before it is lent.
 - *One spare core is enough.* On two cores the mapped job lost 1.3 and 1.5, and the background save 1.4 to 1.6, with pauses worth 0.03. On four they lost 0.44 to 0.89 and 0.25 to 0.78, in three runs each.
-  A job outside the pool loses 1% on two cores and almost nothing on four, so whatever wakes seems to land on the job's core. Keeping the agent off the job's cores has not been tried.
+  A job outside the pool loses 1% on two cores and almost nothing on four, so whatever wakes seems to land on the job's core. [It was not the agent](#where-a-spare-cores-loss-goes).
 - *Offers that are not due are free.* A numpy loop that offers after each short epoch lost 6%, as each went through the agent's core. Frequent ones are now answered by the runtime alone.
 - *A hot job can wait for its first save before it moves into memory.* On crowded hosts that took 80 to 300 s, during which it flooded the disk. A young job that maps a large file now starts again at once, and lost 16 s.
 - *The pause is the pass over the state.* On these VMs new memory costs 1.5 s a GiB, and an instance's second capture needed 2 GB of it: 3 s, against 0.1 to 0.2 s for the pass. That pause then set an

@@ -5,7 +5,7 @@ import os
 import sys
 import tempfile
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -13,6 +13,7 @@ import click
 
 from drills.computing import machines, measure, report
 from drills.computing.programs import PROGRAMS, build
+from drills.computing.steal import StealMeter
 
 _PATH = click.Path(resolve_path=True, path_type=Path)
 _kit = click.argument("kit", type=_PATH)
@@ -69,9 +70,15 @@ def run_outside(host: str, names: tuple[str, ...], seconds: float) -> None:
     """Run programs together on the machine that is to be HOST, whose noise is not the pool's doing."""
     with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(len(names)) as threads:
         binary = build(Path(folder))
-        shares = threads.map(lambda name: measure.share_outside(name, binary, seconds), names)
+        shares = [threads.submit(measure.share_outside, name, binary, seconds) for name in names]
+        time.sleep(measure.LOADING_SECONDS)
+        steal = StealMeter()
+        while wait(shares, machines.REPORT_SECONDS).not_done:
+            steal.seconds()
+        stolen = steal.seconds() / seconds / len(names)
         for name, share in zip(names, shares, strict=True):
-            click.echo(json.dumps({"host": host, "program": name, "outside": share}))
+            line = {"host": host, "program": name, "outside": share.result(), "stolen_outside": stolen}
+            click.echo(json.dumps(line))
 
 
 @main.command("report")

@@ -11,6 +11,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from drills.computing.measure import tidepool
+from drills.computing.steal import StealMeter
 
 CAMPUS = "north"
 REPORT_SECONDS = 10.0
@@ -33,7 +34,7 @@ def serve(kit: Path, folder: Path, address: str) -> None:
 
 
 def lend(kit: Path, folder: Path, lab: str, flags: Sequence[str]) -> None:
-    """Prints the agent's CPU seconds, and the bytes that reached the machine's disks, as they grow."""
+    """Prints the agent's CPU seconds, the seconds stolen and the bytes written to disks, as they grow."""
     token = _token(kit, "host", "--lab", lab)
     tidepool(
         "host",
@@ -46,12 +47,14 @@ def lend(kit: Path, folder: Path, lab: str, flags: Sequence[str]) -> None:
         "--vms=off",
         *flags,
     )
+    steal = StealMeter()
     with _running("host", folder) as agent:
         while agent.poll() is None:
             sample = {
                 "host": f"{lab}-host",
                 "at": time.time(),
                 "agent_cpu": _cpu_seconds(agent.pid),
+                "stolen": steal.seconds(),
                 "written": _written(),
             }
             print(json.dumps(sample), flush=True)

@@ -7,8 +7,8 @@ from drills.computing.measure import expected_lost
 
 Line = dict[str, Any]
 _HEADINGS = (
-    *("Program", "Host", "Expected lost %", "Lost %", "Lost outside %", "Age s", "Checkpoints", "Pause s"),
-    *("Reported s", "First save s", "Agent CPU %", "GB a day", "Restore"),
+    *("Program", "Host", "Expected lost %", "Without steal %", "Lost %", "Lost outside %", "Age s"),
+    *("Checkpoints", "Pause s", "Reported s", "First save s", "Agent CPU %", "GB a day", "Restore"),
 )
 
 
@@ -19,12 +19,18 @@ def table(lines: list[Line]) -> str:
 
 def _row(run: Line, lines: list[Line]) -> tuple[str, ...]:
     there = [line for line in lines if line["host"] == run["host"]]
-    alone = [line["outside"] for line in there if "outside" in line and line["program"] == run["program"]]
-    outside = fmean(alone) if alone else run["useful_outside"]
+    alone = [line for line in there if "outside" in line and line["program"] == run["program"]]
+    outside = fmean(line["outside"] for line in alone) if alone else run["useful_outside"]
     samples = [line for line in there if "agent_cpu" in line and run["since"] <= line["at"] <= run["until"]]
     reported = run["reported"] and sum(run["reported"][part] for part in ("pause", "own", "restart"))
+    without_steal = None
+    if samples and alone:
+        stolen = _rate(samples, "stolen") / sum("useful" in line for line in there)
+        stolen_outside = fmean(line["stolen_outside"] for line in alone)
+        without_steal = 100 * expected_lost(run["useful"] + stolen, outside + stolen_outside, run["mean_age"])
     figures = (
         (100 * expected_lost(run["useful"], outside, run["mean_age"]), 2),
+        (without_steal, 2),
         (100 * (1 - run["useful"] / outside), 2),
         (100 * (1 - outside), 2),
         (run["mean_age"], 0),
