@@ -59,8 +59,24 @@ reused. It is now a whole recovery. It does not wait for controllers, which give
 
 ## Restores
 Controllers keep the last 4,000 cancellations and revocations, sealed and numbered, and a recovered ledger repeats them before it serves
-anyone. Holding every job instead is the fallback, for when no controller has them all. Running jobs still cannot carry on from a later
-checkpoint, because the output that it covers was lost with the vault.
+anyone. Holding every job instead is the fallback, for when no controller has them all.
+
+Running jobs used to be held, since the checkpoints that a backup names are long deleted. Hosts had later ones, but three things were missing: proof that such a
+copy was ever committed, whether it is of the job's end (resuming that would run the program on its own results), and the output that it covers.
+
+| Option | Verdict |
+|---|---|
+| Holders keep the checkpoint that the last backup names | Doubles their disks' load, and after a nightly backup loses half a day of each job |
+| The controller picks the highest copy that it sees | A host could forge one, and a manifest does not say that it is an end |
+| Hosts keep the output too | A runner has only its own instance's, so it needs the checkpoint's whole machinery a second time |
+| **Each save has a MAC, and its holders keep it** | Chosen. It goes into a file that a host rewrites at that moment anyway |
+
+The broker takes such a save back until the job has committed something new. So nothing waits for a holder: a job that starts from an older state meanwhile is stopped
+like a trial. The same rule keeps holders from deleting those copies. It serves arrays' jobs that had not even started at the backup.
+
+Output that went with the vault cannot be made again, because a job need not be deterministic. The record lists it as a gap, and a read there fails with the
+offset to go on from. **Marking it as lost at once would have been wrong:** after a halt the vault usually has it, and the collector would have deleted it. So
+a gap only says that it may be missing, and each read finds out.
 
 ## Usage
 **Tried and dropped:** store the rates, and let a new leader extrapolate by wall time. It wrote less, but overcharged in 14 of 300 simulated

@@ -1,13 +1,17 @@
 """The tasks of docs/administering.md, on a pool that is running jobs."""
 
 import json
+import os
 import re
 import shutil
+import signal
 import time
 from datetime import timedelta
 
+import pytest
 from msgspec.structs import replace
 
+from tidepool.client import TidepoolError
 from tidepool.node.authority import public_key_of
 from tidepool.node.create import certify, write_settings
 from tidepool.node.folder import Folder
@@ -99,15 +103,53 @@ def test_a_backup_of_three_brokers_restores_what_it_held_and_reuses_no_id(up, tm
     assert [line.split() for line in world.run("logs", done).stdout.splitlines()] == lines
     world.run("fetch", done, tmp_path / "again")
     assert (tmp_path / "again/record").read_text() == (tmp_path / done / "record").read_text()
-    view = world.status(running, lambda view: view.state in ("held", "running"))
-    if view.state == "running":  # its holders had not yet dropped that checkpoint
-        world.finish(running)
+    world.next_save(running)
     world.run("cancel", running)
     new = world.submit("--", "echo", "new")
     assert int(new) > int(lost)
     world.run("wait", new)
     world.until(lambda: "restored from a backup" in world.log(brokers[0]))
     assert "Name a new folder" in world.run("backup", "take", chosen, backup, check=False).stderr
+
+
+@pytest.mark.parametrize("salvage", [False, True])
+def test_jobs_carry_on_from_their_latest_saves_after_a_restore(up, tmp_path, salvage):
+    world, backup = up(labs=4), tmp_path / "backup"
+    broker = world.pool.nodes[0].name
+    running, queued = world.record(), world.record()
+    world.saved(running)
+    world.run("hold", queued)
+    world.run("backup", "take", world.node(broker), backup)
+    world.run("release", queued)
+    for _ in range(3):
+        latest = {job: world.next_save(job).saved_checkpoint for job in (running, queued)}
+    world.pool.kill(broker)
+    if salvage:  # and with agents that know only what is on their disks
+        for host in world.pool.select(world.hosts):
+            os.kill(world.pool.process(host).pid, signal.SIGTERM)
+        world.until(lambda: not any(map(world.pool.process, world.pool.select(world.hosts))))
+        world.pool.start(*world.hosts)
+    old = world.node(broker).rename(tmp_path / "old")
+    world.run("backup", "restore", backup, world.node(broker), *["--salvage", old] * salvage)
+    world.pool.start(broker)
+    world.status(queued, lambda view: view.saved_checkpoint >= latest[queued])
+    world.run("release", queued)
+    for job, number in latest.items():
+        world.status(job, lambda view, number=number: view.saved_checkpoint > number + 2)
+        assert world.instances(job)[-1].resumed_from >= number
+        world.status(
+            job, lambda view: view.is_over or (view.host and world.tell_to_finish(view.id, view.host))
+        )
+        world.run("fetch", job, tmp_path / job)
+        whole, shown = (tmp_path / job / "record").read_text(), world.run("logs", job, check=False)
+        [gap] = world.client.status(job).gaps
+        if not salvage:
+            whole = whole[: gap.before.length] + whole[gap.after.length :]
+            assert "were lost with the brokers' disks" in shown.stderr
+            with pytest.raises(TidepoolError, match=f"goes on at offset {gap.after.length}"):
+                list(world.client.logs(job))
+        assert (shown.stdout, shown.returncode) == (whole, 0 if salvage else 1)
+    assert "2 jobs" in world.run("backup", "take", world.node(broker), tmp_path / "next").stdout
 
 
 def test_a_backup_of_one_broker_follows_the_pool_and_shows_damage(up, tmp_path):

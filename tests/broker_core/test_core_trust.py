@@ -1,13 +1,18 @@
 """A ledger that went back in time undoes no cancellation or revocation, and a failover drops no usage."""
 
+from itertools import permutations
+
 import pytest
+from msgspec.structs import replace
 
 from tests.broker_core.harness import Pool, commit, refused
 from tidepool.broker.backup.restore import _recovered
 from tidepool.model import site_messages as site
 from tidepool.model.errors import Code
 from tidepool.model.fleet import HostState
-from tidepool.model.job import JobState
+from tidepool.model.host_messages import Holding
+from tidepool.model.job import CommittedSave, Gap, JobState, Output, Stream
+from tidepool.model.reasons import Reason
 from tidepool.model.views import JoinGrant, Role, UserRequest
 
 
@@ -197,3 +202,62 @@ def test_hosts_and_controllers_that_had_left_are_not_waited_for():
     pool.report("north", "north-c2")
     pool.wait(5)
     assert pool.submit()
+
+
+def lose_saves(pool, job, count):
+    """Restores the ledger as it is now, after that many more saves. Returns what their holders keep."""
+    backup, saves = list(pool.ledger.items()), []
+    if not pool.record(job).runner:
+        assert pool.open("north", 1) == [job] and not pool.claim(job, "north-a1")
+    for _ in range(count):
+        assert not pool.save(job)
+        saves.append(CommittedSave(pool.record(job).saved, pool.record(job).output))
+    pool.ledger = {key: value for key, value in _recovered(backup, [], 0) if key != "doubt/pool"}
+    pool.restart()
+    pool.connect("north", "south")
+    return saves
+
+
+def give_back(pool, job, save, host="north-b1"):
+    holding = Holding(job, "run", 1, copies=(save.saved.checkpoint,), lost_save=save)
+    pool.say(host.partition("-")[0], site.Heard(host, holding))
+    return pool.record(job)
+
+
+@pytest.mark.parametrize("order", list(permutations(range(3))))
+def test_the_latest_lost_save_is_taken_back_whichever_holder_speaks_first(order):
+    pool = Pool()
+    job = pool.running()
+    pool.save(job)
+    kept, saves = pool.record(job).output.stdout, lose_saves(pool, job, 3)
+    assert not pool.record(job).has_outlived(saves[-1].saved.checkpoint)
+    pool.change(job, site.Hold("No copy is left.", Reason.ALL_COPIES_GONE))
+    for index in order:
+        record = give_back(pool, job, saves[index])
+    assert (record.state, record.saved, record.output) == ("restoring", saves[2].saved, saves[2].output)
+    assert record.gaps == (Gap(Stream.STDOUT, kept, saves[2].output.stdout),)
+
+
+def test_a_lost_save_stops_a_fresh_start_but_never_undoes_a_commit():
+    for has_saved in (False, True):
+        pool = Pool()
+        job = f"{pool.submit(array=1)}.0"
+        *_, save = lose_saves(pool, job, 3)
+        pool.report("north", "north-a1")
+        assert pool.open("north", 1) == [job] and not pool.claim(job, "north-a1")
+        if has_saved:
+            pool.save(job)
+        before, after = pool.record(job), give_back(pool, job, save, "south-b1")
+        assert after == before if has_saved else (after.saved, after.runner) == (save.saved, None)
+        assert after.has_outlived(save.saved.checkpoint) == has_saved
+
+
+def test_a_host_cannot_make_a_save_up():
+    pool = Pool()
+    other, job = pool.running(), pool.running("north-a2")
+    [save] = lose_saves(pool, job, 1)
+    forged = replace(save.saved, checkpoint=replace(save.saved.checkpoint, root="forged"))
+    assert give_back(pool, other, save).saved is None
+    assert give_back(pool, job, replace(save, saved=forged)).saved is None
+    assert give_back(pool, job, replace(save, output=Output())).saved is None
+    assert give_back(pool, job, save).saved == save.saved

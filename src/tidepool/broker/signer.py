@@ -6,7 +6,17 @@ import msgspec
 from blake3 import blake3
 
 from tidepool.model.ids import JobId
-from tidepool.model.job import Head, ResultsReceipt, SegmentReceipt, Stamp, Stream
+from tidepool.model.job import (
+    Checkpoint,
+    CommittedSave,
+    Head,
+    Outcome,
+    Output,
+    ResultsReceipt,
+    SegmentReceipt,
+    Stamp,
+    Stream,
+)
 from tidepool.model.spec import Bundle
 from tidepool.model.withdrawals import Withdrawal, Withdrawn
 
@@ -22,6 +32,12 @@ class Signer:
 
     def results(self, job: JobId, bundle: Bundle) -> ResultsReceipt:
         return ResultsReceipt(bundle, self._mac("results", job, bundle))
+
+    def save(self, job: JobId, checkpoint: Checkpoint, end: Outcome | None, output: Output) -> str:
+        return self._mac("save", job, checkpoint, end and (end.cause, end.exit_code), output)
+
+    def made_save(self, job: JobId, save: CommittedSave) -> bool:
+        return _same(save.saved.mac, self.save(job, save.saved.checkpoint, save.saved.end, save.output))
 
     def stamp(self, sequence: int, term: str) -> Stamp:
         return Stamp(sequence, term, self._mac("stamp", sequence, term))

@@ -56,18 +56,24 @@ def verify(place: Path) -> None:
 @backup.command()
 @_backup
 @directory_argument
+@click.option(
+    "--salvage",
+    metavar="OLD",
+    type=click.Path(exists=True, file_okay=False, path_type=Path),
+    help="Take unfinished jobs' later output from this old broker's folder.",
+)
 @service_option
-def restore(place: Path, directory: Path, service: bool) -> None:
+def restore(place: Path, directory: Path, salvage: Path | None, service: bool) -> None:
     """Make DIR a lone broker's folder from a backup.
 
-    Stop every broker first. All that happened after the backup is lost.
+    Stop every broker first. What happened after the backup is lost, except saves that hosts give back.
     """
     from tidepool.broker.backup.folder import BackupFolder
     from tidepool.broker.backup.restore import restore_backup
     from tidepool.client.deployment import write_admin_file
 
     with making(Role.BROKER, directory, service):
-        click.echo(f"Restored {_run(restore_backup(BackupFolder(place), directory.absolute()))}.")
+        click.echo(f"Restored {_run(restore_backup(BackupFolder(place), directory.absolute(), salvage))}.")
         broker = Folder.load(directory)
         write_admin_file(broker)
         click.echo(f"The pool's nodes and users will look for it at {broker.address}.")

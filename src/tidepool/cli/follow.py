@@ -45,16 +45,19 @@ def logs(job: str, follow: bool, stderr: bool, live: bool) -> None:
     stream = Stream.STDERR if stderr else Stream.STDOUT
 
     def beginning(view: JobView) -> OutputPart | None:
-        has_any = view.output.head(stream).length and not (follow and live)
+        has_any = view.output.head(stream).length and not (follow and live) and not view.gaps
         return client.output(view.id, stream, 0) if has_any else None
 
+    is_whole = True
     for view, begun in ahead(beginning, _jobs_of(client, client.status(job), to_come=follow)):
         if view.id != job:
             note(f"==> {view.id} <==")
         if follow and live:
             _follow_live(client, view.id, stream)
         else:
-            _print_output(client, view, stream, begun, follow=follow, live=live)
+            is_whole &= _print_output(client, view, stream, begun, follow=follow, live=live)
+    if not is_whole:
+        sys.exit(EXIT_FAILED)
 
 
 @click.command()
@@ -211,19 +214,32 @@ def _trouble(view: JobView) -> str:
 
 def _print_output(
     client: Client, view: JobView, stream: Stream, first: OutputPart | None, *, follow: bool, live: bool
-) -> None:
-    length, ends_a_line = 0, True
+) -> bool:
+    """False if some of it was lost."""
+    length, ends_a_line, has_all = 0, True, True
     begun, era = (first.data, first.era) if first else (b"", None)
     is_whole = view.is_over and len(begun) == view.output.head(stream).length
     rest = () if is_whole else client.logs(view.id, stream, offset=len(begun), follow=follow, era=era)
-    for data in chain([begun] if begun else [], rest):
-        click.echo(data, nl=False)
-        length, ends_a_line = length + len(data), data.endswith(b"\n")
+    parts: Iterable[bytes] | None = chain([begun] if begun else [], rest)
+    while parts:
+        try:
+            for data in parts:
+                click.echo(data, nl=False)
+                length, ends_a_line = length + len(data), data.endswith(b"\n")
+            parts = None
+        except TidepoolError as error:
+            gaps = client.status(view.id).gaps if error.code is Code.NOT_FOUND else ()
+            if not (gap := next((each for each in gaps if each.covers(stream, length)), None)):
+                raise
+            note(f"Warning: {error.message}")
+            length, has_all = gap.after.length, False
+            parts = client.logs(view.id, stream, offset=length, follow=follow, era=era)
     if live:
         if tail := client.tail(view.id, stream, offset=length).data:
             click.echo((b"" if ends_a_line else b"\n") + _marked(tail), nl=False)
     elif not (length or follow) and view.state is JobState.RUNNING and sys.stderr.isatty():
         note("Nothing is committed yet. --live shows what the running instance has written.")
+    return has_all
 
 
 def _follow_live(client: Client, job: str, stream: Stream) -> None:

@@ -11,8 +11,8 @@ from msgspec.structs import replace
 
 from tidepool.host.tasks import in_thread
 from tidepool.model.host_messages import Welcome
-from tidepool.model.ids import Address
-from tidepool.model.job import Stamp
+from tidepool.model.ids import Address, JobId
+from tidepool.model.job import CommittedSave, Stamp
 from tidepool.node.checked_file import read_checked, write_checked
 
 log = logging.getLogger(__name__)
@@ -27,6 +27,7 @@ class Known(Struct, frozen=True):
     stamp: Stamp | None = None
     controllers: tuple[Address, ...] = ()
     brokers: tuple[Address, ...] = ()
+    saves: dict[JobId, CommittedSave] = {}  # they change with a stamp, and so cost no write of their own
 
 
 class Memory:
@@ -44,24 +45,29 @@ class Memory:
         """False if a later controller has already had this host."""
         if welcome.generation < self.known.generation:
             return False
-        self.known = Known(welcome.generation, self.known.stamp, welcome.controllers, welcome.brokers)
+        self.known = replace(
+            self.known,
+            generation=welcome.generation,
+            controllers=welcome.controllers,
+            brokers=welcome.brokers,
+        )
         if welcome.stamp:
             self.witness(welcome.stamp)
         self._changed.set()
         return True
 
-    async def keep_written(self) -> None:
+    async def keep_written(self, saves: Callable[[], dict[JobId, CommittedSave]] = dict) -> None:
         try:
             while True:
                 await self._changed.wait()
                 self._changed.clear()
-                await self._write()
+                await self._write(saves())
                 await asyncio.sleep(WRITE_EVERY_SECONDS)
         finally:
-            await self._write()
+            await self._write(saves())
 
-    async def _write(self) -> None:
-        known = self.known
+    async def _write(self, saves: dict[JobId, CommittedSave]) -> None:
+        known = replace(self.known, saves=saves)
         if known != self._written:
             try:
                 await in_thread(write_checked, self.path, known)

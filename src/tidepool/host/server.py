@@ -70,6 +70,7 @@ async def run(folder: Folder) -> None:
     offer = await runtime.added_to(offer, work)
     copies = await verify_what_is_left(store)
     core = HostCore(folder.name, secrets.token_hex(8), offer, time.monotonic(), copies, memory_folders.size())
+    core.recall(memory.known.saves)
     problem = await _probe(runtime, work)
 
     tls = NodeTls(folder)
@@ -83,7 +84,7 @@ async def run(folder: Folder) -> None:
         agent.spawn(meter.keep_counting(agent.tell))
         agent.spawn(_keep_probing(agent, runtime, work, problem))
         agent.spawn(footprint.keep_trimmed(lambda: agent.is_busy))
-        agent.spawn(memory.keep_written())
+        agent.spawn(memory.keep_written(core.saves))
         agent.spawn(tls.keep_renewed(lambda: memory.known.brokers))
         await _serve(folder, tls, agent, meter, runtime.kvm_problem)
 

@@ -10,7 +10,7 @@ from msgspec import Struct, field
 
 from tidepool.model.fleet import Offer, Peer, Room
 from tidepool.model.ids import Address, Digest, HostName, JobId, RunId, Ticket
-from tidepool.model.job import Checkpoint, Ending, JobRecord, Proposal, Stamp, Stream
+from tidepool.model.job import Checkpoint, CommittedSave, Ending, JobRecord, Proposal, Stamp, Stream
 from tidepool.model.spec import JobSpec, Origin
 
 BUSY_BEAT_SECONDS = 1.0  # for a host with an instance or a copy
@@ -60,6 +60,7 @@ class Holding(Message, frozen=True):
     copies: tuple[Checkpoint, ...] = ()
     # A runner's own captures, and drafts. They can be sent on, but count as no copy and start no job.
     in_memory: tuple[Checkpoint, ...] = ()
+    lost_save: CommittedSave | None = None  # of one of `copies`, if a recovered ledger has only earlier ones
 
 
 class Vitals(Message, frozen=True):

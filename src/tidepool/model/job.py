@@ -21,6 +21,7 @@ class JobState(StrEnum):
     CANCELLED = "cancelled"
 
 
+EPOCHS_PER_ERA = 10**6  # each recovery of the ledger opens an era
 FINAL_STATES = frozenset({JobState.SUCCEEDED, JobState.FAILED, JobState.CANCELLED})
 
 
@@ -42,6 +43,23 @@ class Output(Struct, frozen=True, array_like=True):
 
     def head(self, stream: Stream) -> Head:
         return self.stdout if stream is Stream.STDOUT else self.stderr
+
+
+class Gap(Struct, frozen=True, array_like=True):
+    """Output that was committed by writes which the ledger then lost. The vault may have lost it too."""
+
+    stream: Stream
+    before: Head
+    after: Head
+
+    def covers(self, stream: Stream, offset: int) -> bool:
+        return stream is self.stream and self.before.length <= offset < self.after.length
+
+
+def readable_head(output: Output, gaps: Iterable[Gap], stream: Stream, offset: int) -> Head:
+    """From which to walk back to that offset, without crossing the edge of a gap."""
+    edges = (head for gap in gaps if gap.stream is stream for head in (gap.before, gap.after))
+    return next((head for head in edges if head.length > offset), output.head(stream))
 
 
 class SegmentReceipt(Struct, frozen=True):
@@ -167,10 +185,18 @@ class Saved(Struct, frozen=True):
     ran_seconds: float = 0.0  # of the instance that saved it, at the safe point
     age: float = 0.0  # seconds from the safe point to `at`
     cost: SaveCost | None = None
+    mac: str = ""  # of the job, the checkpoint, its end and its output
 
     @property
     def captured_at(self) -> float:
         return self.at - self.age
+
+
+class CommittedSave(Struct, frozen=True):
+    """What a holder keeps of the record that named its copy, for a ledger that may lose that write."""
+
+    saved: Saved
+    output: Output
 
 
 class Placement(Struct, frozen=True, array_like=True):
@@ -220,6 +246,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     lost_at: float | None = None  # when `runner` was last heard, if it is lost. Wall clock, for people only.
     export: WantedExport | None = None  # the one field that can change once the job is over, and only to go
     signal_after: float = 0.0  # seconds after each start of its command, before it gets its checkpoint signal
+    gaps: tuple[Gap, ...] = ()  # in order, for each stream
 
     @property
     def is_settled(self) -> bool:
@@ -253,10 +280,19 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
             return False
         return epoch <= self.last_epoch
 
+    def may_have_lost(self, checkpoint: Checkpoint) -> bool:
+        """Whether it may be a later save from before a recovery. The first save after one rules that out."""
+        is_earlier_era = checkpoint.epoch // EPOCHS_PER_ERA < self.last_epoch // EPOCHS_PER_ERA
+        if not is_earlier_era or self.state in FINAL_STATES:
+            return False
+        known = self.checkpoint
+        return known is None or (checkpoint.epoch >= known.epoch and checkpoint.number > known.number)
+
     def has_outlived(self, checkpoint: Checkpoint) -> bool:
         """Whether the checkpoint is not the saved one and never can be: the only licence to delete a copy.
 
         Once true of a record, it is true of all later ones, so a late or repeated record is harmless.
+        Only a recovery of the ledger breaks that.
         """
         if self.state in FINAL_STATES:
             return self.export is None or checkpoint != self.checkpoint
@@ -268,7 +304,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
         draft = self.draft
         if draft and checkpoint.epoch == draft.epoch and checkpoint.number < draft.number:
             return True
-        return self.has_closed(checkpoint.epoch)
+        return self.has_closed(checkpoint.epoch) and not self.may_have_lost(checkpoint)
 
 
 class Stamp(Struct, frozen=True, array_like=True):

@@ -6,7 +6,7 @@ from msgspec import Struct
 
 from tidepool.model.fleet import CampusPlan, HostInfo
 from tidepool.model.ids import Address, CampusName, HostName, JobId, LabName, UserName
-from tidepool.model.job import FINAL_STATES, Cause, JobState, Output, SaveCost
+from tidepool.model.job import FINAL_STATES, Cause, Gap, JobState, Output, SaveCost
 from tidepool.model.spec import Bundle, JobSpec, Resources
 
 
@@ -99,6 +99,7 @@ class JobView(Struct, frozen=True):
     save_cost: SaveCost | None = None  # of the saved checkpoint
     losses: Losses | None = None
     draft_age_seconds: float | None = None  # of newer work on one peer, which a restore would save first
+    gaps: tuple[Gap, ...] = ()  # output that may have been lost with the brokers' disks
 
     @property
     def is_over(self) -> bool:

@@ -232,6 +232,8 @@ class CampusCore:
         state.mark(job)
         if isinstance(report, Holding):
             self._records.heard(job, host, report, greeting=greeting)
+            if report.lost_save and host.local:
+                state.forward(host, report)
         elif isinstance(report, TransferFailed):
             self._transfers.failed(job, host, report)
         elif isinstance(report, ExportEnded):
@@ -322,8 +324,10 @@ class CampusCore:
         if state.clock.now >= self._resync_at:
             self._resync_at = state.clock.now + RESYNC_SECONDS
             for job_id, hosts in state.present.items():
-                if job_id not in state.jobs:
-                    state.to_broker += [Heard(h.name, h.holdings[job_id]) for h in hosts if h.in_touch]
+                for host in hosts:
+                    holding = host.holdings[job_id]
+                    if host.in_touch and (job_id not in state.jobs or (holding.lost_save and host.local)):
+                        state.forward(host, holding)
 
     def _measure_links(self) -> None:
         fleet = self.state.fleet

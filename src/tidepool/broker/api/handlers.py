@@ -9,6 +9,7 @@ from tidepool.broker.vault.service import Vault
 from tidepool.model import routes
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JobId, UserName
+from tidepool.model.job import Stream, readable_head
 from tidepool.model.limits import checked_timezone
 from tidepool.model.problem import Problem
 from tidepool.model.routes import (
@@ -72,8 +73,22 @@ async def _output(call: Call, query: OutputQuery) -> OutputPart:
     )
     head, data = view.output.head(query.stream), b""
     if query.offset < head.length:
-        data = await call.vault(Vault.output_part, view.user, view.id, head, query.offset)
+        data = await _read_output(call, view, query.stream, query.offset)
     return OutputPart(data, head.length, view.is_over, era)
+
+
+async def _read_output(call: Call, view: JobView, stream: Stream, offset: int) -> bytes:
+    head = readable_head(view.output, view.gaps, stream, offset)
+    try:
+        return await call.vault(Vault.output_part, view.user, view.id, head, offset)
+    except TidepoolError as error:
+        if error.code is Code.NOT_FOUND and any(gap.covers(stream, offset) for gap in view.gaps):
+            raise TidepoolError(
+                Code.NOT_FOUND,
+                f"{head.length - offset:,} bytes of {view.id}'s {stream} were lost with the brokers' disks, "
+                f"from offset {offset}. It goes on at offset {head.length}.",
+            ) from None
+        raise
 
 
 async def _tail(call: Call, query: TailQuery) -> LiveTail:

@@ -19,7 +19,7 @@ from tidepool.broker.vault.peers import Lines, VaultPeers
 from tidepool.broker.vault.replicas import Replicas
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address, JobId
-from tidepool.model.job import JobRecord, Output
+from tidepool.model.job import Gap, JobRecord, Output
 from tidepool.model.limits import MAX_PAGE
 from tidepool.model.spec import Bundle
 from tidepool.model.views import JobPage, JobView
@@ -32,6 +32,7 @@ class Need(NamedTuple):
     namespace: Namespace
     output: Output
     bundle: Bundle | None
+    gaps: tuple[Gap, ...] = ()
 
 
 class Inventory:
@@ -40,7 +41,7 @@ class Inventory:
     def __init__(self, records: list[Record], keys: PoolKeys) -> None:
         self.core = BrokerCore(records, "backup", Signer(keys.secret), now=0.0, wall=0.0)
         self.needs = [
-            Need(Namespace.of_job(job.user, job.id), job.output, _files_of(job))
+            Need(Namespace.of_job(job.user, job.id), job.output, _files_of(job), job.gaps)
             for job in self._jobs()
             if job.output != Output() or job.results
         ]

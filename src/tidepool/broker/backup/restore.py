@@ -26,10 +26,12 @@ from tidepool.broker.ledger.interface import Record
 from tidepool.broker.ledger.sqlite import create
 from tidepool.broker.replication.storage import Storage
 from tidepool.broker.vault.disk import Disk
+from tidepool.broker.vault.namespace import Section
 from tidepool.config.node_file import NodeFile
 from tidepool.config.reader import read_toml
 from tidepool.durable import write_file
 from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.job import FINAL_STATES
 from tidepool.model.views import Member, Role
 from tidepool.net.addresses import split_address
 from tidepool.node.create import complete, has_files, write_key
@@ -45,10 +47,15 @@ async def verify_backup(source: BackupFolder) -> Summary:
     return await _read_whole(source, backup, Inventory(backup.records, backup.pool_keys))
 
 
-async def restore_backup(source: BackupFolder, path: Path) -> Summary:
-    """`path` is no node's folder until the last step, so a restore that fails starts nothing."""
+async def restore_backup(source: BackupFolder, path: Path, salvage: Path | None = None) -> Summary:
+    """`path` is no node's folder until the last step, so a restore that fails starts nothing.
+
+    `salvage` is an old broker's folder.
+    """
     if has_files(path):
         raise TidepoolError(Code.CONFLICT, f"{path} is not empty. Move it aside, or name a new folder.")
+    if salvage and not (Layout(salvage).data / "vault").is_dir():
+        raise TidepoolError(Code.INVALID, f"{salvage} has no vault. Name an old broker's folder.")
     backup = source.read()
     inventory = Inventory(backup.records, backup.pool_keys)
     brokers = inventory.core.members.of_role(Role.BROKER)
@@ -60,7 +67,10 @@ async def restore_backup(source: BackupFolder, path: Path) -> Summary:
 
     layout = Layout(path)
     write_key(path, backup.key)
-    summary = await _read_whole(source, backup, inventory, copy_to=Disk(layout.data / "vault"))
+    vault = Disk(layout.data / "vault")
+    summary = await _read_whole(source, backup, inventory, copy_to=vault)
+    if salvage:
+        await asyncio.to_thread(_salvage, Disk(Layout(salvage).data / "vault"), vault, inventory)
     create(Storage(layout.data).sqlite, with_checksum(records))
     write_file(layout.settings, backup.settings.encode(), 0o644)
     keys = replace(backup.pool_keys, retired=tuple(broker.name for broker in others))
@@ -82,6 +92,21 @@ async def _read_whole(
                 "mend this one by taking it again.",
             )
     return summarise(backup, inventory, reader)
+
+
+def _salvage(old: Disk, new: Disk, inventory: Inventory) -> None:
+    """Copies the later output of unfinished jobs, for the saves that hosts will give back."""
+    for namespace in old.namespaces():
+        record = (
+            None if namespace.section is Section.INPUTS else inventory.core.storage.record(namespace.name)
+        )
+        if record and record.state not in FINAL_STATES:
+            for digest in new.lacking(namespace, old.digests(namespace)):
+                try:
+                    blob = old.get(namespace, digest)
+                except TidepoolError:
+                    continue  # damaged, and so a gap
+                new.put(namespace, digest, blob)
 
 
 async def _require_stopped(broker: Member) -> None:

@@ -160,6 +160,7 @@ class Changes:
                 proposal.ran_seconds,
                 save.age + on_the_way,
                 proposal.cost,
+                self._signer.save(record.id, proposal.checkpoint, proposal.end, proposal.output),
             ),
             holders=save.holders,
             former_holders=(),

@@ -13,6 +13,7 @@ from tidepool.broker.core.drains import Drainer
 from tidepool.broker.core.exports import Exports
 from tidepool.broker.core.history import Histories
 from tidepool.broker.core.jobs import Jobs
+from tidepool.broker.core.lost_saves import LostSaves
 from tidepool.broker.core.members import Members
 from tidepool.broker.core.outbox import Batch, Outbox
 from tidepool.broker.core.reports import Reports
@@ -72,8 +73,19 @@ class BrokerCore:
         self.control = Control(outbox, jobs, histories, directory, storage, exports)
         witnesses = Witnesses(snapshot, outbox, members, directory, assignments, clock)
         trust = self.trust = LedgerTrust(outbox, accounts, members, self.control, witnesses, signer, clock)
+        lost_saves = LostSaves(outbox, jobs, histories, signer)
         self.sites = Sites(
-            outbox, members, directory, jobs, storage, dispatcher, assignments, changes, trust, clock
+            outbox,
+            members,
+            directory,
+            jobs,
+            storage,
+            dispatcher,
+            assignments,
+            changes,
+            lost_saves,
+            trust,
+            clock,
         )
         self.reports = Reports(
             jobs,

@@ -10,6 +10,7 @@ from tidepool.broker.core.changes import Changes
 from tidepool.broker.core.directory import Directory
 from tidepool.broker.core.dispatch import Dispatcher
 from tidepool.broker.core.jobs import Jobs, looked_after_by
+from tidepool.broker.core.lost_saves import LostSaves
 from tidepool.broker.core.members import Members
 from tidepool.broker.core.outbox import LinkId, Outbox
 from tidepool.broker.core.settings import Clock
@@ -18,7 +19,7 @@ from tidepool.broker.core.trust import LedgerTrust
 from tidepool.model import site_messages
 from tidepool.model.errors import TidepoolError
 from tidepool.model.fleet import HostInfo
-from tidepool.model.host_messages import AskTail, News, Prepare, Tail, Transfer
+from tidepool.model.host_messages import AskTail, Holding, News, Prepare, Tail, Transfer
 from tidepool.model.ids import CampusName, JobId, UserName
 from tidepool.model.job import Stamp, Stream
 from tidepool.model.site_messages import (
@@ -48,6 +49,7 @@ class Sites:
         dispatcher: Dispatcher,
         assignments: Assignments,
         changes: Changes,
+        lost_saves: LostSaves,
         trust: LedgerTrust,
         clock: Clock,
     ) -> None:
@@ -59,6 +61,7 @@ class Sites:
         self._dispatcher = dispatcher
         self._assignments = assignments
         self._changes = changes
+        self._lost_saves = lost_saves
         self._trust = trust
         self._clock = clock
         self._names: dict[LinkId, str] = {}
@@ -163,12 +166,16 @@ class Sites:
         host, job = self._directory.usable(heard.host), heard.report.job
         if host is None or host.campus != campus:
             return
+        lost_save = heard.report.lost_save if isinstance(heard.report, Holding) else None
+        if lost_save:
+            self._lost_saves.take_back(job, lost_save, host)
         record = self._storage.record(job)
         if isinstance(heard.report, Tail):
             if record and record.runner and record.runner.host == host.name:
                 self._outbox.hand_over(heard.report)
         elif record and (keeper := looked_after_by(record)):
-            self._outbox.send(keeper, heard)
+            if not (lost_save and keeper == campus):  # which has it, and would pass it up again
+                self._outbox.send(keeper, heard)
         elif record or self._jobs.was_removed(job):
             self._outbox.send(campus, Tell(host.name, News(job, record, self._outbox.stamp())))
 

@@ -21,6 +21,9 @@ from tidepool.model.units import format_duration
 from tidepool.model.views import HolderView, InstanceView, JobView
 
 # An array is in the first of these states that any of its jobs is in.
+MAY_LACK_OUTPUT = (
+    "the brokers lost writes while it ran, and `logs` will say if any of its output went with them"
+)
 _PRECEDENCE = (
     JobState.RUNNING,
     JobState.RESTORING,
@@ -99,6 +102,8 @@ class Viewer:
             exit_code=record.exit_code,
             retries_used=record.failures,
             reason_code=code,
+            warning=MAY_LACK_OUTPUT if record.gaps else "",
+            gaps=record.gaps,
         )
         instances = [each for each in self._histories.of(record.id) if not each.on_trial]
         if not instances:

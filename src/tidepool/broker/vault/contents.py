@@ -8,8 +8,9 @@ from tidepool.broker.vault.namespace import Namespace
 from tidepool.broker.vault.replicas import Replicas
 from tidepool.files import blobs, segments
 from tidepool.files.bundle import parse_manifest
+from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Digest
-from tidepool.model.job import Head, Output
+from tidepool.model.job import Gap, Head, Output, Stream, readable_head
 from tidepool.model.lru import LruCache
 from tidepool.model.spec import Bundle
 
@@ -52,10 +53,21 @@ class Contents:
             yield b"".join(contents)[max(0, offset - heads[at].length) :]
             at += len(contents)
 
-    async def referred_to(self, namespace: Namespace, output: Output, results: Bundle | None) -> set[Digest]:
+    async def referred_to(
+        self, namespace: Namespace, output: Output, results: Bundle | None, gaps: tuple[Gap, ...] = ()
+    ) -> set[Digest]:
         digests: set[Digest] = set()
-        for head in (output.stdout, output.stderr):
-            digests.update(link.digest for link in (await self._walk(namespace, head, 0))[1:])
+        for stream in Stream:
+            offset = 0
+            while offset < (head := readable_head(output, gaps, stream, offset)).length:
+                try:
+                    digests.update(link.digest for link in (await self._walk(namespace, head, offset))[1:])
+                except TidepoolError as error:
+                    if error.code is not Code.NOT_FOUND or not any(
+                        gap.covers(stream, offset) for gap in gaps
+                    ):
+                        raise
+                offset = head.length
         if results:
             _, parts = await self.manifest(namespace, results.digest)
             digests.update(parts, [results.digest])

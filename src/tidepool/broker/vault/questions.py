@@ -9,7 +9,7 @@ from tidepool.broker.core.uplinks import Shares, Way
 from tidepool.broker.vault.namespace import Namespace, Section
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address, Digest, HostName, JobId, UserName
-from tidepool.model.job import FINAL_STATES, Output
+from tidepool.model.job import FINAL_STATES, Gap, Output
 from tidepool.model.problem import Problem
 from tidepool.model.spec import Bundle
 
@@ -22,6 +22,7 @@ class CollectionVerdict(Struct, frozen=True, omit_defaults=True):
     gone: bool = False
     final_output: Output | None = None  # the job is over, so only this and its results are referred to
     results: Bundle | None = None
+    gaps: tuple[Gap, ...] = ()
 
 
 class Grant(Struct, frozen=True):
@@ -218,5 +219,5 @@ def _verdict(core: BrokerCore, namespace: Namespace) -> CollectionVerdict:
         return CollectionVerdict(gone=core.storage.inputs_dropped(namespace.user, *namespace.upload))
     record = core.storage.record(namespace.name)
     if record and record.state in FINAL_STATES and record.user == namespace.user:
-        return CollectionVerdict(final_output=record.output, results=record.results)
+        return CollectionVerdict(final_output=record.output, results=record.results, gaps=record.gaps)
     return CollectionVerdict(gone=core.storage.was_removed(namespace.name))

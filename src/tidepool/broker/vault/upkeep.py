@@ -65,7 +65,9 @@ class Collector:
             self._trimmed.pop(namespace, None)
             await off_loop(disk.remove, namespace)
         elif verdict.final_output:
-            keep = await self._contents.referred_to(namespace, verdict.final_output, verdict.results)
+            keep = await self._contents.referred_to(
+                namespace, verdict.final_output, verdict.results, verdict.gaps
+            )
             before = await off_loop(disk.extent, namespace)
             await off_loop(disk.trim, namespace, keep)
             if await off_loop(disk.extent, namespace) == before:  # or it is seen to again, for a late arrival

@@ -35,7 +35,7 @@ from tidepool.model.host_messages import (
     Vitals,
 )
 from tidepool.model.ids import HostName, JobId, RunId, Ticket
-from tidepool.model.job import Cause, Checkpoint, Outcome, Stamp
+from tidepool.model.job import Cause, Checkpoint, CommittedSave, Outcome, Stamp
 
 RECLAIMED = "its owner has reclaimed the host"
 SMALL_DRAFTS_BYTES = 64 * 2**20  # which a host keeps even with no memory to spare, or after a reclaim
@@ -121,6 +121,14 @@ class HostCore:
 
     def copies(self) -> list[tuple[JobId, Checkpoint]]:
         return [(job, checkpoint) for job, share in self._shares.items() for checkpoint in share.copies.kept]
+
+    def saves(self) -> dict[JobId, CommittedSave]:
+        return {job: share.save for job, share in self._shares.items() if share.save}
+
+    def recall(self, saves: dict[JobId, CommittedSave]) -> None:
+        """Those of an earlier run."""
+        for job, share in self._shares.items():
+            share.save = saves.get(job)
 
     def has_any_of(self, job: JobId) -> bool:
         return job in self._shares
@@ -412,7 +420,7 @@ class HostCore:
         self._sequence += 1
         report = share.instance.report(now) if share.instance else None
         on_disk, in_memory = (share.copies.listed(in_memory=each) for each in (False, True))
-        return Holding(share.job, self.run, self._sequence, report, on_disk, in_memory=in_memory)
+        return Holding(share.job, self.run, self._sequence, report, on_disk, in_memory, share.lost_save)
 
     def _share(self, job: JobId) -> Share:
         if job not in self._shares:

@@ -5,7 +5,7 @@ from tidepool.host.core.effects import Effect
 from tidepool.host.core.instance import Instance
 from tidepool.model.host_messages import TransferFailed, TransferFault
 from tidepool.model.ids import HostName, JobId
-from tidepool.model.job import JobRecord
+from tidepool.model.job import CommittedSave, JobRecord
 
 
 class Share:
@@ -14,6 +14,7 @@ class Share:
         self.record: JobRecord | None = None  # None until there is news; a holder needs none to keep a copy
         self.instance: Instance | None = None
         self.copies = Copies(host, job, effects)
+        self.save: CommittedSave | None = None  # the latest that it has had on its disk
         self.must_report = False
         self.disk = DiskUse()  # as it was last counted
         self._host, self._effects = host, effects
@@ -22,6 +23,17 @@ class Share:
     @property
     def is_empty(self) -> bool:
         return not (self.instance or self.copies.kept or self.copies.transfers)
+
+    @property
+    def lost_save(self) -> CommittedSave | None:
+        if not (self.save and self.record):
+            return None
+        checkpoint = self.save.saved.checkpoint
+        return (
+            self.save
+            if self.record.may_have_lost(checkpoint) and self.copies.is_on_disk(checkpoint)
+            else None
+        )
 
     def learn(self, record: JobRecord) -> None:
         if self.record and record.version <= self.record.version:
@@ -32,6 +44,7 @@ class Share:
             if self.instance.is_stale(record):
                 self.remove_instance()
         self.copies.prune(record)
+        self.must_report |= self.lost_save is not None
 
     def remove_instance(self) -> None:
         if self.instance:
@@ -45,7 +58,9 @@ class Share:
                 self._effects.append(TransferFailed(self.job, order.id, TransferFault.FULL))
 
     def advance(self, now: float) -> None:
-        state = None
+        record, state = self.record, None
+        if record and record.saved and self.copies.is_on_disk(record.saved.checkpoint) and not self.lost_save:
+            self.save = CommittedSave(record.saved, record.output)
         if instance := self.instance:
             assert self.record is not None
             instance.advance(self.record, now)

@@ -1,0 +1,67 @@
+"""Takes back the saves that a recovered ledger has lost, from the hosts that hold them.
+
+The output that such a save covers may have been lost too. It is then a gap, which no reader passes unawares.
+See journal/trusting-the-ledger.md.
+"""
+
+from msgspec.structs import replace
+
+from tidepool.broker.core import transitions
+from tidepool.broker.core.history import Histories
+from tidepool.broker.core.jobs import Jobs
+from tidepool.broker.core.outbox import Outbox
+from tidepool.broker.core.schema import is_oversized
+from tidepool.broker.signer import Signer
+from tidepool.model.fleet import HostInfo
+from tidepool.model.ids import JobId
+from tidepool.model.job import CommittedSave, Gap, JobRecord, JobState, Output, Stream
+from tidepool.model.reasons import Reason
+
+REASON = "a host has given back a later save, which the ledger had lost"
+
+
+class LostSaves:
+    def __init__(self, outbox: Outbox, jobs: Jobs, histories: Histories, signer: Signer) -> None:
+        self._outbox = outbox
+        self._jobs = jobs
+        self._histories = histories
+        self._signer = signer
+
+    def take_back(self, job: JobId, save: CommittedSave, holder: HostInfo) -> None:
+        """An instance that has started from an older one has committed nothing, and is stopped."""
+        family, old = self._jobs.find(job) or (None, None)
+        if not (family and old and old.may_have_lost(save.saved.checkpoint)):
+            return
+        gaps = _gaps(old, save.output)
+        if not self._signer.made_save(job, save) or any(g.after.length <= g.before.length for g in gaps):
+            return
+        new = replace(old, saved=save.saved, output=save.output, gaps=gaps, holders=(holder.name,))
+        if old.state is JobState.HELD and old.reason_code != Reason.ALL_COPIES_GONE:
+            new = replace(new, version=old.version + 1)
+        else:
+            new = transitions.closed(
+                new, transitions.waiting_state(new), REASON, code=Reason.LEDGER_RECOVERED
+            )
+        counted = old.saved.ran_seconds if old.saved and old.saved.checkpoint.epoch == _epoch(save) else 0.0
+        ran = old.ran_seconds + save.saved.ran_seconds - counted
+        new = replace(new, campus=old.campus or holder.campus, former_holders=(), faults=(), ran_seconds=ran)
+        if not is_oversized(new):
+            self._outbox.boundary()
+            self._jobs.put(family, old, new)
+            self._histories.follow(old, replace(new, saved=old.saved), REASON)
+
+
+def _epoch(save: CommittedSave) -> int:
+    return save.saved.checkpoint.epoch
+
+
+def _gaps(record: JobRecord, output: Output) -> tuple[Gap, ...]:
+    gaps = list(record.gaps)
+    for stream in Stream:
+        before, after = record.output.head(stream), output.head(stream)
+        if before != after:
+            for last in [gap for gap in gaps if (gap.stream, gap.after) == (stream, before)]:
+                gaps.remove(last)
+                before = last.before
+            gaps.append(Gap(stream, before, after))
+    return tuple(gaps)
