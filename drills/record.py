@@ -1,4 +1,4 @@
-"""A run's record: one JSON object a line, in the order of `at`. docs/drills.md describes it.
+"""A run's record: one JSON object a line, in the order of `at`. drills/README.md describes it.
 
 Times are Unix times. What the pool said is kept as it came, so that a checker depends on no type of ours.
 """

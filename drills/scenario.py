@@ -1,4 +1,4 @@
-"""A scenario file: a fleet, its jobs, and what goes wrong. docs/drills.md describes every key.
+"""A scenario file: a fleet, its jobs, and what goes wrong. drills/README.md describes every key.
 
 Times count from the start of the run, which is midnight. A range is a list of one value, or of the two ends
 of a uniform draw.
@@ -160,6 +160,7 @@ class Load(Struct, frozen=True):
     running: Natural = 0  # jobs to keep unfinished
     backlog: Count | None = None  # instead, so many more than the pool has slots
     total: Count | None = None  # stop after so many
+    ramp: Duration = 0.0  # over which `running` is first reached
     filling: Duration = 1800.0  # over which a simulation that begins late submits its first jobs
     users: Count = 1
     skew: Annotated[float, Meta(ge=0)] = 0.0  # the nth user submits in proportion to 1 / n ** skew

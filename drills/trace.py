@@ -133,6 +133,8 @@ class Arrivals:
         while self._timed and self._timed[0].kind.at <= now:
             batches.append(self._timed.pop(0))
         wanted = float(self._scenario.unfinished_jobs)
+        if now < self._scenario.load.ramp:
+            wanted *= now / self._scenario.load.ramp
         if self._midway:
             wanted *= min(1.0, (now - self._begin) / max(self._scenario.load.filling, 1.0))
         # An array goes in once half of it fits, so that the number in the pool is right on average.

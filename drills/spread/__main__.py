@@ -1,4 +1,4 @@
-"""python -m drills.spread. docs/drills.md gives the steps."""
+"""python -m drills.spread. drills/README.md gives the steps."""
 
 import asyncio
 import random
