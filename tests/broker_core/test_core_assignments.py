@@ -26,7 +26,7 @@ def postings(pool):
 @pytest.fixture
 def pool():
     """West has a controller and no hosts."""
-    pool = Pool(deputy_from_hosts=4)
+    pool = Pool()
     pool.core.members.add(Member("west-site", Role.SITE, "west"))
     connect(pool, *SITES)
     return pool
@@ -124,11 +124,11 @@ def test_a_deputy_is_sent_and_stored_by_the_name_that_older_versions_know(record
     assert msgspec.to_builtins(record)[name] == value
 
 
-def test_a_new_leader_waits_only_a_second_for_the_last_controller(pool):
+def test_a_new_leader_waits_only_half_a_second_for_the_last_controller(pool):
     before = postings(pool)["north"][0]
     pool.restart()
     connect(pool, "south", "west")
-    pool.wait(0.9)
+    pool.wait(0.4)
     assert postings(pool)["north"][0] == before
     pool.wait(0.2)
     assert postings(pool)["north"][0] != before

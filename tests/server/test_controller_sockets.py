@@ -103,3 +103,29 @@ async def test_a_controller_gets_through_to_a_leader_that_is_slow_to_let_it_in(p
     async with serve(app, broker.listen, server_context(broker.credentials)), asyncio.timeout(30):
         await first_of(server.run(pool.folder(SITE)), until(lambda: hellos))
     assert isinstance(hellos[0], SiteHello)
+
+
+async def test_a_controller_goes_to_an_heir_before_it_has_given_its_silent_leader_up(pool, monkeypatch):
+    monkeypatch.setattr(server, "SILENT_BEATS", 1000)
+    monkeypatch.setattr(server, "SITE_BEAT_SECONDS", 0.05)
+    pool.pool.kill("broker1")
+    broker, heard = pool.folder("broker1"), {}
+    tls = server_context(broker.credentials)
+
+    def leader(name):
+        async def lead(request):
+            async with accept(request, FromSite, SMALL_FRAME_BYTES) as channel:
+                channel.send(Roster((), (), (broker.address, heir)))
+                async for message in channel:
+                    heard.setdefault(name, message)
+            return channel.response
+
+        app = web.Application()
+        app.router.add_get("/site", lead)
+        return app
+
+    async with serve(leader("heir"), "127.0.0.1:0", tls) as port, asyncio.timeout(30):
+        heir = f"127.0.0.1:{port}"
+        async with serve(leader("first"), broker.listen, tls):
+            await first_of(server.run(pool.folder(SITE)), until(lambda: "heir" in heard))
+    assert list(heard) == ["first", "heir"] and isinstance(heard["heir"], SiteHello)

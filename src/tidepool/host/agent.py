@@ -75,6 +75,7 @@ class Agent:
         self._group = group
         throttle = Throttle(core.offer.network_rate)
         vault = VaultClient(to_vault, self.link.brokers, throttle=throttle, near=self.link.near_brokers)
+        self._vault_line = vault.line
         self._inputs = Inputs(work / "inputs", http, vault, self.spawn, throttle, on_damage)
         self._peers = HostPeers(http, self.adapter, self.spawn, self.tell, throttle)
         self._services = Services(
@@ -111,6 +112,7 @@ class Agent:
         return task
 
     def hello(self) -> Hello:
+        self._vault_line.doubt()
         known = self._memory.known
         hello = self._core.hello(self.port, known.generation, known.stamp, time.monotonic())
         return replace(

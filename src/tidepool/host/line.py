@@ -56,17 +56,18 @@ class Deputy:
     def is_ready(self) -> bool:
         return self._line is not None and not self._line.channel.closed
 
-    def move_to(self, address: Address | None) -> None:
+    def move_to(self, address: Address | None, within: float = DEPUTY_SPREAD_SECONDS) -> None:
         if address == self._address:
             return
         if self._task:
             self._task.cancel()
         self._address, self._line = address, None
-        self._task = self._tasks.create_task(self._keep(address)) if address else None
+        self._task = self._tasks.create_task(self._keep(address, within)) if address else None
 
-    async def _keep(self, address: Address) -> None:
+    async def _keep(self, address: Address, within: float) -> None:
         while True:
-            await asyncio.sleep(random.uniform(0, DEPUTY_SPREAD_SECONDS))
+            await asyncio.sleep(random.uniform(0, min(within, DEPUTY_SPREAD_SECONDS)))
+            within = min(2 * within + 1, DEPUTY_SPREAD_SECONDS)
             with suppress(TidepoolError):
                 await self._wait_on(await Line.dial(self._http, address, CONNECT_SECONDS, idle=True))
 

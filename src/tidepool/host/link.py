@@ -37,7 +37,9 @@ log = logging.getLogger(__name__)
 FAREWELL_SECONDS = 1.0
 NEEDS_PERSON_SECONDS = 30.0
 ASK_BROKERS_EVERY_SECONDS = 5.0
-SUMMONS_SECONDS = 10.0  # for a deputy to call, before the other controllers are troubled
+# For a deputy to call, before the other controllers are troubled. The more hosts, the dearer that would be.
+LEAST_SUMMONS_SECONDS, SUMMONS_SECONDS = 1.0, 10.0
+CROWD_SECONDS = 5.0  # of handshakes: a campus that large has only some of its beats answered
 ABSENT = "the host serves nothing while it is not lent"
 
 
@@ -63,6 +65,7 @@ class ControllerLink:
         self._near_brokers: Sequence[Address] = ()
         self._tasks = asyncio.TaskGroup()
         self._deputy = Deputy(http, self._tasks, self._greet)
+        self._handshake_seconds = 0.0  # of the whole campus
         self._suggested: Sequence[Address] = ()  # by a broker or a redial, since the last welcome
         self._greeted: dict[Line, Pulse] = {}  # each has had a hello, so every report goes to all
         self._serving: Line | None = None
@@ -157,7 +160,11 @@ class ControllerLink:
 
     @property
     def _awaits_summons(self) -> bool:
-        return self._deputy.is_ready and self._alone_for() < SUMMONS_SECONDS
+        patience = min(LEAST_SUMMONS_SECONDS + self._handshake_seconds, SUMMONS_SECONDS)
+        return self._deputy.is_ready and self._alone_for() < patience
+
+    def _relies_on_deputy(self) -> bool:
+        return self._deputy.is_ready and self._handshake_seconds >= CROWD_SECONDS
 
     async def _try_each(self, first: Address | None) -> bool:
         """Returns whether any controller could be reached."""
@@ -225,7 +232,7 @@ class ControllerLink:
         self._idle.clear()
         line.channel.send(self._host.hello())
         self._greeted[line] = Pulse(
-            line.channel, lambda: self._host.is_busy, lambda: self._deputy.is_ready, self._review
+            line.channel, lambda: self._host.is_busy, self._relies_on_deputy, self._review
         )
         return self._tasks.create_task(self._converse(line))
 
@@ -268,7 +275,8 @@ class ControllerLink:
         pulse = self._greeted[line]
         pulse.sparing = welcome.sparing
         self._near_brokers = welcome.near_brokers
-        self._deputy.move_to(welcome.deputy)
+        self._handshake_seconds = welcome.deputy_within
+        self._deputy.move_to(welcome.deputy, welcome.deputy_within)
         if line is self._serving:
             return
         log.info("Served by the controller at %s", line.address)

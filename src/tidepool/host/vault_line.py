@@ -45,7 +45,12 @@ class VaultLine:
         self._favourite: Address | None = None
         # Multiplies the waits above. Giving up on a ping costs a handshake, which slows a busy broker.
         self._slack = 1
+        self._is_doubted = False
         self._pings: set[asyncio.Task[Address | None]] = set()
+
+    def doubt(self) -> None:
+        """The broker may have gone with the host's controller, so the next request pings it at once."""
+        self._is_doubted = self._favourite is not None
 
     async def request(self, method: str, path: str, body: bytes | None = None) -> bytes:
         give_up, pause = time.monotonic() + self._patience, FIRST_PAUSE_SECONDS
@@ -122,7 +127,8 @@ class VaultLine:
         """A deadline cannot tell a paused broker from a slow link, but a ping to each broker can."""
         wait, began = PING_AFTER_SECONDS, time.monotonic()
         while True:
-            await asyncio.sleep(max(wait, PING_AFTER_SECONDS * self._slack))
+            is_doubted, self._is_doubted = self._is_doubted, False
+            await asyncio.sleep(0 if is_doubted else max(wait, PING_AFTER_SECONDS * self._slack))
             wait = min(2 * wait, PING_AFTER_SECONDS * MOST_SLACK)  # a crowd may be waiting its turn there
             waited, uptime = time.monotonic() - began, await self._uptime(address, ping_seconds)
             if uptime is None and (other := await self._first_to_answer_besides(address)):

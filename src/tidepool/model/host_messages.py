@@ -16,7 +16,14 @@ from tidepool.model.spec import JobSpec, Origin
 BUSY_BEAT_SECONDS = 1.0  # for a host with an instance or a copy
 IDLE_BEAT_SECONDS = 4.0
 SILENCE_SECONDS = 2.0  # how late a beat, or the answer to one, may be
-DEPUTY_SPREAD_SECONDS = 60.0  # over which the hosts of a campus connect to its deputy
+DEPUTY_SPREAD_SECONDS = 60.0  # over which the hosts of a campus connect to its deputy, at most
+HANDSHAKES_A_SECOND = 50  # take about a tenth of a controller's core
+
+
+def handshake_seconds(hosts: int) -> float:
+    return min(hosts / HANDSHAKES_A_SECOND, DEPUTY_SPREAD_SECONDS)
+
+
 UNGRANTED_RATE = 1 << 20
 SHUTTING_DOWN = "the host's agent is shutting down"  # the reason in its last vitals
 ANY_RATE = 1 << 60
@@ -130,6 +137,7 @@ class Welcome(Message, frozen=True):
     # The controller that would take over, to keep an idle connection to.
     deputy: Address | None = field(default=None, name="standby")
     near_brokers: tuple[Address, ...] = ()  # on the host's own campus, and so to be preferred
+    deputy_within: float = DEPUTY_SPREAD_SECONDS  # over which the campus's hosts are to connect to it
 
 
 class Summons(Message, frozen=True):

@@ -17,6 +17,7 @@ from tidepool.model.host_messages import (
     ToHost,
     TurnAway,
     Welcome,
+    handshake_seconds,
 )
 from tidepool.model.ids import Address, CampusName, HostName, LabName
 from tidepool.model.job import Stamp
@@ -343,7 +344,10 @@ class ControllerCore:
         sparing = len(self._open) > MANY_HOSTS
         controllers, brokers, deputies = _told_to_hosts(self._roster)
         near = next((each.brokers for each in self._roster.postings if each.campus == campus), ())
-        return Welcome(generation, controllers, brokers, stamp, sparing, deputies.get(campus), near)
+        within = handshake_seconds(
+            sum(len(lab.hosts) for lab in self._campuses[campus].state.fleet.home_labs)
+        )
+        return Welcome(generation, controllers, brokers, stamp, sparing, deputies.get(campus), near, within)
 
     def _dismiss(self, session: Session, farewell: TurnAway) -> None:
         if session.is_open:

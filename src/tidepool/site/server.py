@@ -45,6 +45,7 @@ ABANDON_SECONDS = 600.0  # a host that lost power leaves its socket open for eve
 PROBE_SECONDS = 3.0
 REPROBE_SECONDS = 30.0
 REDIAL_SECONDS = 0.2
+DOUBTED_BEATS = 3  # unheard: the other brokers are dialled, so that an heir finds us already waiting
 DIAL_SECONDS = 10.0  # a busy leader is slow to let us in, and a new attempt would start from nothing
 ASK_SECONDS = 1.0
 REPORTS_A_TURN = 100  # of the loop, so that a wave of work delays no beat
@@ -78,8 +79,10 @@ class Controller:
         self._dialling: set[Address] = set()
         self._leader: Channel[ToSite, FromSite] | None = None
         self._beats_unheard = 0
-        self._leaderless = asyncio.Event()
-        self._leaderless.set()
+        self._leader_address: Address | None = None
+        self._following = asyncio.Lock()
+        self._searching = asyncio.Event()  # while there is no leader, or it is doubted
+        self._searching.set()
         self._stirred = asyncio.Event()
         self._backlog: deque[Callable[[float], object]] = deque()  # in order of arrival; each takes the time
         self._bug: Exception | None = None
@@ -200,11 +203,13 @@ class Controller:
                 self._leader.abort("it fell silent")
             elif self._leader:
                 self._leader.send(Beat(SITE_BEAT_SECONDS))
+                if self._beats_unheard >= DOUBTED_BEATS:
+                    self._searching.set()
 
     async def _ask_for_brokers(self) -> None:
         """The leader may be a broker that joined while this controller was away."""
         while True:
-            await self._leaderless.wait()
+            await self._searching.wait()
             await asyncio.sleep(ASK_SECONDS)
             if self._leader is None and (
                 servers := await ask_for_servers(self._session, self.known.addresses)
@@ -221,7 +226,10 @@ class Controller:
     async def _dial(self, address: Address) -> None:
         """Every broker is tried at once, so that a paused one delays nothing. Only the leader accepts."""
         while address in self.known.addresses:
-            await self._leaderless.wait()
+            await self._searching.wait()
+            if address == self._leader_address:
+                await asyncio.sleep(REDIAL_SECONDS)
+                continue
             attempt = self._tasks.create_task(self._attempt(address))
             # One that is slow stays open beside the next, as its packets may have been lost instead.
             await asyncio.wait([attempt], timeout=SITE_SILENCE_SECONDS)
@@ -230,26 +238,33 @@ class Controller:
 
     async def _attempt(self, address: Address) -> float:
         """Follows that broker for as long as it leads. Returns how long to wait before the next attempt."""
+        began = time.monotonic()
         try:
             async with connect(
                 self._session, address, "/site", tls_name(Role.BROKER), ToSite, timeout=DIAL_SECONDS
             ) as channel:
-                if self._leader is None:
-                    await self._follow(channel)
+                if self._searching.is_set():
+                    self._searching.clear()
+                    if self._leader:
+                        self._leader.abort("another broker leads")
+                    async with self._following:
+                        await self._follow(channel, address)
+                return REDIAL_SECONDS
         except TidepoolError as error:
             if error.code is not Code.UNAVAILABLE:
                 log.error("%s: %s", address, error)
                 return REPROBE_SECONDS
-        return REDIAL_SECONDS
+        return max(0.0, began + REDIAL_SECONDS - time.monotonic())  # a follower has kept us waiting
 
-    async def _follow(self, channel: Channel[ToSite, Any]) -> None:
-        self._leader, self._beats_unheard = channel, 0
-        self._leaderless.clear()
+    async def _follow(self, channel: Channel[ToSite, Any], address: Address) -> None:
+        self._leader, self._leader_address, self._beats_unheard = channel, address, 0
+        self._searching.clear()
         channel.send(replace(self._core.greet_broker(), withdrawals=self._stamp_file.withdrawals))
         log.info("Connected to broker %s", channel.peer.name)
         try:
             while batch := await channel.receive_batch():
                 self._beats_unheard = 0
+                self._searching.clear()
                 for message in batch:
                     if not isinstance(message, Beat):
                         self._core.from_broker(message, time.monotonic())
@@ -262,8 +277,8 @@ class Controller:
         finally:
             if channel.reason:
                 log.warning("Lost broker %s: %s", channel.peer.name, channel.reason)
-            self._leader = None
-            self._leaderless.set()
+            self._leader = self._leader_address = None
+            self._searching.set()
             self._core.broker_lost(time.monotonic())
 
 

@@ -15,7 +15,7 @@ from tidepool.broker.core.outbox import LinkId, Outbox
 from tidepool.broker.core.schema import Appointment, Snapshot, Table
 from tidepool.broker.core.settings import Clock, Settings
 from tidepool.model.fleet import CampusPlan
-from tidepool.model.host_messages import DEPUTY_SPREAD_SECONDS
+from tidepool.model.host_messages import handshake_seconds
 from tidepool.model.ids import Address, CampusName, task_of
 from tidepool.model.site_messages import (
     SITE_BEAT_SECONDS,
@@ -150,14 +150,14 @@ class Assignments:
         current = self.connected[appointment.controller]
         if current.home != campus:
             wait = self._settings.homecoming_seconds if appointment.has_been_home else 0.0
-            wait += DEPUTY_SPREAD_SECONDS if appointment.deputy and wait else 0.0
+            wait += handshake_seconds(2 * self._size(campus)) if appointment.deputy and wait else 0.0
             for controller in local:
                 if self._clock.now >= controller.since + wait:
                     return controller
         return current if current.address != appointment.address else None
 
     def _name_deputies(self) -> bool:
-        """Gives each big campus its own controller if it is away from it, and otherwise the least loaded."""
+        """Gives each campus its own controller if it is away from it, and otherwise the least loaded."""
         loads, changed = self._loads(), False
         for each in self.connected.values():  # one that has just returned is not idle for long
             if (home := self.appointments.get(each.home)) and not self._is_at_home(each.home, home):
@@ -165,7 +165,7 @@ class Assignments:
         for campus in sorted(self.appointments, key=lambda campus: (-self._size(campus), campus)):
             appointment, deputy = self.appointments[campus], None
             able = [c for c in self.connected.values() if c.can_deputise and c.name != appointment.controller]
-            if able and self._size(campus) >= self._settings.deputy_from_hosts:
+            if able:
                 chosen = _least_loaded([each for each in able if each.home == campus] or able, loads)
                 loads[chosen.name] += self._size(campus)
                 deputy = chosen.address

@@ -10,10 +10,9 @@ class Settings:
     max_queued: int = DEFAULT_MAX_QUEUED  # held jobs count too
     default_quota: int = DEFAULT_QUOTA_BYTES
     controller_grace_seconds: float = 2.0  # for the other controllers, once the first has connected
-    last_controller_seconds: float = 1.0  # once all but one have; it may have died with the last leader
+    last_controller_seconds: float = 0.5  # once all but one have; it may have died with the last leader
     lagging_grace_seconds: float = 10.0  # the longest that our own lag draws that out
     homecoming_seconds: float = 30.0  # before a campus returns to its own controller
-    deputy_from_hosts: int = 256  # a smaller campus can shake hands again within a second
     restore_grace_seconds: float = 3.0  # for a waiting restore to take an opening
     hand_back_seconds: float = 1.0  # before a campus is offered a kind of job that it handed back
     inputs_pin_seconds: float = 3600.0  # for an upload to be named by a submission
