@@ -11,6 +11,9 @@ from collections.abc import Callable
 from pathlib import Path
 
 _CONTROL = "/run/tidepool"
+_OFFERS, _PASSING = f"{_CONTROL}/offers", f"{_CONTROL}/passing"  # the second exists while none is wanted
+_OFFERS_TO_BE_KNOWN = 2  # as a worker, whose next offer the host must wait for
+_offers_made: "dict[int, int]" = {}  # by process, as a fork inherits this
 _FOLDER = "/tmp/.tidepool-background"
 # Where a thread that has nothing to do waits, by module and function.
 _IDLING = {
@@ -33,12 +36,17 @@ def safe_point() -> None:
 
     Flushes stdout and stderr. Close or flush your own files first.
     """
-    if not os.path.exists(f"{_CONTROL}/offers"):
+    made = _offers_made.get(pid := os.getpid(), 0)
+    is_passing = made >= _OFFERS_TO_BE_KNOWN and os.access(_PASSING, os.F_OK)
+    if not (is_passing or os.access(_OFFERS, os.F_OK)):
         return
     _flush()
+    if is_passing:
+        return
+    _offers_made[pid] = made + 1
     with socket.socket(socket.AF_UNIX) as connection:
         connection.settimeout(None)  # whatever default the program has set
-        connection.connect(f"{_CONTROL}/offers")
+        connection.connect(_OFFERS)
         connection.sendall(b"x")
         connection.recv(1)
 

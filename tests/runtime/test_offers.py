@@ -151,3 +151,88 @@ async def test_workers_that_offer_only_when_a_checkpoint_is_due_all_come_to_it(s
         assert await job.sandbox.freeze()
         assert [(work / name).read_text() for name in "012"] == ["whole"] * 3
         await job.sandbox.resume()
+
+
+WAYS = {
+    "guest": "guest.safe_point()",
+    "descriptor": "os.write(7, b'x'); assert os.read(7, 1) == b'\\n'",
+    "buffered descriptor": "os.write(7, b'x'); assert os.read(7, 100) == b'\\n'",
+    "path": "open(os.environ['TIDEPOOL_SAFE_POINT']).read()",
+}
+STEPS = """
+import os, resource, time
+from tidepool import guest
+def offer(): {}
+def work(name, seconds=0):
+    for step in range(10**9):
+        os.pwrite(file := os.open(name, os.O_CREAT | os.O_WRONLY), b"torn ", 0)
+        seconds and time.sleep(seconds)
+        os.pwrite(file, b"whole %9d" % step, 0); os.close(file)
+        offer()
+"""
+
+
+async def let_pass(job):
+    for turn in range(3):
+        await job.reach_safe_point()
+        await asyncio.sleep(0.05)
+        job.sandbox.set_wanted(turn < 2)
+        await job.sandbox.resume()
+
+
+async def until(condition):
+    async with asyncio.timeout(60):
+        while not condition():
+            await asyncio.sleep(0.01)
+
+
+@pytest.mark.parametrize("way", ["guest", "descriptor", "path"])
+async def test_offers_that_are_not_wanted_seldom_wait_for_the_agent(start, way):
+    source = STEPS.format(WAYS[way]) + (
+        "for _ in range(2003): offer()\nprint(resource.getrusage(resource.RUSAGE_SELF).ru_nvcsw)"
+    )
+    job = await start(python(source))
+    await let_pass(job)
+    assert await job.finish() == SUCCESS
+    assert int(job.stdout) < 500
+
+
+@pytest.mark.parametrize("way", WAYS)
+async def test_a_job_whose_offers_have_been_passing_is_held_at_the_next_that_is_wanted(start, way):
+    job = await start(python(STEPS.format(WAYS[way]) + "work('state')"))
+    await let_pass(job)
+    for turn in range(40):
+        await asyncio.sleep(turn % 4 * 0.002)
+        await job.reach_safe_point()
+        state = (job.work / "state").read_text()
+        assert await job.sandbox.freeze()
+        assert state.startswith("whole") and (job.work / "state").read_text() == state
+        job.sandbox.set_wanted(False)
+        await job.sandbox.resume()
+
+
+@pytest.mark.parametrize("way", ["guest", "descriptor", "path"])
+async def test_a_worker_that_began_while_offers_were_passing_is_waited_for(start, way):
+    source = STEPS.format(WAYS[way]) + (
+        "for _ in range(3): offer()\n"
+        "if os.fork(): work('first', 0.01)\n"
+        "offer(); open('offered', 'w'); work('second', 0.5)"
+    )
+    job = await start(python(source))
+    await let_pass(job)
+    await until((job.work / "offered").exists)
+    await job.reach_safe_point()
+    assert await job.sandbox.freeze()
+    assert [(job.work / name).read_text()[:5] for name in ("first", "second")] == ["whole"] * 2
+
+
+async def test_a_job_that_has_taken_answers_that_it_had_not_asked_for_is_not_saved(start):
+    source = STEPS.format(WAYS["descriptor"]) + (
+        "for _ in range(3): offer()\nos.read(7, 30); open('taken', 'w'); work('state', 0.01)"
+    )
+    job = await start(python(source))
+    await let_pass(job)
+    await until((job.work / "taken").exists)
+    await job.reach_safe_point()
+    with pytest.raises(Declined, match="had not asked for"):
+        await job.sandbox.freeze()

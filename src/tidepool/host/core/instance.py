@@ -166,7 +166,8 @@ class Instance:
         if self.phase is not Phase.RUNNING:
             return
         self._is_piled_up |= piles > 0 and not self._capturing
-        rare = now - self._last_safe_point >= RARE_GAP_INTERVALS * self._interval
+        rare_gap = RARE_GAP_INTERVALS * self._interval
+        rare = now - self._last_safe_point >= rare_gap
         self._last_safe_point = now
         # One that must be let pass is made up for at the next, whether or not that is due.
         self._owes_capture |= rare
@@ -175,7 +176,8 @@ class Instance:
         elif piles > 1 and self.is_runner:  # it prints faster than it can be saved
             self._effects.append(UploadOutput(self.job, self.ticket, self.epoch, record.output))
         else:
-            self._effects.append(Continue(self.job, self.ticket))
+            unwanted = 0.0 if self._owes_capture else rare_gap / 2  # none that comes so soon is rare
+            self._effects.append(Continue(self.job, self.ticket, unwanted))
 
     def move_into_memory(self, footprint: int) -> None:
         self._move = Outcome(Cause.LOST, detail=MOVING_INTO_MEMORY, footprint=footprint)

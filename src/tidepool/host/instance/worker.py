@@ -45,7 +45,8 @@ class Worker:
         self._tracker: Tracker | None = None
         self._tracking: asyncio.Task[None] | None = None
         self._prepared = self._due = self._killed = False
-        self._paused_at = 0.0
+        self._paused_at = self._unwanted_seconds = 0.0
+        self._passing: asyncio.TimerHandle | None = None
         saved = place.order.record.saved
         self._meter = CostMeter(place.scratch, place.order.spec, saved.cost if saved else None)
         self._timing: asyncio.Task[None] | None = None
@@ -65,6 +66,7 @@ class Worker:
                 if self._sandbox:
                     self._begin(self._show_due)
             case effects.Continue():
+                self._unwanted_seconds = effect.unwanted_seconds
                 self._may_go_on.set()
             case effects.UploadOutput():
                 self._begin(lambda: self._upload_output(effect))
@@ -158,10 +160,11 @@ class Worker:
             self._meter.safe_point(event.exited)
             piles = self.place.spool.waiting_bytes() // self._pile_bytes
             self._may_go_on.clear()
+            self._unwanted_seconds = 0.0
             self._services.tell(events.SafePoint(self.place.job, self.place.ticket, piles))
             await self._may_go_on.wait()
-            if self._paused_at - previous < FREQUENT_SECONDS and self._is_output_quiet():
-                self._pass_offers(sandbox)
+            if not event.exited and self._is_output_quiet():
+                self._pass_offers(sandbox, self._paused_at - previous)
             if not self._killed:
                 await sandbox.resume()
                 if event.exited:
@@ -171,11 +174,19 @@ class Worker:
     def _is_output_quiet(self) -> bool:
         return self.place.spool.waiting_bytes() < self._pile_bytes / 100
 
-    def _pass_offers(self, sandbox: Sandbox) -> None:
+    def _pass_offers(self, sandbox: Sandbox, gap: float) -> None:
         """The core wants only rare offers, and due ones. The runtime answers the rest far more cheaply."""
-        seconds = min(PASSING_SECONDS, (self.place.order.spec.checkpoint_every or inf) / 4)
-        sandbox.set_wanted(False)
-        asyncio.get_running_loop().call_later(seconds, sandbox.set_wanted, True)
+        least = min(PASSING_SECONDS, (self.place.order.spec.checkpoint_every or inf) / 4)
+        if seconds := max(self._unwanted_seconds, least if gap < FREQUENT_SECONDS else 0.0):
+            self._want_offers()
+            sandbox.set_wanted(False)
+            self._passing = asyncio.get_running_loop().call_later(seconds, self._want_offers)
+
+    def _want_offers(self) -> None:
+        if self._passing and self._sandbox:
+            self._passing.cancel()
+            self._passing = None
+            self._sandbox.set_wanted(True)
 
     async def _watch_output(self) -> None:
         """For a job that offers a safe point only when it is asked."""
@@ -186,6 +197,10 @@ class Worker:
             before, waiting = waiting, self.place.spool.waiting_bytes()
             is_quiet = abs(waiting - before) < self._pile_bytes / 100 and waiting < self._pile_bytes
             gap = min(gap * 1.2, most) if is_quiet else least
+            if self._passing:
+                gap = min(gap, PASSING_SECONDS)
+                if not self._is_output_quiet():
+                    self._want_offers()
             if not self.place.spool.turn.locked() and waiting >= self._pile_bytes:
                 self._services.tell(events.OutputPiledUp(self.place.job, self.place.ticket))
 

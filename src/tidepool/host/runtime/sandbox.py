@@ -239,7 +239,7 @@ class ProcessSandbox:
 
     def _hold_offers_if_wanted(self) -> None:
         if self._gate:
-            self._gate.offers.wanted = self._due or self._wanted
+            self._gate.offers.set_wanted(self._due or self._wanted)
 
     async def _keep_asking(self, run: Run) -> None:
         if signaller := self._signaller:

@@ -13,6 +13,8 @@ from tidepool.host.runtime.safe_points.offers import Offers
 from tidepool.host.runtime.safe_points.restart_files import RestartFiles
 from tidepool.host.runtime.safe_points.settling import Settling
 
+_OVERDRAWN = "It has read answers from TIDEPOOL_FD that it had not asked for. Read one byte for each offer."
+
 
 class Gate:
     """The callbacks are called on other threads. All but `answer` and `held_threads` block."""
@@ -43,6 +45,8 @@ class Gate:
     def settle(self, drain: Callable[[], OutputPositions | None]) -> None:
         """At a safe point, returns once the job may be frozen, or has ended. Raises `Declined`."""
         offers, is_provisional = self.offers, bool(self.held_threads())
+        if offers.credit.is_overdrawn:
+            raise Declined(_OVERDRAWN, drain())
         try:
             reason = self._settling.settle(self._pids, offers.waiting, offers.history, drain, is_provisional)
         except OSError as error:

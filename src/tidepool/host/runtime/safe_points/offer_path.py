@@ -11,6 +11,8 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
+from tidepool.model.job_paths import EMPTY_FILE
+
 MAX_FIFOS = 2048  # more than a job has threads, so only readers that are never closed can use them up
 
 
@@ -26,7 +28,7 @@ class OfferPath:
         self._held: dict[int, Path] = {}
         self._retired: list[Path] = []
         self._made = 0
-        self._closing = False
+        self._closing = self._is_empty = False
         self._current = self._publish()
         self._thread = threading.Thread(target=self._serve, name="job-offer-path", daemon=True)
         self._thread.start()
@@ -35,6 +37,12 @@ class OfferPath:
         with self._lock:
             self._retired.append(self._held.pop(writer))
             os.close(writer)
+
+    def set_empty(self, is_empty: bool) -> None:
+        """While the path names an empty file, a read of it ends at once and unseen."""
+        with self._lock:
+            self._is_empty = is_empty
+            self._show(self._current)
 
     def is_in_use(self) -> bool:
         return bool(self._held)
@@ -83,11 +91,14 @@ class OfferPath:
             fifo.unlink(missing_ok=True)
             os.mkfifo(fifo)
             fifo.chmod(0o644)
+        self._show(fifo)
+        return fifo
+
+    def _show(self, fifo: Path) -> None:
         link = self._path.with_name(f".{self._path.name}")
         link.unlink(missing_ok=True)
-        os.link(fifo, link)
+        os.link(self._path.with_name(EMPTY_FILE) if self._is_empty else fifo, link)
         link.rename(self._path)
-        return fifo
 
 
 def _has_readers(fifo: Path) -> bool:

@@ -2,6 +2,9 @@
 
 They come in three ways: a byte on the inherited descriptor, a byte on a connection of its own, which is how
 `tidepool.guest` does it, or a read of a path. Once one is held, so is every other until all are answered.
+
+While none is wanted, each way has a short cut that wakes nobody: `Credit`, a flag for `tidepool.guest`, and
+an empty file at the path. Whoever has offered must still be known afterwards, for `Settling` to wait for.
 """
 
 import os
@@ -16,14 +19,16 @@ from functools import partial
 from pathlib import Path
 
 from tidepool.host.runtime.safe_points import processes
+from tidepool.host.runtime.safe_points.credit import Credit
 from tidepool.host.runtime.safe_points.offer_path import OfferPath
-from tidepool.model.job_paths import BACKGROUND_PATH, OFFER_PATH, OFFER_SOCKET
+from tidepool.model.job_paths import BACKGROUND_PATH, OFFER_PATH, OFFER_SOCKET, PASSING_FLAG
 
 READ_BYTES = 1 << 12
 MAX_CONNECTIONS = 256  # the rest wait to be accepted
 BURST_CPU_SECONDS = 0.005  # the threads run at the agent's priority, so they rest after this much work
 REST_SECONDS = 0.015
 SWEEP_SECONDS = 2.0
+MAX_COUNTED = 1024  # more messages than a socket holds, so only a flood lasts longer
 _CREDENTIALS = struct.Struct("3i")
 
 
@@ -37,7 +42,10 @@ class Offers:
         on_offer: Callable[[], object],
         on_error: Callable[[OSError], object],
     ) -> None:
-        self.wanted = False
+        self._is_wanted = self._is_passing = self._had_credit = False
+        self._flag = control / PASSING_FLAG
+        self._readers: set[int] = set()  # of the path, at the last offer that was made so
+        self._known: set[int] | None = None  # all the processes, while the path is an empty file
         self.history = processes.Offerers()
         self._pids, self._on_offer, self._on_error = pids, on_offer, on_error
         self._lock = threading.Lock()
@@ -50,17 +58,18 @@ class Offers:
         self._paths: dict[str, OfferPath] = {}
         self._connections: dict[int, socket.socket] = {}
         self._rested_at = threading.local()
-        self._is_closing = False
+        self._is_closing = self._has_had_readers = False
         with ExitStack() as stack:
             self._inherited, theirs = map(stack.enter_context, socket.socketpair())
             self.job_end = theirs.fileno()
+            self.credit = Credit(self._inherited, theirs)
             self._listener = stack.enter_context(socket.socket(socket.AF_UNIX))
             for end in (self._inherited, self._listener):
                 end.setblocking(False)
                 end.setsockopt(socket.SOL_SOCKET, socket.SO_PASSCRED, 1)
             _listen(self._listener, control / OFFER_SOCKET)
-            self._closing = os.eventfd(0)
-            stack.callback(os.close, self._closing)
+            self._nudge = os.eventfd(0)
+            stack.callback(os.close, self._nudge)
             with ExitStack() as opened:
                 for name in (OFFER_PATH, BACKGROUND_PATH):
                     self._paths[name] = OfferPath(control / name, partial(self._take_reader, name), on_error)
@@ -70,9 +79,18 @@ class Offers:
         self._thread = threading.Thread(target=self._serve, name="job-offers", daemon=True)
         self._thread.start()
 
+    def set_wanted(self, is_wanted: bool) -> None:
+        """Any offer that begins after this returns is held, if they are wanted."""
+        with self._lock:
+            self._is_wanted = is_wanted
+            self._review()
+
     def answer(self) -> None:
         with self._lock:
+            for pid in self._senders.get(self._inherited, ()):
+                self.credit.observe(pid)
             self._answer()
+            self._review()
 
     def take(self, pid: int, release: Callable[[], object]) -> None:
         """An offer made for a process that is held by other means."""
@@ -108,12 +126,13 @@ class Offers:
 
     def close(self) -> None:
         self._is_closing = True
-        os.eventfd_write(self._closing, 1)
+        os.eventfd_write(self._nudge, 1)
         self._thread.join()
         for path in self._paths.values():
             path.close()
         with self._lock:
             self._answer()
+            self._flag.unlink(missing_ok=True)
             for connection in self._connections.values():
                 connection.close()
             self._descriptors.close()
@@ -132,27 +151,70 @@ class Offers:
             release()
         self._unanswered, self._senders, self._writers, self._others = {}, {}, {}, []
 
+    def _review(self) -> None:
+        is_passing = not (self._is_wanted or self._is_holding or self._is_closing)
+        if is_passing == self._is_passing:
+            return
+        self._is_passing = is_passing
+        try:
+            self._open_short_cuts() if is_passing else self._close_short_cuts()
+        except OSError as error:
+            self._on_error(error)
+        if self.credit.is_given or self._had_credit:
+            os.eventfd_write(self._nudge, 1)
+        self._had_credit = self.credit.is_given
+
+    def _open_short_cuts(self) -> None:
+        """The empty file tells of nobody, so it is only for a job whose processes have all offered."""
+        self.credit.give()
+        self._flag.touch()
+        counts = self.history.counts
+        reads_again = any(counts.get(pid, 0) > 1 for pid in self._readers)
+        if reads_again and (pids := set(self._pids()[1:])) <= counts.keys():
+            self._known = pids
+            self._paths[OFFER_PATH].set_empty(True)
+
+    def _close_short_cuts(self) -> None:
+        if self.credit.is_given:
+            self.credit.take_back()
+            self._count_offers()
+            self.credit.settle()
+        self._flag.unlink(missing_ok=True)
+        if self._known is not None:
+            self._paths[OFFER_PATH].set_empty(False)
+            pids = set(self._pids()[1:])
+            self.history.suspects = (self.history.suspects & pids) | (pids - self._known)
+            self._known = None
+
+    def _count_offers(self) -> None:
+        for _ in range(MAX_COUNTED):
+            if not (self._inherited.fileno() >= 0 and (offers := self._receive(self._inherited))):
+                break
+            self.credit.count(offers[1])
+
     def _hold_or_answer(self, was_holding: bool) -> None:
-        if self._is_closing or not (was_holding or self.wanted):
+        if self._is_closing or not (was_holding or self._is_wanted):
             self._answer()
         elif not was_holding:
             self._on_offer()
 
     def _serve(self) -> None:
         swept_at = time.monotonic()
-        while True:
+        while not self._is_closing:
             poller = select.poll()
-            for descriptor in (self._closing, *self._connections):
+            for descriptor in (self._nudge, *self._connections):
                 poller.register(descriptor, select.POLLIN)
-            if self._inherited.fileno() >= 0:
-                poller.register(self._inherited, select.POLLIN)
+            with self._lock:
+                has_credit = self.credit.is_given
+                if (inherited := self._inherited.fileno()) >= 0:
+                    poller.register(inherited, select.POLLOUT if has_credit else select.POLLIN)
             if len(self._connections) < MAX_CONNECTIONS:
                 poller.register(self._listener, select.POLLIN)
-            for descriptor, _ in poller.poll(1000 * SWEEP_SECONDS):
-                if descriptor == self._closing:
-                    return
+            sweeps = has_credit or self._has_had_readers
+            for descriptor, _ in poller.poll(1000 * SWEEP_SECONDS if sweeps else None):
                 self._take(descriptor)
-            if time.monotonic() - swept_at >= SWEEP_SECONDS:
+            if sweeps and time.monotonic() - swept_at >= SWEEP_SECONDS:
+                self._take(inherited)
                 for path in self._paths.values():
                     path.sweep()
                 swept_at = time.monotonic()
@@ -160,10 +222,17 @@ class Offers:
 
     def _take(self, descriptor: int) -> None:
         with self._lock:
-            if descriptor == self._listener.fileno():
+            if descriptor == self._nudge:
+                os.eventfd_read(descriptor)
+            elif descriptor == self._listener.fileno():
                 self._accept()
-            else:
-                self._take_bytes(self._connections.get(descriptor, self._inherited))
+            elif descriptor in self._connections:
+                self._take_bytes(self._connections[descriptor])
+            elif self.credit.is_given:
+                self._count_offers()
+                self.credit.top_up()
+            elif self._inherited.fileno() >= 0:
+                self._take_bytes(self._inherited)
 
     def _accept(self) -> None:
         try:
@@ -175,6 +244,14 @@ class Offers:
             self._connections[connection.fileno()] = connection
 
     def _take_bytes(self, connection: socket.socket) -> None:
+        if offers := self._receive(connection):
+            (sender, count), was_holding = offers, self._is_holding
+            self._senders.setdefault(connection, set()).add(sender)
+            self._unanswered[connection] = min(self._unanswered.get(connection, 0) + count, READ_BYTES)
+            self._hold_or_answer(was_holding)
+
+    def _receive(self, connection: socket.socket) -> tuple[int, int] | None:
+        """A process, and how many offers it has made."""
         try:
             data, notes, _, _ = connection.recvmsg(READ_BYTES, socket.CMSG_SPACE(_CREDENTIALS.size))
         except BlockingIOError:
@@ -184,15 +261,16 @@ class Offers:
         if not data:
             self._connections.pop(connection.fileno(), None)
             self._senders.pop(connection, None)
-            return connection.close()
-        sender, was_holding = _CREDENTIALS.unpack(notes[0][2])[0], self._is_holding
-        self.history.note(sender)
-        self._senders.setdefault(connection, set()).add(sender)
-        self._unanswered[connection] = min(self._unanswered.get(connection, 0) + len(data), READ_BYTES)
-        return self._hold_or_answer(was_holding)
+            connection.close()
+            return None
+        self.history.note(sender := _CREDENTIALS.unpack(notes[0][2])[0])
+        return sender, len(data)
 
     def _take_reader(self, name: str, writer: int) -> None:
         """The reader's `open` may not have returned yet. One that closes it unread has made no offer."""
+        if not self._has_had_readers:
+            self._has_had_readers = True
+            os.eventfd_write(self._nudge, 1)
         gone, pause = select.poll(), 0.0001
         gone.register(writer, 0)
         while not (readers := processes.holders_of([os.fstat(writer)], self._pids())):
@@ -204,7 +282,7 @@ class Offers:
             was_holding = self._is_holding
             for reader in readers:
                 self.history.note(reader)
-            self._writers[writer] = name
+            self._writers[writer], self._readers = name, readers
             self._hold_or_answer(was_holding)
         return self._rest_if_busy()
 

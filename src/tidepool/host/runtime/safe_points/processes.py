@@ -113,6 +113,7 @@ class Offerers:
 
     def __init__(self) -> None:
         self.themselves: set[int] = set()
+        self.suspects: set[int] = set()  # began while offers passed unseen, and so may have made some
         self.counts: dict[int, int] = {}
         self.first_at: dict[int, float] = {}
         self._parents: dict[int, int] = {}

@@ -133,8 +133,10 @@ def _look(
     strangers = job.keys() - family - found.keys() - filters.upstream(job, offerers)[1]
     awaited = workers | _likely_workers(job, offerers, workers, strangers, history, wary)
     busy = [job[pid] for pid in awaited if not _is_idle(job[pid])]
-    parents = [job[pid] for pid in ancestors - offerers if pid in history.themselves]
-    if busy := busy + [parent for parent in parents if any(map(is_at_work, parent.threads()))]:
+    others = [job[pid] for pid in ancestors - offerers if pid in history.themselves]
+    suspects = (history.suspects & job.keys()) - offerers - ancestors - found.keys()
+    others += [job[pid] for pid in (suspects | job.descendants(suspects)) - offerers - found.keys()]
+    if busy := busy + [other for other in others if any(map(is_at_work, other.threads()))]:
         reason = f"Its workers do not offer safe points together: {busy[0].name} goes on while another waits."
         return Obstacle(reason, (len(busy), 0)), {}
     if found:
