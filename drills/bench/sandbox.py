@@ -44,13 +44,15 @@ def cpu_seconds(pid: int) -> float:
 
 
 async def time_starts() -> None:
-    walls = []
+    walls, before = [], os.times()
     for _ in range(STARTS):
         began = time.perf_counter()
         async with running("true") as (sandbox, _):
             await sandbox.next_event()
             walls.append(time.perf_counter() - began)
-    print(f"start to exit: {statistics.median(walls) * 1e3:.0f} ms")
+    spent = [1e3 * (now - then) / STARTS for now, then in zip(os.times(), before, strict=True)]
+    cpu = f"{sum(spent[:2]):.1f} ms of the agent's CPU and {sum(spent[2:4]):.1f} of the sandbox's"
+    print(f"start to exit: {statistics.median(walls) * 1e3:.0f} ms, with {cpu}")
 
 
 async def weigh_init() -> None:
