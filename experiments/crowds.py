@@ -13,6 +13,7 @@ from pathlib import Path
 from statistics import fmean, median
 
 from drills.scenario import read_scenario
+from drills.simulator import pool as pools
 from drills.simulator.costs import Costs
 from drills.simulator.pool import Pool
 from tidepool.policy.tuning import Tuning
@@ -22,6 +23,7 @@ SEEDS = range(1, 13)
 
 def measure(file, tuning, seed):
     scenario = read_scenario(Path(file))
+    pools.POWER_OFF_HOSTS = 2  # so that a small lab's loss is followed up
     pool = Pool(scenario, seed, Tuning(**tuning), Costs())
     observer, first, ages, stale, safe_at = pool._observer, {}, defaultdict(float), defaultdict(float), {}
     saved, finished = observer._saved, observer._finished

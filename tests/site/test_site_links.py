@@ -139,3 +139,11 @@ def test_a_host_that_loses_what_it_is_sending_is_not_served_by_its_own_target():
     sources = {each.order.source.name for each in first.port.sessions.values() if not each.is_sending}
     assert sources == {pool.runner(job).node} != {second.node}
     pool.until_saved(job, 4 * COPY_SECONDS)
+
+
+def test_of_a_crowds_first_saves_the_smaller_go_first():
+    pool = thin_pool(3, 6)
+    pool.submit(replace(LARGE, size=60 * MIB), array=9)
+    pool.run(2)
+    array = pool.submit(replace(LARGE, size=18 * MIB), array=3)
+    pool.until(lambda: all(pool.status(f"{array}.{task}").saved_checkpoint for task in range(3)), 30)

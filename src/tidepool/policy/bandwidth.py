@@ -4,6 +4,8 @@ Transfers are sorted into bands by their bytes over their priority's weight, and
 takes all that it can use from those behind it, since a few at full speed beat many that crawl. But every
 band keeps a floor of each link, so none starves.
 
+First saves differ, since a crowd of them is all of one age. The smallest goes first, unless one is half done.
+
 A transfer that wants more waits at its bottleneck, and is looked at again only when that link eases.
 """
 
@@ -45,6 +47,7 @@ class Flow:
         "bypasses_vault",
         "ceiling",
         "is_fixed",
+        "is_half_done",
         "is_small",
         "links",
         "on_change",
@@ -74,6 +77,7 @@ class Flow:
         self.on_change: Callable[[], None] | None = on_change  # of its rate; None once it is closed
         self.ceiling = inf  # set by something other than these links
         self.is_fixed = False  # its host takes no second rate
+        self.is_half_done = False  # its save can no longer be captured afresh, and only grows older
         self.bypasses_vault = False  # so the vaults must leave it room on an uplink
         self.is_small = True  # its size is trusted, so it is not given more than it could use
         self.rate = 0  # 0 until it starts, and never again
@@ -111,7 +115,11 @@ class LinkScheduler:
             level = 1 << 10
         else:
             level = int(log(max(size, tuning.least_band_bytes) / self._weights[priority], tuning.band_ratio))
-        flow.rank = ((level, int(priority)), flow.since, next(self._numbers))
+        turn = flow.since
+        if priority is Priority.FIRST_SAVE:
+            turn += tuning.shortest_first_seconds * log(max(size, 1), tuning.band_ratio)
+            turn = -inf if flow.is_half_done else turn
+        flow.rank = ((level, int(priority)), turn, next(self._numbers))
         self._wait_at(flow, None)
         if flow.rate:
             self._eased.update(dict.fromkeys(flow.links))  # others may now be ahead of it

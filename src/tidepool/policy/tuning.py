@@ -42,6 +42,7 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     repair_weight: float = 64.0
     first_save_weight: float = 16.0
     band_ratio: float = 4.0  # from one band to the next
+    shortest_first_seconds: float = 600.0  # a first save gives way to its band's smaller ones this long
     least_band_bytes: int = 16 << 10
     floor_share: float = 0.1  # of a link, for each band; a rate rises by half of that or not at all
     spare_share: float = 0.5  # of a link, at most, for all that nothing waits for
@@ -54,7 +55,7 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     rebinds_holders: bool = True  # a first copy that waits goes to a lab with a shorter queue
     drafts_young_jobs: bool = True  # one whose first save waits for a link has a draft in its lab meanwhile
     recapture_share: float = 0.01  # of its time, at most, for keeping a queued save fresh
-    discardable_share: float = 0.25  # of a stalled save, that may be sent in vain for a newer capture
+    discardable_share: float = 0.5  # of a stalled save, that may be sent in vain for a newer capture
     repeat_transfer_seconds: float = 30.0
     quick_retry_seconds: float = 0.4  # for an order to another campus, while it is new
     unpaced_results_seconds: float = 0.3  # most results are small, and have arrived by then

@@ -95,19 +95,18 @@ class Transfers:
 
     def has_set_out(self, shipment: Shipment) -> bool:
         """One that began in a lull, and soon had to make way again, is as good as still queued."""
-        tuning = self._state.tuning
-        return any(
-            leg.flow.rate > tuning.trickle_rate or leg.sent > tuning.discardable_share * leg.flow.size
-            for leg in shipment.legs
-        )
+        trickle = self._state.tuning.trickle_rate
+        return any(leg.flow.rate > trickle or self._has_got_far(leg) for leg in shipment.legs)
 
     def ship(self, job: Job, shipping: Shipping, sources: list[Host], target: Host) -> bool:
         """See that a transfer to the target is under way. False if none of the sources can reach it."""
         state = self._state
+        is_half_done = shipping.priority is Priority.FIRST_SAVE and self._is_half_done(job, shipping)
         if under_way := self.of(job).get(target):
             for leg in under_way.legs:
-                if shipping.priority < leg.flow.priority:
-                    state.links.rerank(leg.flow, shipping.priority, leg.flow.size)
+                if shipping.priority < leg.flow.priority or is_half_done > leg.flow.is_half_done:
+                    leg.flow.is_half_done = is_half_done
+                    state.links.rerank(leg.flow, min(shipping.priority, leg.flow.priority), leg.flow.size)
             return True
         waiting = self._waiting_for(job, shipping.checkpoint, target)
         sources = [each for each in sources if each not in waiting and (each.address or target.address)]
@@ -128,6 +127,7 @@ class Transfers:
             granted = partial(self._granted, shipment, leg)
             leg.flow = flow = Flow(path(source, target), size, shipping.priority, since, granted)
             flow.bypasses_vault, flow.owed, flow.ceiling = True, size // len(chosen), self._ceiling(job, leg)
+            flow.is_half_done = is_half_done
             state.links.request(flow)
             shipment.legs.append(leg)
             state.watch(job, source)
@@ -193,6 +193,18 @@ class Transfers:
             feed.may_relay = False  # the fault may be its feed's, so nobody is blamed
         else:
             state.health.transfer_failed(job, leg.source, shipment.target, fault)
+
+    def _is_half_done(self, job: Job, shipping: Shipping) -> bool:
+        shipments = self.of(job)
+        return any(
+            host.can_send(job.id, shipping.checkpoint)
+            or (host in shipments and any(map(self._has_got_far, shipments[host].legs)))
+            for host in job.save.holders
+        )
+
+    def _has_got_far(self, leg: Leg) -> bool:
+        sent = leg.sent + leg.paced[0] * (self._state.clock.now - leg.paced[1])
+        return sent > self._state.tuning.discardable_share * leg.flow.size
 
     def _choose(self, job: Job, shipping: Shipping, sources: list[Host], target: Host) -> list[Host]:
         """A restore asks two holders. The second starts only if the first leaves room on the way in."""
