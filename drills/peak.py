@@ -8,7 +8,7 @@ from statistics import median
 
 import click
 
-from drills.figures import figures_of
+from drills.figures import figures_of, restarts
 from drills.record import Begin, Event, Fault, Status, Submit, only, record_named
 
 _TAKES_EFFECT_SECONDS = 0.3  # a fault is recorded just before it is imposed
@@ -43,6 +43,7 @@ def first_saves(run: Run) -> Iterator[str]:
     sizes = sorted(run.sizes.values())
     floors = [2 * sum(sizes[: count + 1]) / run.lab_budgets() for count in range(len(sizes))]
     yield f"First save     {_spread(seconds)}; floor {_spread(floors)}"
+    yield f"Never saved    {seconds.count(math.inf)} of {len(seconds)}"
 
 
 def ages(run: Run) -> Iterator[str]:
@@ -107,18 +108,26 @@ def _spread(seconds: list[float]) -> str:
     return f"median {median(seconds):.1f} s, worst {max(seconds):.1f} s" if seconds else "none"
 
 
+def describe_peak(events: list[Event]) -> Iterator[str]:
+    run, figures = Run(events), figures_of(events)
+    yield f"Problems       {len(figures.problems)}"
+    yield f"Lost time      {figures.lost_time:.1%}"
+    for measure in (first_saves, ages, repairs, stalls):
+        yield from measure(run)
+    if again := [each.again - each.stopped for each in restarts(events)]:
+        yield f"Running again  {_spread(again)}, of {len(again)}"
+        yield f"Stranded       {figures.stranded}"
+    use = max(figures.peak_link_use.values(), default=None)
+    yield "Busiest link   not capped" if use is None else f"Busiest link   {use:.0%}"
+    yield f"No idle CPU    {figures.saturated_seconds:.0f} s"
+
+
 @click.command(help=__doc__)
 @click.argument("runs", nargs=-1, required=True, type=record_named)
 def main(runs: tuple[list[Event], ...]) -> None:
     for events in runs:
-        run, figures = Run(events), figures_of(events)
-        click.echo(f"{run.begin.scenario}, seed {run.begin.seed}: {len(figures.problems)} problems")
-        for measure in (first_saves, ages, repairs, stalls):
-            for line in measure(run):
-                click.echo(line)
-        link, use = max(figures.peak_link_use.items(), key=lambda each: each[1], default=("none", 0.0))
-        click.echo(f"Busiest link   {link}, {use:.0%} of its budget")
-        click.echo(f"No idle CPU    {figures.saturated_seconds:.0f} s")
+        (begin,) = only(Begin, events)
+        click.echo("\n".join([f"{begin.scenario}, seed {begin.seed}", *describe_peak(events)]))
 
 
 if __name__ == "__main__":

@@ -3,6 +3,7 @@
 Its methods block. Call them from one thread that lasts as long as the pool, because nodes die with it.
 """
 
+import logging
 import os
 import subprocess
 import time
@@ -25,6 +26,7 @@ from tidepool.config.fleet_file import LabEntry
 
 T = TypeVar("T")
 R = TypeVar("R")
+log = logging.getLogger(__name__)
 _COMMAND_SECONDS = 180
 _PORTS_APART = 10
 _SLOT_MEMORY, _SLOT_DISK, _DISK_FOR_COPIES = 2048 * MB, 6144 * MB, 24576 * MB
@@ -100,13 +102,22 @@ class Pool:
 
     def apply_fleet(self) -> None:
         """Closing times are shifted, so that now is the scenario's midnight."""
+        try:
+            self._apply_fleet(knows_power=True)
+        except DrillError as error:
+            if "power" not in str(error).partition("failed")[2]:
+                raise
+            log.warning("This version cannot be told which labs share their power.")
+            self._apply_fleet(knows_power=False)
+
+    def _apply_fleet(self, knows_power: bool) -> None:
         campuses = [
             {
                 "name": campus.name,
                 "uplink": f"{campus.uplink}B/s",
                 "host_link": f"{campus.host_link}B/s",
                 "share": campus.share,
-                "lab": [_lab_table(lab) for lab in campus.labs],
+                "lab": [_lab_table(lab, knows_power) for lab in campus.labs],
             }
             for campus in self._scenario.campuses
         ]
@@ -299,8 +310,10 @@ def _lending(lab: LabEntry) -> list[str]:
     ]
 
 
-def _lab_table(lab: LabEntry) -> dict[str, str]:
+def _lab_table(lab: LabEntry, knows_power: bool) -> dict[str, str]:
     table = {"name": lab.name, "link": f"{lab.link}B/s"}
+    if lab.power and knows_power:
+        table["power"] = lab.power
     if lab.closes is not None:
         table["closes"] = time.strftime("%H:%M:%S", time.gmtime((time.time() + lab.closes) % DAY))
     return table
