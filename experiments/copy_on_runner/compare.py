@@ -182,7 +182,7 @@ class Comparer:
         changed = np.zeros_like(given)
         changed[given] = differs & ~zeros
         if changed.any():
-            self.draft.store(table, pages, given, changed)
+            self.draft.store(table, changed, pages[changed[given]])
 
     def _buffer(self, use: str, pages: int = 0) -> Array:
         """Each thread reuses its own, because touching new memory costs as much as comparing it."""

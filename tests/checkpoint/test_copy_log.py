@@ -1,9 +1,11 @@
 """A holder writes each changed page about once, in bounded space, and keeps drafts off its disk."""
 
+import fcntl
 import os
 import random
 
 import msgspec
+import numpy as np
 import pytest
 from blake3 import blake3
 
@@ -22,8 +24,9 @@ from tests.checkpoint.copy_helpers import (
     write_at,
 )
 from tidepool.checkpoint.disk import compaction, heap
+from tidepool.checkpoint.disk.pages import IN_MEMORY
 from tidepool.checkpoint.disk.record import read_record
-from tidepool.checkpoint.errors import NoCopy
+from tidepool.checkpoint.errors import BadCopy, NoCopy
 from tidepool.checkpoint.exchange import Bounds
 from tidepool.model.host_messages import TransferFault
 
@@ -179,3 +182,62 @@ def test_a_copy_of_format_1_opens_and_is_built_on(saves, runner, work, tmp_path)
     assert push(runner, upgraded, second := save(runner, work, 2, first)) < 2 * PAGE
     assert describe(restored(upgraded, second, tmp_path)) == describe(work)
     assert (tmp_path / "holder/format").read_text() == "2\n"
+
+
+def test_a_state_that_is_all_new_is_written_past_the_cache(saves, holder, work, tmp_path, monkeypatch):
+    try:
+        os.close(os.open(tmp_path / "holder/format", os.O_DIRECT))
+    except OSError:
+        pytest.skip("this file system has no disk behind its cache")
+    direct, pwrite = [], os.pwrite
+
+    def noted(descriptor, content, offset):
+        direct.append(len(content) * bool(fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_DIRECT))
+        return pwrite(descriptor, content, offset)
+
+    monkeypatch.setattr(os, "pwrite", noted)
+    monkeypatch.setattr("tidepool.checkpoint.exchange.SMALL_COPY_BYTES", MIB)
+    names = [saves(0), saves(900)]
+    assert not sum(direct)
+    for pages in (1024, 1020, 30, 1024):  # the zones are used again, in and out of the cache
+        holder.drop(JOB, names[-2])
+        names.append(saves(pages))
+        assert describe(restored(holder, names[-1], tmp_path)) == describe(work)
+    assert sum(direct) > 2.5 * SIZE
+
+
+def test_a_draft_with_a_wrong_page_is_never_saved_or_restored(saves, runner, holder, work, tmp_path):
+    first = saves(0)
+    write_at(work / "state", PAGE, content := noise(PAGE, 5))
+    draft = save(runner, work, 2, first)
+    for use in (holder.persist, lambda _, name: restored(holder, name, tmp_path)):
+        wrong = attempt(
+            runner,
+            holder,
+            draft,
+            Bounds(in_memory=True),
+            tamper=lambda sent: sent.replace(content[:64], bytes(64)),
+        )
+        assert wrong[1:] == (None, None)
+        with pytest.raises((NoCopy, BadCopy)):
+            use(JOB, draft)
+        assert (holder.versions(JOB), holder.in_memory(JOB)) == ((first,), ())
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_any_slots_are_read_as_they_are(tmp_path, seed):
+    rng = np.random.default_rng(seed)
+    (tmp_path / "pages").touch()
+    file, count = heap.Heaps(tmp_path / "pages").open(), 3000
+    pages = rng.integers(0, 256, (2 * count, PAGE), np.uint8)
+    slots = np.concatenate([np.arange(count), np.arange(count) + IN_MEMORY]).astype(np.uint32)
+    file.write(slots, pages)
+    pages[0] = 0
+    for step in (1, 2, 5, 40):
+        some = (np.cumsum(rng.integers(0, step + 1, 2500)) + rng.integers(count)) % len(slots)
+        some = rng.permutation(some) if seed % 2 else some
+        assert np.array_equal(file.read(slots[some]), pages[some])
+    for beyond in ([5, count], range(count - 99, count + 1)):
+        with pytest.raises(BadCopy):
+            file.read(np.array(beyond))
+    file.close()

@@ -15,6 +15,7 @@ from tests.checkpoint.copy_helpers import (
     new_store,
     noise,
     pipe,
+    push,
     restored,
     save,
     write_at,
@@ -183,3 +184,29 @@ async def test_a_source_that_holds_only_a_delta_says_so(runner, holder, second, 
     await Hop(runner, holder, first).faults()
     assert holder.in_memory(JOB) == ()
     assert await Hop(holder, second, first).faults() == [None, None]
+
+
+@pytest.mark.parametrize("is_relay", [False, True])
+@pytest.mark.parametrize("edit", [noise(PAGE, 1), b"x"], ids=["pages", "bytes"])
+async def test_a_holder_that_missed_the_drafts_is_sent_only_what_has_changed(
+    runner, holder, second, work, first, tmp_path, is_relay, edit
+):
+    holder.set_memory_limit(SIZE)
+    for target in (holder, second):
+        assert await Hop(runner, target, first).faults() == [None, None]
+    for number in (2, 3, 4):
+        for block in range(SIZE // (16 * PAGE)):
+            write_at(work / "state", (16 * block + number) * PAGE, edit)
+        latest = lend(runner, work, number, first).checkpoint
+        if number < 4:
+            await asyncio.to_thread(push, runner, holder, latest, in_memory=True)
+    with holder.arrivals.expecting(JOB, latest):
+        feed = Hop(runner, holder, latest, allowed=1 if is_relay else inf)
+        if not is_relay:
+            await feed.faults()
+        onward = Hop(holder, second, latest)
+        await until(lambda: onward.near.bytes_sent)
+        feed.allowed = inf
+        assert await feed.faults() == await onward.faults() == [None, None]
+    assert onward.near.bytes_sent < (SIZE * 3 // 16 * 1.02 if len(edit) == PAGE else SIZE // 100)
+    assert describe(restored(second, latest, tmp_path)) == describe(work)

@@ -11,6 +11,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from tidepool.checkpoint.disk.job_store import GOOD, JobStore, Standing
+from tidepool.checkpoint.disk.read_back import SMALL_COPY_BYTES
 from tidepool.checkpoint.disk.record import record_bytes
 from tidepool.checkpoint.disk.room import full_disk_as_no_room
 from tidepool.checkpoint.disk.version import Reader
@@ -29,6 +30,7 @@ from tidepool.model.ids import JobId
 from tidepool.model.job import Checkpoint
 
 _SLACK, _SLACK_BYTES = 1.25, 2**20  # a first copy's size is estimated from a sample
+_ALL_NEW = 0.98  # of a state; the next save is then unlikely to read any of this one
 
 
 class Bounds(NamedTuple):
@@ -97,7 +99,7 @@ def keep(store: CopyStore, job: JobId, source: Source) -> None:
         if have := receiver.have():
             offer, delta = source.delta(have.versions) or (codec.offer_of(source.manifest), iter(()))
             for frame in _wanted_frames(source, delta, _wanted(receiver.want(offer), source.manifest)):
-                receiver.take(frame)
+                receiver.take(replace(frame, payload=memoryview(bytes(frame.payload))))  # which it may keep
             receiver.finish()
 
 
@@ -184,6 +186,8 @@ class Receiver:
             self._adopt_known_blocks(arrival)
             size = min(arrival.missing_bytes(), offer.disk_bytes if self._base else inf)
             arrival.draft.reserve(int(size) + (0 if in_memory else record_bytes(manifest)))
+            if self._base and size > max(_ALL_NEW * manifest.page_bytes, SMALL_COPY_BYTES):
+                arrival.draft.file.write_past_cache()
             if arrival.delta is None or (arrival.receivers == 1 and arrival.delta.offer.base != offer.base):
                 arrival.delta = Delta(offer)
             self._is_forwards = not arrival.forwards

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import re
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
@@ -12,6 +12,7 @@ from pathlib import Path
 from tidepool import durable
 from tidepool.checkpoint.disk.job_store import JobStore, Standing
 from tidepool.checkpoint.disk.room import Room, Rooms, full_disk_as_no_room
+from tidepool.checkpoint.disk.version import Reader
 from tidepool.checkpoint.errors import BadCopy, NoCopy
 from tidepool.checkpoint.restore.directory import restore
 from tidepool.checkpoint.tables import spill
@@ -206,17 +207,23 @@ class CopyStore:
     def source(self, job: JobId, checkpoint: Checkpoint, stop: threading.Event) -> Iterator[Source]:
         """For `transfer`. If the version is `arrivals.expecting`, this waits until it begins, or `stop`."""
         with ExitStack() as cleanup:
+
+            def open_base(have: Sequence[Checkpoint]) -> Reader | None:
+                found = filter(None, map(self.existing_job_store(job).open_if_verified, reversed(have)))
+                base = next(found, None)
+                return base and cleanup.enter_context(base)
+
             source = self._lent.get(job, {}).get(checkpoint)
             if source is None and checkpoint not in self.versions(job) + self.in_memory(job):
                 arrival = cleanup.enter_context(self.arrivals.following(job, checkpoint, stop))
-                source = Relayed(arrival, self.arrivals, stop) if arrival else None
+                source = Relayed(arrival, self.arrivals, stop, open_base) if arrival else None
             if source is None:
                 job_store = self.existing_job_store(job)
                 reader, version = (
                     cleanup.enter_context(job_store.open(checkpoint)),
                     job_store.versions.get(checkpoint),
                 )
-                source = Stored(reader, version.delta if version else None)
+                source = Stored(reader, version.delta if version else None, open_base)
             yield source
 
     @contextmanager

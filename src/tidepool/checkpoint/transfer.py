@@ -2,13 +2,13 @@
 
 Each end does its disk and CPU work on a thread of its own, one step at a time. So when it is cancelled,
 its clean-up simply waits in line behind the step that is running. One frame is worked on while the next
-or the last is on the wire.
+or the last is on the wire. Frames may instead go by a `Bulk`, which that thread uses itself.
 """
 
 import asyncio
 from collections.abc import AsyncIterator, Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager, contextmanager, suppress
 from math import inf
 from typing import Protocol, TypeVar, TypeVarTuple
 
@@ -18,6 +18,7 @@ from tidepool.checkpoint.exchange import Bounds, Receiver, Sender
 from tidepool.checkpoint.store import CopyStore
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.wire import messages
+from tidepool.checkpoint.wire.bulk import Bulk, read_frames, write_frames
 from tidepool.checkpoint.wire.messages import Done, End, Frame, Have, Message, Offer, Refuse, Want
 from tidepool.model.errors import TidepoolError
 from tidepool.model.host_messages import TransferFault
@@ -31,7 +32,7 @@ MIN_PIECE_BYTES = 4096
 IDLE_SECONDS = 120.0  # for one message of the pipe
 UNBOUNDED = Bounds()
 _PARTING_SECONDS = 2.0
-_PIECE_SECONDS = 0.1  # of the granted rate: a piece leaves at once, and large ones would overrun a thin link
+PIECE_SECONDS = 0.1  # of the granted rate: a piece leaves at once, and large ones would overrun a thin link
 _MORE, _LAST = b"+", b"."
 
 Arguments = TypeVarTuple("Arguments")
@@ -47,7 +48,12 @@ class Pipe(Protocol):
 
 
 async def send(
-    store: CopyStore, job: JobId, checkpoint: Checkpoint, pipe: Pipe, rate: Callable[[], float] = lambda: inf
+    store: CopyStore,
+    job: JobId,
+    checkpoint: Checkpoint,
+    pipe: Pipe,
+    rate: Callable[[], float] = lambda: inf,
+    bulk: Bulk | None = None,
 ) -> int:
     """Returns the bytes sent, once the other end lists the copy. Raises `TransferError`; may be cancelled."""
     sender = Sender(store, job, checkpoint)
@@ -55,40 +61,54 @@ async def send(
         try:
             have = await talk.hear()
             if not isinstance(have, Done):
-                await _send_version(sender, _expect(have, Have), talk, rate)
+                await _send_version(sender, _expect(have, Have), talk, rate, bulk)
         finally:
             sender.stop.set()
         return talk.bytes_sent
 
 
-async def _send_version(sender: Sender, have: Have, talk: "_Conversation", rate: Callable[[], float]) -> None:
+async def _send_version(
+    sender: Sender, have: Have, talk: "_Conversation", rate: Callable[[], float], bulk: Bulk | None
+) -> None:
     talk.rate = rate
     talk.is_with_0_3 = not have.takes_raw
     await talk.say(await talk.work(sender.offer, have))
     frames = await talk.work(sender.frames, _expect(await talk.hear(), Want))
-    answer = asyncio.ensure_future(talk.hear(is_patient=True))  # it may come early
-    try:
-        making = talk.begin(_next_frame, frames)
-        while not answer.done():
-            frame = await talk.result(making)
-            if frame:
-                making = talk.begin(_next_frame, frames)
-            try:
-                await talk.say(frame or End())
-            except ConnectionError:  # an answer may be waiting, which tells more than the closed pipe does
-                await asyncio.wait([answer], timeout=_PARTING_SECONDS)
-                if not answer.done():
-                    raise
-            if not frame:
-                break
+    with talk.listening() as answer:  # it may come early
+        try:
+            if bulk:
+                talk.bytes_sent += await talk.work_until(answer, bulk, write_frames, bulk, frames) or 0
+            else:
+                await _say_frames(talk, frames, answer)
+        except ConnectionError:
+            if not await _comes_soon(answer):
+                raise
         _expect(await asyncio.wait_for(answer, IDLE_SECONDS), Done)
-    finally:
-        if not answer.cancel() and not answer.cancelled():
-            answer.exception()  # or asyncio would log it
+
+
+async def _say_frames(talk: "_Conversation", frames: Iterator[Frame], answer: asyncio.Task[Message]) -> None:
+    making = talk.begin(_next_frame, frames)
+    while not answer.done():
+        if not (frame := await talk.result(making)):
+            await talk.say(End())
+            break
+        making = talk.begin(_next_frame, frames)
+        await talk.say(frame)
+
+
+async def _comes_soon(word: asyncio.Task[Message]) -> bool:
+    """The other end's last word tells more than a closed connection does."""
+    await asyncio.wait([word], timeout=_PARTING_SECONDS)
+    return word.done()
 
 
 async def receive(
-    store: CopyStore, job: JobId, checkpoint: Checkpoint, pipe: Pipe, bounds: Bounds = UNBOUNDED
+    store: CopyStore,
+    job: JobId,
+    checkpoint: Checkpoint,
+    pipe: Pipe,
+    bounds: Bounds = UNBOUNDED,
+    bulk: Bulk | None = None,
 ) -> None:
     """Returns once `store` lists the copy. Raises `TransferError`; may be cancelled.
 
@@ -105,19 +125,34 @@ async def receive(
             await talk.say(
                 await talk.work(receiver.want, _expect(await talk.hear(messages.MAX_OFFER_BYTES), Offer))
             )
-            message = await talk.hear()
-            while not isinstance(message, End):
-                taking = talk.begin(receiver.take, _expect(message, Frame))
-                try:
-                    message = await talk.hear()
-                except (TidepoolError, OSError):
-                    await talk.result(taking)  # its failure came first, and tells more
-                    raise
-                if await talk.result(taking):
-                    break
+            await (_read_frames(talk, receiver, bulk) if bulk else _hear_frames(talk, receiver))
             await talk.work(receiver.finish)
         with suppress(ConnectionError, TimeoutError):  # the copy is here, whether or not the sender hears
             await talk.say(Done())
+
+
+async def _hear_frames(talk: "_Conversation", receiver: Receiver) -> None:
+    message = await talk.hear()
+    while not isinstance(message, End):
+        taking = talk.begin(receiver.take, _expect(message, Frame))
+        try:
+            message = await talk.hear()
+        except (TidepoolError, OSError):
+            await talk.result(taking)  # its failure came first, and tells more
+            raise
+        if await talk.result(taking):
+            break
+
+
+async def _read_frames(talk: "_Conversation", receiver: Receiver, bulk: Bulk) -> None:
+    with talk.listening() as refusal:
+        try:
+            await talk.work_until(refusal, bulk, read_frames, bulk, receiver.take)
+        except ConnectionError:
+            if not await _comes_soon(refusal):
+                raise
+        if refusal.done():
+            _expect(refusal.result(), Refuse)
 
 
 def _next_frame(frames: Iterator[Frame]) -> memoryview | None:
@@ -130,6 +165,14 @@ def _expect(message: Message, kind: type[Result]) -> Result:
     if not isinstance(message, kind):
         raise BadCopy(f"The other end sent {type(message).__name__} in place of {kind.__name__}.")
     return message
+
+
+def _dismiss(task: asyncio.Task[Result]) -> bool:
+    """Says whether it had ended."""
+    if task.cancel() or task.cancelled():
+        return False
+    task.exception()  # or asyncio would log it
+    return True
 
 
 class _Conversation:
@@ -150,11 +193,35 @@ class _Conversation:
         with full_disk_as_no_room():
             return step.result() if step.done() else await asyncio.wrap_future(step)
 
+    async def work_until(
+        self,
+        word: asyncio.Task[Message],
+        bulk: Bulk,
+        step: Callable[[*Arguments], Result],
+        *arguments: *Arguments,
+    ) -> Result | None:
+        """A step that uses `bulk`. It is broken off if the other end speaks, or is found to have gone."""
+        working = asyncio.ensure_future(self.work(step, *arguments))
+        try:
+            await asyncio.wait([working, word], return_when=asyncio.FIRST_COMPLETED)
+            return working.result() if working.done() else None
+        finally:
+            if not _dismiss(working):
+                bulk.abort()
+
+    @contextmanager
+    def listening(self) -> Iterator[asyncio.Task[Message]]:
+        word = asyncio.ensure_future(self.hear(is_patient=True))
+        try:
+            yield word
+        finally:
+            _dismiss(word)
+
     async def say(self, message: Message | memoryview) -> None:
         content, stop = message if isinstance(message, memoryview) else messages.encode(message), 0
         longest = (OLD_MESSAGE_BYTES if self.is_with_0_3 else MAX_MESSAGE_BYTES) - 1
         while (start := stop) < len(content):
-            stop += int(min(max(self.rate() * _PIECE_SECONDS, MIN_PIECE_BYTES), longest))
+            stop += int(min(max(self.rate() * PIECE_SECONDS, MIN_PIECE_BYTES), longest))
             piece = (_MORE if stop < len(content) else _LAST) + content[start:stop]
             async with asyncio.timeout(IDLE_SECONDS):
                 await self._pipe.send(piece)
@@ -207,6 +274,10 @@ async def _conversation(
                 await talk.say(Refuse(TransferFault.BROKEN if is_unknown else fault, reason, needs))
         raise TransferError(fault, reason, needs) from error
     finally:
-        closed = talk.thread.submit(close, fault)
+        closed = asyncio.wrap_future(talk.thread.submit(close, fault))
         talk.thread.shutdown(wait=False)
-        await asyncio.shield(asyncio.wrap_future(closed))
+        try:
+            await asyncio.shield(closed)
+        except asyncio.CancelledError:  # just now, rather than earlier
+            await asyncio.shield(closed)
+            raise

@@ -13,6 +13,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from tidepool.checkpoint.store import CopyStore
+from tidepool.host.bulk import Connections
 from tidepool.host.core import HostCore, effects, events
 from tidepool.host.exports import Exports
 from tidepool.host.inputs import INPUTS_PATH, Inputs
@@ -63,10 +64,12 @@ class Agent:
         brokers: tuple[Address, ...],
         http: aiohttp.ClientSession,
         to_vault: aiohttp.ClientSession,
+        connections: Connections,
         group: asyncio.TaskGroup,
         on_damage: Callable[[str], None],
     ) -> None:
         self.port = 0
+        self.connections = connections
         self.advertise: Address | None = None
         self.link = ControllerLink(http, memory, brokers, self)
         self.adapter = StoreAdapter(store, self.spawn, self.tell, core.has_any_of)
@@ -77,7 +80,7 @@ class Agent:
         vault = VaultClient(to_vault, self.link.brokers, throttle=throttle, near=self.link.near_brokers)
         self._vault_line = vault.line
         self._inputs = Inputs(work / "inputs", http, vault, self.spawn, throttle, on_damage)
-        self._peers = HostPeers(http, self.adapter, self.spawn, self.tell, throttle)
+        self._peers = HostPeers(http, self.adapter, self.spawn, self.tell, throttle, connections)
         self._services = Services(
             work, runtime, self.adapter, self._inputs, vault, self.spawn, self.tell, on_damage
         )

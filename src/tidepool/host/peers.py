@@ -6,7 +6,7 @@ A peer is let in only for a transfer that the controller has ordered, and only i
 import asyncio
 import logging
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, nullcontext, suppress
+from contextlib import AsyncExitStack, asynccontextmanager, nullcontext, suppress
 from dataclasses import dataclass, field
 
 import aiohttp
@@ -15,6 +15,7 @@ from aiohttp import web
 from tidepool.checkpoint import transfer
 from tidepool.checkpoint.errors import TransferError
 from tidepool.checkpoint.exchange import Bounds
+from tidepool.host.bulk import Connection, Connections
 from tidepool.host.core.events import TransferEnded
 from tidepool.host.lending.throttle import Throttle
 from tidepool.host.pipe import STALL_SECONDS, Socket, open_pipe
@@ -33,6 +34,8 @@ log = logging.getLogger(__name__)
 COPY_PATH = f"/v{Format.WIRE.version}/copy"
 ORDER_WAIT_SECONDS = 3.0  # the peer's order may have overtaken ours
 DIAL_SECONDS = ORDER_WAIT_SECONDS + 2.0
+BULK_FROM_BYTES = 4 * 2**20  # for less, a second handshake costs more than it saves
+_WITH_BULK = "bulk"  # as a websocket's protocol, which both ends must name; 0.3.0 does not
 _FRAME_BYTES = transfer.MAX_MESSAGE_BYTES + 1
 
 
@@ -45,6 +48,12 @@ class _Session:
     task: asyncio.Task[None] = field(init=False)
     needs: int = 0  # once it has outgrown its order
     is_relay: bool = False  # it began before this host had the whole checkpoint
+
+    bulk: asyncio.Future[Connection] | None = None  # if the peer is to dial it
+
+    @property
+    def name(self) -> str:
+        return f"{self.order.job} {self.order.id}"
 
     @property
     def peer(self) -> Peer:
@@ -63,9 +72,11 @@ class HostPeers:
         adapter: StoreAdapter,
         spawn: Spawn,
         tell: Tell,
-        throttle: Throttle | None = None,
+        throttle: Throttle,
+        connections: Connections,
     ) -> None:
         self._throttle = throttle
+        self._connections = connections
         self._http = http
         self._adapter = adapter
         self._spawn = spawn
@@ -98,7 +109,7 @@ class HostPeers:
         session = self._sessions.get(key)
         if not session or session.peer.name != peer.name or session.dials or session.caller.done():
             raise web.HTTPForbidden(text="This host has no order for that transfer with you.")
-        socket = web.WebSocketResponse(max_msg_size=_FRAME_BYTES, compress=False)
+        socket = web.WebSocketResponse(max_msg_size=_FRAME_BYTES, compress=False, protocols=[_WITH_BULK])
         try:
             await socket.prepare(request)
         except ConnectionError:
@@ -110,7 +121,12 @@ class HostPeers:
 
     async def _run(self, session: _Session) -> None:
         order, arrivals = session.order, self._adapter.store.arrivals
-        with nullcontext() if session.sending else arrivals.expecting(order.job, order.checkpoint):
+        with (
+            nullcontext() if session.sending else arrivals.expecting(order.job, order.checkpoint),
+            nullcontext()
+            if session.dials
+            else self._connections.expecting(session.peer.name, session.name) as session.bulk,
+        ):
             await self._adapter.open_for(order.job)
             await self._connect_and_move(session)
 
@@ -120,9 +136,10 @@ class HostPeers:
             async with (
                 self._connect(session) as socket,
                 open_pipe(socket, session.pacer, self._throttle) as pipe,
+                self._bulk(session, socket) as bulk,
             ):
                 # The core hears before the socket is closed, which may take a while.
-                self._end(session, await self._move(session, pipe))
+                self._end(session, await self._move(session, pipe, bulk))
         except (OSError, aiohttp.ClientError) as error:
             log.info(
                 "Job %s: no connection with %s: %s", order.job, session.peer.name, str(error) or "timeout"
@@ -130,16 +147,20 @@ class HostPeers:
             refused = isinstance(error, aiohttp.WSServerHandshakeError) or not session.dials
             self._end(session, TransferFault.BROKEN if refused else TransferFault.UNREACHABLE)
 
-    async def _move(self, session: _Session, pipe: transfer.Pipe) -> TransferFault | None:
+    async def _move(
+        self, session: _Session, pipe: transfer.Pipe, bulk: Connection | None
+    ) -> TransferFault | None:
         order, store = session.order, self._adapter.store
         bounds = Bounds(order.size, order.limit) if order.limit else transfer.UNBOUNDED
         bounds = bounds._replace(in_memory=order.in_memory)
         try:
             with self._adapter.noticing_damage(order.job):
                 if session.sending:
-                    await transfer.send(store, order.job, order.checkpoint, pipe, lambda: session.pacer.rate)
+                    await transfer.send(
+                        store, order.job, order.checkpoint, pipe, lambda: session.pacer.rate, bulk
+                    )
                 else:
-                    await transfer.receive(store, order.job, order.checkpoint, pipe, bounds)
+                    await transfer.receive(store, order.job, order.checkpoint, pipe, bounds, bulk)
         except (TransferError, OSError) as error:
             log.info("Job %s: the transfer with %s failed: %s", order.job, session.peer.name, error)
             if not isinstance(error, TransferError):
@@ -185,5 +206,23 @@ class HostPeers:
                 params={"job": order.job, "id": order.id},
                 server_hostname=tls_name(Role.HOST, peer.name),
                 max_msg_size=_FRAME_BYTES,
+                protocols=[_WITH_BULK] if order.size >= BULK_FROM_BYTES else [],
             )
         yield socket
+
+    @asynccontextmanager
+    async def _bulk(self, session: _Session, socket: Socket) -> AsyncIterator[Connection | None]:
+        agreed = socket.ws_protocol if isinstance(socket, web.WebSocketResponse) else socket.protocol
+        if agreed != _WITH_BULK:
+            yield None
+            return
+        peer = session.peer
+        async with AsyncExitStack() as stack:
+            if session.bulk:
+                connection = await asyncio.wait_for(session.bulk, STALL_SECONDS)
+            else:
+                assert peer.address is not None
+                dialling = self._connections.dial(peer.address, peer.name, session.name)
+                connection = await stack.enter_async_context(dialling)
+            connection.hand_to_thread(session.pacer, self._throttle)
+            yield connection

@@ -21,7 +21,7 @@ from msgspec.structs import replace
 
 from tidepool.checkpoint.store import CopyStore
 from tidepool.checkpoint.tree import remove_tree, throw_away, trash_of
-from tidepool.host import memory_folders
+from tidepool.host import bulk, memory_folders
 from tidepool.host.agent import Agent
 from tidepool.host.core import HostCore, events
 from tidepool.host.damage import Damage
@@ -76,7 +76,21 @@ async def run(folder: Folder) -> None:
     tls = NodeTls(folder)
     http, to_vault = (client_session(each, folder.source_ip) for each in (tls.client, tls.client_of_vault))
     async with http, to_vault, asyncio.TaskGroup() as group:
-        agent = Agent(core, store, runtime, memory, work, folder.brokers, http, to_vault, group, damage.found)
+        connections = bulk.Connections(bulk.Contexts(tls.server, tls.client_of_bulk), folder.source_ip)
+        agent = Agent(
+            core,
+            store,
+            runtime,
+            memory,
+            work,
+            folder.brokers,
+            http,
+            to_vault,
+            connections,
+            group,
+            damage.found,
+        )
+        agent.spawn(connections.keep_answering(agent.spawn))
         agent.spawn(damage.keep_telling(agent.tell))
         agent.spawn(_keep_measuring(agent, disk, offer.total.disk))
         agent.tell(events.Probed(problem))
@@ -102,7 +116,7 @@ async def _serve(folder: Folder, tls: NodeTls, agent: Agent, meter: WriteMeter, 
     agent.advertise = folder.settings.advertise
     app = web.Application()
     app.add_routes(agent.routes())
-    async with serve(app, folder.listen, tls.server) as agent.port:
+    async with serve(app, folder.listen, tls.server, agent.connections.sender) as agent.port:
         with owner.obeying(folder.path, answer_owner):
             agent.spawn(lender.keep_watch(Senses(), lambda: agent.has_jobs))
             if folder.host.stay_awake:

@@ -81,7 +81,7 @@ class Acceptor:
     async def _accept_arrivals(self) -> None:
         """Waits for one only if none is waiting."""
         if not self._waiting:
-            await _readable(self._entrance.fileno())
+            await readable(self._entrance.fileno())
         try:
             self._waiting.extend(self._entrance.arrivals(MAX_WAITING))
             while len(self._waiting) > MAX_WAITING:
@@ -101,7 +101,7 @@ class Acceptor:
             )
 
 
-async def _readable(descriptor: int) -> None:
+async def readable(descriptor: int) -> None:
     loop, ready = asyncio.get_running_loop(), asyncio.Event()
     loop.add_reader(descriptor, ready.set)
     try:

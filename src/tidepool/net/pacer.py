@@ -23,14 +23,18 @@ class Pacer:
 
     async def admit(self, size: int) -> None:
         """Waits until what was admitted before has had its time."""
-        while True:
-            now, rate = time.monotonic(), max(self.rate, 1)
-            owed = self._owed_bytes - (now - self._paid_at) * rate
-            self._owed_bytes, self._paid_at = max(owed, -self._burst_seconds * rate), now
-            if self._owed_bytes <= 0:
-                self._owed_bytes += size
-                return
-            await asyncio.sleep(min(self._owed_bytes / rate, _RATE_CHECK_SECONDS))
+        while seconds := self.try_admit(size):
+            await asyncio.sleep(seconds)
+
+    def try_admit(self, size: int) -> float:
+        """0 if it is admitted, and otherwise the seconds after which to try again."""
+        now, rate = time.monotonic(), max(self.rate, 1)
+        owed = self._owed_bytes - (now - self._paid_at) * rate
+        self._owed_bytes, self._paid_at = max(owed, -self._burst_seconds * rate), now
+        if self._owed_bytes <= 0:
+            self._owed_bytes += size
+            return 0.0
+        return min(self._owed_bytes / rate, _RATE_CHECK_SECONDS)
 
 
 class Pieces:

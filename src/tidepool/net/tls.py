@@ -7,6 +7,7 @@ from pathlib import Path
 from msgspec import Struct
 
 VAULT_MARK = ("tidepool-vault", "http/1.1")
+BULK_MARK = ("tidepool-bulk",)
 _NO_CHECK_TIME = 0x200000  # OpenSSL's flag, which Python does not name
 
 
@@ -34,6 +35,13 @@ def vault_context(credentials: Credentials) -> ssl.SSLContext:
     """For a member that will ask only for `/vault` routes. A broker hands it to its vault's process."""
     context = client_context(credentials)
     context.set_alpn_protocols(VAULT_MARK)
+    return context
+
+
+def bulk_context(credentials: Credentials) -> ssl.SSLContext:
+    """For a host's second connection to another, which carries no HTTP."""
+    context = client_context(credentials)
+    context.set_alpn_protocols(BULK_MARK)
     return context
 
 

@@ -22,7 +22,14 @@ from tidepool.model.ids import Address
 from tidepool.net.brokers import exchange
 from tidepool.net.http import client_session
 from tidepool.net.identity import Role, tls_name
-from tidepool.net.tls import client_context, server_context, vault_context, verify_own, visitor_context
+from tidepool.net.tls import (
+    bulk_context,
+    client_context,
+    server_context,
+    vault_context,
+    verify_own,
+    visitor_context,
+)
 from tidepool.node.enrolment import EXPIRY_LABEL, LIFETIME, RENEW_PATH, Renewal
 from tidepool.node.folder import Folder
 
@@ -61,6 +68,7 @@ class NodeTls:
             ) from None
         self.client = client_context(self._files)
         self.client_of_vault = vault_context(self._files)
+        self.client_of_bulk = bulk_context(self._files)
         self.server = server_context(self._files, members_only=folder.identity.role is not Role.BROKER)
 
     async def keep_renewed(self, brokers: Callable[[], Sequence[Address]]) -> NoReturn:
@@ -90,7 +98,7 @@ class NodeTls:
                     self._load(present)
 
     def _load(self, certificate: str) -> None:
-        for context in (self.client, self.client_of_vault, self.server):
+        for context in (self.client, self.client_of_vault, self.client_of_bulk, self.server):
             context.load_cert_chain(self._files.certificate, self._files.key)
         self._loaded = certificate
 

@@ -12,12 +12,14 @@
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 #include <unistd.h>
 #ifdef __x86_64__
 #include <immintrin.h>
 #endif
 
 enum { PAGE = 4096, PAGES = 16, BLOCK = PAGE * PAGES, PASSES = 4, SHIFT = 16, WINDOW = 128, ANCHOR = 32 };
+enum { PARTS = 1024, SPARE = 256 };
 #define IN_FILE 0x80000000u /* marks a slot of the overflow file */
 
 /* A fingerprint is NH, the hash inside UMAC and Adiantum, in four passes with a shifted key. Its 256 bits are
@@ -153,6 +155,35 @@ int gather(const Pool *pool, const uint32_t *slots, size_t count, char *pages) {
         if (slots[i] & IN_FILE) error = move(0, pool->file, pages + i * PAGE, run * PAGE, at);
         else memcpy(pages + i * PAGE, pool->memory + at, run * PAGE);
         if (error) return error;
+    }
+    return 0;
+}
+
+/* A holder's read of many short runs, each straight to its place. `order` sorts the slots, and those marked
+ * IN_FILE are in the second file. One call spans gaps of up to `gap` pages, which go to the SPARE pages. */
+int read_slots(int file, int second, const uint32_t *slots, const int64_t *order, size_t count, char *pages,
+               char *spare, uint32_t gap) {
+    struct iovec parts[PARTS];
+    for (size_t i = 0; i < count;) {
+        uint32_t first = slots[order[i]], end = first, skipped = 0;
+        if (!first) {
+            memset(pages + order[i++] * PAGE, 0, PAGE);
+            continue;
+        }
+        int used = 0;
+        for (; i < count && used < PARTS - 1; i++, end++) {
+            uint32_t unwanted = slots[order[i]] - end; /* vast, if it is the last slot again */
+            char *to = pages + order[i] * PAGE;
+            if (unwanted > gap || skipped + unwanted > SPARE) break;
+            if (unwanted) parts[used++] = (struct iovec){spare + skipped * PAGE, unwanted * PAGE};
+            skipped += unwanted, end += unwanted;
+            if (used && !unwanted && order[i] == order[i - 1] + 1) parts[used - 1].iov_len += PAGE;
+            else parts[used++] = (struct iovec){to, PAGE};
+        }
+        ssize_t done;
+        do done = preadv(first & IN_FILE ? second : file, parts, used, (off_t)(first & ~IN_FILE) * PAGE);
+        while (done < 0 && errno == EINTR);
+        if (done != (ssize_t)(end - first) * PAGE) return done < 0 ? errno : ENODATA;
     }
     return 0;
 }

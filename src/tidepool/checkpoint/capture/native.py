@@ -13,6 +13,7 @@ from tidepool.checkpoint.errors import NoRoom
 from tidepool.checkpoint.tables.arrays import PAGE, Array, np
 
 IN_FILE = 2**31
+SPARE_PAGES = 256
 HOLD_NONE, HOLD_CHANGED, HOLD_ALL = range(3)
 KEY_BYTES = PAGE + 192 + 160  # before the fingerprint of zeros
 ROW = [
@@ -52,6 +53,7 @@ def calls() -> ctypes.CDLL:
     loaded.fingerprint.argtypes = c_void_p, c_void_p, c_size_t, c_void_p
     loaded.find_anchors.argtypes = c_void_p, c_size_t, c_void_p, c_int, c_void_p, c_size_t
     loaded.gather.argtypes = c_void_p, c_void_p, c_size_t, c_void_p
+    loaded.read_slots.argtypes = c_int, c_int, c_void_p, c_void_p, c_size_t, c_void_p, c_void_p, c_int
     loaded.look.argtypes = c_void_p, c_char_p, c_void_p, c_size_t, c_void_p
     loaded.madvise.argtypes = c_void_p, c_size_t, c_int  # libc's, since `mmap`'s keeps the lock
     loaded.use_vectors(1)

@@ -8,6 +8,8 @@ import logging
 import os
 from pathlib import Path
 
+from tidepool.checkpoint.capture import native
+from tidepool.checkpoint.capture.native import address
 from tidepool.checkpoint.errors import BadCopy
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tables.arrays import PAGE, Array, consecutive_runs, np
@@ -21,8 +23,9 @@ _START_WRITING = 2  # SYNC_FILE_RANGE_WRITE, which neither waits nor takes a fai
 _WRITE_BEHIND_BYTES = 32 * 2**20
 # One read spans so many unwanted pages, which cost less than a second read.
 _CACHED_GAP_PAGES, _UNCACHED_GAP_PAGES = 4, 32
-_SPARE_PAGES = 256  # that they are read into
-_MAX_BUFFERS = 1000  # of one read; Linux takes 1,024
+_LONG_RUN_PAGES = 32  # on average; shorter ones are too many for a loop in Python
+_LEAST_DIRECT_PAGES = 64  # a write past the cache waits for the disk
+_DAMAGE = {errno.EIO: "The disk cannot read a copy's pages.", errno.ENODATA: "A copy's pages are cut short."}
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -63,19 +66,16 @@ class PageFile:
     def __init__(self, on_disk: int, in_memory: int, gap_pages: int = _CACHED_GAP_PAGES) -> None:
         """It takes both descriptors over."""
         self._descriptors = (on_disk, in_memory)
+        self._path = Path(f"/proc/self/fd/{on_disk}")
+        self._direct: int | None = None
         self._gap_pages = gap_pages
         self._unstarted_bytes = 0
 
     def uncached(self) -> PageFile:
         """For reading the disk itself, even if the file has been deleted. The page cache would hide rot."""
-        path = Path(f"/proc/self/fd/{self._descriptors[0]}")
-        try:
-            on_disk = os.open(path, os.O_RDONLY | os.O_DIRECT)
-        except OSError as error:
-            if error.errno != errno.EINVAL:
-                raise
-            evict(path)
-            on_disk = os.open(path, os.O_RDONLY)
+        if (on_disk := self._open_direct(os.O_RDONLY)) is None:
+            evict(self._path)
+            on_disk = os.open(self._path, os.O_RDONLY)
         return PageFile(on_disk, os.dup(self._descriptors[1]), _UNCACHED_GAP_PAGES)
 
     def read(self, slots: Array, buffer: Array | None = None) -> Array:
@@ -84,30 +84,14 @@ class PageFile:
         spill.shed_now_and_then()
         if not len(slots):
             return pages
-        starts = np.flatnonzero(np.concatenate(([True], (slots[1:] != slots[:-1] + 1) | (slots[:-1] == 0))))
-        firsts = slots[starts]
-        order = np.argsort(firsts)
-        runs = np.stack([firsts, starts, np.append(starts[1:], len(slots))], axis=1)[order].tolist()
-        content, spare = pages.reshape(-1).data, memoryview(b"")
-        buffers: list[memoryview] = []
-        first = end = skipped = 0
-        for slot, start, stop in runs:
-            if not slot:
-                pages[start] = 0
-                continue
-            gap = slot - end
-            if not (buffers and 0 <= gap <= self._gap_pages and skipped + gap <= _SPARE_PAGES) or (
-                len(buffers) >= _MAX_BUFFERS
-            ):
-                self._read_into(buffers, first, end)
-                buffers, first, skipped = [], slot, 0
-            elif gap:
-                spare = spare or aligned_pages(_SPARE_PAGES).reshape(-1).data
-                buffers.append(spare[skipped * PAGE : (skipped + gap) * PAGE])
-                skipped += gap
-            buffers.append(content[start * PAGE : stop * PAGE])
-            end = slot + stop - start
-        self._read_into(buffers, first, end)
+        breaks = np.flatnonzero(slots[1:] != slots[:-1] + 1) + 1
+        if len(breaks) * _LONG_RUN_PAGES < len(slots) and slots.all():
+            error = self._read_long_runs(slots, [0, *breaks.tolist(), len(slots)], pages)
+        else:
+            error = self._read_short_runs(np.ascontiguousarray(slots, np.uint32), pages)
+        if error in _DAMAGE:
+            raise BadCopy(_DAMAGE[error])
+        native.check(error)
         return pages
 
     def write(self, slots: Array, pages: Array) -> None:
@@ -115,26 +99,58 @@ class PageFile:
         spill.shed_now_and_then()
         for start, stop in consecutive_runs(slots):
             file, slot = divmod(int(slots[start]), IN_MEMORY)
-            write_all(self._descriptors[file], pages[start:stop].reshape(-1).data, slot * PAGE)
-            self._unstarted_bytes += 0 if file else (stop - start) * PAGE
+            content, descriptor = pages[start:stop], self._descriptors[file]
+            if not file and self._direct is not None and stop - start >= _LEAST_DIRECT_PAGES:
+                content, descriptor = _aligned(content), self._direct
+            elif not file:
+                self._unstarted_bytes += content.nbytes
+            write_all(descriptor, content.reshape(-1).data, slot * PAGE)
         if self._unstarted_bytes >= _WRITE_BEHIND_BYTES:
             self._unstarted_bytes = 0
             _libc.sync_file_range(self._descriptors[0], ctypes.c_int64(0), ctypes.c_int64(0), _START_WRITING)
+
+    def write_past_cache(self) -> None:
+        """From now on. For pages that will not be read again, since new room in the cache is dear."""
+        if self._direct is None:
+            self._direct = self._open_direct(os.O_WRONLY)
 
     def sync(self) -> None:
         os.fsync(self._descriptors[0])
 
     def close(self) -> None:
-        for descriptor in self._descriptors:
-            os.close(descriptor)
+        for descriptor in (*self._descriptors, self._direct):
+            if descriptor is not None:
+                os.close(descriptor)
 
-    def _read_into(self, buffers: list[memoryview], first: int, end: int) -> None:
-        file, slot = divmod(first, IN_MEMORY)
+    def _open_direct(self, mode: int) -> int | None:
+        """None if the file system has no such thing."""
         try:
-            length = os.preadv(self._descriptors[file], buffers, slot * PAGE) if buffers else 0
+            return os.open(self._path, mode | os.O_DIRECT)
         except OSError as error:
-            if error.errno != errno.EIO:
+            if error.errno != errno.EINVAL:
                 raise
-            raise BadCopy("The disk cannot read a copy's pages.") from error
-        if length != (end - first) * PAGE:
-            raise BadCopy("A copy's pages are cut short.")
+            return None
+
+    def _read_long_runs(self, slots: Array, edges: list[int], pages: Array) -> int:
+        for first, start, stop in sorted(zip(slots[edges[:-1]].tolist(), edges, edges[1:], strict=False)):
+            (file, slot), run = divmod(first, IN_MEMORY), pages[start:stop]
+            try:
+                if os.preadv(self._descriptors[file], [run.reshape(-1).data], slot * PAGE) != run.nbytes:
+                    return errno.ENODATA
+            except OSError as error:
+                return error.errno or errno.EIO
+        return 0
+
+    def _read_short_runs(self, slots: Array, pages: Array) -> int:
+        order, spare = np.argsort(slots, kind="stable").astype(np.int64), aligned_pages(native.SPARE_PAGES)
+        tables = address(slots), address(order), len(slots)
+        read = native.calls().read_slots
+        return int(read(*self._descriptors, *tables, address(pages), address(spare), self._gap_pages))
+
+
+def _aligned(pages: Array) -> Array:
+    if not pages.ctypes.data % PAGE:
+        return pages
+    copy = aligned_pages(len(pages))
+    copy[:] = pages
+    return copy

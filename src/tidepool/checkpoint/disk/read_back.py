@@ -8,12 +8,13 @@ from __future__ import annotations
 
 import threading
 import time
+from functools import cache
 
+from tidepool.checkpoint.capture.native import Key
 from tidepool.checkpoint.disk.pages import PageFile, aligned_pages
 from tidepool.checkpoint.errors import BadCopy
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tables.arrays import BLOCK_PAGES, Array, block_pages, np
-from tidepool.checkpoint.tables.manifest import hash_blocks
 
 SMALL_COPY_BYTES = 128 * 2**20
 # Rule 4 allows a minute and half an hour. The rest is for the save to be committed in.
@@ -31,22 +32,39 @@ def now() -> float:
     return time.clock_gettime(time.CLOCK_BOOTTIME)
 
 
-def sums_of(digests: list[bytes]) -> Array:
-    return np.frombuffer(b"".join(digest[:8] for digest in digests), np.uint64)
+@cache
+def _key() -> Key:
+    return Key()
+
+
+def _sums_of(slots: Array, pages: Array) -> tuple[Array, Array, Array]:
+    """The groups of some slots; for each, the pages' part of its sum, and how many it has up to them.
+
+    A sum adds up its pages' fingerprints, weighted by their places. That is five times as quick as BLAKE3.
+    """
+    groups, places = np.divmod(slots, BLOCK_PAGES)
+    terms = _key().fingerprints(pages)[:, 0] * (2 * places.astype(np.uint64) + np.uint64(1))
+    starts = np.flatnonzero(np.concatenate(([True], groups[1:] != groups[:-1])))
+    return groups[starts], np.add.reduceat(terms, starts), places[np.append(starts[1:], len(slots)) - 1] + 1
 
 
 class ReadBack:
     def __init__(self) -> None:
         self._lock = threading.Lock()
+        _key()  # now, or two threads might each make one
         # For each group:
         self._seconds: Array = np.zeros((0, BLOCK_PAGES), np.uint32)  # of each slot; 0 for never
         self._sums: Array = np.zeros(0, np.uint64)
         self._summed_pages: Array = np.zeros(0, np.uint8)  # 0 if it has no sum
 
-    def wrote(self, groups: Array, sums: Array, pages: Array | int) -> None:
+    def wrote(self, slots: Array, pages: Array) -> None:
+        """A group is written from its start on, in any number of steps."""
+        groups, sums, counts = _sums_of(slots, pages)
         with self._lock:
             self._reach(groups)
-            self._sums[groups], self._summed_pages[groups] = sums, pages
+            if slots[0] % BLOCK_PAGES:
+                sums[:1] += self._sums[groups[:1]]
+            self._sums[groups], self._summed_pages[groups] = sums, counts
 
     def note(self, slots: Array, moment: float) -> None:
         with self._lock:
@@ -83,7 +101,7 @@ class ReadBack:
             some, moment = slice(start, start + _READ_GROUPS), now()
             slots, summed = block_pages(groups[some]), np.arange(BLOCK_PAGES) < counts[some, None]
             try:
-                found = sums_of(hash_blocks(disk.read(slots[summed], buffer), counts[some]))
+                found = _sums_of(slots[summed], disk.read(slots[summed], buffer))[1]
             except BadCopy:
                 continue
             is_right[some] = found == sums[some]

@@ -7,8 +7,6 @@ from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing
 from typing import Self
 
-from blake3 import blake3
-
 from tidepool.checkpoint.disk import read_back
 from tidepool.checkpoint.disk.heap import Heaps, SlotSet
 from tidepool.checkpoint.disk.pages import IN_MEMORY, PageFile, aligned_pages
@@ -16,8 +14,8 @@ from tidepool.checkpoint.disk.record import Table
 from tidepool.checkpoint.disk.room import Reservation, Room
 from tidepool.checkpoint.errors import BadCopy
 from tidepool.checkpoint.tables import spill
-from tidepool.checkpoint.tables.arrays import BLOCK_PAGES, PAGE, Array, batches, block_pages, np
-from tidepool.checkpoint.tables.manifest import Manifest, hash_blocks
+from tidepool.checkpoint.tables.arrays import BLOCK_PAGES, Array, batches, block_pages, np
+from tidepool.checkpoint.tables.manifest import Manifest
 
 __all__ = ["READ_PAGES", "PendingVersion", "Reader", "Table"]
 
@@ -122,7 +120,7 @@ class PendingVersion(Lease):
         self._taken: list[Array] = [np.zeros(0, np.int64)]
         self._free_groups = self._taken[0]
         # Pages of blocks that are not wholly new are packed into one group after another.
-        self._open_group, self._open_pages, self._open_sum = 0, BLOCK_PAGES, blake3()
+        self._open_group, self._open_pages = 0, BLOCK_PAGES
         self.cleanup.callback(self.release_room)
         self.cleanup.callback(self._let_go)
 
@@ -138,26 +136,17 @@ class PendingVersion(Lease):
     def has_written(self, slots: Array) -> Array:
         return np.isin(slots // BLOCK_PAGES, np.concatenate(self._taken))
 
-    def store(
-        self, table: Table, pages: Array, given: Array, changed: Array, names: Array | None = None
-    ) -> None:
-        """Writes the changed pages of some rows, and updates `table` to match.
-
-        `given` flags the pages that `pages` consists of, and `changed` those of them that are new and not
-        zeros. If the rows' `names` are known, a block that is wholly new need not be hashed again.
-        """
-        is_whole = np.asarray(changed.all(axis=1))
-        whole, loose = changed & is_whole[:, None], changed & ~is_whole[:, None]
-        self.spend(size := int(changed.sum()) * PAGE)
+    def store(self, table: Table, changed: Array, pages: Array) -> None:
+        """Writes the flagged pages of some rows, which `pages` consists of, and updates `table` to match."""
+        is_whole = np.repeat(changed.all(axis=1), changed.sum(axis=1))  # for each page, its block
+        slots = np.empty(len(pages), np.int64)
+        self.spend(pages.nbytes)
         with self._lock:
-            self.written_bytes += size
-            if is_whole.any():
-                content = pages if is_whole.all() else pages[whole[given]]
-                table.slots[is_whole] = self._append_blocks(
-                    content, None if names is None else names[is_whole]
-                )
-            if loose.any():
-                table.slots[loose] = self._append_pages(pages[loose[given]])
+            self.written_bytes += pages.nbytes
+            for some, append in ((is_whole, self._append_blocks), (~is_whole, self._append_pages)):
+                if some.any():
+                    slots[some] = append(pages if some.all() else pages[some])
+        table.slots[changed] = slots
 
     def rewrite(self, manifest: Manifest, table: Table, is_moving: Callable[[Array], Array]) -> None:
         """Appends some of a version's pages anew. Their blocks are verified, or rot would get a sound sum."""
@@ -165,39 +154,25 @@ class PendingVersion(Lease):
             moving = (table.slots[span] != 0) & is_moving(table.slots[span])
             for rows in batches_of(manifest, np.flatnonzero(moving.any(axis=1)) + span.start):
                 part, pages = table.take(rows), self.read_rows(manifest, table, rows)
-                self.store(
-                    part, pages, manifest.present(rows), moving[rows - span.start], manifest.names[rows]
-                )
+                some = (flags := moving[rows - span.start])[manifest.present(rows)]
+                self.store(part, flags, pages if some.all() else pages[some])
                 table.put(rows, part)
 
-    def _append_blocks(self, pages: Array, names: Array | None) -> Array:
-        groups = self._take_groups(len(pages) // BLOCK_PAGES)
-        slots = block_pages(groups)
-        self.file.write(slots.reshape(-1), pages)
-        if not self.in_memory:
-            counts = np.full(len(groups), BLOCK_PAGES)
-            digests = (
-                hash_blocks(pages, counts) if names is None else [name.tobytes() for name in names[:, None]]
-            )
-            self._heap.read_back.wrote(groups, read_back.sums_of(digests), BLOCK_PAGES)
-        return slots
+    def _append_blocks(self, pages: Array) -> Array:
+        return self._write(block_pages(self._take_groups(len(pages) // BLOCK_PAGES)).reshape(-1), pages)
 
     def _append_pages(self, pages: Array) -> Array:
         used, count = self._open_pages, len(pages)
         groups = np.append(self._open_group, self._take_groups((used + count - 1) // BLOCK_PAGES))
-        slots: Array = block_pages(groups).reshape(-1)[used : used + count]
         self._open_pages = BLOCK_PAGES  # in case the write fails
-        self.file.write(slots, pages)
+        slots = self._write(block_pages(groups).reshape(-1)[used : used + count], pages)
         self._open_group, self._open_pages = int(groups[-1]), (used + count - 1) % BLOCK_PAGES + 1
+        return slots
+
+    def _write(self, slots: Array, pages: Array) -> Array:
+        self.file.write(slots, pages)
         if not self.in_memory:
-            self._open_sum.update(pages[: BLOCK_PAGES - used].reshape(-1).data)
-            digests = [self._open_sum.digest()]
-            for start in range(BLOCK_PAGES - used, count, BLOCK_PAGES):
-                self._open_sum = blake3(pages[start : start + BLOCK_PAGES].reshape(-1).data)
-                digests.append(self._open_sum.digest())
-            counts = np.append(np.full(len(groups) - 1, BLOCK_PAGES), self._open_pages)
-            touched = slice(int(used == BLOCK_PAGES), None)
-            self._heap.read_back.wrote(groups[touched], read_back.sums_of(digests)[touched], counts[touched])
+            self._heap.read_back.wrote(slots, pages)
         return slots
 
     def _take_groups(self, count: int) -> Array:

@@ -94,12 +94,13 @@ def transform(encoding: Encoding, pages: Array, former: Array) -> memoryview:
     return np.ascontiguousarray(pages).reshape(-1).data
 
 
-def _untransform(encoding: Encoding, content: bytes | memoryview, former: Array, differs: Array) -> Array:
+def _untransform(encoding: Encoding, content: bytes | memoryview, former: Array | None) -> Array:
+    """`former` is for an XOR, and is overwritten."""
     octets = np.frombuffer(content, np.uint8)
     if encoding is Encoding.XOR_SHUFFLE:
         octets = np.stack(list(octets.reshape(_WORD, -1)), axis=1)
     pages = octets.reshape(-1, PAGE)
-    return pages ^ former[differs] if encoding in (Encoding.XOR, Encoding.XOR_SHUFFLE) else pages
+    return pages if former is None else np.bitwise_xor(former, pages, out=former)
 
 
 def plain_frame(rows: list[int], sources: list[int], sent: list[int], pages: Array) -> Frame:
@@ -165,7 +166,10 @@ def check_frame(frame: Frame, manifest: Manifest, base: Reader | None) -> None:
 
 
 def store_frame(frame: Frame, manifest: Manifest, base: Reader | None, draft: PendingVersion) -> Table:
-    """Rebuilds a checked frame's blocks, verifies them, writes them, and says where they are."""
+    """Rebuilds a checked frame's blocks, verifies them, writes them, and says where they are.
+
+    A block that gets a page in memory is verified only if it is ever brought to the disk, or restored.
+    """
     rows, sources = np.array(frame.rows), np.array(frame.sources)
     present, sent = manifest.present(rows), to_flags(np.array(frame.sent))
     differs = sent[present]
@@ -176,13 +180,15 @@ def store_frame(frame: Frame, manifest: Manifest, base: Reader | None, draft: Pe
         raise BadCopy("A frame is cut short.")
     table = base.table.take(sources) if base else Table.blank(len(rows))
     table.slots[~present] = 0
-    if frame.stands_alone:
-        pages = np.frombuffer(content, np.uint8).reshape(-1, PAGE)
+    is_xor = frame.encoding in (Encoding.XOR, Encoding.XOR_SHUFFLE)
+    if draft.in_memory and sent.any(axis=1).all():
+        new = _untransform(frame.encoding, content, draft.file.read(table.slots[sent]) if is_xor else None)
+    elif differs.all() and not is_xor:
+        manifest.check(rows, new := _untransform(frame.encoding, content, None))
     else:
-        is_xor = frame.encoding in (Encoding.XOR, Encoding.XOR_SHUFFLE)
         slots = table.slots[present]
         pages = draft.file.read(slots if is_xor else slots * ~differs)  # these are verified with the rest
-        pages[differs] = _untransform(frame.encoding, content, pages, differs)
-    manifest.check(rows, pages)
-    draft.store(table, pages, present, sent, manifest.names[rows])
+        pages[differs] = new = _untransform(frame.encoding, content, pages[differs] if is_xor else None)
+        manifest.check(rows, pages)
+    draft.store(table, sent, new)
     return table

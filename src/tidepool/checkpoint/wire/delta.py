@@ -23,6 +23,7 @@ class Delta:
         self._outlines: list[bytes] = []  # encoded, since objects would take ten times the memory
         self._frames: dict[int, Frame] = {}
         self._room = kept_bytes
+        self.forgotten = 0  # no frame before this one has its payload
 
     def __len__(self) -> int:
         return len(self._outlines)
@@ -31,16 +32,19 @@ class Delta:
         return self._frames.get(index) or _decode(self._outlines[index])
 
     def add(self, frame: Frame | Outline) -> None:
-        if isinstance(frame, Frame) and frame.encoding is not Encoding.RAW:
+        if isinstance(frame, Frame):
             self._frames[len(self)] = frame
             self._room -= len(frame.payload)
             while self._room < 0:
-                self._room += len(self._frames.pop(next(iter(self._frames))).payload)
+                self.forgotten = next(iter(self._frames)) + 1
+                self._room += len(self._frames.pop(self.forgotten - 1).payload)
         self._outlines.append(msgspec.msgpack.encode(Outline(frame.rows, frame.sources, frame.sent)))
 
     def settle(self) -> Delta | None:
         """What is worth keeping once the version is whole."""
         self._frames = {
-            index: each for index, each in self._frames.items() if each.encoding is not Encoding.PLAIN
+            index: each
+            for index, each in self._frames.items()
+            if each.encoding not in (Encoding.PLAIN, Encoding.RAW)
         }
         return self if self.offer.base else None

@@ -3,7 +3,10 @@
 from __future__ import annotations
 
 import threading
+from collections import deque
 from collections.abc import Callable, Iterator, Sequence
+
+from msgspec.structs import replace
 
 from tidepool.checkpoint.disk.pages import PageFile
 from tidepool.checkpoint.disk.record import Table
@@ -12,23 +15,32 @@ from tidepool.checkpoint.tables.arrays import Array, batches, np, to_flags, to_m
 from tidepool.checkpoint.tables.manifest import Manifest
 from tidepool.checkpoint.wire import messages
 from tidepool.checkpoint.wire.arrival import Arrival, Arrivals
-from tidepool.checkpoint.wire.codec import plain_frame
+from tidepool.checkpoint.wire.codec import offer_of, plain_frame
 from tidepool.checkpoint.wire.delta import Delta
+from tidepool.checkpoint.wire.difference import Difference
 from tidepool.checkpoint.wire.messages import MAX_FRAME_ROWS, Frame, Offer, Outline
 from tidepool.model.job import Checkpoint
 
+OpenBase = Callable[[Sequence[Checkpoint]], Reader | None]  # the newest of those that is here too
+
 
 class Stored:
-    def __init__(self, reader: Reader, delta: Delta | None) -> None:
+    def __init__(self, reader: Reader, delta: Delta | None, open_base: OpenBase) -> None:
         self.manifest = reader.manifest
         self._reader = reader
         self._delta = delta
+        self._open_base = open_base
 
     def delta(self, have: Sequence[Checkpoint]) -> tuple[Offer, Iterator[Frame]] | None:
         delta, reader = self._delta, self._reader
-        if delta is None or delta.offer.base not in have:
+        if delta is not None and delta.offer.base in have:
+            frames = (_filled(delta[index], reader.file, reader.table) for index in range(len(delta)))
+            return delta.offer, frames
+        if not (base := self._open_base(have)):
             return None
-        return delta.offer, (_filled(delta[index], reader.file, reader.table) for index in range(len(delta)))
+        difference = Difference(self.manifest, reader.table, base)
+        offer = replace(offer_of(self.manifest, base.manifest), disk_bytes=difference.page_bytes())
+        return offer, difference.frames([difference.rows])
 
     def whole(self, rows: Array) -> Iterator[Frame]:
         return _whole_frames(self._reader, self.manifest, self._reader.table, rows)
@@ -37,37 +49,54 @@ class Stored:
 class Relayed:
     """Each block is passed on once it has been verified here, and so before it has been synced."""
 
-    def __init__(self, arrival: Arrival, arrivals: Arrivals, stop: threading.Event) -> None:
+    def __init__(
+        self, arrival: Arrival, arrivals: Arrivals, stop: threading.Event, open_base: OpenBase
+    ) -> None:
         self.manifest = arrival.manifest
         self._arrival = arrival
         self._arrivals = arrivals
         self._stop = stop
+        self._open_base = open_base
 
     def delta(self, have: Sequence[Checkpoint]) -> tuple[Offer, Iterator[Frame]] | None:
-        delta = self._arrival.delta
+        arrival = self._arrival
+        delta = arrival.delta
         assert delta is not None
-        return (delta.offer, self._follow(delta)) if delta.offer.base in (None, *have) else None
+        if delta.offer.base in (None, *have):
+            return delta.offer, self._follow(delta)
+        if not (base := self._open_base(have)):
+            return None
+        difference = Difference(self.manifest, arrival.table, base)
+        offer = replace(offer_of(self.manifest, base.manifest), disk_bytes=delta.offer.disk_bytes)
+        return offer, difference.frames(self._as_they_arrive(difference.rows))
 
     def whole(self, rows: Array) -> Iterator[Frame]:
+        for some in self._as_they_arrive(rows):
+            yield from _whole_frames(self._arrival.draft, self.manifest, self._arrival.table, some)
+
+    def _as_they_arrive(self, rows: Array) -> Iterator[Array]:
         arrival = self._arrival
         while len(rows):
             self._wait_for(lambda rows=rows: not arrival.missing[rows].all())  # type: ignore[misc]
             missing = arrival.missing[rows]
-            yield from _whole_frames(arrival.draft, self.manifest, arrival.table, rows[~missing])
+            yield rows[~missing]
             rows = rows[missing]
 
     def _follow(self, delta: Delta) -> Iterator[Frame]:
-        arrival, index = self._arrival, 0
+        """If it falls behind, it keeps to the frames that are still in memory, and reads the others later."""
+        arrival, index, skipped = self._arrival, 0, deque[int]()
 
         def has_more() -> bool:
-            return index < len(delta)
+            return index < len(delta) or bool(skipped)
 
         while True:
             self._wait_for(lambda: has_more() or not arrival.missing_rows)
             if not has_more():
                 return
-            yield _filled(delta[index], arrival.draft.file, arrival.table)
-            index += 1
+            first = max(index, min(delta.forgotten, len(delta)))
+            skipped.extend(range(index, first))
+            chosen, index = (first, first + 1) if first < len(delta) else (skipped.popleft(), first)
+            yield _filled(delta[chosen], arrival.draft.file, arrival.table)
 
     def _wait_for(self, condition: Callable[[], bool]) -> None:
         self._arrivals.wait_for(lambda: condition() or not self._arrival.receivers, self._stop)

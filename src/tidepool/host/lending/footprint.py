@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 TRIM_EVERY_SECONDS = 10.0
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
-_OWN_MAPPING_BYTES = 4 * 2**20  # just above the buffers that captures and transfers use again and again
+_OWN_MAPPING_BYTES = 4 * 2**20 + 2**16  # just above the buffers that saves use again and again
 # In /proc/self/smaps: a read-only part of a library, none of whose pages the loader has changed.
 _UNCHANGED = re.compile(
     r"^(\w+)-(\w+) r-[x-]p \S+ \S+ \S+ +(/.*\.so[.\d]*)\n(?:[A-Z].*\n)*?Anonymous: +0 kB", re.MULTILINE

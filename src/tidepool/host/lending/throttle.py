@@ -1,6 +1,7 @@
 """The owner's limit on the network, which all of a host's transfers share. Heartbeats are not held to it."""
 
 import asyncio
+import threading
 import time
 
 
@@ -10,7 +11,7 @@ class Lane:
     def __init__(self, rate: int | None) -> None:
         self._rate = rate
         self._free_at = 0.0
-        self._turn = asyncio.Lock()
+        self._turn, self._booking = asyncio.Lock(), threading.Lock()
 
     async def admit(self, size: int) -> None:
         """Call before sending a piece, or after receiving one and before asking for the next."""
@@ -19,7 +20,16 @@ class Lane:
         async with self._turn:
             now = time.monotonic()
             await asyncio.sleep(self._free_at - now)
-            self._free_at = max(self._free_at, now) + size / self._rate
+            self.book(size, now)
+
+    def book(self, size: int, now: float) -> float:
+        """For a thread, in place of `admit`. Returns the seconds that it must then wait."""
+        if self._rate is None:
+            return 0.0
+        with self._booking:
+            turn = max(self._free_at, now)
+            self._free_at = turn + size / self._rate
+        return turn - now
 
 
 class Throttle:
