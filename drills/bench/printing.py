@@ -38,6 +38,7 @@ SEGMENT_BYTES = (200, 1000)
 RESULT_FILE, RESULT_BYTES = "result", 200_000
 SIGNAL_FILE = "signal"  # in the pool's folder: the Unix time from which jobs count towards their ends
 ENDLESS = ("print",)
+COPY_RATE = 1 << 30  # whatever was granted, so that links do not hold the saves back
 PASSING_CODES = (Code.UNAVAILABLE, Code.OVERLOADED, Code.CONFLICT)
 RETRY_SECONDS = 0.1
 
@@ -142,6 +143,8 @@ class PrintingHost(ImitatedHost):
                 folder = self._outfit.folder / f"{self._core.name}-{time.time_ns()}"
                 self._instances[ticket] = _Instance(order, folder, self._vault)
                 self._spawn(ticket, self._prepare(effect))
+            case effects.SendCopy(copy) | effects.ReceiveCopy(copy):
+                super()._imitate(type(effect)(msgspec.structs.replace(copy, rate=COPY_RATE)))
             case effects.Capture():
                 self._spawn(effect.ticket, self._save(effect))
             case effects.UploadEnd():
