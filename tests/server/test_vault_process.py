@@ -1,10 +1,11 @@
 """A broker's two processes."""
 
+import http.client
 import signal
 import socket
 import subprocess
 import sys
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 
 import pytest
 
@@ -53,6 +54,19 @@ def test_marked_connections_reach_the_vault_alone_and_others_reach_both(tmp_path
         paths = ("/vault/ping", "/v1/broker")
         assert [get(folder, vault_context, path) for path in paths] == [200, 404]
         assert [get(folder, client_context, path) for path in paths] == [200, 200]
+
+
+def test_the_vault_answers_a_ping_without_tls_and_nothing_else(tmp_path):
+    with running(tmp_path / "b"):
+        address = Folder.load(tmp_path / "b").address
+        with closing(http.client.HTTPConnection(address, timeout=30)) as plain:
+            for path in ("/vault/ping", "/vault/jobs/1/results"):
+                plain.request("GET", path)
+                assert 0 < float(plain.getresponse().read()) < 600
+        with closing(http.client.HTTPConnection(address, timeout=30)) as plain:
+            plain.request("GET", "/v1/broker")
+            with pytest.raises((OSError, http.client.HTTPException)):
+                plain.getresponse()
 
 
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL])

@@ -1,13 +1,14 @@
 """One port for two processes. The one that listens hands the other the connections that are marked for it.
 
 A dialler's mark is its list of protocols (ALPN) in its first packet, which is read before any TLS is done.
-It is only a hint, since the listener serves the same requests too.
+It is only a hint, since the listener serves the same requests too. Pings are handed over as well.
 """
 
 import socket
 from collections.abc import Sequence
 from contextlib import suppress
 
+PING_OPENING = b"GET /vault/ping "
 _HELLO_BYTES = 4096
 _SOCKETS_A_MESSAGE = 250  # Linux passes at most 253
 _SILENCE_SECONDS = 5  # a dialler that says nothing is accepted after this long
@@ -44,9 +45,10 @@ class Sender:
 
     def _is_marked(self, connection: socket.socket) -> bool:
         try:
-            return self._mark in connection.recv(_HELLO_BYTES, socket.MSG_PEEK | socket.MSG_DONTWAIT)
+            hello = connection.recv(_HELLO_BYTES, socket.MSG_PEEK | socket.MSG_DONTWAIT)
         except OSError:
             return False
+        return self._mark in hello or hello.startswith(PING_OPENING)
 
 
 class Receiver:

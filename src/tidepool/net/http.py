@@ -21,7 +21,7 @@ from tidepool.net.addresses import split_address
 from tidepool.net.identity import Identity, Role, identity_in
 
 KEEP_ALIVE_SECONDS = 600.0  # longer than between a job's saves, or each would cost a handshake
-_IDLE_SECONDS = KEEP_ALIVE_SECONDS + 30  # then the dialler has vanished, or it would have closed first
+IDLE_SECONDS = KEEP_ALIVE_SECONDS + 30  # then the dialler has vanished, or it would have closed first
 CONNECT_SECONDS = 10.0
 READ_SECONDS = 60.0
 _SHUTDOWN_SECONDS = 0.2  # every request can be repeated, so little is gained by waiting for one
@@ -48,7 +48,7 @@ async def serve_entrance(
         access_log=None,
         shutdown_timeout=_SHUTDOWN_SECONDS,
         auto_decompress=False,
-        keepalive_timeout=_IDLE_SECONDS,
+        keepalive_timeout=IDLE_SECONDS,
     )
     await runner.setup()
     assert runner.server is not None

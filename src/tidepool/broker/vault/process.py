@@ -25,7 +25,7 @@ from tidepool.broker.vault.routes import routes
 from tidepool.broker.vault.service import Vault
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address
-from tidepool.net import handover
+from tidepool.net import handover, ping
 from tidepool.net.calls import Here, There, answer_calls
 from tidepool.net.http import client_session, serve_entrance
 from tidepool.net.tls import VAULT_MARK
@@ -100,7 +100,10 @@ async def _serve(folder: Folder, disk: Disk, lines: _Lines) -> None:
         )
         app = web.Application(middlewares=[errors_as_json])
         app.add_routes(routes(Here(vault), vault.leader_client.answer, vault.peers.brokers))
-        async with serve_entrance(app, handover.Receiver(lines.connections), tls.server):
+        async with (
+            ping.diverted(handover.Receiver(lines.connections), ping.Answerer().answer) as entrance,
+            serve_entrance(app, entrance, tls.server),
+        ):
             await first_of(
                 local_core.run(), answer_calls(vault, lines.calls), vault.run(), tls.follow_renewals()
             )
