@@ -3,7 +3,9 @@
 import asyncio
 import re
 import shutil
+import socket
 from contextlib import AsyncExitStack, closing
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -29,8 +31,10 @@ from tidepool.model.job import Cause, Ending, Head, Outcome, Output, Stream
 from tidepool.model.site_messages import Change, Claim, Directory, End, FromCampus, Load, SiteHello, ToCampus
 from tidepool.model.spec import GIB, JobSpec, Resources
 from tidepool.model.views import Member, Role, SubmitRequest, UserRequest
+from tidepool.net import ping
+from tidepool.net.acceptor import Listener
 from tidepool.net.calls import Here
-from tidepool.net.http import client_session, serve
+from tidepool.net.http import client_session, serve_entrance
 from tidepool.net.identity import Identity
 from tidepool.net.tls import Credentials, client_context, server_context
 from tidepool.node.authority import Authority, new_authority, new_key, public_key_of
@@ -170,9 +174,14 @@ class Vaults:
         app = web.Application(middlewares=[errors_as_json, unless_paused])
         app.add_routes(routes(Here(vault), lambda question: vault.leader_client.answer(question), brokers))
         stack = self._stacks[name] = AsyncExitStack()
-        stack.push_async_callback(vault.replicas.close)
+        stack.push_async_callback(vault.close)
         tls = server_context(self.credentials(Role.BROKER, name), members_only=False)
-        self.members[name] = f"127.0.0.1:{await stack.enter_async_context(serve(app, '127.0.0.1:0', tls))}"
+        port = stack.enter_context(socket.create_server(("127.0.0.1", 0), backlog=1024))
+        port.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 5)  # as a broker's has
+        pings = partial(unless_paused, handler=ping.Answerer().answer)
+        entrance = await stack.enter_async_context(ping.diverted(Listener(port), pings))
+        await stack.enter_async_context(serve_entrance(app, entrance, tls, port.close))
+        self.members[name] = f"127.0.0.1:{port.getsockname()[1]}"
 
     async def stop(self, name, *, wipe=False):
         self.awake[name].set()
@@ -196,7 +205,7 @@ class Vaults:
 
     async def settle(self):
         """Until every write has arrived or failed."""
-        while any(vault.replicas._writes for vault in self.running.values()):
+        while any(vault.replicas.copier.under_way for vault in self.running.values()):
             await asyncio.sleep(0.01)
 
     def lagging(self, broker):

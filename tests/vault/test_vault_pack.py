@@ -101,4 +101,4 @@ def test_a_vault_of_version_1_is_read_untouched_and_marked_before_its_first_pack
     assert (tmp_path / "format").read_text() == "1\n"
     filled(tmp_path)
     assert readable(tmp_path) == {old: blob} | BLOBS
-    assert (tmp_path / "format").read_text() == "2\n"
+    assert (tmp_path / "format").read_text() == "3\n"

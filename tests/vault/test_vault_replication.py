@@ -321,7 +321,7 @@ async def test_readers_of_output_beyond_the_limit_are_refused_at_once_and_served
 
 
 async def test_a_paused_vault_is_not_level_while_a_write_to_it_hangs(three, monkeypatch):
-    monkeypatch.setattr("tidepool.broker.vault.replicas.OVERDUE_SECONDS", 0)
+    monkeypatch.setattr("tidepool.broker.vault.copier.OVERDUE_SECONDS", 0)
     await three.catch_up()
     vault = three.running["b1"]
     assert await vault.learn_brokers(three.members) == {"b2", "b3"}

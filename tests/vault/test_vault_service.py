@@ -266,8 +266,8 @@ async def test_a_namespace_that_the_ledger_never_heard_of_is_kept(one):
 
 
 def test_an_unknown_format_is_refused_with_nothing_touched(tmp_path):
-    (tmp_path / "format").write_text("3\n")
-    (tmp_path / "format.again").write_text("3\n3\n")
+    (tmp_path / "format").write_text("4\n")
+    (tmp_path / "format.again").write_text("4\n4\n")
     with refused(Code.UNKNOWN_FORMAT):
         Disk(tmp_path)
     assert sorted(file.name for file in tmp_path.iterdir()) == ["format", "format.again"]

@@ -49,9 +49,9 @@ async def test_a_resubmission_replaces_a_part_that_rotted_unnoticed(one, tmp_pat
     assert BlobFolder(part.parent).holds_intact(part.name)
 
 
-@pytest.mark.parametrize("marker", [b"2*", b"0\n", b"3\n", b"\xb2\n", b""])
+@pytest.mark.parametrize("marker", [b"3*", b"0\n", b"7\n", b"\xb3\n", b""])
 def test_a_damaged_format_marker_is_written_afresh(tmp_path, marker):
     Disk(tmp_path)
     (tmp_path / "format").write_bytes(marker)
     Disk(tmp_path)
-    assert (tmp_path / "format").read_text() == "2\n"
+    assert (tmp_path / "format").read_text() == "3\n"

@@ -52,7 +52,7 @@ async def first_success(attempts: Iterable[Callable[[], Coroutine[Any, Any, T]]]
         await cancel_all(running)
 
 
-async def cancel_all(tasks: Iterable[asyncio.Task[Any]]) -> None:
+async def cancel_all(tasks: Iterable[asyncio.Future[Any]]) -> None:
     cancelled = list(tasks)
     for task in cancelled:
         task.cancel()

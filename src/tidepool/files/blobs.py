@@ -6,6 +6,7 @@ segment's header also holds the head before it, so a chain can be walked and ver
 
 import re
 import struct
+import threading
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -21,6 +22,8 @@ from tidepool.model.job import Head
 
 _HEADER = struct.Struct("<I32sQ32s")
 _NO_HEAD = Head()
+_SMALL_BYTES = 64 << 10
+_this_thread = threading.local()
 
 HEADER_BYTES = _HEADER.size
 PART_BYTES = 4 << 20
@@ -83,12 +86,22 @@ def decode(digest: Digest, blob: bytes) -> bytes:
     try:
         if len(blob) > largest_blob(header.size) or zstandard.frame_content_size(frame) != header.size:
             raise DamagedBlob(digest)
-        content = zstandard.ZstdDecompressor().decompress(frame, allow_extra_data=False)
+        content = _decompressor(header.size).decompress(frame, allow_extra_data=False)
     except zstandard.ZstdError:
         raise DamagedBlob(digest) from None
     if blake3(content).digest() != header.content_hash:
         raise DamagedBlob(digest)
     return content
+
+
+def _decompressor(size: int) -> zstandard.ZstdDecompressor:
+    """Making one costs more than a line of output does. A large blob would leave its window in one."""
+    if size > _SMALL_BYTES:
+        return zstandard.ZstdDecompressor()
+    if not hasattr(_this_thread, "decompressor"):
+        _this_thread.decompressor = zstandard.ZstdDecompressor()
+    kept: zstandard.ZstdDecompressor = _this_thread.decompressor
+    return kept
 
 
 def _header_of(content: bytes, before: Head) -> bytes:

@@ -1,4 +1,4 @@
-"""What hosts and clients say to the vault, as JSON. Blobs travel as they are."""
+"""What hosts and clients say to the vault, as JSON. Blobs travel as they are, or several in msgpack."""
 
 from typing import TypeVar
 
@@ -12,7 +12,10 @@ from tidepool.model.job import ResultsReceipt
 PARTS_IN_FLIGHT = 4
 UNPACED_BYTES = 8 << 10  # a blob this small, such as most saves' output, is no more than talk
 LARGE_BLOB_BYTES = 256 << 10  # smaller ones never queue behind larger
+SMALL_BUNDLE_BYTES = 256 << 10  # results up to this size travel in one request or answer
 MAX_OFFERS = 10  # of one manifest, before its sender gives up
+
+_MALFORMED = (msgspec.DecodeError, UnicodeError, RecursionError)
 
 T = TypeVar("T")
 
@@ -27,5 +30,16 @@ class Wanted(Struct, frozen=True):
 def parse(body: bytes, expected: type[T]) -> T:
     try:
         return msgspec.json.decode(body, type=expected)
-    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
-        raise TidepoolError(Code.INVALID, f"A vault message cannot be read: {error}.") from None
+    except _MALFORMED as error:
+        raise _unreadable(error) from None
+
+
+def parse_binary(body: bytes, expected: type[T]) -> T:
+    try:
+        return msgspec.msgpack.decode(body, type=expected)
+    except _MALFORMED as error:
+        raise _unreadable(error) from None
+
+
+def _unreadable(error: Exception) -> TidepoolError:
+    return TidepoolError(Code.INVALID, f"A vault message cannot be read: {error}.")

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import TypeAlias
 
 import aiohttp
+import msgspec
 
 from tidepool.files import segments, wire
 from tidepool.files.blobs import BlobFolder, DamagedBlob
@@ -75,9 +76,21 @@ class VaultClient:
         pacer: Pacer | None = None,
     ) -> ResultsReceipt:
         """Send the parts that the vault lacks. `uploaded` is the job's whole output, which counts too."""
-        path = f"/vault/jobs/{job}/results/{packed.bundle.digest}"
+        digest = packed.bundle.digest
         query = f"?epoch={epoch}&output={uploaded.stdout.length + uploaded.stderr.length}"
-        receipt = (await self._upload(path, query, packed, pacer)).receipt
+        if packed.bundle.size <= wire.SMALL_BUNDLE_BYTES:
+            message = await asyncio.to_thread(_whole, packed)
+            if pacer:
+                await pacer.admit(len(message))
+            try:
+                answer = await self.line.request(
+                    "PUT", f"/vault/jobs/{job}/small-results/{digest}{query}", message
+                )
+                return wire.parse(answer, ResultsReceipt)
+            except TidepoolError as error:
+                if error.code is not Code.NOT_FOUND:  # as a broker of 0.3.0 says
+                    raise
+        receipt = (await self._upload(f"/vault/jobs/{job}/results/{digest}", query, packed, pacer)).receipt
         assert receipt is not None
         return receipt
 
@@ -130,8 +143,11 @@ class VaultClient:
 
         await keep(bundle.digest)
         manifest = await asyncio.to_thread(read_manifest, bundle, folder.get)
-        parts = dict.fromkeys(part.digest for part in manifest.index) if only_index else manifest.parts
-        await _for_each(parts, keep, 1 if rate else wire.PARTS_IN_FLIGHT)
+        # One after the other, so that inputs of one part need one connection.
+        for parts in (manifest.index,) if only_index else (manifest.index, manifest.data):
+            await _for_each(
+                dict.fromkeys(part.digest for part in parts), keep, 1 if rate else wire.PARTS_IN_FLIGHT
+            )
 
 
 def _segment(
@@ -143,6 +159,11 @@ def _segment(
         raise OSError(f"{file} is shorter than the output that was noted in it")
     seen(content)
     return segments.extend(before, content)
+
+
+def _whole(packed: Packed) -> bytes:
+    digests = (packed.bundle.digest, *packed.manifest.parts)
+    return msgspec.msgpack.encode({digest: packed.blob(digest) for digest in digests})
 
 
 def _kept(folder: BlobFolder, digest: Digest, blob: bytes) -> bool:

@@ -7,7 +7,7 @@ from tidepool.model.errors import Code, TidepoolError
 
 class Format(Enum):
     LEDGER = ("ledger", 1)
-    VAULT = ("vault", 2, 1)
+    VAULT = ("vault", 3, 1)
     BUNDLE = ("bundle", 1)
     COPY_STORE = ("copy store", 2, 1)
     MANIFEST = ("checkpoint manifest", 1)

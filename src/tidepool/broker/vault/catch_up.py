@@ -15,11 +15,11 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from itertools import islice
 from math import inf
-from typing import TypeAlias
+from typing import NamedTuple, TypeAlias
 
 from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.duty_cycle import DutyCycle
-from tidepool.broker.vault.namespace import Namespace
+from tidepool.broker.vault.namespace import Namespace, Section, Write
 from tidepool.broker.vault.peers import Listing, Peer
 from tidepool.broker.vault.replicas import Replicas
 from tidepool.model.errors import Code, TidepoolError
@@ -30,11 +30,17 @@ BETWEEN_FULL_COMPARISONS = DutyCycle(factor=50, least_seconds=600, most_seconds=
 MAX_NOTED_NAMESPACES = 100_000
 DIGESTS_IN_A_LISTING = 2_000
 PUSHES_AT_ONCE = 4
+BLOBS_A_PUSH = 128  # small ones, of one namespace
 
 _Owed: TypeAlias = dict[Namespace, float]  # with when sending each last failed
 _NEVER = -inf
 
 log = logging.getLogger(__name__)
+
+
+class _Push(NamedTuple):
+    namespace: Namespace
+    digests: list[Digest]
 
 
 @dataclass
@@ -148,30 +154,40 @@ async def _push(replicas: Replicas, peer: Peer, owed: _Owed) -> None:
         listing, listed = step
         lacking = await peer.post("compare", listing, list[list[Digest]]) if listing else []
         wanted = deque(
-            (namespace, digest)
+            _Push(namespace, digests[start : start + size])
             for (namespace, _), digests in zip(listing, lacking, strict=True)
-            for digest in digests
+            for size in [BLOBS_A_PUSH if namespace.section is Section.JOBS else 1]
+            for start in range(0, len(digests), size)
         )
         try:
             await _send(replicas, peer, wanted, owed)
         finally:
-            for namespace in listed.difference(namespace for namespace, _ in wanted):
+            for namespace in listed.difference(push.namespace for push in wanted):
                 del owed[namespace]
 
 
-async def _send(replicas: Replicas, peer: Peer, wanted: deque[tuple[Namespace, Digest]], owed: _Owed) -> None:
+async def _send(replicas: Replicas, peer: Peer, wanted: deque[_Push], owed: _Owed) -> None:
     """Leaves in `wanted` what did not arrive. A failure ends the round, as the peer may be full or gone."""
     while wanted:
         batch = list(islice(wanted, PUSHES_AT_ONCE))
-        pushes = (_push_one(replicas, peer, *blob) for blob in batch)
+        pushes = (_push_some(replicas, peer, push) for push in batch)
         failures = await asyncio.gather(*pushes, return_exceptions=True)
-        for blob, failure in zip(batch, failures, strict=True):
+        for push, failure in zip(batch, failures, strict=True):
             if failure:
-                owed[blob[0]] = time.monotonic()
+                owed[push.namespace] = time.monotonic()
             else:
-                wanted.remove(blob)
+                wanted.remove(push)
         for failure in filter(None, failures):
             raise failure
+
+
+async def _push_some(replicas: Replicas, peer: Peer, push: _Push) -> None:
+    small = await replicas.off_loop(replicas.disk.get_small, *push)
+    if small and (trouble := (await peer.put_many([Write(push.namespace, small)]))[0]):
+        raise TidepoolError(Code.UNAVAILABLE, trouble)
+    for digest in push.digests:
+        if digest not in small:
+            await _push_one(replicas, peer, push.namespace, digest)
 
 
 async def _push_one(replicas: Replicas, peer: Peer, namespace: Namespace, digest: Digest) -> None:

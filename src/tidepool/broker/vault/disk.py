@@ -1,17 +1,18 @@
 """This broker's own namespaces. Every method blocks, and threads may call them at once."""
 
-import functools
 import os
 import shutil
 import time
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import suppress
 from math import inf
 from pathlib import Path
 
 from tidepool import durable
 from tidepool.broker.vault import pack
-from tidepool.broker.vault.namespace import Namespace, Section
+from tidepool.broker.vault.namespace import Namespace, Section, Write
+from tidepool.broker.vault.packing import Packer
 from tidepool.broker.vault.rechecks import Rechecks
 from tidepool.broker.vault.space import Space, disk_is_full
 from tidepool.files import blobs, segments
@@ -26,7 +27,6 @@ RESERVE_SHARE = 0.05  # or this much of a small disk
 LEAST_RESERVE_BYTES = 256 << 20  # what a member of etcd needs to start again
 UPLOADS_TO_BORROW_FROM = 8
 BORROWING_SECONDS = 5.0  # each part is read first, and the broker that asked waits only so long
-SETTLED_NAMESPACES = 32_768
 
 
 class Disk:
@@ -40,10 +40,8 @@ class Disk:
                 RESERVE_BYTES, max(int(total * RESERVE_SHARE), min(LEAST_RESERVE_BYTES, total // 4))
             )
         self.reserve = reserve
-        self._settle = functools.lru_cache(SETTLED_NAMESPACES)(self._sync_parents)
-        # Not at once, so that merely reading an older vault, such as a backup's, leaves it as it is.
-        self._mark_version = functools.cache(functools.partial(durable.mark_version, directory, Format.VAULT))
         self._packs = pack.Packs(self._users)
+        self.packer = Packer(directory, self._packs)
         self._space = Space(self._users)
         self._rechecks = Rechecks()
 
@@ -65,18 +63,33 @@ class Disk:
 
     def put(self, namespace: Namespace, digest: Digest, blob: bytes) -> None:
         """Verifies the blob, and returns once it would survive a power cut."""
-        if shutil.disk_usage(self._users).free - len(blob) < self.reserve:
+        if failure := self.put_many([Write(namespace, {digest: blob})])[0]:
+            raise failure
+
+    def put_many(self, writes: Sequence[Write]) -> list[OSError | TidepoolError | None]:
+        """As `put`, with one sync for all the small blobs. Gives each write's failure, if it had one."""
+        if shutil.disk_usage(self._users).free - sum(write.size for write in writes) < self.reserve:
             raise disk_is_full()
-        folder = self._folder(namespace)
-        if namespace.section is Section.JOBS and len(blob) <= pack.LARGEST_BLOB_BYTES:
-            blobs.decode(digest, blob)
-            self._mark_version()
-            durable.make_directory(folder.path)
-            self._packs.of(namespace).append(blob)
-        else:
-            folder.put(digest, blob)
-            self._rechecks.note_sound(folder, digest)
-        self._settle(namespace)
+        failures: list[OSError | TidepoolError | None] = [None] * len(writes)
+        small: dict[Namespace, list[bytes]] = defaultdict(list)
+        for number, (namespace, its) in enumerate(writes):
+            try:
+                for digest, blob in its.items():
+                    if is_for_pack(namespace, blob):
+                        blobs.decode(digest, blob)
+                        small[namespace].append(blob)
+                    else:
+                        (folder := self._folder(namespace)).put(digest, blob)
+                        self._rechecks.note_sound(folder, digest)
+                        self.packer.settle(namespace)
+            except (OSError, TidepoolError) as error:
+                failures[number] = error
+        unpacked = self.packer.put(small) if small else {}
+        return [own or unpacked.get(write.namespace) for write, own in zip(writes, failures, strict=True)]
+
+    def get_small(self, namespace: Namespace, digests: Iterable[Digest]) -> dict[Digest, bytes]:
+        """Those that are in its pack, verified."""
+        return {digest: blob for digest, (blob, _) in self._packed(namespace, digests).items()}
 
     def require_room(self, namespace: Namespace, size: int) -> None:
         """For new data. Repairs and catching up add nothing to what a user keeps, and do not ask."""
@@ -96,9 +109,7 @@ class Disk:
             self._borrow(namespace, set(lacking))
             lacking = self.lacking(namespace, lacking)
         if len(lacking) < len(digests):
-            self._packs.of(namespace).sync()
-            durable.sync_directory(self._folder(namespace).path)
-            self._settle(namespace)
+            self.packer.sync(namespace)
         return lacking
 
     def walk_back(self, namespace: Namespace, head: Head, length: int, most: float = inf) -> list[Head]:
@@ -203,11 +214,9 @@ class Disk:
                         os.link(self._folder(other).path / digest, path / digest)
                         self._rechecks.note_sound(self._folder(namespace), digest)
 
-    def _sync_parents(self, namespace: Namespace) -> None:
-        """Another thread, or a run that crashed, may have made these or the pack, and not synced them."""
-        path = self._folder(namespace).path
-        for directory in (path, *path.parents[:3]):
-            durable.sync_directory(directory)
+
+def is_for_pack(namespace: Namespace, blob: bytes) -> bool:
+    return namespace.section is Section.JOBS and len(blob) <= pack.LARGEST_BLOB_BYTES
 
 
 def _names(directory: Path) -> list[str]:

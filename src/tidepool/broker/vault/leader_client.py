@@ -13,8 +13,9 @@ from msgspec.structs import replace
 from tidepool.broker.core import BrokerCore
 from tidepool.broker.core.uplinks import Shares, Way
 from tidepool.broker.tasks import first_success
-from tidepool.broker.vault.peers import VaultPeers
-from tidepool.broker.vault.questions import Answer, Brokers, Question, ShareUplinks
+from tidepool.broker.vault.batcher import Batcher
+from tidepool.broker.vault.peers import Peer, VaultPeers
+from tidepool.broker.vault.questions import Answer, Brokers, Question, Routine, Several, ShareUplinks
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.problem import Problem
 from tidepool.net.calls import Reach
@@ -62,11 +63,29 @@ class LeaderClient:
         self._trusted_until = 0.0
         self._turns = asyncio.Semaphore(QUESTIONS_AT_ONCE)
         self._found_none_at = -inf
+        self._routine = Batcher(self._ask_several)
 
     async def answer(self, question: Question) -> Answer:
         return await self._local_core(LocalCore.answer, question)
 
     async def ask(self, question: Question) -> Answer:
+        """Raises the leader's refusal."""
+        answer = await (
+            self._routine.submit(question) if isinstance(question, Routine) else self._ask(question)
+        )
+        if answer.refusal:
+            raise TidepoolError(answer.refusal.code, answer.refusal.message)
+        self._peers.named_by_leader = answer.brokers
+        return answer
+
+    async def close(self) -> None:
+        await self._routine.close()
+
+    async def _ask_several(self, questions: list[Routine]) -> list[Answer]:
+        answer = await self._ask(Several(tuple(questions)))
+        return [replace(each, brokers=answer.brokers) for each in answer.answers] or [answer] * len(questions)
+
+    async def _ask(self, question: Question) -> Answer:
         """Questions wait their turn, with no deadline while the leader is answering others.
 
         Every upload and download begins with one. So a crowd waits here at no cost, where it would otherwise
@@ -76,11 +95,7 @@ class LeaderClient:
         async with self._turns:
             if self._found_none_at > came_at:
                 raise _no_leader()
-            answer = await self._ask_any(question)
-        if answer.refusal:
-            raise TidepoolError(answer.refusal.code, answer.refusal.message)
-        self._peers.named_by_leader = answer.brokers
-        return answer
+            return await self._ask_any(question)
 
     async def shares(self, using: tuple[Way, ...]) -> Shares:
         """It takes no turn and is not repeated, since a leader that is older than the question refuses it."""
@@ -93,7 +108,7 @@ class LeaderClient:
 
     def _ways_to_ask(self, question: Question) -> dict[str, Callable[[], Coroutine[Any, Any, Answer]]]:
         """By broker, the likely leader first."""
-        ways = {peer.name: partial(peer.post, "ask", question, Answer) for peer in self._peers.current()}
+        ways = {peer.name: partial(_put_to_peer, peer, question) for peer in self._peers.current()}
         ways[self._peers.me] = partial(self.answer, question)
         return {name: ways[name] for name in sorted(ways, key=lambda name: name != self._leader)}
 
@@ -122,6 +137,17 @@ class LeaderClient:
             else:
                 self._leader, self._trusted_until = name, time.monotonic() + TRUST_SECONDS
                 return answer
+
+
+async def _put_to_peer(peer: Peer, question: Question) -> Answer:
+    try:
+        return await peer.post("ask", question, Answer)
+    except TidepoolError as error:
+        if error.code is not Code.INVALID or not isinstance(question, Several):
+            raise
+    first, *others = (partial(peer.post, "ask", each, Answer) for each in question.questions)  # it runs 0.3.0
+    answers = (await first(), *await asyncio.gather(*(ask() for ask in others)))
+    return Answer(answers=answers, brokers=next((each.brokers for each in answers if each.brokers), {}))
 
 
 def _no_leader() -> TidepoolError:

@@ -6,7 +6,7 @@ stays true, and a broker may delete it however late it hears (rule 14).
 
 import re
 from enum import StrEnum
-from typing import Self
+from typing import NamedTuple, Self
 
 from msgspec import Struct
 
@@ -50,3 +50,14 @@ class Namespace(Struct, frozen=True, array_like=True, gc=False):
         """The bundle and the number of a namespace of inputs."""
         number, _, bundle = self.name.partition("-")
         return bundle, int(number)
+
+
+class Write(NamedTuple):
+    """Some blobs of one namespace, by name."""
+
+    namespace: Namespace
+    blobs: dict[Digest, bytes]
+
+    @property
+    def size(self) -> int:
+        return sum(map(len, self.blobs.values()))

@@ -1,14 +1,10 @@
 """A namespace's small blobs, end to end in one file. A job's output gains a segment with every save, and a
 file for each would cost a block, two syncs and, at every read, two opens.
-
-Records are only ever appended. One that is torn or rotten is stepped over, so it harms no other.
 """
 
 import errno
 import os
-import struct
 import threading
-import zlib
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
@@ -16,6 +12,7 @@ from typing import BinaryIO, NamedTuple
 from weakref import WeakValueDictionary
 
 from tidepool import durable
+from tidepool.broker.vault import records
 from tidepool.broker.vault.namespace import Namespace
 from tidepool.files import blobs
 from tidepool.model.ids import Digest
@@ -25,10 +22,6 @@ NAME = "pack"
 LARGEST_BLOB_BYTES = 16 << 10
 REMEMBERED_RECORDS = 100_000  # about 35 MB
 
-_MARK = b"\xf7TPb"
-_FRAME = struct.Struct("<4sII")  # the mark, and the blob's length and CRC-32
-_BUFFER_BYTES = 256 << 10
-_SEARCH_BYTES = 512
 _RECORDS_FOR_A_PACK = 5  # as much memory as it takes itself
 
 
@@ -47,27 +40,24 @@ class Pack:
         self._forget()
 
     @property
-    def records(self) -> int:
+    def known_records(self) -> int:
         """Of which it knows the place."""
         return len(self._places)
 
-    def append(self, blob: bytes) -> None:
-        """Returns once it is synced. A pack that may not be read takes nothing."""
-        with self._lock, open(self._path, "a+b", buffering=0, opener=_private) as file:
-            end, left = file.tell(), _record(blob)
+    def append(self, blobs: Iterable[bytes], *, sync: bool) -> None:
+        """A pack that may not be read takes nothing. The directory is not synced."""
+        with self._lock, open(self._path, "a+b", buffering=0, opener=records.private) as file:
+            if not (end := file.tell()):
+                self._forget()
             try:
-                while left:
-                    left = left[file.write(left) :]
-                os.fsync(file.fileno())
-                if not end:
-                    self._forget()
-                    durable.sync_directory(self._path.parent)
+                records.write_all(file, b"".join(map(records.framed, blobs)))
+                if sync:
+                    os.fsync(file.fileno())
             except OSError:
                 file.truncate(end)  # after a failed sync, the cache shows what the disk may never have
                 raise
 
     def sync(self) -> None:
-        """For what a run that crashed may have left unsynced."""
         with self._lock, suppress(FileNotFoundError), open(self._path, "rb", buffering=0) as file:
             os.fsync(file.fileno())
 
@@ -87,7 +77,7 @@ class Pack:
         with self._reading() as file:
             for digest in digests:
                 if file and (place := self._places.get(digest)):
-                    blob = _read(file, place.offset + _FRAME.size, place.length)
+                    blob = records.read(file, place.offset + records.FRAME_BYTES, place.length)
                     try:
                         found[digest] = blob, blobs.decode(digest, blob)
                     except blobs.DamagedBlob:
@@ -97,7 +87,7 @@ class Pack:
     def keep_only(self, digests: Collection[Digest]) -> None:
         with self._reading() as file:
             places = [place for digest, place in self._places.items() if digest in digests]
-            if file and sum(_FRAME.size + place.length for place in places) < self._scanned:
+            if file and sum(records.FRAME_BYTES + place.length for place in places) < self._scanned:
                 self._forget()
                 durable.write_file(self._path, (_whole_record(file, place) for place in places))
 
@@ -117,7 +107,7 @@ class Pack:
         with self._lock, ExitStack() as stack:
             file = None
             with suppress(FileNotFoundError, NotADirectoryError):
-                file = stack.enter_context(open(self._path, "rb", buffering=_BUFFER_BYTES))
+                file = stack.enter_context(open(self._path, "rb", buffering=records.BUFFER_BYTES))
             if afresh or not file:
                 self._forget()
             if file:
@@ -128,17 +118,11 @@ class Pack:
         size = os.fstat(file.fileno()).st_size
         if size < self._scanned:
             self._forget()
-        at = self._scanned
-        while at < size:
-            if blob := _sound_blob_at(file, at):
-                place = _Place(at, len(blob), blob[: blobs.HEADER_BYTES])
-                self._places[blobs.name_of(place.header)] = place
-                at += _FRAME.size + len(blob)
-            else:
-                ahead = _read(file, at + 1, _SEARCH_BYTES).find(_MARK)
-                step = min(1 + (ahead if ahead >= 0 else _SEARCH_BYTES - len(_MARK)), size - at)
-                self._damaged += step
-                at += step
+        self._damaged += size - self._scanned
+        for at, blob in records.scan(file, self._scanned, size, LARGEST_BLOB_BYTES):
+            header = blob[: blobs.HEADER_BYTES]
+            self._places[blobs.name_of(header)] = _Place(at, len(blob), header)
+            self._damaged -= records.FRAME_BYTES + len(blob)
         self._scanned = size
 
 
@@ -161,40 +145,13 @@ class Packs:
     def reading(self, namespace: Namespace) -> Iterator[Pack]:
         yield (pack := self.of(namespace))
         with self._lock:
-            if records := pack.records:
-                self._last_read.put(pack, None, records + _RECORDS_FOR_A_PACK)
+            if count := pack.known_records:
+                self._last_read.put(pack, None, count + _RECORDS_FOR_A_PACK)
             else:
                 self._last_read.discard(pack)
 
 
-def _record(blob: bytes) -> bytes:
-    return _FRAME.pack(_MARK, len(blob), zlib.crc32(blob)) + blob
-
-
-def _sound_blob_at(file: BinaryIO, offset: int) -> bytes | None:
-    mark, length, checksum = _FRAME.unpack(_read(file, offset, _FRAME.size).ljust(_FRAME.size))
-    if mark != _MARK or length > LARGEST_BLOB_BYTES:
-        return None
-    blob = _read(file, offset + _FRAME.size, length)
-    return blob if len(blob) == length and zlib.crc32(blob) == checksum else None
-
-
-def _read(file: BinaryIO, offset: int, length: int) -> bytes:
-    """Nothing, if that meets a sector that cannot be read."""
-    try:
-        file.seek(offset)
-        return file.read(length)
-    except OSError as error:
-        if error.errno != errno.EIO:
-            raise
-        return b""
-
-
 def _whole_record(file: BinaryIO, place: _Place) -> memoryview:
-    if not (blob := _sound_blob_at(file, place.offset)):
+    if not (blob := records.sound_payload(file, place.offset, LARGEST_BLOB_BYTES)):
         raise OSError(errno.EIO, "a record has rotted since it was last read")
-    return memoryview(_record(blob))
-
-
-def _private(path: str, flags: int) -> int:
-    return os.open(path, flags, 0o600)
+    return memoryview(records.framed(blob))

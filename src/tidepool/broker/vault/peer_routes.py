@@ -7,7 +7,7 @@ from aiohttp import web
 from tidepool.broker.vault.bodies import body_of, send_blob
 from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.leader_client import Answering
-from tidepool.broker.vault.namespace import Namespace, Section
+from tidepool.broker.vault.namespace import Namespace, Section, Write
 from tidepool.broker.vault.peers import CHAIN_HINTS, Listing
 from tidepool.broker.vault.questions import Question
 from tidepool.broker.vault.replicas import refusal_of_room
@@ -31,6 +31,7 @@ def peer_routes(
     return [
         web.get(blob, peer.get),
         web.put(blob, peer.put),
+        web.put("/vault/peer/blobs", peer.put_many),
         web.post("/vault/peer/ask", peer.ask),
         web.post("/vault/peer/vouch", peer.vouch),
         web.post("/vault/peer/room", peer.room),
@@ -60,8 +61,15 @@ class _Peer:
     async def put(self, request: web.Request) -> web.Response:
         self._admit(request)
         namespace, digest = _namespace(request), request.match_info["digest"]
-        await self._vault(Vault.on_disk, Disk.put, namespace, digest, await body_of(request, paced=True))
+        write = Write(namespace, {digest: await body_of(request, paced=True)})
+        if trouble := (await self._vault(Vault.store, [write]))[0]:
+            raise TidepoolError(Code.UNAVAILABLE, trouble)
         return json_response({})
+
+    async def put_many(self, request: web.Request) -> web.Response:
+        self._admit(request)
+        writes = wire.parse_binary(await body_of(request, paced=True), list[Write])
+        return json_response(await self._vault(Vault.store, writes))
 
     async def ask(self, request: web.Request) -> web.Response:
         self._admit(request)

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from typing import Annotated, TypeAlias, TypeVar
 
 import aiohttp
@@ -10,7 +10,7 @@ import msgspec
 from msgspec import Meta
 
 from tidepool.broker.tasks import cancel_all
-from tidepool.broker.vault.namespace import Namespace
+from tidepool.broker.vault.namespace import Namespace, Write
 from tidepool.broker.vault.uplinks import Uplinks
 from tidepool.files import wire
 from tidepool.files.blobs import MAX_BLOB_BYTES
@@ -81,7 +81,7 @@ class Peer:
     def __init__(self, lines: Lines, uplinks: Uplinks, name: str, address: Address) -> None:
         self._lines = lines
         self._uplinks = uplinks
-        self._address = address
+        self.address = address
         self.name = name
 
     async def get(self, namespace: Namespace, digest: Digest) -> bytes:
@@ -93,12 +93,33 @@ class Peer:
             "PUT", f"blobs/{namespace}/{digest}", self._uplinks.body_for(self.name, blob), BLOB_SECONDS
         )
 
+    async def put_many(self, writes: Sequence[Write], *, paced: bool = True) -> list[str]:
+        """What went wrong with each, if anything."""
+        if len(writes) == len(writes[0].blobs) == 1:
+            return [await self._put_singly(writes[0])]
+        message = msgspec.msgpack.encode(writes)
+        body = self._uplinks.body_for(self.name, message) if paced else message
+        try:
+            return wire.parse(await self._request("PUT", "blobs", body, BLOB_SECONDS), list[str])
+        except TidepoolError as error:
+            if error.code is not Code.NOT_FOUND:
+                raise
+        return await asyncio.gather(*map(self._put_singly, writes))  # it runs 0.3.0
+
+    async def _put_singly(self, write: Write) -> str:
+        try:
+            for digest, blob in write.blobs.items():
+                await self.put(write.namespace, digest, blob)
+        except TidepoolError as error:
+            return error.message
+        return ""
+
     async def post(self, what: str, message: object, expected: type[T]) -> T:
         answer = await self._request("POST", what, msgspec.json.encode(message), MESSAGE_SECONDS)
         return wire.parse(answer, expected)
 
     async def _request(self, method: str, path: str, body: bytes | Pieces | None, seconds: float) -> bytes:
-        return await self._lines.request(self.name, self._address, method, path, body, seconds)
+        return await self._lines.request(self.name, self.address, method, path, body, seconds)
 
 
 class VaultPeers:

@@ -42,6 +42,7 @@ class Answer(Struct, frozen=True):
     brokers: Brokers = {}  # as the leader knows them; a write needs a majority of these
     shares: Shares | None = None
     rate: int = 0
+    answers: tuple["Answer", ...] = ()  # to `Several`
 
 
 class _Question(Struct, frozen=True, tag=True):
@@ -190,10 +191,19 @@ class BookCatchUp(_Question, frozen=True):
         return Answer(rate=core.uplinks.book_catch_up(self.broker))
 
 
+Routine: TypeAlias = WriteForJob | ReadInputs | ReadResults  # every job's, and they change nothing
+
+
+class Several(_Question, frozen=True):
+    questions: tuple[Routine, ...]
+
+    def put_to(self, core: BrokerCore) -> Answer:
+        return Answer(answers=tuple(_answer_or_refusal(question, core) for question in self.questions))
+
+
 Question: TypeAlias = (
-    WriteForJob
-    | ReadInputs
-    | ReadResults
+    Routine
+    | Several
     | ReadCheckpoint
     | OpenCheckpoint
     | WriteCheckpoint
@@ -205,6 +215,13 @@ Question: TypeAlias = (
     | ShareUplinks
     | BookCatchUp
 )
+
+
+def _answer_or_refusal(question: Routine, core: BrokerCore) -> Answer:
+    try:
+        return question.put_to(core)
+    except TidepoolError as error:
+        return Answer(refusal=Problem(error.code, error.message))
 
 
 def _inputs_namespace(core: BrokerCore, user: str, bundle: Digest) -> Namespace:

@@ -5,21 +5,21 @@ an old or empty disk can lack a blob, but can never give a wrong one (rule 15).
 """
 
 import asyncio
-import logging
 import time
-from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Coroutine
+from collections import Counter
+from collections.abc import Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 from math import inf
-from typing import Any, ParamSpec, TypeVar
+from typing import ParamSpec, TypeVar
 
 from tidepool.broker.tasks import cancel_all, first_success
+from tidepool.broker.vault.copier import Copier, Copy, disk_failure
 from tidepool.broker.vault.disk import Disk
-from tidepool.broker.vault.namespace import Namespace
+from tidepool.broker.vault.namespace import Namespace, Write
 from tidepool.broker.vault.pack import LARGEST_BLOB_BYTES
-from tidepool.broker.vault.peers import BLOB_SECONDS, Peer, VaultPeers
+from tidepool.broker.vault.peers import Peer, VaultPeers
 from tidepool.broker.vault.questions import Brokers
 from tidepool.files import blobs
 from tidepool.files.wire import LARGE_BLOB_BYTES
@@ -30,16 +30,9 @@ from tidepool.model.problem import Problem
 
 DISK_THREADS = 16
 CHAIN_THREADS = 2  # more, each opening file after file, would keep the interpreter's lock from the loop
-SENDS_PER_PEER = 16
-LARGE_SENDS_PER_PEER = 4  # besides those. They share a paced link, and each must end in time.
 FETCHES_AT_ONCE = 16
-BACKLOG_BYTES = 256 << 20  # waiting for one peer; past this it is left to catch up later
-LEAST_CHARGE_BYTES = 64 << 10
 READ_HEDGE_SECONDS = 0.5
 LAST_VOTE_SECONDS = 0.3
-OVERDUE_SECONDS = 1.5
-
-log = logging.getLogger(__name__)
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -65,13 +58,8 @@ class Replicas:
         self._missed = missed
         self._threads = ThreadPoolExecutor(DISK_THREADS, "vault")  # its own, so the ledger never waits on it
         self._chain_threads = ThreadPoolExecutor(CHAIN_THREADS, "chains")
-        self._writes: dict[asyncio.Task[Any], tuple[float, str]] = {}  # since when, and to which broker
-        self._backlog: Counter[str] = Counter()
-        self._lanes: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(SENDS_PER_PEER))
-        self._large_lanes: dict[str, asyncio.Semaphore] = defaultdict(
-            lambda: asyncio.Semaphore(LARGE_SENDS_PER_PEER)
-        )
-        self._deliveries: dict[tuple[str, Namespace, Digest], asyncio.Task[str]] = {}  # of large blobs
+        self.copier = Copier(peers.me, lambda writes: self.off_loop(disk.put_many, writes), missed)
+        self._deliveries: dict[tuple[str, Namespace, Digest], Copy] = {}  # of large blobs
         self._last_source = ""
         self.awaited_at = -inf  # when a peer last said that a wanted blob was on its way
         self._closed = False
@@ -79,7 +67,7 @@ class Replicas:
     async def close(self) -> None:
         """Once this returns, nothing writes to the disk."""
         self._closed = True
-        await cancel_all(self._writes)
+        await self.copier.close()
         await self.peers.lines.close()
         for threads in (self._threads, self._chain_threads):
             await asyncio.to_thread(threads.shutdown, cancel_futures=True)
@@ -97,34 +85,30 @@ class Replicas:
         try:
             return await asyncio.get_running_loop().run_in_executor(threads, work)
         except OSError as error:
-            log.error("The vault's disk failed: %s", error)
-            raise TidepoolError(Code.UNAVAILABLE, f"A broker's disk failed: {error.strerror}.") from error
+            raise disk_failure(error) from error
 
-    async def write(self, namespace: Namespace, digest: Digest, blob: bytes, brokers: Brokers) -> None:
-        """Returns once a majority of `brokers` has synced the blob. The other writes go on meanwhile."""
-        if len(blob) > LARGEST_BLOB_BYTES:  # a line of output goes in for as long as there is any room
+    async def write(self, write: Write, brokers: Brokers) -> None:
+        """Returns once a majority of `brokers` has synced its blobs. The other copies go on meanwhile."""
+        if write.size > LARGEST_BLOB_BYTES:  # a line of output goes in for as long as there is any room
             try:
-                await self.off_loop(self.disk.require_room, namespace, len(blob))
+                await self.off_loop(self.disk.require_room, write.namespace, write.size)
             except TidepoolError:
-                await self.require_room(namespace, len(blob), brokers)
-        everyone = self.peers.among({**self.peers.brokers(), **brokers})
-        sends = {peer.name: self._send(peer, namespace, digest, blob) for peer in everyone}
-        sends[self.peers.me] = self.off_loop(self.disk.put, namespace, digest, blob)
-        tasks = {name: self._start(name, namespace, send) for name, send in sends.items()}
-        if len(blob) > LARGE_BLOB_BYTES:
-            for peer in everyone:
-                self._note_delivery((peer.name, namespace, digest), tasks[peer.name])
-        synced, troubles = 0, []
-        for outcome in asyncio.as_completed([tasks[name] for name in brokers]):
-            if trouble := await outcome:
-                troubles.append(trouble)
-            else:
-                synced += 1
-            if synced >= majority(brokers):
-                return
-            if len(brokers) - len(troubles) < majority(brokers):
-                break
-        raise _no_majority(troubles)
+                await self.require_room(write.namespace, write.size, brokers)
+        copies = {self.peers.me: self.copier.copy_here(write)}
+        for peer in self.peers.among({**self.peers.brokers(), **brokers}):
+            copies[peer.name] = self.copier.copy_to(peer, write)
+            for digest in write.blobs if write.size > LARGE_BLOB_BYTES else ():
+                self._note_delivery((peer.name, write.namespace, digest), copies[peer.name])
+        pending, synced, troubles = {copies[name] for name in brokers}, 0, list[str]()
+        while synced < majority(brokers):
+            if synced + len(pending) < majority(brokers):
+                raise _no_majority(troubles)
+            done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+            for copy in done:
+                if trouble := "This broker is stopping." if copy.cancelled() else copy.result():
+                    troubles.append(trouble)
+                else:
+                    synced += 1
 
     async def require_room(self, namespace: Namespace, size: int, brokers: Brokers) -> None:
         """Refuses if so many brokers do that no majority is left. Silence is no refusal."""
@@ -145,11 +129,6 @@ class Replicas:
         ]
         if len(brokers) - len(refusals) < majority(brokers):
             raise TidepoolError(refusals[0].code, refusals[0].message)
-
-    def overdue(self) -> set[str]:
-        """The brokers with a write that has neither arrived nor failed, as when one is paused."""
-        due = time.monotonic() - OVERDUE_SECONDS
-        return {name for began, name in self._writes.values() if began < due}
 
     async def not_on_majority(
         self, namespace: Namespace, digests: list[Digest], brokers: Brokers
@@ -261,9 +240,10 @@ class Replicas:
                 f"No broker has an intact copy of {digest[:12]} in {namespace}. Unless it was just removed, "
                 "an administrator must restore the vault from a backup.",
             ) from None
-        await self._noting_a_miss(
-            self.peers.me, namespace, self.off_loop(self.disk.put, namespace, digest, blob)
-        )
+        try:
+            await self.off_loop(self.disk.put, namespace, digest, blob)
+        except TidepoolError:
+            self._missed(self.peers.me, namespace)
         return blob
 
     async def _fetch(self, peer: Peer, namespace: Namespace, digest: Digest) -> bytes:
@@ -272,40 +252,9 @@ class Replicas:
         self._last_source = peer.name
         return blob
 
-    async def _send(self, peer: Peer, namespace: Namespace, digest: Digest, blob: bytes) -> None:
-        too_slow = TidepoolError(Code.UNAVAILABLE, f"The broker {peer.name} is not keeping up.")
-        if self._backlog[peer.name] >= BACKLOG_BYTES:
-            raise too_slow
-        charge = max(len(blob), LEAST_CHARGE_BYTES)
-        self._backlog[peer.name] += charge
-        lane = (self._large_lanes if len(blob) > LARGE_BLOB_BYTES else self._lanes)[peer.name]
-        try:
-            async with asyncio.timeout(BLOB_SECONDS) as queueing, lane:
-                queueing.reschedule(None)  # the request has a deadline of its own
-                await peer.put(namespace, digest, blob)
-        except TimeoutError:
-            raise too_slow from None
-        finally:
-            self._backlog[peer.name] -= charge
-
-    def _note_delivery(self, key: tuple[str, Namespace, Digest], task: asyncio.Task[str]) -> None:
-        self._deliveries[key] = task
-        task.add_done_callback(lambda _: self._deliveries.pop(key, None))
-
-    def _start(self, name: str, namespace: Namespace, write: Coroutine[Any, Any, None]) -> asyncio.Task[str]:
-        task = asyncio.create_task(self._noting_a_miss(name, namespace, write))
-        self._writes[task] = time.monotonic(), name
-        task.add_done_callback(self._writes.pop)
-        return task
-
-    async def _noting_a_miss(self, name: str, namespace: Namespace, write: Coroutine[Any, Any, None]) -> str:
-        """What went wrong, if anything."""
-        try:
-            await write
-        except TidepoolError as error:
-            self._missed(name, namespace)
-            return error.message
-        return ""
+    def _note_delivery(self, key: tuple[str, Namespace, Digest], copy: Copy) -> None:
+        self._deliveries[key] = copy
+        copy.add_done_callback(lambda _: self._deliveries.pop(key, None))
 
 
 def _no_majority(troubles: list[str]) -> TidepoolError:

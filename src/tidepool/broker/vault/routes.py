@@ -2,11 +2,9 @@
 
 import asyncio
 import re
-import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection
 from contextlib import asynccontextmanager, nullcontext, suppress
-from functools import partial
 from typing import TypeVar
 
 from aiohttp import web
@@ -35,6 +33,7 @@ from tidepool.model.ids import JobId
 from tidepool.model.job import Stream
 from tidepool.model.limits import check_job_id
 from tidepool.model.problem import Problem
+from tidepool.net import ping
 from tidepool.net.calls import Reach
 from tidepool.net.http import bearer_token, json_response, peer_identity, require_member
 from tidepool.net.identity import Role
@@ -56,7 +55,7 @@ def routes(
 ) -> list[web.RouteDef]:
     public, job = _Public(vault), "/vault/jobs/{job}"
     return [
-        web.get("/vault/ping", partial(_ping, time.monotonic())),
+        web.get(ping.PATH, ping.Answerer().answer),  # for hosts of 0.3.0
         web.put(f"/vault/inputs/{_BUNDLE}", public.offer_inputs),
         web.put(f"/vault/inputs/{_BUNDLE}/{_DIGEST}", public.put_inputs_part),
         web.get(f"{job}/results", public.get_small_results, allow_head=False),
@@ -67,6 +66,7 @@ def routes(
             public.put_segment,
             expect_handler=public.give_leave,
         ),
+        web.put(f"{job}/small-results/{_DIGEST}", public.put_small_results, expect_handler=public.give_leave),
         web.put(f"{job}/results/{_DIGEST}", public.offer_results, expect_handler=public.give_leave),
         web.put(
             f"{job}/results/{_BUNDLE}/{_DIGEST}", public.put_results_part, expect_handler=public.give_leave
@@ -80,10 +80,6 @@ def routes(
         ),
         *peer_routes(vault, answer, brokers),
     ]
-
-
-async def _ping(started_at: float, request: web.Request) -> web.Response:
-    return json_response(time.monotonic() - started_at)
 
 
 class _Turns:
@@ -150,9 +146,8 @@ class _Public:
         return await self._download(request, _for_owner(request))
 
     async def get_small_results(self, request: web.Request) -> web.Response:
-        grant, _ = await self._vault(Vault.grant, _for_owner(request))
         async with self._downloads.of(request):
-            return json_response(await self._vault(Vault.read_small_bundle, grant))
+            return json_response(await self._vault(Vault.read_small_bundle, _for_owner(request)))
 
     async def get_inputs(self, request: web.Request) -> web.StreamResponse:
         host, bundle = require_member(request, Role.HOST).name, request.query.get("bundle", "")
@@ -186,6 +181,13 @@ class _Public:
         digest, output = request.match_info["digest"], _number(request, "output")
         async with self._upload(request) as blob:
             return json_response(await self._vault(Vault.offer_results, grant, brokers, digest, blob, output))
+
+    async def put_small_results(self, request: web.Request) -> web.Response:
+        grant, brokers = await self._for_runner(request)
+        digest, output = request.match_info["digest"], _number(request, "output")
+        async with self._upload(request) as message:
+            storing = self._vault(Vault.put_small_results, grant, brokers, digest, message, output)
+            return json_response(await self._patiently(request, storing))
 
     async def put_results_part(self, request: web.Request) -> web.Response:
         grant, brokers = await self._for_runner(request)

@@ -14,7 +14,7 @@ from tidepool.broker.vault.contents import Contents
 from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.duty_cycle import DutyCycle
 from tidepool.broker.vault.leader_client import LeaderClient, LocalCore
-from tidepool.broker.vault.namespace import Namespace
+from tidepool.broker.vault.namespace import Namespace, Write
 from tidepool.broker.vault.peers import Lines, VaultPeers
 from tidepool.broker.vault.questions import (
     Answer,
@@ -26,17 +26,17 @@ from tidepool.broker.vault.questions import (
     Question,
 )
 from tidepool.broker.vault.replicas import Replicas
-from tidepool.broker.vault.upkeep import Collector, scrub
-from tidepool.files import blobs, segments
-from tidepool.files.bundle import BundleManifest, parse_manifest
-from tidepool.files.wire import LARGE_BLOB_BYTES, Wanted
+from tidepool.broker.vault.upkeep import Collector, keep_log_short, scrub
+from tidepool.files import blobs, segments, wire
+from tidepool.files.bundle import BundleManifest, parse_manifest, read_part
+from tidepool.files.wire import LARGE_BLOB_BYTES, SMALL_BUNDLE_BYTES, Wanted
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address, CampusName, Digest, HostName, JobId, UserName
-from tidepool.model.job import Head, SegmentReceipt, Stream
+from tidepool.model.job import Head, ResultsReceipt, SegmentReceipt, Stream
 from tidepool.model.spec import Bundle
 from tidepool.net.calls import Reach
 
-SMALL_BUNDLE_BYTES = 256 << 10  # results up to this size travel in one answer
+SMALL_BUNDLE_PARTS = 2  # its index and its data
 OUTPUT_PART_BYTES = 1 << 20  # reading stops at the first segment that reaches this
 OUTPUT_READS = 128  # at once. In a longer queue, readers would give up before their turn, and come again.
 QUICK_CHECK_BYTES = 64 << 10  # verified in less time than it takes to wake a thread
@@ -70,13 +70,21 @@ class Vault:
                 tasks.create_task(_repeat(self.collector.round, BETWEEN_COLLECTIONS))
                 tasks.create_task(self.peers.uplinks.keep_shares(self.leader_client.shares))
                 tasks.create_task(_repeat(partial(scrub, self.replicas, {}), BETWEEN_SCRUBS))
+                tasks.create_task(keep_log_short(self.replicas))
         finally:
-            await self.replicas.close()
+            await self.close()
+
+    async def close(self) -> None:
+        await self.leader_client.close()
+        await self.replicas.close()
 
     async def learn_brokers(self, brokers: Mapping[str, Address]) -> frozenset[str]:
         """Takes every current broker, this one too. Returns those known to have all that this one has."""
         self._brokers = brokers
-        return frozenset(name for name in brokers if self.catch_up.is_level(name)) - self.replicas.overdue()
+        return (
+            frozenset(name for name in brokers if self.catch_up.is_level(name))
+            - self.replicas.copier.overdue()
+        )
 
     async def ask(self, question: Question) -> Answer:
         """Of whichever broker leads."""
@@ -106,6 +114,10 @@ class Vault:
         self, work: Callable[Concatenate[Disk, P], T], /, *args: P.args, **kwargs: P.kwargs
     ) -> T:
         return await self.replicas.off_loop(work, self.replicas.disk, *args, **kwargs)
+
+    async def store(self, writes: list[Write]) -> list[str]:
+        """For another broker. What went wrong with each, if anything."""
+        return await asyncio.gather(*map(self.replicas.copier.store, writes))
 
     async def output_part(self, user: UserName, job: JobId, head: Head, offset: int) -> bytes:
         """The first megabyte or so of `read_output`."""
@@ -139,8 +151,9 @@ class Vault:
         read = self.replicas.read_large if size > LARGE_BLOB_BYTES else self.replicas.read
         return await read(grant.namespace, digest)
 
-    async def read_small_bundle(self, grant: Grant) -> dict[Digest, bytes]:
+    async def read_small_bundle(self, question: Question) -> dict[Digest, bytes]:
         """The granted bundle's blobs, if it is small and all here. Otherwise none."""
+        grant, _ = await self.grant(question)
         bundle, get = _bundle_of(grant), partial(self.replicas.disk.get, grant.namespace)
 
         def read() -> dict[Digest, bytes]:
@@ -164,7 +177,7 @@ class Vault:
             await self.replicas.off_loop(blobs.decode, digest, blob)
         uncommitted = after.length + other_length - grant.committed
         _require_room("The job's output", uncommitted, grant.room + grant.disk)
-        await self.replicas.write(grant.namespace, digest, blob, brokers)
+        await self.replicas.write(Write(grant.namespace, {digest: blob}), brokers)
         return self._signer.segment(grant.namespace.name, stream, before, after)
 
     async def offer_results(
@@ -175,6 +188,16 @@ class Vault:
         if parts := await self._offer(grant.namespace, brokers, digest, blob, manifest):
             return Wanted(parts)
         return Wanted((), self._signer.results(grant.namespace.name, Bundle(digest, manifest.size)))
+
+    async def put_small_results(
+        self, grant: Grant, brokers: Brokers, digest: Digest, message: bytes, output_length: int
+    ) -> ResultsReceipt:
+        """`message` has the manifest and every part, so no broker needs to be asked what it lacks."""
+        given = wire.parse_binary(message, dict[Digest, bytes])
+        bundle = await self.replicas.off_loop(_check_small_bundle, digest, given)
+        _require_room_for_results(grant, bundle.size, output_length)
+        await self.replicas.write(Write(grant.namespace, given), brokers)
+        return self._signer.results(grant.namespace.name, bundle)
 
     async def put_results_part(
         self, grant: Grant, brokers: Brokers, bundle: Digest, digest: Digest, blob: bytes, output_length: int
@@ -208,7 +231,7 @@ class Vault:
         size = await self._size_of_part(namespace, bundle, digest)
         if len(await self.replicas.off_loop(blobs.decode, digest, blob)) != size:
             raise TidepoolError(Code.INVALID, "The part is not of the size that its manifest states.")
-        await self.replicas.write(namespace, digest, blob, brokers)
+        await self.replicas.write(Write(namespace, {digest: blob}), brokers)
 
     async def _offer(
         self, namespace: Namespace, brokers: Brokers, digest: Digest, blob: bytes, manifest: BundleManifest
@@ -217,7 +240,7 @@ class Vault:
         if (size := sum(manifest.parts.get(part, 0) for part in lacking)) > LARGE_BLOB_BYTES:
             await self.replicas.require_room(namespace, size, brokers)  # before any of it is sent
         if digest in lacking:
-            await self.replicas.write(namespace, digest, blob, brokers)
+            await self.replicas.write(Write(namespace, {digest: blob}), brokers)
         return tuple(part for part in lacking if part != digest)
 
     async def _size_of_part(self, namespace: Namespace, bundle: Digest, digest: Digest) -> int:
@@ -231,6 +254,17 @@ def _bundle_of(grant: Grant) -> Bundle:
     if grant.bundle is None:
         raise TidepoolError(Code.NOT_FOUND, "The job has no results. `tidepool status` says why.")
     return grant.bundle
+
+
+def _check_small_bundle(digest: Digest, given: dict[Digest, bytes]) -> Bundle:
+    manifest = parse_manifest(digest, given.get(digest, b""))
+    if manifest.size > SMALL_BUNDLE_BYTES or len(manifest.index + manifest.data) > SMALL_BUNDLE_PARTS:
+        raise TidepoolError(Code.TOO_LARGE, "Results of this size must be offered, and sent part by part.")
+    if given.keys() != {digest, *manifest.parts}:
+        raise TidepoolError(Code.INVALID, "The blobs are not the ones that their manifest names.")
+    for part in manifest.index + manifest.data:
+        read_part(part, given.__getitem__)
+    return Bundle(digest, manifest.size)
 
 
 def _require_room_for_results(grant: Grant, size: int, output_length: int) -> None:

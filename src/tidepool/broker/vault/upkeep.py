@@ -1,10 +1,10 @@
-"""Deleting what the ledger has let go, and repairing what has rotted."""
+"""Deleting what the ledger has let go, repairing what has rotted, and emptying the log."""
 
 import asyncio
 import logging
 import time
 from collections.abc import Iterator
-from typing import NamedTuple
+from typing import NamedTuple, NoReturn, TypeVar
 
 from tidepool.broker.vault.contents import Contents
 from tidepool.broker.vault.disk import Disk
@@ -19,6 +19,12 @@ from tidepool.model.ids import Digest
 NAMESPACES_IN_A_QUESTION = 500
 SCRUB_TURN_SECONDS = 0.02
 BETWEEN_SCRUB_TURNS = DutyCycle(factor=30, least_seconds=0, most_seconds=10)
+
+LOG_SECONDS = 60.0  # the longer, the more saves share each pack's sync, and the more a start replays
+LOG_BYTES = 32 << 20
+LOG_LOOK_SECONDS = 1.0
+
+T = TypeVar("T")
 
 log = logging.getLogger(__name__)
 
@@ -72,6 +78,21 @@ class Collector:
             await off_loop(disk.trim, namespace, keep)
             if await off_loop(disk.extent, namespace) == before:  # or it is seen to again, for a late arrival
                 self._trimmed[namespace] = before
+
+
+async def keep_log_short(replicas: Replicas) -> NoReturn:
+    packer = replicas.disk.packer
+    while True:
+        due = time.monotonic() + LOG_SECONDS
+        try:
+            steps = packer.empty_log()
+            while await replicas.off_loop(_for_a_while, steps):
+                pass
+        except TidepoolError as error:
+            log.error("The vault's log could not be emptied: %s", error)
+        await asyncio.sleep(LOG_LOOK_SECONDS)
+        while time.monotonic() < due and packer.log.open_bytes < LOG_BYTES:
+            await asyncio.sleep(LOG_LOOK_SECONDS)
 
 
 class _Mended(NamedTuple):
@@ -132,7 +153,7 @@ def _inspect(disk: Disk, known_damage: dict[Namespace, _Mended]) -> Iterator[_Da
         yield None
 
 
-def _for_a_while(findings: Iterator[_Damage | None]) -> list[_Damage | None]:
+def _for_a_while(findings: Iterator[T]) -> list[T]:
     found, until = [], time.monotonic() + SCRUB_TURN_SECONDS
     for finding in findings:
         found.append(finding)

@@ -1,0 +1,109 @@
+"""How small blobs reach their packs and are made durable: by a sync of the pack, or through the log."""
+
+import functools
+import logging
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+from tidepool import durable
+from tidepool.broker.vault.namespace import Namespace
+from tidepool.broker.vault.pack import Packs
+from tidepool.broker.vault.write_log import WriteLog, blobs_in
+from tidepool.model.formats import Format
+
+SETTLED_FOLDERS = 32_768
+
+log = logging.getLogger(__name__)
+
+
+class Packer:
+    """Every method blocks, and threads may call them at once. Making it replays what a crash left."""
+
+    def __init__(self, directory: Path, packs: Packs) -> None:
+        self._users = directory / "users"
+        self._packs = packs
+        self._settle = functools.lru_cache(SETTLED_FOLDERS)(self._sync_above)
+        # Not at once, so that merely reading an older vault, such as a backup's, leaves it as it is.
+        self._mark_version = functools.cache(functools.partial(durable.mark_version, directory, Format.VAULT))
+        self._suspect: dict[Namespace, OSError] = {}  # their packs may lack what the log has
+        self.log = WriteLog(directory / "log")
+        for namespace, blobs in blobs_in(self.log.close_files()).items():
+            with suppress(OSError):
+                self._append(namespace, blobs, sync=False)
+
+    def put(self, blobs: Mapping[Namespace, list[bytes]]) -> dict[Namespace, OSError]:
+        """Returns those that failed. The others would survive a power cut."""
+        self._mark_version()
+        failures, is_alone = {}, len(blobs) == 1  # the log would spare it no sync
+        for namespace, its in blobs.items():
+            try:
+                self._append(namespace, its, sync=is_alone)
+                if is_alone:
+                    self.sync_folder(namespace)
+            except OSError as error:
+                failures[namespace] = error
+        if not is_alone:
+            self.log.append({namespace: its for namespace, its in blobs.items() if namespace not in failures})
+        return failures
+
+    def sync(self, namespace: Namespace) -> None:
+        """Its pack, its folder and the folders above."""
+        with self._watching(namespace):
+            self._packs.of(namespace).sync()
+            self.sync_folder(namespace)
+
+    def sync_folder(self, namespace: Namespace) -> None:
+        durable.sync_directory(self._users / str(namespace))
+        self.settle(namespace)
+
+    def settle(self, namespace: Namespace) -> None:
+        """Another thread, or a run that crashed, may have made the folders above it, and not synced them."""
+        self._settle(str(namespace))
+
+    def empty_log(self) -> Iterator[None]:
+        """Syncs the packs that the log covers, one in each step, and then deletes its files."""
+        earlier, unsynced = self._suspect.copy(), {}
+        files = self.log.close_files()
+        for namespace, blobs in blobs_in(files).items():
+            try:
+                with suppress(FileNotFoundError):  # collected meanwhile
+                    self.sync(namespace)
+                if namespace in self._suspect:
+                    self._append(namespace, blobs, sync=True)
+                    self.sync_folder(namespace)
+            except OSError as error:
+                log.error("Cannot sync %s, so it stays in the log: %s", namespace, error)
+                unsynced[namespace] = blobs
+            yield
+        if unsynced:
+            self.log.append(unsynced)
+        for file in files:
+            file.unlink()
+        for namespace, failure in earlier.items():  # a later failure may have hit what a later file has
+            if self._suspect[namespace] is failure:
+                del self._suspect[namespace]
+
+    def _append(self, namespace: Namespace, blobs: list[bytes], *, sync: bool) -> None:
+        with self._watching(namespace):
+            try:
+                self._packs.of(namespace).append(blobs, sync=sync)
+            except FileNotFoundError:
+                (self._users / str(namespace)).mkdir(parents=True, exist_ok=True)
+                self._packs.of(namespace).append(blobs, sync=sync)
+
+    @contextmanager
+    def _watching(self, namespace: Namespace) -> Iterator[None]:
+        """The kernel reports a failed write once, to whoever syncs next, and then forgets it."""
+        try:
+            yield
+        except OSError as error:
+            if not isinstance(error, FileNotFoundError):
+                self._suspect[namespace] = error
+            raise
+
+    def _sync_above(self, folder: str) -> None:
+        parent = folder.rpartition("/")[0]
+        durable.sync_directory(self._users / parent)
+        if parent:
+            self._settle(parent)

@@ -1,0 +1,61 @@
+"""Checksummed records, end to end in a file that is only appended to, as in packs and in the log.
+
+One that is torn or rotten is stepped over, so it harms no other.
+"""
+
+import errno
+import os
+import struct
+import zlib
+from collections.abc import Iterator
+from typing import BinaryIO
+
+_MARK = b"\xf7TPb"
+_FRAME = struct.Struct("<4sII")  # the mark, and the payload's length and CRC-32
+_SEARCH_BYTES = 512
+
+FRAME_BYTES = _FRAME.size
+BUFFER_BYTES = 256 << 10
+
+
+def framed(payload: bytes) -> bytes:
+    return _FRAME.pack(_MARK, len(payload), zlib.crc32(payload)) + payload
+
+
+def scan(file: BinaryIO, at: int, end: int, largest: int) -> Iterator[tuple[int, bytes]]:
+    """Each sound record's offset and payload."""
+    while at < end:
+        if payload := sound_payload(file, at, largest):
+            yield at, payload
+            at += FRAME_BYTES + len(payload)
+        else:
+            ahead = read(file, at + 1, _SEARCH_BYTES).find(_MARK)
+            at += 1 + (ahead if ahead >= 0 else _SEARCH_BYTES - len(_MARK))
+
+
+def sound_payload(file: BinaryIO, offset: int, largest: int) -> bytes | None:
+    mark, length, checksum = _FRAME.unpack(read(file, offset, FRAME_BYTES).ljust(FRAME_BYTES))
+    if mark != _MARK or length > largest:
+        return None
+    payload = read(file, offset + FRAME_BYTES, length)
+    return payload if len(payload) == length and zlib.crc32(payload) == checksum else None
+
+
+def read(file: BinaryIO, offset: int, length: int) -> bytes:
+    """Nothing, if that meets a sector that cannot be read."""
+    try:
+        file.seek(offset)
+        return file.read(length)
+    except OSError as error:
+        if error.errno != errno.EIO:
+            raise
+        return b""
+
+
+def write_all(file: BinaryIO, content: bytes) -> None:
+    while content:
+        content = content[file.write(content) :]
+
+
+def private(path: str, flags: int) -> int:
+    return os.open(path, flags, 0o600)
