@@ -11,11 +11,14 @@ from tests.vault.test_vault_service import refused
 from tidepool.broker.vault import peer_routes
 from tidepool.broker.vault.namespace import Namespace, Write
 from tidepool.broker.vault.questions import Routine, WriteForJob
+from tidepool.broker.vault.service import Vault
 from tidepool.client.vault import fetch_results
 from tidepool.files import blobs
 from tidepool.files.results import pack_results
+from tidepool.host import vault_line
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.job import Stream
+from tidepool.model.job import Head, Stream
+from tidepool.net import ping
 
 JOBS = 9
 
@@ -128,3 +131,35 @@ async def test_a_wiped_broker_gets_a_jobs_output_in_one_message(three):
     three.on_request = lambda request: puts.append(request.method == "PUT")
     await three.catch_up_once("b1")
     assert (sum(puts), len(three.blobs("b3"))) == (1, 20)
+
+
+async def test_hosts_that_wait_at_a_busy_broker_make_no_handshakes_and_stay(three, monkeypatch):
+    monkeypatch.setattr(vault_line, "PING_AFTER_SECONDS", 0.01)
+    monkeypatch.setattr(vault_line, "HASTY_PING_SECONDS", 60)
+    host, connections, pinged = three.host(), set(), asyncio.Event()
+    host.line._favourite, grant = three.members["b1"], Vault.grant
+
+    def note(request):
+        if request.secure and "/peer/" not in request.path:
+            connections.add(request.transport)
+        elif not request.secure:
+            pinged.set()
+
+    async def slowly(*arguments):
+        await pinged.wait()
+        return await grant(*arguments)
+
+    monkeypatch.setattr(Vault, "grant", slowly)
+    three.on_request = note
+    (spool := three.path / "spool").write_bytes(b"at once")
+    jobs = [three.run_job() for _ in range(4)]
+    await asyncio.gather(*(host.upload_output(job, 1, Stream.STDOUT, Head(), spool, 0, 7) for job in jobs))
+    assert (len(connections), host.line._favourite) == (1, three.members["b1"])
+
+
+async def test_a_host_leaves_a_paused_broker_for_one_that_knows_no_plain_pings(three, monkeypatch):
+    monkeypatch.setattr(ping, "_is_ping", lambda _: False)
+    job, host = three.run_job(), three.host()
+    host.line._favourite = three.members["b3"]
+    three.awake["b3"].clear()
+    assert await three.print(host, job, b"hello")

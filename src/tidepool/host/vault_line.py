@@ -3,9 +3,9 @@
 import asyncio
 import random
 import time
-from collections.abc import Callable, Coroutine, Sequence
-from contextlib import suppress
-from typing import Any
+from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
+from contextlib import asynccontextmanager, nullcontext, suppress
+from typing import Any, TypeVar
 
 import aiohttp
 
@@ -14,6 +14,7 @@ from tidepool.files.blobs import MAX_BLOB_BYTES
 from tidepool.host.lending.throttle import Throttle
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address
+from tidepool.net import ping
 from tidepool.net.brokers import exchange
 from tidepool.net.identity import Role, tls_name
 
@@ -23,8 +24,12 @@ PING_SECONDS = 1.0
 HASTY_PING_SECONDS = 0.5  # beside a small upload, which costs little to send again and holds up a save
 FIRST_PAUSE_SECONDS = 0.02
 LONGEST_PAUSE_SECONDS = 0.5
-MOST_SLACK = 16
+LONGEST_PING_GAP_SECONDS = 8.0
+LAST_PING_SECONDS = 10.0
+SMALL_REQUESTS_A_CONNECTION = 8
 HOMESICK_SECONDS = 10.0  # how often a host that has left its campus's broker sees whether it answers again
+
+T = TypeVar("T")
 
 
 class VaultLine:
@@ -43,10 +48,10 @@ class VaultLine:
         self._look_home_at = 0.0
         self._patience = patience
         self._favourite: Address | None = None
-        # Multiplies the waits above. Giving up on a ping costs a handshake, which slows a busy broker.
-        self._slack = 1
         self._is_doubted = False
-        self._pings: set[asyncio.Task[Address | None]] = set()
+        self._pings: set[asyncio.Task[Any]] = set()
+        self._small_done = asyncio.Event()
+        self._small_wanted = self._small_sent = 0
 
     def doubt(self) -> None:
         """The broker may have gone with the host's controller, so the next request pings it at once."""
@@ -56,19 +61,36 @@ class VaultLine:
         give_up, pause = time.monotonic() + self._patience, FIRST_PAUSE_SECONDS
         while True:
             await self._throttle.up.admit(len(body or b""))
-            address, began = self._choose(), time.monotonic()
-            try:
-                answer = await self._attempt(address, method, path, body)
-                if time.monotonic() < began + PING_AFTER_SECONDS:
-                    self._slack = 1
-                await self._throttle.down.admit(len(answer))
-                return answer
-            except TidepoolError as error:
-                if error.code is not Code.UNAVAILABLE or time.monotonic() >= give_up:
-                    raise
-            await self._move_on_from(address)
+            async with self._turn_of_small_upload() if _is_small(body) else nullcontext():
+                address = self._choose()
+                try:
+                    answer = await self._attempt(address, method, path, body)
+                    break
+                except TidepoolError as error:
+                    if error.code is not Code.UNAVAILABLE or time.monotonic() >= give_up:
+                        raise
+                await self._move_on_from(address)
             await asyncio.sleep(random.uniform(pause / 2, pause))
-            pause = min(2 * pause, LONGEST_PAUSE_SECONDS * self._slack)
+            pause = min(2 * pause, LONGEST_PAUSE_SECONDS)
+        await self._throttle.down.admit(len(answer))
+        return answer
+
+    @asynccontextmanager
+    async def _turn_of_small_upload(self) -> AsyncIterator[None]:
+        """Jobs that save together share a connection. Another would cost the broker as much as ten saves."""
+        self._small_wanted += 1
+        try:
+            while self._small_sent * SMALL_REQUESTS_A_CONNECTION >= self._small_wanted:
+                self._small_done.clear()
+                await self._small_done.wait()
+            self._small_sent += 1
+            try:
+                yield
+            finally:
+                self._small_sent -= 1
+                self._small_done.set()
+        finally:
+            self._small_wanted -= 1
 
     def _choose(self) -> Address:
         brokers, near = self._brokers(), self._near()
@@ -85,8 +107,8 @@ class VaultLine:
         if await self._answers(address):
             self._favourite = address
 
-    def _in_background(self, ping: Coroutine[Any, Any, Address | None]) -> asyncio.Task[Address | None]:
-        task = asyncio.create_task(ping)
+    def _in_background(self, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+        task = asyncio.create_task(work)
         self._pings.add(task)
         task.add_done_callback(self._pings.discard)
         return task
@@ -98,11 +120,10 @@ class VaultLine:
             self._favourite = await self._first_to_answer_besides(address) or address
 
     async def _first_to_answer_besides(self, address: Address) -> Address | None:
-        async def ping(other: Address) -> Address | None:
+        async def ask(other: Address) -> Address | None:
             return other if await self._answers(other) else None
 
-        # The slower one runs on to its deadline, and so keeps its connection.
-        pings = [self._in_background(ping(other)) for other in self._brokers() if other != address]
+        pings = [self._in_background(ask(other)) for other in self._brokers() if other != address]
         for answer in asyncio.as_completed(pings):
             if other := await answer:
                 return other
@@ -110,7 +131,7 @@ class VaultLine:
 
     async def _attempt(self, address: Address, method: str, path: str, body: bytes | None) -> bytes:
         request = asyncio.create_task(self._exchange(address, method, path, body, REQUEST_SECONDS))
-        ping_seconds = HASTY_PING_SECONDS if body and len(body) <= wire.UNPACED_BYTES else PING_SECONDS
+        ping_seconds = HASTY_PING_SECONDS if _is_small(body) else PING_SECONDS
         watch = asyncio.create_task(self._until_another_is_livelier(address, ping_seconds))
         try:
             await asyncio.wait((request, watch), return_when=asyncio.FIRST_COMPLETED)
@@ -128,25 +149,30 @@ class VaultLine:
         wait, began = PING_AFTER_SECONDS, time.monotonic()
         while True:
             is_doubted, self._is_doubted = self._is_doubted, False
-            await asyncio.sleep(0 if is_doubted else max(wait, PING_AFTER_SECONDS * self._slack))
-            wait = min(2 * wait, PING_AFTER_SECONDS * MOST_SLACK)  # a crowd may be waiting its turn there
-            waited, uptime = time.monotonic() - began, await self._uptime(address, ping_seconds)
-            if uptime is None and (other := await self._first_to_answer_besides(address)):
-                return other
-            if uptime is not None and uptime < waited:  # it lost power, and the request with it
-                return address
+            await asyncio.sleep(0 if is_doubted else wait)
+            wait = min(2 * wait, LONGEST_PING_GAP_SECONDS)  # a crowd may be waiting its turn there
+            waited, own = time.monotonic() - began, self._in_background(self._uptime(address))
+            await asyncio.wait([own], timeout=ping_seconds)
+            if _answer_of(own) is None:
+                other = await self._first_to_answer_besides(address)
+                if other and _answer_of(own) is None:  # if all are slow, a move would only add to their load
+                    return other
+            if (uptime := _answer_of(own)) is not None and uptime < waited:
+                return address  # it lost power, and the request with it
 
     async def _answers(self, address: Address) -> bool:
-        return await self._uptime(address, PING_SECONDS) is not None
+        asking = self._in_background(self._uptime(address))
+        await asyncio.wait([asking], timeout=PING_SECONDS)
+        return _answer_of(asking) is not None
 
-    async def _uptime(self, address: Address, seconds: float) -> float | None:
+    async def _uptime(self, address: Address) -> float | None:
         """None if it does not answer."""
-        began, slack = time.monotonic(), self._slack
-        with suppress(TidepoolError):
-            answer = await self._exchange(address, "GET", "/vault/ping", None, seconds * slack)
-            return wire.parse(answer, float)
-        if address == self._favourite and time.monotonic() > began + seconds / 2:  # slow, and not dead
-            self._slack = min(2 * slack, MOST_SLACK)
+        with suppress(TidepoolError, TimeoutError):
+            async with asyncio.timeout(LAST_PING_SECONDS):
+                if (uptime := await ping.uptime_of(self._session, address)) is not None:
+                    return uptime
+                answer = await self._exchange(address, "GET", ping.PATH, None, LAST_PING_SECONDS)  # for 0.3.0
+                return wire.parse(answer, float)
         return None
 
     async def _exchange(
@@ -159,3 +185,11 @@ class VaultLine:
         return await exchange(
             self._session, address, name, method, path, body, seconds, MAX_BLOB_BYTES, asks_leave=is_paced
         )
+
+
+def _is_small(body: bytes | None) -> bool:
+    return body is not None and len(body) <= wire.UNPACED_BYTES
+
+
+def _answer_of(asking: asyncio.Task[float | None]) -> float | None:
+    return asking.result() if asking.done() else None
