@@ -1,5 +1,6 @@
 """Users who poll their jobs, and read and replace each as it ends. They keep to the clock."""
 
+import math
 import os
 import random
 import tempfile
@@ -22,7 +23,7 @@ T = TypeVar("T")
 Waits: TypeAlias = dict[str, list[float]]
 
 INPUT_BYTES = 2_000_000
-POLLERS = 8
+POLLS_A_THREAD = 6  # a second, so that slow answers seldom lighten the load
 FOLLOW_SECONDS, END_SECONDS = 20.0, 120.0
 GAVE_UP, READ_BACK = "gave up", "exit to read back"
 
@@ -38,11 +39,15 @@ class Part(NamedTuple):
     ends: Sequence[tuple[float, JobId]]
     successor: JobSpec  # submitted with new inputs, whenever as many jobs have ended as it has tasks
 
+    @property
+    def pollers(self) -> int:
+        return math.ceil(self.polls_a_second / POLLS_A_THREAD)
+
 
 def attend(part: Part) -> Waits:
-    with Client(part.client_file) as client, ThreadPoolExecutor(POLLERS + len(part.ends)) as threads:
+    with Client(part.client_file) as client, ThreadPoolExecutor(part.pollers + len(part.ends)) as threads:
         user = _User(client, part)
-        work = [threads.submit(user.poll) for _ in range(POLLERS)]
+        work = [threads.submit(user.poll) for _ in range(part.pollers)]
         for count, (due, job) in enumerate(part.ends):
             _sleep_until(due)
             work.append(threads.submit(user.see_out, job, due))
@@ -58,6 +63,24 @@ def attend(part: Part) -> Waits:
     return dict(user.waits)
 
 
+def follow(client_file: Path, jobs: Sequence[JobId], start: float, seconds: float) -> Waits:
+    """Each as a `logs -f` of its own, all beginning within a second."""
+
+    def one(job: JobId) -> float:
+        with Client(client_file) as client:
+            _sleep_until(began := start + random.random())
+            length = len(part := client.output(job, Stream.STDOUT, 0).data)
+            first = time.time() - began
+            while (left := round(start + seconds - time.time(), 3)) > 0:
+                require(part == output_of(job, len(part), length - len(part)), f"{job}'s output is right")
+                part = client.output(job, Stream.STDOUT, length, wait=min(left, FOLLOW_SECONDS)).data
+                length += len(part)
+        return first
+
+    with ThreadPoolExecutor(len(jobs)) as threads:
+        return {"a follower's first answer": list(threads.map(one, jobs))}
+
+
 class _User:
     def __init__(self, client: Client, part: Part) -> None:
         self.waits: Waits = defaultdict(list)
@@ -66,7 +89,7 @@ class _User:
 
     def poll(self) -> None:
         part = self._part
-        gap, end = POLLERS / part.polls_a_second, part.start + part.seconds
+        gap, end = part.pollers / part.polls_a_second, part.start + part.seconds
         due = part.start + random.uniform(0, gap)
         while max(due, time.time()) < end:
             _sleep_until(due)

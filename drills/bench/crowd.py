@@ -58,13 +58,15 @@ def empty_fleet(campuses: dict[str, dict[str, int]]) -> Fleet:
 class Crowd:
     """The doomed lab has a process of its own, so that stopping that process silences it."""
 
-    def __init__(self, pool: LocalPool, campuses: dict[str, dict[str, int]], imitators: int) -> None:
+    def __init__(
+        self, pool: LocalPool, campuses: dict[str, dict[str, int]], imitators: int, slots: int = 1
+    ) -> None:
         self._imitators = imitators
         self.size = sum(sum(labs.values()) for labs in campuses.values())
         self.doomed_hosts = sum(labs.get(DOOMED_LAB, 0) for labs in campuses.values())
         self._pool = pool
         self._folder = pool.path
-        self._orders = _order_labs(pool, campuses)
+        self._orders = _order_labs(pool, campuses, slots)
         self._processes: list[BaseProcess] = []
 
     @contextmanager
@@ -123,7 +125,7 @@ class Crowd:
         return self._folder / f"crowd{index}.log"
 
 
-def _order_labs(pool: LocalPool, campuses: dict[str, dict[str, int]]) -> list[LabOrder]:
+def _order_labs(pool: LocalPool, campuses: dict[str, dict[str, int]], slots: int) -> list[LabOrder]:
     first_ip, orders = ipaddress.ip_address(pool.plan.network) + FIRST_LAB_IP, list[LabOrder]()
     controllers = {site.grant.campus: site.settings.listen for site in pool.with_role(Role.SITE)}
     with connect(pool) as client:
@@ -131,5 +133,5 @@ def _order_labs(pool: LocalPool, campuses: dict[str, dict[str, int]]) -> list[La
             for lab, hosts in labs.items():
                 token = client.admin.add_join_token(JoinGrant(Role.HOST, campus, lab))
                 ip = str(first_ip + len(orders))
-                orders.append(LabOrder(lab, hosts, ip, token, controllers[campus], lab == RARE_LAB))
+                orders.append(LabOrder(lab, hosts, ip, token, controllers[campus], lab == RARE_LAB, slots))
     return orders

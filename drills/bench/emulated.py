@@ -1,6 +1,6 @@
-"""Measures real brokers and controllers under imitated hosts, half of them running and saving jobs.
+"""Measures real brokers and controllers under imitated hosts, half of whose slots run and save jobs.
 
-    python -m drills.bench.emulated [--hosts 4000] [--queued N] [--singles N] [--brokers 3] [TRIAL...]
+    python -m drills.bench.emulated [--hosts 4000] [--slots 1] [--queued N] [--brokers 3] [TRIAL...]
 
 The queued jobs ask for a label that one busy host has, so they wait while half the pool is free.
 With too few cores the imitated hosts wait for each other's handshakes, and so really do fall silent.
@@ -47,7 +47,6 @@ from tidepool.model.spec import JobSpec
 from tidepool.model.views import JobView, Role
 
 USERS = 100
-SHORTEST_INTERVAL, LONGEST_INTERVAL = 30.0, 90.0  # between saves; each user asks for another
 STEADY_SECONDS = 30.0
 OUTAGE_SECONDS = 40.0
 SETTLE_SECONDS = 8.0  # longer than a controller doubts itself, so that a false death would show
@@ -55,12 +54,13 @@ BIGGEST_CAMPUS = "anchor"
 
 
 class Bench:
-    def __init__(self, pool: LocalPool, crowd: Crowd) -> None:
+    def __init__(self, pool: LocalPool, crowd: Crowd, slots: int, interval: float) -> None:
         self.pool = pool
         self.crowd = crowd
         self.admin = connect(pool)
         self.users = [f"user{number}" for number in range(USERS)]
-        self.running = crowd.size // 2
+        self.running = crowd.size * slots // 2
+        self._interval = interval
         self._arrays: dict[str, JobId] = {}  # each user's running jobs
 
     def fill(self, queued: int, singles: int) -> None:
@@ -75,7 +75,7 @@ class Bench:
         began = time.time()
         for index, user in enumerate(self.users):
             if count := len(range(index, self.running - 1, USERS)):
-                interval = random.uniform(SHORTEST_INTERVAL, LONGEST_INTERVAL)
+                interval = random.uniform(0.5, 1.5) * self._interval
                 with connect(self.pool, user) as client:
                     self._arrays[user] = client.submit(
                         JobSpec(("work",), array=count, checkpoint_every=interval)
@@ -267,6 +267,8 @@ TRIALS = (
 def main() -> None:
     parser = parser_of(__doc__)
     parser.add_argument("--hosts", type=int, default=4000)
+    parser.add_argument("--slots", type=int, default=1, help="of each host")
+    parser.add_argument("--interval", type=float, default=60, help="seconds between saves, give or take half")
     parser.add_argument("--queued", type=int, default=1_000_000)
     parser.add_argument("--singles", type=int, default=0, help="of those, how many are not in arrays")
     parser.add_argument("--brokers", type=int, default=3)
@@ -277,9 +279,9 @@ def main() -> None:
         parser.error(f"--queued must be a multiple of {USERS}, and no less than --singles")
     campuses = dict(islice(labs_of(options.hosts).items(), options.campuses))
     with local_pool(empty_fleet(campuses), options.brokers) as pool:
-        crowd = Crowd(pool, campuses, options.imitators)
+        crowd = Crowd(pool, campuses, options.imitators, options.slots)
         with crowd.running():
-            bench = Bench(pool, crowd)
+            bench = Bench(pool, crowd, options.slots, options.interval)
             bench.fill(options.queued, options.singles)
             for trial in options.trials:
                 trial(bench)

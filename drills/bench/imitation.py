@@ -2,7 +2,7 @@
 
 Each enrols for itself, and has the product's own core, heartbeats and TLS connection. Only the work is
 imitated: a job prints nothing and never ends, unless it is BRIEF or BROKEN, and a transfer is a wait at the
-granted rate at both ends.
+granted rate at both ends. It also runs on 0.3.0, for `drills.bench.against`.
 """
 
 import asyncio
@@ -21,6 +21,7 @@ import aiohttp
 import msgspec
 import uvloop
 from msgspec import Struct
+from msgspec.structs import replace
 
 from tidepool.client.config import ClientConfig
 from tidepool.client.transport import Transport
@@ -29,15 +30,11 @@ from tidepool.host.link import ControllerLink
 from tidepool.host.memory import Memory
 from tidepool.model.fleet import Offer
 from tidepool.model.host_messages import (
-    AskTail,
-    Export,
     Hello,
     Holding,
     JobOrder,
     News,
     Prepare,
-    SetResultRate,
-    ShareInputs,
     Transfer,
     TransferFailed,
     Vitals,
@@ -55,7 +52,7 @@ from tidepool.node.tokens import JoinToken
 
 STATE_BYTES, DELTA_BYTES = 32 << 20, 2 << 20
 PAUSE_SECONDS, SEAL_SECONDS, PREPARE_SECONDS, STEP_SECONDS = 0.015, 0.05, 0.15, 0.1
-LENT = Resources(2 * GIB, 50 * GIB, 1)
+STREAMS = hasattr(effects, "PersistCopy")  # 0.3.0 keeps nothing in memory
 RARE_LABEL = "rare"
 BRIEF = ("brief",)  # the command of a job that succeeds at once
 BROKEN = ("broken",)  # and of one that fails at once
@@ -72,6 +69,7 @@ class LabOrder(Struct, frozen=True):
     token: str
     controller: Address  # its hosts remember it, as any that has been in the pool before would
     has_rare_host: bool
+    slots: int = 1
 
 
 class Sighting(Struct, frozen=True, array_like=True):
@@ -84,6 +82,14 @@ class Sighting(Struct, frozen=True, array_like=True):
     epoch: int
     checkpoint: int
     seconds: float  # that the vault took
+
+
+class _Moving(NamedTuple):
+    order: Transfer
+    size: int
+    rate: int
+    ends_at: float
+    timer: asyncio.TimerHandle
 
 
 class Outfit(NamedTuple):
@@ -109,8 +115,8 @@ class ImitatedHost:
         self._later = asyncio.get_running_loop().call_later
         self._candidates: dict[Ticket, Prepare] = {}
         self._copies: set[tuple[JobId, Checkpoint]] = set()
-        self._proposed: Checkpoint | None = None
-        self._transfers: dict[str, asyncio.TimerHandle] = {}
+        self._proposed: dict[JobId, Checkpoint] = {}
+        self._transfers: dict[str, _Moving] = {}
         self._wake_at = inf
 
     @property
@@ -120,15 +126,17 @@ class ImitatedHost:
     def hello(self) -> Hello:
         self._note("hello", "", 0, 0)
         known = self._memory.known
-        return self._core.hello(self._port, known.generation, known.stamp, time.monotonic())
+        hello = self._core.hello(self._port, known.generation, known.stamp, time.monotonic())
+        return replace(hello, streams=True) if STREAMS else hello
 
     def obey(self, order: JobOrder) -> None:
         if isinstance(order, News):
             self._memory.witness(order.stamp)
-            if self._proposed and order.record and order.record.checkpoint == self._proposed:
-                self._note("save", order.job, self._proposed.epoch, self._proposed.number)
-                self._proposed = None
-        if not isinstance(order, ShareInputs | SetResultRate | AskTail | Export):
+            saved, proposed = order.record and order.record.checkpoint, self._proposed.get(order.job)
+            if proposed and saved == proposed:
+                self._note("save", order.job, proposed.epoch, proposed.number)
+                del self._proposed[order.job]
+        if isinstance(order, events.Order):
             self._tell(order)
 
     def stand_down(self) -> None:
@@ -165,12 +173,22 @@ class ImitatedHost:
             case effects.SendCopy(order) | effects.ReceiveCopy(order):
                 has_base = isinstance(effect, effects.SendCopy) or self._has_copy_of(order.job)
                 size = DELTA_BYTES if has_base and order.checkpoint.number > 1 else STATE_BYTES
-                self._transfers[order.id] = self._later(size / order.rate, self._land, order, size)
-            case effects.CancelTransfer():
-                if transfer := self._transfers.pop(effect.id, None):
-                    transfer.cancel()
+                self._move(order, size, size, order.rate)
+            case effects.SetRate() if moving := self._transfers.get(effect.id):
+                moving.timer.cancel()
+                left = max(0.0, moving.ends_at - time.monotonic()) * moving.rate
+                self._move(moving.order, moving.size, left, effect.rate)
+            case effects.CancelTransfer() if moving := self._transfers.pop(effect.id, None):
+                moving.timer.cancel()
             case effects.DropCopy(job, checkpoint):
                 self._copies.discard((job, checkpoint))
+            case _ if STREAMS and isinstance(effect, effects.PersistCopy):
+                copy = self._keep(effect.job, effect.checkpoint, DELTA_BYTES)
+                self._later(SEAL_SECONDS, self._tell, events.Persisted(effect.job, effect.checkpoint, copy))
+
+    def _move(self, order: Transfer, size: int, left: float, rate: int) -> None:
+        timer = self._later(left / rate, self._land, order, size)
+        self._transfers[order.id] = _Moving(order, size, rate, time.monotonic() + left / rate, timer)
 
     def _start(self, order: Prepare, ticket: Ticket, epoch: int) -> None:
         if order.spec.command in (BRIEF, BROKEN):
@@ -184,23 +202,25 @@ class ImitatedHost:
         return any(kept == job for kept, _ in self._copies)
 
     def _capture(self, order: effects.Capture, output: Output, receipts: tuple[SegmentReceipt, ...]) -> None:
-        checkpoint = self._proposed = Checkpoint(order.epoch, order.number, secrets.token_hex(32))
+        checkpoint = self._proposed[order.job] = Checkpoint(order.epoch, order.number, secrets.token_hex(32))
         changed = DELTA_BYTES if order.base else STATE_BYTES
         proposal = Proposal(
             checkpoint, output, receipts, STATE_BYTES, changed, PAUSE_SECONDS, order.ran_seconds, order.end
         )
-        self._tell(
-            events.Captured(order.job, order.ticket, proposal, self._keep(order.job, checkpoint, changed))
-        )
+        copy = self._keep(order.job, checkpoint, changed, in_memory=STREAMS)
+        self._tell(events.Captured(order.job, order.ticket, proposal, copy))
 
     def _land(self, order: Transfer, size: int) -> None:
         del self._transfers[order.id]
-        copy = self._keep(order.job, order.checkpoint, size) if order.target.name == self._core.name else None
+        copy = None
+        if order.target.name == self._core.name:
+            copy = self._keep(order.job, order.checkpoint, size, in_memory=STREAMS and order.in_memory)
         self._tell(events.TransferEnded(order.job, order.id, None, copy))
 
-    def _keep(self, job: JobId, checkpoint: Checkpoint, added: int) -> events.Copy:
+    def _keep(self, job: JobId, checkpoint: Checkpoint, added: int, in_memory: bool = False) -> events.Copy:
         self._copies.add((job, checkpoint))
-        return events.Copy(checkpoint, STATE_BYTES, added)
+        copy = events.Copy(checkpoint, STATE_BYTES, added)
+        return replace(copy, size=0, added=0, in_memory=True) if in_memory else copy
 
     def _note(self, kind: Kind, job: JobId, epoch: int, checkpoint: int, seconds: float = 0.0) -> None:
         sighting = Sighting(kind, time.time(), self._core.name, job, epoch, checkpoint, seconds)
@@ -212,16 +232,16 @@ def imitate(kind: type[ImitatedHost], labs: Sequence[LabOrder], folder: Path, lo
     gc.disable()  # one pass over thousands of hosts would delay all their beats at once
     folder.mkdir()
     logging.basicConfig(filename=folder / "hosts.log")
-    enrolled = [(lab, _enrol(lab, folder)) for lab in labs]
+    enrolled = [(lab, enrol(lab, folder)) for lab in labs]
     with log.open("ab", buffering=0) as file:
         uvloop.run(_run(kind, enrolled, folder, file))
 
 
-def _enrol(lab: LabOrder, folder: Path) -> dict[HostName, Credentials]:
+def enrol(lab: LabOrder, folder: Path) -> dict[HostName, Credentials]:
     token, authority = JoinToken.decode(lab.token), folder / "ca.pem"
     authority.write_text(token.authority_pem)
 
-    def enrol(name: HostName) -> Credentials:
+    def one(name: HostName) -> Credentials:
         key, pem = new_key(), folder / f"{name}.pem"
         request = msgspec.json.encode(EnrolRequest(name, public_key_of(key)))
         answer = msgspec.json.decode(transport.request("POST", ENROL_PATH, request).body, type=Enrolled)
@@ -231,7 +251,7 @@ def _enrol(lab: LabOrder, folder: Path) -> dict[HostName, Credentials]:
     names = [f"{lab.name}-host{number}" for number in range(1, lab.hosts + 1)]
     transport = Transport(ClientConfig(token.brokers, token.secret, token.authority_pem))
     with closing(transport), ThreadPoolExecutor(ENROLMENTS_AT_ONCE) as threads:
-        return dict(zip(names, threads.map(enrol, names), strict=True))
+        return dict(zip(names, threads.map(one, names), strict=True))
 
 
 async def _run(
@@ -247,9 +267,9 @@ async def _run(
             port, brokers = listener.sockets[0].getsockname()[1], JoinToken.decode(lab.token).brokers
             for index, (name, credentials) in enumerate(members.items()):
                 labels = (RARE_LABEL,) if lab.has_rare_host and index == 0 else ()
-                core = HostCore(
-                    name, secrets.token_hex(8), Offer(1, LENT, "x86_64", labels), time.monotonic()
-                )
+                slots = 1 if labels else lab.slots
+                offer = Offer(slots, Resources(slots * 2 * GIB, slots * 50 * GIB, slots), "x86_64", labels)
+                core = HostCore(name, secrets.token_hex(8), offer, time.monotonic())
                 http = await stack.enter_async_context(client_session(client_context(credentials), lab.ip))
                 memory = Memory(folder / name)
                 memory.accept(Welcome(0, (lab.controller,), brokers))

@@ -83,12 +83,18 @@ class Bench:
             for share in (ends[index::USER_PROCESSES] for index in range(USER_PROCESSES))
         ]
         terms, waits = self._terms(), defaultdict[str, list[float]](list)
-        with ProcessPoolExecutor(USER_PROCESSES, multiprocessing.get_context("spawn")) as processes:
+        followed = self._jobs[len(ends) :][: options.followers]
+        with ProcessPoolExecutor(2 * USER_PROCESSES, multiprocessing.get_context("spawn")) as processes:
+            following = [
+                processes.submit(audience.follow, client_file, share, start, options.seconds)
+                for index in range(USER_PROCESSES)
+                if (share := followed[index::USER_PROCESSES])
+            ]
             answers = processes.map(audience.attend, parts)
             durable.write_file(self._pool.path / SIGNAL_FILE, str(start).encode())
             time.sleep(max(0.0, start - time.time()))
             self._show_servers(options.seconds)
-            for answer in answers:
+            for answer in (*answers, *(each.result() for each in following)):
                 for name, seconds in answer.items():
                     waits[name] += seconds
         gave_up = len(waits.pop(audience.GAVE_UP, []))
@@ -167,14 +173,15 @@ def main() -> None:
     parser.add_argument("--saves", type=float, default=400, help="a second")
     parser.add_argument("--ends", type=float, default=40, help="a second")
     parser.add_argument("--polls", type=float, default=200, help="a second")
+    parser.add_argument("--followers", type=int, default=0, help="of the output of jobs that do not end")
     parser.add_argument("--array", type=int, default=20, help="new jobs that share one upload of inputs")
     parser.add_argument("--pause", type=float, default=0, help="seconds")
     parser.add_argument("--segments", type=int, default=65, help="of output, behind each job that ends")
     parser.add_argument("--seconds", type=float, default=25)
     parser.add_argument("--imitators", type=int, default=6, help="processes for the hosts")
     options = parser.parse_args()
-    if options.ends * options.seconds > options.jobs:
-        parser.error("more jobs would end than there are: raise --jobs, or lower --seconds")
+    if options.ends * options.seconds + options.followers > options.jobs:
+        parser.error("more jobs would end or be followed than there are: raise --jobs, or lower --seconds")
     campuses = labs_of(int(options.jobs * HOSTS_A_JOB))
     with local_pool(empty_fleet(campuses), brokers=3) as pool:
         crowd = Crowd(pool, campuses, options.imitators)
