@@ -19,7 +19,7 @@ WAIT = 'printf x >&"$TIDEPOOL_FD"; read -r _ <&"$TIDEPOOL_FD"'
 UNDER_HIDEPID = """
 import asyncio, concurrent.futures.thread, ctypes, os, pathlib, shutil, subprocess, sys
 from tests.runtime.test_command_lines import at_safe_point, doctor
-from tidepool.host.runtime import bubblewrap
+from tidepool.host.runtime import own_files
 
 async def main():
     sandbox = await at_safe_point(pathlib.Path("/mnt"), "private")
@@ -28,8 +28,8 @@ async def main():
     await sandbox.resume()
     print((await sandbox.next_event()).exit_code)
 
-shutil.copytree(bubblewrap.files("tidepool"), "/mnt/tidepool")
-bubblewrap.files = lambda package: pathlib.Path("/mnt", *package.split("."))
+shutil.copytree(own_files.files("tidepool"), "/mnt/tidepool")
+own_files.files = lambda package: pathlib.Path("/mnt", *package.split("."))
 os.setgroups([]); os.setgid(4242); os.setuid(4242)
 ctypes.CDLL(None).prctl(4, 1)  # dumpable, as after an exec
 asyncio.run(main())

@@ -190,7 +190,8 @@ UNTRACED = {
     "a debugger": "if not (child := os.fork()): libc.ptrace(0, 0, 0, 0); os.execlp('true', 'true')\n"
     "print(os.WIFSTOPPED(os.waitpid(child, 0)[1]))",
     "io_uring": "print(libc.syscall(425, 4, ctypes.create_string_buffer(120)) > 0)",
-    "a filter": "print([line for line in open('/proc/self/status') if line.startswith('Seccomp')])",
+    # A seccomp filter turns these defences on in some kernels, unless it asks otherwise. They slow all code.
+    "speculation": "print([line for line in open('/proc/self/status') if line.startswith('Speculation')])",
 }
 
 

@@ -30,7 +30,7 @@ async def test_a_job_sees_only_software_and_its_own_files(start, tmp_path):
     settings = {path.name for pattern in bubblewrap.SETTINGS for path in Path("/etc").glob(pattern)}
     assert seen - settings <= {
         *("bin", "dev", "etc", "proc", "run", "sbin", "sys", "tmp", "usr", "work", "tidepool"),
-        *("alternatives", "group", "hosts", "ld.so.cache", "passwd"),
+        *("alternatives", "group", "hosts", "ld.so.cache", "passwd", "tidepool-files"),
     }
 
 

@@ -1,12 +1,14 @@
 """What a job can see: the layout of a sandbox, its environment, and the command that builds it."""
 
-import marshal
+import fnmatch
 import os
-from importlib.resources import files
+import re
+from contextlib import ExitStack
 from pathlib import Path
 
+from tidepool import linux
 from tidepool.checkpoint.tree import remove_tree
-from tidepool.host.runtime import looks, machine
+from tidepool.host.runtime import looks, machine, own_files, stage
 from tidepool.host.runtime.folders import hand_over
 from tidepool.host.runtime.interface import Launch
 from tidepool.model.job_paths import (
@@ -14,6 +16,7 @@ from tidepool.model.job_paths import (
     BACKGROUND_PATH,
     BACKGROUND_REPORTS,
     DATA,
+    EMPTY_FILE,
     OFFER_DESCRIPTOR,
     OFFER_PATH,
     OWN_SOFTWARE,
@@ -31,14 +34,11 @@ MAX_PROCESSES = 1024  # threads count too
 JOB_USER = 65533  # when the agent is root: Debian leaves it unassigned, while daemons share `nobody`
 
 CONTROL = "/run/tidepool"
+OWN_FILES = "/run/tidepool-files"  # in memory, where files are far cheaper to make than on the disk
 LOOKS = f"{CONTROL}/{looks.FOLDER}"
 # Debian keeps parts of these programs in /etc, and they fail without them.
 SETTINGS = ("java-*-openjdk", "R", "matplotlibrc", "fonts", "openmpi")
-_ETC = {
-    "passwd": "job:x:1000:1000:Tidepool job:/tmp:/bin/sh\n",
-    "group": "job:x:1000:\n",
-    "hosts": "",  # written at each start
-}
+_SETTING = re.compile("|".join(map(fnmatch.translate, SETTINGS)))
 # `Run` leaves the terminal before bubblewrap starts. `--new-session` would start a second session, whose
 # share of the CPU the agent has not lowered.
 _ISOLATION = (
@@ -46,14 +46,6 @@ _ISOLATION = (
     *("--uid", "1000", "--gid", "1000", "--die-with-parent", "--as-pid-1"),
 )
 _STDBUF_LIBRARIES = ("/usr/lib/coreutils/libstdbuf.so", "/usr/libexec/coreutils/libstdbuf.so")
-_INIT = "tidepool.host.runtime.init"
-_RUN_INIT = f"import sys; sys.path.append('{CONTROL}/init'); from {_INIT}.main import main; main()"
-# Once it has dropped root, bubblewrap cannot reach under the agent's 0700 folder.
-_STAGE = Path("/mnt")
-_MOUNT_ON_STAGE = (
-    'stage=$1; shift; while [ "$1" != -- ]; do mount --bind "$1" "$stage/$2" || exit; shift 2; done; '
-    f'mount --rbind "$stage" {_STAGE} && shift && exec "$@"'
-)
 
 
 def due_path(launch: Launch) -> Path:
@@ -99,15 +91,85 @@ def _unbuffered() -> dict[str, str]:
 def prepare(launch: Launch) -> None:
     """Fills the scratch folder with all that the sandbox mounts from it."""
     remove_tree(launch.scratch)
-    for name in ("tmp", "shm", "work"):
-        (launch.scratch / name).mkdir(parents=True)
-    for number, shown in enumerate(_read_only(launch).values()):
-        mount_point = launch.scratch / f"read-only{number}"
-        mount_point.mkdir() if shown.is_dir() else mount_point.touch()
-    (launch.scratch / "control" / looks.FOLDER).mkdir(parents=True)  # to mount it on
+    control = launch.scratch / "control"
+    for folder in (launch.scratch / "tmp", launch.scratch / "shm", control, control / looks.FOLDER):
+        folder.mkdir(parents=True)
+    if os.geteuid() == 0:
+        for name, shown in zip(_staged_names(launch), _shown(launch).values(), strict=True):
+            (launch.scratch / name).mkdir() if shown.is_dir() else (launch.scratch / name).touch()
     give_to_jobs(looks.make(launch.scratch, CONTROL))
-    package = f"{_site_packages()}/tidepool"
-    order = (
+    for name in ("bin", "lib"):
+        (control / name).symlink_to(f"{OWN_FILES}/{name}")
+    for name, content in ({EMPTY_FILE: b""} | launch.control_files).items():  # TIDEPOOL_DUE leads to that
+        (control / name).parent.mkdir(parents=True, exist_ok=True)
+        (control / name).write_bytes(content)
+    give_to_jobs(launch.scratch)
+    give_to_jobs(launch.directory)
+
+
+def give_to_jobs(folder: Path) -> None:
+    if os.geteuid() == 0:
+        hand_over(folder, JOB_USER)
+
+
+class Command(ExitStack):
+    """Making one blocks. Leave its block once bubblewrap has ended.
+
+    Each program in the chain executes the next, so that bubblewrap is the agent's own child.
+    Every user of the host can read a command line, so what tells of the job goes by descriptors.
+    """
+
+    def __init__(self, bwrap: str, launch: Launch, job_ends: list[int]) -> None:
+        super().__init__()
+        self.descriptors = list(job_ends)  # to pass on
+        self._passed = self.enter_context(ExitStack())
+        with ExitStack() as on_failure:
+            on_failure.callback(self.close)
+            self.words = self._build(bwrap, launch, job_ends)
+            on_failure.pop_all()
+
+    def has_started(self) -> None:
+        self._passed.close()
+
+    def _build(self, bwrap: str, launch: Launch, job_ends: list[int]) -> list[str]:
+        name, scratch, shown, chain = machine.new_name(), launch.scratch.absolute(), _shown(launch), []
+        if os.geteuid() == 0:
+            staged = dict(zip(_staged_names(launch), shown.values(), strict=True))
+            self.callback(os.close, namespace := stage.make(scratch, staged))
+            scratch, shown = stage.STAGE, dict(zip(shown, map(stage.STAGE.joinpath, staged), strict=True))
+            chain = ["nsenter", f"--mount=/proc/{os.getpid()}/fd/{namespace}", *_as_job_user(launch.devices)]
+        options = _mounts(scratch, shown, launch.devices)
+        for path, content in _small_files(launch, name).items():
+            how = "--ro-bind-data" if path.startswith("/proc/") else "--file"
+            options += ["--perms", "755" if path.endswith("/tee") else "644", how, self._pass(content), path]
+        options += [
+            "--remount-ro",
+            "/dev",
+            "--remount-ro",
+            "/",
+        ]  # or they would be memory that no limit counts
+        packed = self._pass(b"".join(os.fsencode(word) + b"\0" for word in options))
+        order = self._pass(own_files.init_with(_order(launch), PYTHON, bool(launch.spec.restart_files)))
+        init = [PYTHON, "-I", "-S", "-c", own_files.RUN_INIT, order, *map(str, job_ends)]
+        return [*chain, bwrap, *_ISOLATION, "--hostname", name, "--args", packed, *init]
+
+    def _pass(self, content: bytes) -> str:
+        self._passed.callback(os.close, file := linux.memfd_create("tidepool"))
+        os.pwrite(file, content, 0)
+        self.descriptors.append(file)
+        return str(file)
+
+
+def _as_job_user(devices: tuple[Path, ...]) -> list[str]:
+    """The rest of a command line for `nsenter`."""
+    if groups := ",".join(str(group) for device in devices if (group := device.stat().st_gid)):
+        return ["setpriv", f"--reuid={JOB_USER}", f"--regid={JOB_USER}", f"--groups={groups}"]
+    return [f"--setuid={JOB_USER}", f"--setgid={JOB_USER}"]
+
+
+def _order(launch: Launch) -> tuple[object, ...]:
+    """The arguments of process 1's `main`."""
+    return (
         list(launch.spec.command),
         environment(launch),
         MAX_PROCESSES,
@@ -117,92 +179,47 @@ def prepare(launch: Launch) -> None:
         pattern_of(launch.spec.restart_files),
         NICE_RANGE if launch.gives_way else 0,
     )
-    contents = {
-        "order": marshal.dumps(order, 4),  # a format that every Python 3 reads without an import
-        "empty": b"",  # what TIDEPOOL_DUE leads to
-        "bin/tee": (files("tidepool.host.runtime") / "safe_points/tee.sh").read_bytes(),
+
+
+def _small_files(launch: Launch, host_name: str) -> dict[str, bytes]:
+    package = f"{OWN_FILES}/{_site_packages()}/tidepool"
+    return {
+        "/etc/passwd": b"job:x:1000:1000:Tidepool job:/tmp:/bin/sh\n",
+        "/etc/group": b"job:x:1000:\n",
+        "/etc/hosts": f"127.0.0.1 localhost {host_name} tidepool\n::1 localhost\n".encode(),
+        f"{OWN_FILES}/bin/tee": own_files.read("tidepool.host.runtime", "safe_points/tee.sh"),
         f"{package}/__init__.py": b"",
-        f"{package}/guest.py": (files("tidepool") / "guest.py").read_bytes(),
-    } | {name: text.encode() for name, text in _ETC.items()}
-    contents |= {f"machine{path}": text.encode() for path, text in machine.files(launch.limits).items()}
-    contents |= {f"init/{name}": source for name, source in init_sources().items()}
-    for name, content in (contents | launch.control_files).items():
-        path = launch.scratch / "control" / name
-        path.parent.mkdir(parents=True, exist_ok=True)
-        path.write_bytes(content)
-    (launch.scratch / "control/bin/tee").chmod(0o755)
-    give_to_jobs(launch.scratch)
-    give_to_jobs(launch.directory)
+        f"{package}/guest.py": own_files.read("tidepool", "guest.py"),
+    } | {path: text.encode() for path, text in machine.files(launch.limits).items()}
 
 
-def init_sources() -> dict[str, bytes]:
-    sources = (source for source in files(_INIT).iterdir() if source.name.endswith(".py"))
-    return {f"{_INIT.replace('.', '/')}/{source.name}": source.read_bytes() for source in sources}
-
-
-def give_to_jobs(folder: Path) -> None:
-    if os.geteuid() == 0:
-        hand_over(folder, JOB_USER)
-
-
-def command(bwrap: str, launch: Launch, descriptors: list[int], options: int) -> list[str]:
-    """Each program in the chain executes the next, so that bubblewrap is the agent's own child.
-
-    Every user of the host can read a command line, so what names the job's data goes in the file `options`.
-    """
-    init = [PYTHON, "-I", "-S", "-c", _RUN_INIT, f"{CONTROL}/order", *map(str, descriptors)]
-    name = machine.new_name()
-    (launch.scratch / "control/hosts").write_text(f"127.0.0.1 localhost {name} tidepool\n::1 localhost\n")
-    sandbox = [bwrap, *_ISOLATION, "--hostname", name, "--args", str(options), *init]
-    directory, scratch = launch.directory.absolute(), launch.scratch.absolute()
-    read_only = _read_only(launch)
-    if os.geteuid() != 0:
-        _write_words(options, _mounts(directory, scratch, read_only, launch.devices))
-        return sandbox
-    groups = ",".join(str(group) for device in launch.devices if (group := device.stat().st_gid))
-    staged = {at: f"read-only{number}" for number, at in enumerate(read_only)}
-    mounts = _mounts(
-        _STAGE / "work", _STAGE, {at: _STAGE / name for at, name in staged.items()}, launch.devices
-    )
-    _write_words(options, mounts)
-    return [
-        *("unshare", "--mount", "sh", "-c", _MOUNT_ON_STAGE, "sh", str(scratch), str(directory), "work"),
-        *(word for at, name in staged.items() for word in (str(read_only[at]), name)),
-        "--",
-        *("setpriv", f"--reuid={JOB_USER}", f"--regid={JOB_USER}"),
-        f"--groups={groups}" if groups else "--clear-groups",
-        *sandbox,
-    ]
-
-
-def _write_words(descriptor: int, words: list[str]) -> None:
-    os.pwrite(descriptor, b"".join(os.fsencode(word) + b"\0" for word in words), 0)
-
-
-def _read_only(launch: Launch) -> dict[str, Path]:
-    """The job's software and data, by where it sees them."""
-    sources = {OWN_SOFTWARE: launch.software} | {f"{DATA}/{name}": path for name, path in launch.data.items()}
+def _shown(launch: Launch) -> dict[str, Path]:
+    """The job's directory, software and data, by where it sees them."""
+    sources = {WORK: launch.directory, OWN_SOFTWARE: launch.software}
+    sources |= {f"{DATA}/{name}": path for name, path in launch.data.items()}
     return {at: source.absolute() for at, source in sources.items() if source}
 
 
-def _mounts(
-    directory: Path, scratch: Path, read_only: dict[str, Path], devices: tuple[Path, ...]
-) -> list[str]:
-    arguments = [word for at, source in read_only.items() for word in ("--ro-bind", str(source), at)]
-    settings = sorted(str(path) for pattern in SETTINGS for path in Path("/etc").glob(pattern))
-    for path in (*SOFTWARE, *settings):
-        arguments += ["--ro-bind-try", path, path]
-    for name in _ETC:
-        arguments += ["--ro-bind", f"{scratch}/control/{name}", f"/etc/{name}"]
+def _staged_names(launch: Launch) -> list[str]:
+    return [f"shown{number}" for number in range(len(_shown(launch)))]
+
+
+def _mounts(scratch: Path, shown: dict[str, Path], devices: tuple[Path, ...]) -> list[str]:
+    words = []
+    for at, source in shown.items():
+        words += ["--bind" if at == WORK else "--ro-bind", str(source), at]
+    for path in (*SOFTWARE, *sorted(f"/etc/{name}" for name in os.listdir("/etc") if _SETTING.match(name))):
+        if os.path.islink(path) and (target := os.readlink(path)).startswith("usr/"):
+            words += ["--symlink", target, path]  # far cheaper than a mount
+        elif os.path.exists(path):
+            words += ["--ro-bind-try", path, path]
     return [
-        *arguments,
+        *words,
         *("--proc", "/proc", "--dev", "/dev", "--ro-bind", f"{scratch}/control", CONTROL),
         *("--bind", f"{scratch}/{looks.FOLDER}", LOOKS),
-        *(word for at in machine.MOUNTS for word in ("--ro-bind", f"{scratch}/control/machine{at}", at)),
         *("--bind", f"{scratch}/tmp", TMP, "--bind", f"{scratch}/shm", SHARED_MEMORY),
         *(word for device in map(str, devices) for word in ("--dev-bind", device, device)),
-        *("--bind", str(directory), WORK, "--chdir", "/"),
-        *("--remount-ro", "/dev", "--remount-ro", "/"),  # or they would be memory that no limit counts
+        *("--chdir", "/"),
     ]
 
 

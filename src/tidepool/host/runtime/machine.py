@@ -12,6 +12,7 @@ import secrets
 import subprocess
 import time
 from contextlib import ExitStack
+from functools import cache
 from pathlib import Path
 
 from tidepool.model.spec import Resources
@@ -19,7 +20,6 @@ from tidepool.model.spec import Resources
 log = logging.getLogger(__name__)
 
 CPUS = "/sys/devices/system/cpu"
-MOUNTS = ("/sys", "/proc/cpuinfo", "/proc/meminfo", "/proc/stat")
 HEAP_PERCENT = 70  # of the job's memory; a runtime needs the rest for its code, stacks and buffers
 _COUNTS_OF_CORES = (
     *("TIDEPOOL_CORES", "OMP_NUM_THREADS", "GOMAXPROCS", "PYTHON_CPU_COUNT", "NUMBA_NUM_THREADS"),
@@ -92,6 +92,7 @@ def _stat(cores: int) -> str:
     return "".join(f"cpu{number}{idle}" for number in (" ", *range(cores))) + counts
 
 
+@cache
 def _cpuinfo(cores: int) -> str:
     """The host's first processor, once for each core."""
     with open("/proc/cpuinfo") as file:

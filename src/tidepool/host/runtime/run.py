@@ -27,7 +27,7 @@ _libc = ctypes.CDLL(None)
 
 
 class Run:
-    def __init__(self, bwrap: str, launch: Launch, descriptors: list[int], cgroup: JobCgroup | None) -> None:
+    def __init__(self, command: bubblewrap.Command, launch: Launch, cgroup: JobCgroup | None) -> None:
         self.init: int | None = None  # the pid of the sandbox's process 1, while it lives
         self._launch = launch
         self._cgroup = cgroup
@@ -38,17 +38,18 @@ class Run:
         self._unfinished = ""
         self._reports, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self._reports.setblocking(False)
-        with theirs, open(linux.memfd_create("options"), "rb", buffering=0) as options:
+        with theirs:
             self._process = subprocess.Popen(  # asyncio's would fork the whole agent
-                bubblewrap.command(bwrap, launch, descriptors, options.fileno()),
+                command.words,
                 stdin=theirs.fileno(),
                 stdout=subprocess.DEVNULL,
                 stderr=subprocess.PIPE,
-                pass_fds=[*descriptors, options.fileno()],
+                pass_fds=command.descriptors,
                 env={"PATH": bubblewrap.SYSTEM_PATH},
                 cwd="/",
                 start_new_session=True,
             )
+        command.has_started()
 
     async def wait(self) -> Outcome:
         """Lets the job start, and returns once the sandbox is empty."""

@@ -202,8 +202,12 @@ class ProcessSandbox:
             )
             self._signalled = False
             self._show_due()
-            self._run = Run(self._bwrap, self._launch, channels.job_ends + gate.job_ends, self._cgroup)
-            outcome = await self._watch(self._run)
+            job_ends = channels.job_ends + gate.job_ends
+            with await asyncio.to_thread(bubblewrap.Command, self._bwrap, self._launch, job_ends) as command:
+                if self._verdict:
+                    return self._verdict
+                self._run = Run(command, self._launch, self._cgroup)
+                outcome = await self._watch(self._run)
         finally:
             delay.cancel()
             closing = [each.close for each in (self._gate, channels) if each]

@@ -7,19 +7,20 @@ A shutdown signals it along with the rest, and an out-of-memory killer picks it 
 The job cannot kill it, or pass for a sender outside the sandbox.
 """
 
-import marshal
 import os
 import resource
-import signal
 import sys
 
 from tidepool.host.runtime.init import seccomp
 from tidepool.host.runtime.init.allocations import Allocations
 from tidepool.host.runtime.init.exits import Exits
 
-TYPE_CHECKING = False  # importing `typing` would slow every start
+TYPE_CHECKING = False  # importing `typing` would slow every start, and so would the enums of `signal`
 if TYPE_CHECKING:
+    import signal
     from collections.abc import Callable
+else:
+    import _signal as signal
 
 TERMINATIONS = {signal.SIGHUP, signal.SIGINT, signal.SIGQUIT, signal.SIGTERM}
 FINISH = signal.SIGUSR1  # from the agent, once it has let the job's filters finish
@@ -133,7 +134,7 @@ def has_children() -> bool:
     return True
 
 
-def is_from_outside(info: signal.struct_siginfo) -> bool:
+def is_from_outside(info: "signal.struct_siginfo") -> bool:
     """A sender outside the sandbox has no pid in it."""
     return info.si_signo in TERMINATIONS and info.si_pid == 0
 
@@ -173,9 +174,16 @@ def hand_on_tee_logs(is_restarting: bool) -> None:
         pass
 
 
-def main() -> None:
-    with open(sys.argv[1], "rb") as file:
-        command, environment, max_processes, memory, disk, oom_score, restart_files, nice = marshal.load(file)
+def main(
+    command: list[str],
+    environment: dict[str, str],
+    max_processes: int,
+    memory: int,
+    disk: int,
+    oom_score: int,
+    restart_files: bytes,
+    nice: int,
+) -> None:
     confine(max_processes, memory)
     report("ready")
     if not os.read(0, 1):

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import msgspec
 
-from tidepool.host.runtime import bubblewrap
+from tidepool.host.runtime import bubblewrap, own_files
 from tidepool.host.runtime.interface import Launch, OutputPositions, SafePoint, Sandbox
 from tidepool.host.runtime.vm import qemu
 from tidepool.image.layout import SOFTWARE_DRIVE
@@ -85,7 +85,7 @@ def monitors_launch(launch: Launch, salvage: bool = False, command: list[str] | 
         ),
         "orders/tidepool/python/tidepool/__init__.py": b"",
         "orders/tidepool/python/tidepool/guest.py": (files("tidepool") / "guest.py").read_bytes(),
-    } | {f"orders/tidepool/python/{name}": source for name, source in bubblewrap.init_sources().items()}
+    } | {f"orders/tidepool/python/{name}": source for name, source in own_files.init_sources().items()}
     monitor = (f"{bubblewrap.CONTROL}/monitor.py", f"{bubblewrap.CONTROL}/monitor.json")
     return dataclasses.replace(
         launch,
