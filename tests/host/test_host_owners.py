@@ -72,6 +72,16 @@ def test_only_a_person_at_work_is_use(machine, sessions, in_use):
     assert machine.senses.in_use() is in_use
 
 
+def test_logind_is_not_asked_again_until_the_sessions_change_unless_a_person_has_one(machine):
+    for session, is_calm in (("user active yes", False), ("greeter active no", True)):
+        machine.log_in(session)
+        os.utime(machine.root / "run/systemd/sessions", (1, 1))
+        assert (machine.senses.in_use(), machine.senses.on_battery()) == (False, False)
+        assert machine.senses.is_calm() is is_calm
+    machine.log_in("greeter active no", "user active no")
+    assert not machine.senses.is_calm() and machine.senses.in_use()
+
+
 def test_a_failing_logind_is_not_taken_for_idle(machine):
     machine.log_in("user active yes")
     machine.write("bin/loginctl", "#!/bin/sh\nexit 1\n")

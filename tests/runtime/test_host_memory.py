@@ -68,6 +68,21 @@ async def test_a_killer_is_found_by_its_name_unless_it_is_a_job(start, set_free,
         assert host_memory.find_killer() == Killer(30, 10)
 
 
+def test_a_look_for_fear_of_the_hosts_memory_is_skipped_only_while_none_is_taken(set_free, tmp_path):
+    spec = JobSpec(("true",))
+    watch = Watch(
+        "bwrap", Launch("j", 0, 1, 0, spec, spec.needs, *(tmp_path / name for name in "wsoe")), None
+    )
+    watch._began, watch._next_search = watch._began - 999, 9999
+    set_free(20, 100)
+    assert watch.check([1 << 22]) is None and watch.can_skip()
+    set_free(19, 100)
+    assert not watch.can_skip()
+    set_free(20, 100)
+    watch._began -= 10
+    assert not watch.can_skip()
+
+
 def test_an_old_job_is_looked_at_seldom_but_before_it_could_fill_the_host(set_free, tmp_path, monkeypatch):
     monkeypatch.setattr(host_memory, "find_killer", lambda: None)
     spec = JobSpec(("true",))

@@ -35,6 +35,7 @@ from tidepool.host.runtime import cgroups
 from tidepool.host.runtime.choice import Runtimes
 from tidepool.host.runtime.host_disk import HostDisk
 from tidepool.host.runtime.interface import Runtime
+from tidepool.host.runtime.space import RESERVE_BYTES
 from tidepool.host.store_adapter import verify_what_is_left
 from tidepool.host.tasks import in_thread
 from tidepool.model.errors import TidepoolError
@@ -45,8 +46,9 @@ from tidepool.node.renewal import NodeTls
 log = logging.getLogger(__name__)
 
 PROBE_AGAIN_SECONDS = 30.0
-MEASURE_DISK_SECONDS = 5.0
-MEASURE_SHORT_DISK_SECONDS = 1.0
+LEAST_MEASURE_SECONDS = 1.0  # after a change
+MEASURE_DISK_SECONDS = 10.0
+MEASURE_SHORT_DISK_SECONDS = 4.0
 THREADS = 64  # made only when needed; so many that a paused job does not queue behind transfers
 
 
@@ -131,12 +133,16 @@ async def _serve(folder: Folder, tls: NodeTls, agent: Agent, meter: WriteMeter, 
 
 async def _keep_measuring(agent: Agent, disk: HostDisk, lent: int) -> None:
     """A job that is placed on old news is caught by the disk's own guard."""
+    gap, told = LEAST_MEASURE_SECONDS, (-RESERVE_BYTES, 0)
     while True:
-        usable = 0
         with suppress(OSError):
             usable, overcommitted = disk.usable(agent.adapter.store.used())
-            agent.tell(events.DiskMeasured(usable, overcommitted))
-        await asyncio.sleep(MEASURE_DISK_SECONDS if usable >= lent else MEASURE_SHORT_DISK_SECONDS)
+            now = min(usable, 2 * lent), overcommitted
+            if abs(now[0] - told[0]) >= RESERVE_BYTES / 4 or now[1] != told[1]:
+                agent.tell(events.DiskMeasured(*now))
+                gap, told = LEAST_MEASURE_SECONDS, now
+        await asyncio.sleep(gap)
+        gap = min(2 * gap, MEASURE_DISK_SECONDS if told[0] >= lent else MEASURE_SHORT_DISK_SECONDS)
 
 
 async def _keep_probing(agent: Agent, runtime: Runtime, work: Path, problem: str) -> None:

@@ -6,12 +6,15 @@ import gc
 import mmap
 import os
 import re
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
 TRIM_EVERY_SECONDS = 10.0
+WORK_SECONDS = 0.02  # of CPU in a turn. Heartbeats alone take less, and leave nothing to collect.
+MOST_TURNS = 12
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 _OWN_MAPPING_BYTES = 4 * 2**20 + 2**16  # just above the buffers that saves use again and again
 # In /proc/self/smaps: a read-only part of a library, none of whose pages the loader has changed.
@@ -38,12 +41,16 @@ def use_one_heap() -> None:
 async def keep_trimmed(is_busy: Callable[[], bool]) -> None:
     gc.freeze()  # so that a collection need not visit all that was imported
     always_used = await asyncio.to_thread(library_mappings)
-    unused, idle_turns = set[Mapping](), 0
+    unused, idle_turns, turns_since = set[Mapping](), 0, MOST_TURNS
     while True:
+        before = time.process_time()
         await asyncio.sleep(TRIM_EVERY_SECONDS)
-        gc.collect()  # closed connections' buffers are in cycles, which an idle agent would never collect
-        await asyncio.to_thread(_libc.malloc_trim, 0)
         idle_turns = 0 if is_busy() else idle_turns + 1
+        turns_since += 1
+        if time.process_time() - before > WORK_SECONDS or idle_turns == 1 or turns_since >= MOST_TURNS:
+            gc.collect()  # closed connections' buffers are in cycles, which an idle agent would never collect
+            await asyncio.to_thread(_libc.malloc_trim, 0)
+            turns_since = 0
         if idle_turns == 1:
             unused = await asyncio.to_thread(library_mappings) - always_used
         elif idle_turns == 2:  # only what is listed twice, as a library that is being loaded still moves

@@ -16,7 +16,7 @@ from tidepool.host.tasks import Tell, in_thread
 log = logging.getLogger(__name__)
 
 LOOK_SECONDS = 0.5
-WAITS_WITHOUT_JOBS = 6  # between two looks, while there is nothing to give back
+WAITS_BETWEEN_LOOKS = 6  # while there is nothing to give back, or a glance shows that nobody has come
 
 
 class Lender:
@@ -45,11 +45,15 @@ class Lender:
             return Look(datetime.now() in hours, senses.on_battery(), senses.in_use(), senses.other_cores())
 
         while True:
-            self._not_idle = idleness.judge(await in_thread(look), time.monotonic())
+            last = await in_thread(look)
+            self._not_idle = idleness.judge(last, time.monotonic())
             self._announce()
-            for _ in range(WAITS_WITHOUT_JOBS):
+            is_light = last.other_cores is not None and last.other_cores <= self._settings.busy_cores
+            for _ in range(WAITS_BETWEEN_LOOKS):
                 await asyncio.sleep(LOOK_SECONDS)
-                if has_jobs() or self._not_idle == UNMEASURED:
+                if self._not_idle == UNMEASURED:
+                    break
+                if has_jobs() and not (is_light and senses.is_calm() and datetime.now() in hours):
                     break
 
     def _announce(self) -> None:

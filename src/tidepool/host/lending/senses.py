@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import time
 from pathlib import Path
 from typing import NamedTuple
 
@@ -20,6 +21,19 @@ class Senses:
     def __init__(self, root: Path = Path("/")) -> None:
         self._root = root
         self._ticks: _Ticks | None = None
+        self._sessions = str(root / "run/systemd/sessions")
+        self._nobody_since: int | None = None  # the time of that folder, while no session is a person's
+        self._has_battery = True
+
+    def is_calm(self) -> bool:
+        """Whether `in_use` and `on_battery` are sure to say no again. This alone does not block."""
+        return not self._has_battery and self._nobody_since == self._sessions_changed_at()
+
+    def _sessions_changed_at(self) -> int:
+        try:
+            return os.stat(self._sessions).st_mtime_ns  # logind replaces a session's file at each change
+        except OSError:
+            return 0
 
     def on_battery(self) -> bool:
         supplies = [
@@ -29,6 +43,7 @@ class Senses:
         own = [supply for supply in supplies if supply["scope"] != "Device"]  # not a mouse's
         batteries = [supply["status"] for supply in own if supply["type"] in ("Battery", "UPS")]
         plugs = [supply["online"] != "0" for supply in own if supply["type"] in ("Mains", "USB")]
+        self._has_battery = bool(batteries)
         return bool(batteries) and not any(plugs) and ("Discharging" in batteries or "Unknown" in batteries)
 
     def in_use(self) -> bool | None:
@@ -36,8 +51,13 @@ class Senses:
 
         Its hint for the whole machine will not do: a login screen or a cron job can keep that busy for ever.
         """
+        if (changed_at := self._sessions_changed_at()) == self._nobody_since:
+            return False
+        # Two changes in one tick of the clock get the same time.
+        settled_at, self._nobody_since = changed_at if time.time() > changed_at / 1e9 + 1 else None, None
         sessions = [path.name for path in self._root.glob("run/systemd/sessions/*") if path.name.isalnum()]
         if not sessions:
+            self._nobody_since = settled_at
             return False
         question = ["show-session", "-pClass", "-pState", "-pIdleHint", *sessions]
         try:
@@ -49,6 +69,7 @@ class Senses:
             )
         except (OSError, subprocess.SubprocessError):
             return None
+        self._nobody_since = None if "Class=user" in answer else settled_at
         return any(_is_at_work(session.split()) for session in answer.split("\n\n"))
 
     def other_cores(self) -> float | None:

@@ -19,7 +19,7 @@ log = logging.getLogger(__name__)
 
 WRITES_FILE = "written.json"
 COUNT_SECONDS = 1.0
-UNLIMITED_COUNT_SECONDS = 10.0  # the figure is then only for the owner to read
+UNLIMITED_COUNT_SECONDS = 30.0  # the figure is then only for the owner to read
 FORGETTABLE_FRACTION = 100  # of the limit, which a crash may lose; recording every count would wear the disk
 MOST_FORGETTABLE_BYTES = 64 << 20
 

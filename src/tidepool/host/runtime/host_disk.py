@@ -12,15 +12,15 @@ A job that ran while either did not hold is lost, and nothing that it did since 
 """
 
 import asyncio
+import os
 import threading
 import time
-from contextlib import suppress
 from math import inf
 from pathlib import Path
 
 from tidepool.host.runtime import usage
 from tidepool.host.runtime.interface import Launch, OutputPositions, SafePoint, Sandbox
-from tidepool.host.runtime.space import Allocated, Space
+from tidepool.host.runtime.space import RESERVE_INODES, Allocated, Space
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.spec import GIB, Resources
 from tidepool.model.units import format_size
@@ -29,6 +29,7 @@ FASTEST_FILL_BYTES_A_SECOND = 100 * GIB  # ten times any disk's writes; `falloca
 FASTEST_MEMORY_FILL_BYTES_A_SECOND = 20 * GIB  # there even `fallocate` must find each page
 FASTEST_INODES_A_SECOND = 2_000_000
 SAMPLE_SECONDS = (0.002, 2.0)  # least and most
+STEADY_SHARE = 1 / 32
 RECHECK_SECONDS = 0.25  # after a false alarm
 OVERCOMMIT_PAUSE_SECONDS = 10.0  # after a loss, doubled for each further one
 MOST_OVERCOMMIT_HEADROOM = GIB
@@ -58,7 +59,7 @@ class HostDisk:
         self._overcommit_at = 0.0
         self._overcommit_pause = OVERCOMMIT_PAUSE_SECONDS
         self._guarded: frozenset[GuardedSandbox] = frozenset()  # replaced whole, as the thread reads it
-        self._stop_sampling = threading.Event()
+        self._sampler_lock, self._is_sampling = threading.Lock(), False
         self._allocated: Allocated | None = None
         self._latest = (0, 0)  # a mark of `_allocated`, and what could be taken just after it
 
@@ -73,17 +74,15 @@ class HostDisk:
 
     def guard(self, sandbox: Sandbox, launch: Launch) -> Sandbox:
         guarded = GuardedSandbox(self, sandbox, launch)
-        was_idle, self._guarded = not self._guarded, self._guarded | {guarded}
-        if was_idle:
-            self._allocated = None
-            self._stop_sampling = threading.Event()
-            threading.Thread(target=self._keep_sampling, args=(self._stop_sampling,), daemon=True).start()
+        with self._sampler_lock:
+            self._guarded |= {guarded}
+            if not self._is_sampling:
+                self._is_sampling, self._allocated = True, None
+                threading.Thread(target=self._keep_sampling, name="host-disk", daemon=True).start()
         return guarded
 
     def release(self, guarded: "GuardedSandbox") -> None:
         self._guarded -= {guarded}
-        if not self._guarded:
-            self._stop_sampling.set()
 
     def check(self, guarded: "GuardedSandbox") -> Outcome | None:
         """It blocks. The job's own limit comes first, as passing it may be what filled the disk."""
@@ -133,17 +132,42 @@ class HostDisk:
                 each.saw_full_disk = True
         return space
 
-    def _keep_sampling(self, stop: threading.Event) -> None:
-        (least, most), gap = SAMPLE_SECONDS, 0.0
-        while not stop.wait(gap):
-            gap = most
-            with suppress(OSError):  # which `check` meets too, and reports
+    def _goes_on_sampling(self) -> bool:
+        with self._sampler_lock:
+            self._is_sampling = bool(self._guarded)
+            return self._is_sampling
+
+    def _keep_sampling(self) -> None:
+        while self._goes_on_sampling():
+            try:
                 space = self._sample()
-                inodes = inf if space.inodes is None else space.inodes / FASTEST_INODES_A_SECOND
-                gap = min(max(min(space.beyond(1) / self._fill_rate, inodes), least), most)
                 for each in self._guarded:
                     if self._is_in_doubt(each, space.free):
                         each.alert()
+                self._sleep_while_steady(space)
+            except OSError:  # which `check` meets too, and reports
+                time.sleep(SAMPLE_SECONDS[1])
+
+    def _sleep_while_steady(self, space: Space) -> None:
+        """Wakes as often as the disk could fill. With cold caches, a bare look is a fraction of a sample."""
+        least, most = SAMPLE_SECONDS
+        inodes = inf if space.inodes is None else space.inodes / FASTEST_INODES_A_SECOND
+        gap = min(max(min(space.beyond(1) / self._fill_rate, inodes), least), most)
+        path, first = os.fspath(self._folder), os.statvfs(self._folder)
+        is_bare = not space.has_quota and not (self._allocated and self._allocated.is_counted)
+        # It has lost at most this share of its margin, so the gap still holds.
+        blocks = (space.free - space.beyond(1) * STEADY_SHARE) / first.f_frsize
+        files = (space.inodes or 0) - ((space.inodes or 0) - RESERVE_INODES) * STEADY_SHARE
+        for _ in range(int(most / gap) if is_bare and space.beyond(1) > 0 else 1):
+            time.sleep(gap)
+            if (now := os.statvfs(path)).f_bavail < blocks or now.f_favail < files:
+                self._note_if_full(Space.seen_in(now))
+                return
+
+    def _note_if_full(self, space: Space) -> None:
+        if space.beyond(1) < 0:
+            for each in self._guarded:
+                each.saw_full_disk = True
 
 
 def _bytes_on_disk(launch: Launch) -> int:

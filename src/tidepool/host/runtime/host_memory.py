@@ -35,9 +35,14 @@ def _kills_file() -> Path:
     return next((path for path in cgroups.own_memory_events() if path.exists()), Path("/proc/vmstat"))
 
 
-def seconds_to_fill(cores: int) -> float:
-    """The least in which a job could take all the memory that is free."""
-    return _kilobytes()["MemAvailable"] / min(cores * CORE_KILOBYTES_A_SECOND, FASTEST_KILOBYTES_A_SECOND)
+def available() -> int:
+    with open(MEMINFO, "rb", buffering=0) as file:
+        return int(file.read(256).partition(b"MemAvailable:")[2].split()[0]) << 10
+
+
+def seconds_to_fill(size: int, cores: int) -> float:
+    """The least in which a job could take so much memory."""
+    return (size >> 10) / min(cores * CORE_KILOBYTES_A_SECOND, FASTEST_KILOBYTES_A_SECOND)
 
 
 class Killer(NamedTuple):

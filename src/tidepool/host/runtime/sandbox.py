@@ -224,7 +224,7 @@ class ProcessSandbox:
         assert limits is not None
         try:
             while not (await asyncio.wait([ending], timeout=limits.gap))[0]:
-                if run.init:
+                if run.init and not limits.can_skip():
                     lowered = lowered or run.set_session_nice(LOWEST_NICE)
                     self._end(
                         await asyncio.to_thread(lambda: self._background.check(run.pids(), limits.check))

@@ -21,16 +21,21 @@ _libc = ctypes.CDLL(None, use_errno=True)
 class Space(NamedTuple):
     free: int  # bytes
     inodes: int | None  # None if the file system makes them as it goes
+    has_quota: bool = False
+
+    @classmethod
+    def seen_in(cls, space: os.statvfs_result) -> "Space":
+        return cls(space.f_bavail * space.f_frsize, space.f_favail if space.f_files else None)
 
     @classmethod
     def of(cls, path: Path) -> "Space":
         """A project's quota is in `statvfs` already. A soft limit counts, since its grace runs out."""
-        space = os.statvfs(path)
-        free, inodes = [space.f_bavail * space.f_frsize], [space.f_favail] if space.f_files else []
-        for hard, soft, used, most_files, soft_files, files in _quotas(path):
+        whole, quotas = cls.seen_in(os.statvfs(path)), _quotas(path)
+        free, inodes = [whole.free], [] if whole.inodes is None else [whole.inodes]
+        for hard, soft, used, most_files, soft_files, files in quotas:
             free += [max((limit << 10) - used, 0) for limit in (hard, soft) if limit]
             inodes += [max(limit - files, 0) for limit in (most_files, soft_files) if limit]
-        return cls(min(free), min(inodes, default=None))
+        return cls(min(free), min(inodes, default=None), bool(quotas))
 
     def beyond(self, reserves: int) -> int:
         """The bytes that are free above that many reserves. Negative if either kind is short."""
@@ -47,6 +52,7 @@ class Allocated:
         name = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}").resolve().name
         counters = Path(f"/sys/fs/xfs/{name}/stats/stats")
         self._counters = counters if counters.exists() else None
+        self.is_counted = self._counters is not None
 
     def mark(self) -> int:
         return int(self._counters.read_bytes().split(maxsplit=3)[2]) if self._counters else 0

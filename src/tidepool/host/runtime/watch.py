@@ -16,6 +16,7 @@ MAX_DISK_CHECK_GAP_SECONDS = 60.0
 MAPPING_SECONDS = 60.0  # after that, its writes tell enough
 SEARCH_SECONDS = 300.0  # for a killer, among all the host's processes
 LEAST_SLEEP_SECONDS = 0.1
+NOTICEABLE_BYTES = 32 << 20
 # The kernel freezes every thread for it, which cuts blocked writes short.
 SUSPENDED = Outcome(Cause.LOST, detail="the host was suspended")
 
@@ -29,7 +30,17 @@ class Watch:
         self._next_disk_check = 0.0
         self._kernel_kills = host_memory.kernel_kills()
         self._killer: host_memory.Killer | None = None
-        self._next_search = 0.0
+        self._next_search = self._unhurried_at = 0.0
+        self._available = 0  # of the host's memory, at the last `check`
+
+    def can_skip(self) -> bool:
+        """Whether the next `check` was only for fear of the host's memory, and none has been taken since.
+
+        This is cheap enough for the event loop.
+        """
+        if self._killer or self._age() + self.gap > self._unhurried_at:
+            return False
+        return host_memory.available() > self._available - NOTICEABLE_BYTES
 
     def check(self, pids: list[int]) -> Outcome | None:
         """The job's own limits come first, as passing them may be what exhausted the host."""
@@ -55,8 +66,9 @@ class Watch:
     def _set_gap(self) -> Outcome | None:
         """Short enough that the job is found over its limit before the host runs out, or a killer acts."""
         gap = min(self._age() * GAP_OF_AGE, LONGEST_GAP_SECONDS)
+        self._unhurried_at, self._available = self._age() + gap, host_memory.available()
         if not self._cgroup:
-            gap = min(gap, host_memory.seconds_to_fill(self._launch.limits.cores))
+            gap = min(gap, host_memory.seconds_to_fill(self._available, self._launch.limits.cores))
         if self._age() >= self._next_search:
             self._killer, self._next_search = host_memory.find_killer(), self._age() + SEARCH_SECONDS
         self.gap = min(max(gap, SHORTEST_GAP_SECONDS), self._killer.seconds_away() if self._killer else inf)
