@@ -27,7 +27,7 @@ from tidepool.checkpoint.capture.tracker import Tracker
 from tidepool.checkpoint.store import CopyStore
 from tidepool.checkpoint.tables.arrays import BLOCK, PAGE
 from tidepool.host.lending import footprint
-from tidepool.host.store_adapter import LEAST_HELD_BYTES
+from tidepool.host.memory_budget import LEAST_HELD_BYTES
 from tidepool.model.job import Checkpoint
 
 CHANGED_SHARE = 0.2  # of the blocks

@@ -52,7 +52,7 @@ class Bench:
         self._heard: dict[type, asyncio.Queue[Any]] = defaultdict(asyncio.Queue)
         self._row = ""
         adapter = StoreAdapter(self.store, tasks.create_task, self._hear, lambda job: True)
-        adapter.divide_memory(memory)
+        adapter.memory.divide(memory)
         http = vault = cast(Any, None)  # the job has no inputs and prints nothing
         inputs = Inputs(top / "inputs", http, vault, tasks.create_task)
         services = Services(

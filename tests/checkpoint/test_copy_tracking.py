@@ -30,7 +30,7 @@ from tests.checkpoint.copy_helpers import (
     write_at,
 )
 from tests.checkpoint.test_copy_properties import change, some_content
-from tidepool.checkpoint.capture import blocks, mappings, outlook, scan
+from tidepool.checkpoint.capture import blocks, mappings, outlook, scan, tracker
 from tidepool.checkpoint.capture.held import Limits
 from tidepool.checkpoint.capture.tracker import Tracker
 from tidepool.checkpoint.disk.pages import punch_hole
@@ -120,9 +120,12 @@ class Job:
         self.rng.choice([shutil.copy, os.link])(self.path, twin)
 
 
+@pytest.mark.parametrize("is_short", [False, True], ids=["plain", "head starts and moves"])
 @pytest.mark.parametrize("seed", range(SEEDS))
-def test_whatever_a_job_does_every_holder_gets_exactly_its_files(work, tmp_path, seed, monkeypatch):
+def test_whatever_a_job_does_every_holder_gets_exactly_its_files(work, tmp_path, seed, is_short, monkeypatch):
     rng = random.Random(seed)
+    monkeypatch.setattr(tracker, "_LEAST_OVERFLOW_BYTES", -(2**62))
+    monkeypatch.setattr(tracker, "_CAPTURES_WITHOUT", 0)
     monkeypatch.setattr(outlook, "SMALL_BYTES", rng.choice([0, 0, 2 * MIB, 2**40]))
     monkeypatch.setattr(mappings, "MIN_BYTES", rng.choice([BLOCK, BLOCK, 2**40]))
     monkeypatch.setattr(scan, "_NAMES_AT_ONCE", rng.choice([2, 2048]))
@@ -136,6 +139,10 @@ def test_whatever_a_job_does_every_holder_gets_exactly_its_files(work, tmp_path,
         memory = Limits(rng.choice([0, 20 * PAGE, MIB, 2**40, 2**40]))
         if rng.random() < 0.15:
             follower.shrink()
+        if is_short and rng.random() < 0.8:
+            follower.start_ahead(Limits(0, rng.choice([MIB, 2**40])))
+            for _ in range(rng.randrange(3)):
+                job.step()
         if rng.random() < 0.15:  # the job did not stay stopped
             follower.capture(saved, memory).close()
             job.step()
@@ -145,6 +152,8 @@ def test_whatever_a_job_does_every_holder_gets_exactly_its_files(work, tmp_path,
         truths[sealed.checkpoint] = truth
         runner.lend(JOB, snapshot)
         del snapshot
+        if is_short and rng.random() < 0.5:
+            follower.shrink(rng.choice([0, MIB]))
         is_saved = saved is None or rng.random() < 0.4
         for store in [holder, peer] if is_saved else [peer] * (rng.random() < 0.8):
             checkpoint = rng.choice(runner.in_memory(JOB)[-2:]) if not is_saved else sealed.checkpoint
@@ -281,6 +290,43 @@ def test_a_large_state_stays_in_memory_only_while_xor_pays(runner, holder, work,
     assert (is_small, is_kept) == ((0, 0, 0, 1, 0), (0, 0, 1, 1, 0))
     tracker_of(runner, work).shrink()
     assert tracker_of(runner, work).held.memory_bytes == 0
+
+
+def test_unsaved_pages_move_to_the_disk_while_they_are_sent(runner, holder, work, tmp_path, base):
+    follower = tracker_of(runner, work)
+    for number in range(2, 8):
+        write_at(work / "state", 0, noise(SIZE, number))
+        checkpoint = lend(runner, work, number, base, Limits(SIZE)).checkpoint
+        assert (follower.held.memory_bytes, follower.held.file_bytes) == (SIZE, 0)
+        (moving := threading.Timer(number / 500, follower.shrink, [MIB])).start()
+        push(runner, holder, base := checkpoint)
+        moving.join()
+        assert (follower.held.memory_bytes, follower.held.file_bytes) == (MIB, SIZE - MIB)
+        assert describe(restored(holder, base, tmp_path)) == describe(work)
+        runner.drop(JOB, base)
+        assert os.fstat(follower.held.pool.file).st_size == follower.held.file_bytes == 0
+
+
+def test_a_head_start_leaves_the_pause_only_what_has_changed_since(
+    runner, holder, work, tmp_path, base, monkeypatch
+):
+    monkeypatch.setattr(tracker, "_LEAST_OVERFLOW_BYTES", MIB)
+    follower, limits, used = tracker_of(runner, work), Limits(MIB), []
+    for number, since in enumerate([0, MIB // 2, SIZE, 0], 2):
+        write_at(work / "state", 0, noise(SIZE, number))
+        follower.start_ahead(limits)
+        early = follower.held.file_bytes
+        write_at(work / "state", 0, noise(since, -1 - 9 * number))
+        capture = follower.capture(base, limits)
+        used.append((early, follower.held.pool.in_file.taken * PAGE))
+        runner.lend(JOB, (sealed := capture.seal(1, number))[0])
+        push(runner, holder, base := sealed[1].checkpoint)
+        assert describe(restored(holder, base, tmp_path)) == describe(work)
+        runner.drop(JOB, base)
+        del sealed
+        follower.shrink()
+    # The file is not mapped at first, and a head start that was in vain is not tried again at once.
+    assert used == [(0, SIZE - MIB), (SIZE, 0), (SIZE, SIZE - MIB), (0, SIZE - MIB)]
 
 
 def test_memory_that_is_given_back_is_not_sent(runner, holder, work, base):

@@ -1,10 +1,14 @@
 """When a host's core moves a job's directory into memory."""
 
 import pytest
+from msgspec.structs import replace
 
-from tests.host.test_host_core import Script
+from tests.host.test_host_core import FIRST, SECOND, Script, saved
 from tidepool.host.core import events
-from tidepool.model.spec import GIB, VM, JobSpec
+from tidepool.host.core.instance import SETTLED_SECONDS
+from tidepool.model.host_messages import News, Prepare
+from tidepool.model.job import Stamp
+from tidepool.model.spec import GIB, VM, JobSpec, Resources
 
 
 @pytest.mark.parametrize(("runtime", "work"), [("process", "Remove"), (VM, "")])
@@ -16,3 +20,29 @@ def test_a_job_is_moved_only_for_a_footprint_that_was_not_known_at_its_start(run
     host.step(events.Prepared)
     host.grant()
     assert host.step(events.RewritesMuch, GIB) == work
+
+
+def test_a_job_that_had_to_start_on_the_disk_moves_once_room_has_come_and_it_is_saved():
+    host = Script(footprint=GIB * 3 // 2, needs=Resources(GIB))
+    host.core.offer = host.core._capacity._offer = replace(
+        host.core.offer, slots=2, total=Resources(2 * GIB, 50 * GIB, 2)
+    )
+    host.core._shared_memory = 100 * GIB
+    host.tell(Prepare("8", replace(host.record, id="8", footprint=0), host.spec))
+    host.run().wait(SETTLED_SECONDS)
+    assert host.save(FIRST).instance.ending is None
+    host.tell(News("8", None, Stamp(1, "term", "seal")))
+    host.wait(SETTLED_SECONDS)
+    assert host.step(events.SafePoint) == "Capture"
+    assert host.captured(SECOND) == ""
+    assert "Remove" in host.news(saved=saved(SECOND))
+    assert host.instance.ending.outcome.footprint == GIB * 3 // 2
+
+
+def test_what_a_job_does_not_use_serves_saving_only_while_it_runs_and_is_offered_to_no_other_job():
+    host = Script().run()
+    least, room = host.core.draft_bytes, host.vitals.room
+    host.step(events.MemoryUnused, GIB)
+    assert (least < GIB, host.core.draft_bytes, host.vitals.room) == (True, GIB, room)
+    host.tell(News("7", None, Stamp(1, "term", "seal")))
+    assert host.core.draft_bytes == 2 * GIB

@@ -92,6 +92,7 @@ class Agent:
         self._alarm: asyncio.Task[None] | None = None
         self._alarm_at = inf
         self._over = False
+        self.spawn(self.adapter.memory.keep_watch())
 
     @property
     def is_busy(self) -> bool:
@@ -207,10 +208,9 @@ class Agent:
     def _divide_disk(self) -> None:
         lent, store = self._core.offer.total.disk, self.adapter.store
         store.set_limit(
-            max(self._core.store_bytes - self._exports.disk_bytes - self.adapter.overflow_bytes, 0)
+            max(self._core.store_bytes - self._exports.disk_bytes - self.adapter.memory.overflow_bytes, 0)
         )
-        self.adapter.divide_memory(self._core.draft_bytes)
-        self.adapter.keep_to_limits()
+        self.adapter.memory.divide(self._core.draft_bytes)
         self._inputs.trim(lent // INPUTS_SHARE_OF_DISK, store.room() // 2, self._core.has_any_of)
 
     def _set_alarm(self) -> None:

@@ -128,6 +128,7 @@ class HostPeers:
             else self._connections.expecting(session.peer.name, session.name) as session.bulk,
         ):
             await self._adapter.open_for(order.job)
+            await self._adapter.memory.expect(order.size if order.in_memory and not session.sending else 0)
             await self._connect_and_move(session)
 
     async def _connect_and_move(self, session: _Session) -> None:

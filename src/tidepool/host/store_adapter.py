@@ -4,11 +4,11 @@ import asyncio
 import logging
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
-from weakref import WeakSet
 
-from tidepool.checkpoint.capture.tracker import Tracker
 from tidepool.checkpoint.store import CopyStore
 from tidepool.host.core.events import Copy, CopyDamaged, Persisted
+from tidepool.host.memory_budget import LEAST_HELD_BYTES as LEAST_HELD_BYTES
+from tidepool.host.memory_budget import MemoryBudget
 from tidepool.host.tasks import Spawn, Tell, in_thread
 from tidepool.model.errors import TidepoolError
 from tidepool.model.ids import JobId
@@ -16,7 +16,6 @@ from tidepool.model.job import Checkpoint
 
 log = logging.getLogger(__name__)
 
-LEAST_HELD_BYTES = 128 * 2**20  # for each runner, even where all lent memory is promised to jobs
 SWEEP_EVERY_SECONDS = 600.0
 TRIM_AGAIN_SECONDS = 0.25  # a transfer may still have held what was given up
 
@@ -37,33 +36,12 @@ class StoreAdapter:
     def __init__(self, store: CopyStore, spawn: Spawn, tell: Tell, is_held: Callable[[JobId], bool]) -> None:
         self.store = store
         self._spawn = spawn
-        self._spare_memory = 0
-        self._trackers: WeakSet[Tracker] = WeakSet()
+        self.memory = MemoryBudget(store, spawn, tell, self.keep_to_limits)
         self._tell = tell
         self._is_held = is_held
         self._is_trimming = False
         self._dropping: list[tuple[JobId, Checkpoint]] = []
         self._clearing: dict[JobId, asyncio.Task[None]] = {}
-
-    def divide_memory(self, spare: int) -> None:
-        """Between runners' held pages, which come first, and drafts."""
-        has_shrunk, self._spare_memory = spare < self._spare_memory, spare
-        held = sum(map(_beyond_least, self._trackers))
-        self.store.set_memory_limit(max(spare - held, 0))
-        if has_shrunk and held > spare:
-            for tracker in self._trackers:
-                self._spawn(in_thread(tracker.shrink))
-
-    def memory_for(self, tracker: Tracker) -> int:
-        """One runner's held pages may take an even share of it, or all that the others leave."""
-        self._trackers.add(tracker)
-        left = self._spare_memory - sum(_beyond_least(each) for each in self._trackers if each is not tracker)
-        return LEAST_HELD_BYTES + max(self._spare_memory // len(self._trackers), left)
-
-    @property
-    def overflow_bytes(self) -> int:
-        """The disk that held pages take."""
-        return sum(each.held.file_bytes for each in self._trackers)
 
     def will_keep(self, job: JobId, checkpoint: Checkpoint) -> bool:
         is_going = job in self._clearing or (job, checkpoint) in self._dropping
@@ -157,10 +135,6 @@ class StoreAdapter:
         if job not in self._clearing:
             self._clearing[job] = task = self._spawn(_delete(job, lambda: self.store.drop_job(job)))
             task.add_done_callback(lambda _: self._clearing.pop(job))
-
-
-def _beyond_least(tracker: Tracker) -> int:
-    return max(tracker.held.memory_bytes - LEAST_HELD_BYTES, 0)
 
 
 def _is_good(store: CopyStore, job: JobId, checkpoint: Checkpoint) -> bool:

@@ -13,6 +13,7 @@ from functools import partial
 from itertools import count
 
 from tidepool.checkpoint.capture import native
+from tidepool.checkpoint.capture.head_start import HeadStart
 from tidepool.checkpoint.capture.held import MAX_THREADS, SCRATCH_PAGES, HeldPages
 from tidepool.checkpoint.capture.mappings import Mapping
 from tidepool.checkpoint.capture.native import address
@@ -76,11 +77,22 @@ def verified(held: HeldPages, key: native.Key, read: Callable[[], Array], prints
 class Readers:
     """The threads of one capture. The job's own cores are idle meanwhile."""
 
-    def __init__(self, held: HeldPages, key: native.Key, formers: Array | None, hold: int, expected: int):
+    def __init__(
+        self,
+        held: HeldPages,
+        key: native.Key,
+        formers: Array | None,
+        hold: int,
+        expected: int,
+        early: HeadStart | None,
+    ):
         """`expected` pages are likely to have changed. Memory beyond that serves to name blocks later."""
         self._held, self._key, self._formers, self._expected = held, key, formers, expected
         known = None if formers is None else address(formers)
         self._pass = native.Pass(address(key.bytes), known, ctypes.addressof(held.pool), hold)
+        if early:
+            self._pass.early_prints, self._pass.early_slots = address(early.prints), address(early.slots)
+        self.early = early
         self._threads = ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), MAX_THREADS), "capture")
         self._pages = 0
         self._numbers, self._own = count(), threading.local()
@@ -103,13 +115,17 @@ class Readers:
         self._pages += int(pages.sum())
         return [self.begin(partial(self._read, blocks, span, files)) for span in spans]
 
-    def name(self, blocks: Blocks, rows: Array) -> None:
+    def name(self, blocks: Blocks, rows: Array, in_scratch: bool = False) -> None:
         """Names rows whose pages are all held. They are checked, so a name is always of what was read."""
         present = to_flags(blocks.rows["present"][rows])
         if not hasattr(self._own, "buffer"):
             self._own.buffer = np.empty((_NAMED_PAGES + BLOCK_PAGES, PAGE), np.uint8)
         counts, slots = present.sum(axis=1), blocks.slots[rows][present]
         stops, digests = np.cumsum(counts), []
+        if in_scratch:
+            slots = np.repeat(
+                blocks.rows["scratch"][rows] - (stops - counts).astype(np.int64), counts.astype(np.int64)
+            ) + np.arange(len(slots))
         for some in batches(np.arange(len(rows)), counts, _NAMED_PAGES, _NAMED_PAGES):
             self._go_on()
             its = slots[stops[some[0]] - counts[some[0]] : stops[some[-1]]]
@@ -124,6 +140,7 @@ class Readers:
     def stop(self) -> None:
         """No thread is still at work when this returns."""
         self._threads.shutdown(cancel_futures=True)
+        self.early = None
 
     def _read(self, whole: Blocks, span: slice, files: Files) -> None:
         self._go_on()
@@ -132,6 +149,7 @@ class Readers:
         task.rows, task.prints, task.slots = map(address, (blocks.rows, blocks.prints, blocks.slots))
         if files.mapping:
             task.mapped, task.mapped_blocks = files.mapping.address, files.mapping.blocks
+            blocks.rows["mapping"] = files.mapping.number
         if is_tight := self._pass.hold == native.HOLD_CHANGED and self._is_tight():
             if not hasattr(self._own, "scratch"):
                 self._own.scratch = self._held.scratch(next(self._numbers))
@@ -140,17 +158,15 @@ class Readers:
             self._read_by_force(task, blocks.rows, files)
         native.check(error)
         if is_tight:
-            present, changed = blocks.rows["present"], blocks.rows["changed"]
             with self._naming:
-                self.name(blocks, np.flatnonzero((changed != 0) & (present & ~changed != 0)))
-            blocks.slots *= to_flags(changed)
+                self.name(blocks, np.flatnonzero(blocks.rows["scratch"]), in_scratch=True)
 
     def _go_on(self) -> None:
         if self._held.is_closing:
             raise NoCopy("The capture has been given up.")
 
     def _is_tight(self) -> bool:
-        return self._held.memory_left < self._expected + MAX_THREADS * SCRATCH_PAGES
+        return bool(self.early) or self._held.memory_left < self._expected + MAX_THREADS * SCRATCH_PAGES
 
     def _read_by_force(self, task: native.Task, rows: Array, files: Files) -> None:
         start, count = int(rows["name"][task.done]), task.count

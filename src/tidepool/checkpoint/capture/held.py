@@ -28,6 +28,8 @@ _SCRATCH_SPACES = MAX_THREADS + 1  # their caller reads too
 _FIRST_SLOT = 1 + _SCRATCH_SPACES * SCRATCH_PAGES  # after a page of zeros, and those
 _MAP_NORESERVE, _MADV_WIPEONFORK, _MADV_POPULATE_WRITE = 0x4000, 18, 23
 _FREED_AT_ONCE = 8192
+_MOVED = IN_FILE + IN_FILE // 2  # added to a slot, for the place in the file that it is moved to
+_WRITE_BEHIND = 3  # SYNC_FILE_RANGE_WAIT_BEFORE, and SYNC_FILE_RANGE_WRITE
 _CHUNK = 256  # pages that are given back together
 
 
@@ -61,6 +63,7 @@ class HeldPages:
         self._lock = threading.RLock()  # a collection may end a holding at any moment
         self._holdings: WeakSet[Holding] = WeakSet()
         self._touched = np.zeros(0, bool)  # for each chunk from the first slot on
+        self._moved = np.zeros(0, np.int64)  # the chunks whose pages are now in the file; replaced whole
         self._captures = self._file_pages = 0
         self._is_revoked = self._has_helpers = False
 
@@ -70,7 +73,11 @@ class HeldPages:
 
     @property
     def file_bytes(self) -> int:
-        return self._file_pages * PAGE
+        return (self._file_pages + len(self._moved) * _CHUNK) * PAGE
+
+    @property
+    def is_filling(self) -> bool:
+        return bool(self._captures)
 
     @property
     def memory_left(self) -> int:
@@ -89,8 +96,11 @@ class HeldPages:
             assert not self._captures
             self._captures += 1
         in_memory, in_file = self._in_use()
+        resident = np.count_nonzero(~np.isin(np.flatnonzero(in_memory) // _CHUNK, self._moved))
+        moved = (self._moved[:, None] * _CHUNK + np.arange(_CHUNK)).reshape(-1)
+        in_memory = _flags(np.concatenate([np.flatnonzero(in_memory), moved])) if len(moved) else in_memory
         listed = [np.flatnonzero(~in_memory).astype(np.uint32), np.flatnonzero(~in_file).astype(np.uint32)]
-        free = max(min(limits.memory // PAGE, self._most) - int(in_memory.sum()), 0)
+        free = max(min(limits.memory // PAGE, self._most - len(moved)) - int(resident), 0)
         listed[0] += _FIRST_SLOT
         supply = native.Supply(address(listed[0]), len(listed[0]), _FIRST_SLOT + len(in_memory), free)
         self.pool.in_memory = supply
@@ -115,7 +125,7 @@ class HeldPages:
                 self.kept = max(self.kept, (chunk + 1) * _CHUNK)
                 if chunk == len(self._touched):
                     self._touched = np.append(self._touched, False)
-                if not self._touched[chunk]:
+                if not (self._touched[chunk] or chunk in self._moved):
                     self._touched[chunk], start = (
                         True,
                         self.pool.memory + (_FIRST_SLOT + chunk * _CHUNK) * PAGE,
@@ -123,6 +133,25 @@ class HeldPages:
                     native.calls().madvise(
                         start, _CHUNK * PAGE, _MADV_POPULATE_WRITE
                     )  # it changes no content
+
+    def move_out(self, memory: float) -> None:
+        """Moves pages to the file, until no more than that is in memory. Readers may go on meanwhile."""
+        with suppress(OSError):  # then they stay until they have been saved
+            while self.memory_bytes > memory:
+                with self._lock:
+                    if self.is_closing or self._captures or not self._touched.any():
+                        return
+                    chunk = int(np.flatnonzero(self._touched)[-1])
+                    first = _FIRST_SLOT + chunk * _CHUNK
+                    content = self._memory[first * PAGE : (first + _CHUNK) * PAGE]
+                    if os.pwrite(self.pool.file, content, (_MOVED - IN_FILE + first) * PAGE) < len(content):
+                        return
+                    self._moved, self._touched[chunk] = np.append(self._moved, chunk), False
+                    self._give_back(range(first, first + _CHUNK))
+
+    def write_behind(self) -> None:
+        """Keeps the file from using up the dirty pages that the kernel allows before writers wait."""
+        native.calls().sync_file_range(self.pool.file, ctypes.c_int64(0), ctypes.c_int64(0), _WRITE_BEHIND)
 
     def scratch(self, thread: int) -> int:
         assert thread < _SCRATCH_SPACES
@@ -132,16 +161,22 @@ class HeldPages:
         """Copies those pages to the start of `buffer`. Those from the file are not verified."""
         slots, pages = np.ascontiguousarray(slots, np.uint32), buffer[: len(slots)]
         assert pages.nbytes == len(slots) * PAGE
-        error = native.calls().gather(ctypes.byref(self.pool), address(slots), len(slots), address(pages))
+        moved, error = None, 0
+        while moved is not self._moved:  # or some may have been moved while they were read
+            now = slots
+            if len(moved := self._moved):
+                is_moved = np.isin((slots.astype(np.int64) - _FIRST_SLOT) // _CHUNK, moved)
+                now = np.where(is_moved, slots + np.uint32(_MOVED), slots)
+            error = native.calls().gather(ctypes.byref(self.pool), address(now), len(now), address(pages))
         if self._is_revoked:
             raise NoCopy("The runner has given the checkpoint's memory back.")
         native.check(error)
         return pages
 
     def view(self, slots: Array, buffer: Array) -> Array:
-        """As `read`, but with no copy where they lie in order."""
+        """As `read`, but with no copy where they lie in order. Only for the capture that is under way."""
         first = int(slots[0]) if len(slots) else 0
-        if not 0 < first < IN_FILE or (np.diff(slots) != 1).any():
+        if not 0 < first < IN_FILE or len(self._moved) or (np.diff(slots) != 1).any():
             return self.read(slots, buffer)
         return np.frombuffer(self._memory, np.uint8, len(slots) * PAGE, first * PAGE).reshape(-1, PAGE)
 
@@ -164,6 +199,9 @@ class HeldPages:
             in_memory, in_file = self._in_use()
             used = np.zeros(len(self._touched) * _CHUNK, bool)
             used[: len(in_memory)] = in_memory
+            had_moved = bool(len(self._moved))
+            if had_moved:
+                self._moved = self._moved[used.reshape(-1, _CHUNK)[self._moved].any(axis=1)]
             used[: self.kept] = True
             idle = self._touched & ~used.reshape(-1, _CHUNK).any(axis=1)
             self._touched &= ~idle
@@ -178,7 +216,8 @@ class HeldPages:
                 in_parallel(self._give_back, parts, threads)
             finally:
                 self._has_helpers = False
-            if self._file_pages > len(in_file):  # or it might wait for a busy disk for nothing
+            # Only if it must, or it might wait for a busy disk for nothing.
+            if (had_moved or self._file_pages > len(in_file)) and not len(self._moved):
                 with suppress(OSError):  # it goes with the instance anyway
                     os.ftruncate(self.pool.file, len(in_file) * PAGE)
                 self._file_pages = len(in_file)

@@ -197,40 +197,59 @@ typedef struct {
     int32_t owner;
     uint16_t present, changed; /* a bit for each page */
     int32_t folder;    /* the descriptor of its file's folder */
+    uint32_t scratch;  /* if not 0, the slot from which all of its pages lie, for naming it in the pause */
+    uint32_t mapping;  /* the number of its file's mapping, or 0 */
 } Row;
 
-enum { HOLD_NONE, HOLD_CHANGED, HOLD_ALL };
-typedef struct { const Key *key; const Print (*formers)[PAGES]; Pool *pool; int64_t hold; } Pass;
+enum { HOLD_NONE, HOLD_PAGES, HOLD_CHANGED, HOLD_ALL }; /* changed pages alone; their blocks; every block */
+typedef struct {
+    const Key *key;
+    const Print (*formers)[PAGES];
+    Pool *pool;
+    int64_t hold;
+    const Print (*early_prints)[PAGES]; /* if not null, of a head start's copies, for each former row */
+    const uint32_t (*early_slots)[PAGES];
+} Pass;
 
 typedef struct {
     const char *names;
     int64_t file;       /* if not -1, the rows' one file, already open */
     const char *mapped; /* if not null, the first `mapped_blocks` of the rows' one file */
     uint64_t mapped_blocks;
-    uint64_t scratch;   /* if not 0, the next slot for a page that is wanted only to name its block */
+    uint64_t scratch;   /* if not 0, the next slot for naming a block, of which only changed pages are held */
     Row *rows;
     Print (*prints)[PAGES];
     uint32_t (*slots)[PAGES];
     uint64_t count, done;
 } Task;
 
-static int hold(const Pass *pass, Task *task, const char *block, const Row *row, uint32_t *slots) {
+static int hold(const Pass *pass, Task *task, const char *block, Row *row, const Print *prints, uint32_t *slots) {
     Pool *pool = pass->pool;
-    unsigned kept = task->scratch && pass->hold != HOLD_ALL ? row->present & row->changed : row->present;
+    unsigned kept = task->scratch || pass->hold == HOLD_PAGES ? row->present & row->changed : row->present;
+    unsigned early = 0;
+    if (pass->early_slots && row->former >= 0)
+        for (int page = 0; page < PAGES; page++)
+            if (kept >> page & 1 && pass->early_slots[row->former][page])
+                early |= !memcmp(prints + page, pass->early_prints[row->former] + page, sizeof *prints) << page;
     uint32_t taken[PAGES], *next = taken;
-    int count = __builtin_popcount(kept);
-    if (!take(&pool->in_memory, count, 0, taken) && !take(&pool->in_file, count, IN_FILE, taken)) return EFBIG;
-    for (int page = 0; page < PAGES; page++)
-        slots[page] = kept >> page & 1 ? *next++ : row->present >> page & 1 ? task->scratch++ : 0;
+    int count = __builtin_popcount(kept & ~early), in_memory = !count || take(&pool->in_memory, count, 0, taken);
+    if (!in_memory && !take(&pool->in_file, count, IN_FILE, taken)) return EFBIG;
+    for (int page = 0; page < PAGES; page++) slots[page] = (kept & ~early) >> page & 1 ? *next++ : 0;
     for (size_t page = 0, run; page < PAGES; page += run) {
         run = slots[page] ? run_length(slots + page, PAGES - page) : 1;
         off_t at = (off_t)(slots[page] & ~IN_FILE) * PAGE;
         int error = 0;
         if (slots[page] & IN_FILE) error = move(1, pool->file, (char *)block + page * PAGE, run * PAGE, at);
-        else if (slots[page] && kept >> page & 1) stream(pool->memory + at, block + page * PAGE, run * PAGE);
-        else if (slots[page]) memcpy(pool->memory + at, block + page * PAGE, run * PAGE);
+        else if (slots[page]) stream(pool->memory + at, block + page * PAGE, run * PAGE);
         if (error) return error;
     }
+    if (task->scratch && (kept != row->present || early || !in_memory)) {
+        row->scratch = task->scratch;
+        for (int page = 0; page < PAGES; page++)
+            if (row->present >> page & 1) memcpy(pool->memory + task->scratch++ * PAGE, block + page * PAGE, PAGE);
+    }
+    for (int page = 0; page < PAGES; page++)
+        if (early >> page & 1) slots[page] = pass->early_slots[row->former][page];
     return 0;
 }
 
@@ -242,15 +261,15 @@ static int take_in(const Pass *pass, Task *task, const char *block, size_t pages
     fingerprint(pass->key, block, pages, prints);
     memset(prints + pages, 0, (PAGES - pages) * sizeof *prints);
     memset(task->slots[task->done], 0, sizeof *task->slots);
-    row->present = row->changed = 0;
+    row->present = row->changed = row->scratch = 0;
     for (int page = 0; page < PAGES; page++) {
         row->present |= !!memcmp(prints + page, none, sizeof *prints) << page;
         row->changed |= !!memcmp(prints + page, formers + page, sizeof *prints) << page;
     }
     if (!row->present) return 0;
     row->anchor = anchor_at(block + __builtin_ctz(row->present) * PAGE);
-    int wanted = pass->hold == HOLD_ALL || (pass->hold == HOLD_CHANGED && row->changed);
-    return wanted ? hold(pass, task, block, row, task->slots[task->done]) : 0;
+    int wanted = pass->hold == HOLD_ALL || (pass->hold != HOLD_NONE && row->changed);
+    return wanted ? hold(pass, task, block, row, prints, task->slots[task->done]) : 0;
 }
 
 /* Reading a mapped file raises SIGBUS if it has been cut short, or if the disk fails. */

@@ -14,11 +14,12 @@ from tidepool.checkpoint.tables.arrays import PAGE, Array, np
 
 IN_FILE = 2**31
 SPARE_PAGES = 256
-HOLD_NONE, HOLD_CHANGED, HOLD_ALL = range(3)
+HOLD_NONE, HOLD_PAGES, HOLD_CHANGED, HOLD_ALL = range(4)
 KEY_BYTES = PAGE + 192 + 160  # before the fingerprint of zeros
 ROW = [
     *(("size", "u8"), ("anchor", "u8"), ("name", "u4"), ("position", "u4"), ("former", "i4")),
     *(("owner", "i4"), ("present", "u2"), ("changed", "u2"), ("folder", "i4")),
+    *(("scratch", "u4"), ("mapping", "u4")),
 ]
 STATUS = [
     *((field, "i8") for field in ("mode", "size", "allocated", "links", "seconds", "nanoseconds")),
@@ -35,7 +36,10 @@ class Pool(Structure):
 
 
 class Pass(Structure):
-    _fields_ = (("key", c_void_p), ("formers", c_void_p), ("pool", c_void_p), ("hold", c_int64))
+    _fields_ = (
+        *(("key", c_void_p), ("formers", c_void_p), ("pool", c_void_p), ("hold", c_int64)),
+        *(("early_prints", c_void_p), ("early_slots", c_void_p)),
+    )
 
 
 class Task(Structure):

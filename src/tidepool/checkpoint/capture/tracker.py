@@ -14,6 +14,7 @@ import msgspec
 
 from tidepool.checkpoint.capture import native, outlook
 from tidepool.checkpoint.capture.blocks import Blocks, Readers
+from tidepool.checkpoint.capture.head_start import HeadStart
 from tidepool.checkpoint.capture.held import MAX_THREADS, HeldPages, Holding, Limits
 from tidepool.checkpoint.capture.imprint import Formers, Imprint
 from tidepool.checkpoint.capture.mappings import Mappings
@@ -38,6 +39,9 @@ from tidepool.model.job import Checkpoint
 
 UNLIMITED = Limits()
 _GROWTH = 2  # of a delta from one capture to the next, as a job's interval lengthens
+_LEAST_OVERFLOW_BYTES = 128 * 2**20  # less than this goes to the page cache at once
+_WORTH_A_HEAD_START = 1 / 3  # of its pages were still right at the safe point
+_CAPTURES_WITHOUT = 8  # after one that was not
 _DRAFT_BASES = 2  # the latest checkpoints that a delta can be made from, besides the saved one
 
 
@@ -58,6 +62,7 @@ class _Latest:
     ancestors: list[Ancestor]  # of it, the oldest first
     holding: ref[Holding]  # it goes when the snapshot does, which is once it has been saved
     kept: Holding | None  # unless it is kept whole, for XOR
+    mappings: Array  # for each row, as in `native.ROW`
 
 
 class Tracker:
@@ -72,6 +77,9 @@ class Tracker:
         self.snapshots: WeakSet[Snapshot] = WeakSet()
         self.watch = spill.Watch()  # over the tables of `latest`
         self.outlook = outlook.Outlook(self.held)
+        self.head_start: HeadStart | None = None
+        self.head_starts_barred = 0
+        self._preparing, self._is_due = threading.Lock(), False
 
     def adopt(self, manifest: Manifest, wire_bytes: int | None = None) -> None:
         """Call when the directory has just been restored from that checkpoint, before the job starts."""
@@ -85,13 +93,32 @@ class Tracker:
                 to_flags(masks), manifest.present(np.arange(len(manifest)))
             ):
                 imprint = Imprint(manifest, blocks.prints, blocks.rows["anchor"].copy())
-                self.advance(imprint, [], Holding(self.held, blocks.slots), is_small)
+                self.advance(imprint, [], Holding(self.held, blocks.slots), is_small, blocks)
+
+    def needs(self, directory_bytes: int) -> tuple[int, int]:
+        """The memory that the next capture is likely to need, and the most that it could make use of."""
+        if directory_bytes <= outlook.SMALL_BYTES:
+            return 0, 0
+        if (staged := self.outlook.staged_pages) is None:
+            return self.outlook.changed_pages * PAGE or directory_bytes, directory_bytes
+        return min(self.outlook.changed_pages * PAGE, directory_bytes), min(staged * PAGE, directory_bytes)
 
     def prepare(self, directory_bytes: int, memory: int) -> None:
         """Call before the job is asked for a safe point. New memory took most of a large state's pause."""
-        staged, most = self.outlook.staged_pages, directory_bytes // PAGE
-        if directory_bytes > outlook.SMALL_BYTES:
-            self.held.prefault(most if staged is None else min(staged, most), memory)
+        if wanted := self.needs(directory_bytes)[1]:
+            self.held.prefault(wanted // PAGE, memory)
+
+    def start_ahead(self, limits: Limits) -> None:
+        """Likewise, if much of the next capture will not fit in memory. A capture cuts it short."""
+        with self._preparing:
+            latest, changed = self.latest, self.outlook.changed_pages
+            if not latest or self.held.is_filling or changed * PAGE - limits.memory < _LEAST_OVERFLOW_BYTES:
+                return
+            self.head_starts_barred -= 1
+            files = [(each, np.flatnonzero(latest.mappings == each.number)) for each in self.mappings.kept()]
+            if self.head_starts_barred < 0 and any(len(rows) for _, rows in files):
+                self.head_start = early = HeadStart(latest.imprint, self.held, self.key)
+                early.run(files, limits.disk // 2, lambda: self._is_due or self.held.is_closing)
 
     def capture(self, saved: Checkpoint | None, limits: Limits = UNLIMITED) -> Capture:
         """The part inside the pause. It holds what has changed since `saved`, or else everything.
@@ -100,11 +127,18 @@ class Tracker:
         """
         if self.held.is_damaged or not self.watch.is_clear():
             self.latest, self.held.is_damaged, self.watch = None, False, spill.Watch()
-        return Capture(self, saved, None, limits)
+        self._is_due = True
+        with self._preparing:
+            self._is_due = False
+            return Capture(self, saved, None, limits)
 
-    def advance(self, imprint: Imprint, ancestors: list[Ancestor], holding: Holding, is_kept: bool) -> None:
+    def advance(
+        self, imprint: Imprint, ancestors: list[Ancestor], holding: Holding, is_kept: bool, blocks: Blocks
+    ) -> None:
         kept = holding if is_kept else None
-        self.latest = _Latest(imprint, Formers(imprint.manifest), ancestors, ref(holding), kept)
+        self.latest = _Latest(
+            imprint, Formers(imprint.manifest), ancestors, ref(holding), kept, blocks.rows["mapping"].copy()
+        )
 
     def is_crowded(self, memory: int) -> bool:
         """Whether the next capture will fit only if the last is given up, and it then holds everything."""
@@ -114,14 +148,15 @@ class Tracker:
         wanted = (len(holding.used) + self.outlook.changed_pages) * PAGE
         return latest.imprint.manifest.page_bytes <= memory < wanted
 
-    def shrink(self) -> None:
-        """Gives back the memory that only makes later saves cheaper. It may be called at any time."""
+    def shrink(self, memory: float = inf) -> None:
+        """Gives back the memory that only makes later saves cheaper, and any beyond that. At any time."""
         self.held.kept = 0
         if (latest := self.latest) and latest.imprint.manifest.page_bytes > outlook.SMALL_BYTES:
             latest.kept = None
             for ancestor in latest.ancestors:
                 ancestor.holding = None
         self.held.trim()
+        self.held.move_out(memory)
 
     def checkpoints(self) -> list[Checkpoint]:
         """Those whose snapshots are still in use."""
@@ -136,7 +171,7 @@ class Tracker:
         self.held.kept = 2**62  # so that all is freed at once, and not by each holding as it goes
         for ancestor in self.latest.ancestors if self.latest else ():
             ancestor.holding = None
-        self.latest = None
+        self.latest = self.head_start = None
         self.mappings.close()
         if is_revoked := self.held.used_bytes() > most_left:
             self.held.revoke()
@@ -154,6 +189,8 @@ class Capture(ExitStack):
         self._lock, self._watch = threading.RLock(), tracker.watch
         self._latest = latest = tracker.latest
         self._inherited = latest.holding() if latest else None
+        early, tracker.head_start = tracker.head_start, None
+        self._early = early if early and latest and early.base is latest.imprint else None
         self._can_follow, had_all = self._plan()
         if hold is None:
             is_wanted = latest and tracker.outlook.wants_whole(
@@ -171,7 +208,9 @@ class Capture(ExitStack):
         with self._step():
             self.enter_context(tracker.held.filling(limits))
             formers = latest.imprint.prints if latest else None
-            self._readers = Readers(tracker.held, tracker.key, formers, hold, tracker.outlook.changed_pages)
+            self._readers = Readers(
+                tracker.held, tracker.key, formers, hold, tracker.outlook.changed_pages, self._early
+            )
             self.callback(self._readers.stop)
             self.callback(tracker.mappings.turn)
             self._scan = Scan(self._readers, latest.formers if latest else None, tracker.mappings)
@@ -216,7 +255,9 @@ class Capture(ExitStack):
             size, tracker.outlook.packing = snapshot.size(tracker.outlook.packing)
             delta_size, changed = snapshot.delta_size(self._saved), snapshot.changed_bytes(self._saved)
             self._watch.check()
-            tracker.advance(imprint, ancestors, holding, is_kept)
+            tracker.advance(imprint, ancestors, holding, is_kept, blocks)
+            if self._early and self._early.share_used_by(holding) < _WORTH_A_HEAD_START:
+                tracker.head_starts_barred = _CAPTURES_WITHOUT
             tracker.snapshots.add(snapshot)
             self.close()
         base, is_small = (
@@ -230,6 +271,7 @@ class Capture(ExitStack):
         with self._lock:
             self._is_open, self._latest, self._inherited, self._merged = False, None, None, None
             super().close()
+            self._early = None
 
     def in_order(self, entries: NewEntries) -> Blocks:
         """Lists the entries, and returns the manifest's rows."""

@@ -47,6 +47,10 @@ class Capacity:
         """Bases also give way to each instance's snapshot, which may be as large as its directory."""
         return self._evictable_bytes > 0 and self.idle_bytes < 0
 
+    @property
+    def unused_memory(self) -> int:
+        return sum(each.unused_memory for each in self.instances.values() if each.has_slot)
+
     def count(self, share: Share) -> None:
         """Bring the totals up to date with one job's part of them."""
         before, after = share.disk, share.copies.disk()

@@ -54,6 +54,12 @@ class RewritesMuch(InstanceEvent, frozen=True):
     footprint: int  # of the job and the directory together
 
 
+class MemoryUnused(InstanceEvent, frozen=True):
+    """So much of the memory that it was promised can be borrowed, until the next such event."""
+
+    size: int
+
+
 class Captured(InstanceEvent, frozen=True):
     """The checkpoint is in the store and its output is in the vault."""
 
@@ -147,6 +153,7 @@ Progress: TypeAlias = (
     | SafePoint
     | OutputPiledUp
     | RewritesMuch
+    | MemoryUnused
     | Captured
     | CaptureFailed
     | Stopped

@@ -35,7 +35,7 @@ from tidepool.model.host_messages import (
     Vitals,
 )
 from tidepool.model.ids import HostName, JobId, RunId, Ticket
-from tidepool.model.job import Cause, Checkpoint, CommittedSave, Outcome, Stamp
+from tidepool.model.job import Cause, Checkpoint, CommittedSave, JobRecord, Outcome, Stamp
 
 RECLAIMED = "its owner has reclaimed the host"
 SMALL_DRAFTS_BYTES = 64 * 2**20  # which a host keeps even with no memory to spare, or after a reclaim
@@ -103,8 +103,9 @@ class HostCore:
 
     @property
     def draft_bytes(self) -> int:
-        """The memory that drafts may take: what is lent, and that no instance needs."""
-        return max(0 if self._not_lending else self._capacity.room().free.memory, SMALL_DRAFTS_BYTES)
+        """The memory that drafts and captures may take: what is lent, and that no instance uses."""
+        spare = self._capacity.room().free.memory + self._capacity.unused_memory
+        return max(0 if self._not_lending else spare, SMALL_DRAFTS_BYTES)
 
     @property
     def instances(self) -> int:
@@ -239,6 +240,9 @@ class HostCore:
                     instance.move_into_memory(event.footprint)
             case events.Captured():
                 instance.captured(event.proposal)
+                self._move_if_room_has_come(instance, record, now)
+            case events.MemoryUnused():
+                instance.unused_memory = event.size
             case events.CaptureFailed():
                 instance.capture_failed(event.reason, now)
             case events.Prepared():
@@ -270,6 +274,14 @@ class HostCore:
             footprint, free = footprint_of(record, order.spec), self._capacity.room().free.memory
             instance.memory_room = self._memory_room(instance, footprint, free) if instance.has_slot else 0
             self._effects.append(MakeCandidate(order.job, instance.ticket, order, instance.memory_room))
+
+    def _move_if_room_has_come(self, instance: Instance, record: JobRecord, now: float) -> None:
+        """For a job that rewrites much, and had to start on the disk."""
+        footprint = footprint_of(record, instance.spec)
+        if footprint and not instance.memory_room and instance.has_settled(now):
+            free = self._capacity.room().free.memory + instance.memory_bytes
+            if self._memory_room(instance, footprint, free):
+                instance.move_into_memory(footprint)
 
     def _memory_room(self, instance: Instance, footprint: int, free: int) -> int:
         taken = sum(each.disk_bytes for each in self._capacity.instances.values() if each.memory_room)

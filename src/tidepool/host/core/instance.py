@@ -45,6 +45,7 @@ LAST_SAVE_SECONDS = (
 )  # the least and the most ahead of a time limit, for a job that answers at once
 
 YOUNG_SECONDS = 20.0  # a move that loses no more than this does not wait for a checkpoint
+SETTLED_SECONDS = 600.0
 MOVING_INTO_MEMORY = "it rewrites its files so fast that they are being moved into memory"
 
 _FINAL_CAUSES = frozenset({Cause.EXITED, Cause.MISSING_RESULT, Cause.TIME_LIMIT})
@@ -66,7 +67,7 @@ class Instance:
         self.epoch = 0
         self.is_runner = False
         self.has_directory = True
-        self.memory_room = 0
+        self.memory_room = self.unused_memory = 0
         self._move: Outcome | None = None  # how it is to end, once its next checkpoint is safe
         self._may_move = False
         self.proposal: Proposal | None = None
@@ -178,6 +179,10 @@ class Instance:
         else:
             unwanted = 0.0 if self._owes_capture else rare_gap / 2  # none that comes so soon is rare
             self._effects.append(Continue(self.job, self.ticket, unwanted))
+
+    def has_settled(self, now: float) -> bool:
+        """Whether it has run for so long that one more move is a small share of its time."""
+        return self.phase is Phase.RUNNING and self._ran(now) >= SETTLED_SECONDS
 
     def move_into_memory(self, footprint: int) -> None:
         self._move = Outcome(Cause.LOST, detail=MOVING_INTO_MEMORY, footprint=footprint)

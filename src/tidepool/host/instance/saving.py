@@ -45,6 +45,22 @@ def begin_tracking(place: Workplace, origin: Manifest | None) -> Tracker:
     return tracker
 
 
+async def get_ready(place: Workplace, tracker: Tracker) -> None:
+    """Does what it can of a capture while the job still runs."""
+    budget, directory = place.services.adapter.memory, place.use.directory
+    needed, wanted = tracker.needs(directory)
+    if wanted or needed:
+        await budget.make_room(tracker, needed, wanted)
+        with budget.granting(tracker) as memory:
+            await in_thread(tracker.prepare, directory, memory)
+        await in_thread(tracker.start_ahead, _limits(place, memory))
+
+
+def _limits(place: Workplace, memory: int) -> Limits:
+    unused = place.order.record.needs.disk if place.memory_room else 0  # which is set aside all the same
+    return Limits(memory, place.services.adapter.store.room() + unused)
+
+
 async def end_tracking(place: Workplace, tracker: Tracker) -> None:
     """A small capture can still be saved afterwards. A large one is given up, for the owner's sake."""
     if await in_thread(tracker.close, RECLAIMED_BYTES):
@@ -110,20 +126,19 @@ class SaveAttempt(ExitStack):
             self.discard()
 
     async def take(self, positions: OutputPositions) -> None:
-        place, memory = self._place, self._adapter.memory_for(self._tracker)
-        unused = place.order.record.needs.disk if place.memory_room else 0  # which is set aside all the same
-        limits = Limits(memory, self._adapter.store.room() + unused)
-        if self._tracker.is_crowded(memory):  # by a draft, which a peer has too
-            _withdraw(place, self._tracker)
+        place = self._place
 
-        def capture() -> Capture:
+        def capture(limits: Limits) -> Capture:
             taken = self._tracker.capture(self._order.base, limits)
             self.callback(taken.close)
             return taken
 
         try:
             async with self._place.reading:
-                self._taken = await in_thread(capture), positions
+                with self._adapter.memory.granting(self._tracker) as memory:
+                    if self._tracker.is_crowded(memory):  # by a draft, which a peer has too
+                        _withdraw(place, self._tracker)
+                    self._taken = await in_thread(capture, _limits(place, memory)), positions
             place.require_intact()
         except (NoRoom, NoCopy, BadCopy) as error:
             self._fail(error)

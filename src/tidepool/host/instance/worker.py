@@ -16,7 +16,7 @@ from tidepool.host.core import effects, events
 from tidepool.host.instance.cost import CostMeter
 from tidepool.host.instance.ending import upload_end
 from tidepool.host.instance.residence import unless_outgrown, watch_writes
-from tidepool.host.instance.saving import SaveAttempt, begin_tracking, end_tracking, restore
+from tidepool.host.instance.saving import SaveAttempt, begin_tracking, end_tracking, get_ready, restore
 from tidepool.host.instance.workplace import Workplace
 from tidepool.host.runtime.interface import SafePoint, Sandbox
 from tidepool.host.runtime.safe_points import Declined
@@ -218,6 +218,9 @@ class Worker:
     async def _start(self, epoch: int) -> Sandbox:
         launch = self.place.launch(epoch)
         log.info("Job %s: starting epoch %d from checkpoint %d", launch.job, epoch, launch.checkpoint)
+        self.place.borrowed.enter_context(
+            self._services.adapter.memory.borrowing_from(self.place.ticket, launch)
+        )
         self._sandbox = sandbox = await self._services.runtime.start(launch)
         sandbox.set_wanted(True)  # the core judges each one, by how rarely they come
         self._time_start()
@@ -237,9 +240,7 @@ class Worker:
 
     async def _show_due(self) -> None:
         if tracker := self._tracker:
-            await in_thread(
-                tracker.prepare, self.place.use.directory, self._services.adapter.memory_for(tracker)
-            )
+            await get_ready(self.place, tracker)
         if self._sandbox and self._due:
             self._ask(self._sandbox)
 

@@ -21,7 +21,7 @@ MARGIN_PERCENT = 2.0
 CORE_KILOBYTES_A_SECOND, FASTEST_KILOBYTES_A_SECOND = 2 << 20, 6 << 20  # of fresh pages
 SHORTEST_GAP_SECONDS = 0.05
 MEMINFO = "/proc/meminfo"
-_SIZES = re.compile(rb"(MemTotal|MemAvailable|SwapTotal|SwapFree): +(\d+)")
+_SIZES = re.compile(rb"(MemTotal|MemAvailable|SwapTotal|SwapFree|AnonPages|Shmem): +(\d+)")
 
 
 def kernel_kills() -> int:
@@ -42,7 +42,18 @@ def available() -> int:
 
 def seconds_to_fill(size: int, cores: int) -> float:
     """The least in which a job could take so much memory."""
-    return (size >> 10) / min(cores * CORE_KILOBYTES_A_SECOND, FASTEST_KILOBYTES_A_SECOND)
+    return size / fill_rate(cores)
+
+
+def fill_rate(cores: int) -> int:
+    """The most bytes that a job can take in a second."""
+    return min(cores * CORE_KILOBYTES_A_SECOND, FASTEST_KILOBYTES_A_SECOND) << 10
+
+
+def bytes_in_use() -> int:
+    """By all programs, and files that are only in memory."""
+    sizes = _kilobytes()
+    return sizes["AnonPages"] + sizes["Shmem"] << 10
 
 
 class Killer(NamedTuple):

@@ -39,6 +39,8 @@ class Use:
     directory: int = 0
     mapped: int = 0  # of the directory's files, for writing
     written: int = 0  # to the disk, by the processes that run now
+    # The memory that it takes now, with any directory that is there. It blocks, and is set once the job runs.
+    measure: Callable[[], int] | None = None
 
 
 @dataclass(frozen=True)

@@ -5,7 +5,7 @@ import asyncio
 from msgspec.structs import replace
 
 from tidepool.checkpoint.tree import remove_tree
-from tidepool.host.runtime import bubblewrap, cgroups, looks
+from tidepool.host.runtime import bubblewrap, cgroups, looks, usage
 from tidepool.host.runtime.channels import Channels
 from tidepool.host.runtime.due_file import DueFile
 from tidepool.host.runtime.freezer import Freezer
@@ -134,6 +134,10 @@ class ProcessSandbox:
             self._cgroup = cgroups.JobCgroup(jobs, replace(limits, memory=max(limits.memory, room)))
             self._cgroup.make()
         self._limits = Watch(self._bwrap, self._launch, self._cgroup)
+        self._launch.use.measure = self._memory_taken
+
+    def _memory_taken(self) -> int:
+        return usage.memory_taken(self._bwrap, self._launch, run.pids() if (run := self._run) else [])
 
     def _clear_away(self) -> None:
         if self._cgroup:

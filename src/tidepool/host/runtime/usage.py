@@ -7,6 +7,7 @@ import stat
 import subprocess
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, suppress
+from dataclasses import replace
 from itertools import islice
 from pathlib import Path
 
@@ -14,7 +15,7 @@ from tidepool import process_tree
 from tidepool.checkpoint import file_systems
 from tidepool.host.runtime import looks
 from tidepool.host.runtime.folders import walk
-from tidepool.host.runtime.interface import Launch
+from tidepool.host.runtime.interface import Gauge, Launch, Use
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.job_paths import SOFTWARE, WORK
 from tidepool.model.limits import MAX_FILES
@@ -45,6 +46,15 @@ def check_memory(pids: list[int], launch: Launch) -> Outcome | None:
             return None
     detail = f"used {used // MIB} MB of memory, over its limit of {limit // MIB} MB"
     return Outcome(Cause.MEMORY_LIMIT, detail=detail)
+
+
+def memory_taken(bwrap: str, launch: Launch, pids: list[int]) -> int:
+    """By all of those processes, and the directory if it is in memory. It judges and notes nothing."""
+    apart = replace(launch, use=Use(), disk_used=Gauge())
+    if launch.memory_room:
+        check_disk(bwrap, apart, pids)
+    check_memory(pids, apart)
+    return apart.use.memory + apart.use.directory
 
 
 def mapped_for_writing(pids: list[int]) -> int:
