@@ -179,7 +179,7 @@ class MemoryBudget:
         self.divide(self._spare)
 
     def _left_for(self, tracker: Tracker) -> int:
-        doubt = min(max(self._growth() - UNNOTICED_BYTES, 0), self._borrowable())
+        doubt = (most := self._borrowable()) and min(max(self._growth() - UNNOTICED_BYTES, 0), most)
         left = self._spare - self._taken() - doubt
         return (
             LEAST_HELD_BYTES
