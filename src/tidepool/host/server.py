@@ -14,6 +14,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from math import inf
 from pathlib import Path
 
 from aiohttp import web
@@ -46,7 +47,7 @@ from tidepool.node.renewal import NodeTls
 log = logging.getLogger(__name__)
 
 PROBE_AGAIN_SECONDS = 30.0
-LEAST_MEASURE_SECONDS = 1.0  # after a change
+LEAST_MEASURE_SECONDS = 1.0  # after a large change
 MEASURE_DISK_SECONDS = 10.0
 MEASURE_SHORT_DISK_SECONDS = 4.0
 THREADS = 64  # made only when needed; so many that a paused job does not queue behind transfers
@@ -138,9 +139,10 @@ async def _keep_measuring(agent: Agent, disk: HostDisk, lent: int) -> None:
         with suppress(OSError):
             usable, overcommitted = disk.usable(agent.adapter.store.used())
             now = min(usable, 2 * lent), overcommitted
-            if abs(now[0] - told[0]) >= RESERVE_BYTES / 4 or now[1] != told[1]:
+            change = inf if now[1] != told[1] else abs(now[0] - told[0])
+            if change >= RESERVE_BYTES / 4:
                 agent.tell(events.DiskMeasured(*now))
-                gap, told = LEAST_MEASURE_SECONDS, now
+                gap, told = LEAST_MEASURE_SECONDS if change > usable / 8 else gap, now
         await asyncio.sleep(gap)
         gap = min(2 * gap, MEASURE_DISK_SECONDS if told[0] >= lent else MEASURE_SHORT_DISK_SECONDS)
 

@@ -6,15 +6,14 @@ import gc
 import mmap
 import os
 import re
-import time
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
 TRIM_EVERY_SECONDS = 10.0
-WORK_SECONDS = 0.02  # of CPU in a turn. Heartbeats alone take less, and leave nothing to collect.
-MOST_TURNS = 12
+CHANGE_BYTES = 1 << 19  # a collection takes as long as ten heartbeats, so it waits for a sign of work
+MOST_TURNS = 6
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 _OWN_MAPPING_BYTES = 4 * 2**20 + 2**16  # just above the buffers that saves use again and again
 # In /proc/self/smaps: a read-only part of a library, none of whose pages the loader has changed.
@@ -41,20 +40,25 @@ def use_one_heap() -> None:
 async def keep_trimmed(is_busy: Callable[[], bool]) -> None:
     gc.freeze()  # so that a collection need not visit all that was imported
     always_used = await asyncio.to_thread(library_mappings)
-    unused, idle_turns, turns_since = set[Mapping](), 0, MOST_TURNS
+    unused, idle_turns, turns_since, kept = set[Mapping](), 0, 0, 0
     while True:
-        before = time.process_time()
         await asyncio.sleep(TRIM_EVERY_SECONDS)
         idle_turns = 0 if is_busy() else idle_turns + 1
         turns_since += 1
-        if time.process_time() - before > WORK_SECONDS or idle_turns == 1 or turns_since >= MOST_TURNS:
+        if abs(_own_bytes() - kept) > CHANGE_BYTES or idle_turns == 1 or turns_since >= MOST_TURNS:
             gc.collect()  # closed connections' buffers are in cycles, which an idle agent would never collect
             await asyncio.to_thread(_libc.malloc_trim, 0)
-            turns_since = 0
+            turns_since, kept = 0, _own_bytes()
         if idle_turns == 1:
             unused = await asyncio.to_thread(library_mappings) - always_used
         elif idle_turns == 2:  # only what is listed twice, as a library that is being loaded still moves
             await asyncio.to_thread(page_out, unused & await asyncio.to_thread(library_mappings))
+
+
+def _own_bytes() -> int:
+    with open("/proc/self/statm", "rb", buffering=0) as file:
+        _, resident, shared = map(int, file.read(256).split()[:3])
+    return (resident - shared) * mmap.PAGESIZE
 
 
 def library_mappings() -> set[Mapping]:

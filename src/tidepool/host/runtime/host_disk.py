@@ -15,7 +15,7 @@ import asyncio
 import os
 import threading
 import time
-from math import inf
+from math import ceil, inf
 from pathlib import Path
 
 from tidepool.host.runtime import usage
@@ -29,7 +29,7 @@ FASTEST_FILL_BYTES_A_SECOND = 100 * GIB  # ten times any disk's writes; `falloca
 FASTEST_MEMORY_FILL_BYTES_A_SECOND = 20 * GIB  # there even `fallocate` must find each page
 FASTEST_INODES_A_SECOND = 2_000_000
 SAMPLE_SECONDS = (0.002, 2.0)  # least and most
-STEADY_SHARE = 1 / 32
+STEADY_SHARE, STEADY_SECONDS = 1 / 32, 10.0
 RECHECK_SECONDS = 0.25  # after a false alarm
 OVERCOMMIT_PAUSE_SECONDS = 10.0  # after a loss, doubled for each further one
 MOST_OVERCOMMIT_HEADROOM = GIB
@@ -158,10 +158,12 @@ class HostDisk:
         # It has lost at most this share of its margin, so the gap still holds.
         blocks = (space.free - space.beyond(1) * STEADY_SHARE) / first.f_frsize
         files = (space.inodes or 0) - ((space.inodes or 0) - RESERVE_INODES) * STEADY_SHARE
-        for _ in range(int(most / gap) if is_bare and space.beyond(1) > 0 else 1):
+        for _ in range(ceil(STEADY_SECONDS / gap) if is_bare and space.beyond(1) > 0 else 1):
             time.sleep(gap)
             if (now := os.statvfs(path)).f_bavail < blocks or now.f_favail < files:
                 self._note_if_full(Space.seen_in(now))
+                return
+            if not self._guarded:
                 return
 
     def _note_if_full(self, space: Space) -> None:
