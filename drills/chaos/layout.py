@@ -72,6 +72,7 @@ def random_layout(random: Random, *, may_move_jobs: bool) -> Layout:
         cut_off_seconds=random.choice((20.0, 60.0, 300.0)),
         evacuate_seconds=random.choice((20.0, 60.0)),
         thin_interval_seconds=random.choice((8.0, 600.0)) if may_move_jobs else 1e9,
+        exchange_loss_seconds=240.0 if may_move_jobs else 0.0,
         # These small pools would otherwise seldom make drafts.
         least_draft_gain=random.choice((-inf, 0.0002)),
         earliest_save=3.0,

@@ -1,17 +1,20 @@
 """A third copy on another campus."""
 
+import pytest
 from msgspec.structs import replace
 
 from drills.chaos.layout import MIB, grid
 from tests.chaos.scripted import LONG, Pool
-from tidepool.model.fleet import CampusPlan, LabPlan
+from tidepool.model.fleet import CampusPlan
+from tidepool.model.host_messages import TransferFailed, TransferFault
+from tidepool.site.links.remote import RemoteBookings
 
 NORTH = grid("north", 3, 2)
 SOUTH = grid("south", 3, 2)
 
 
-def plans(uplink, *labs):
-    return CampusPlan("north", uplink=uplink, labs=labs), CampusPlan("south", uplink=uplink)
+def plans(uplink):
+    return CampusPlan("north", uplink=uplink), CampusPlan("south", uplink=uplink)
 
 
 def start_on_north(pool, *programs, **options):
@@ -72,8 +75,7 @@ def test_no_save_waits_for_a_replica_and_none_costs_a_second_write():
 
 def test_displaced_jobs_get_another_campus_s_slots_before_new_jobs():
     pool = Pool((*NORTH, *SOUTH), plans(4 * MIB), replica_share=0.0)
-    big = replace(LONG, size=48 * MIB)
-    on_north = start_on_north(pool, *[big] * 6, checkpoint_every=60.0)
+    on_north = start_on_north(pool, *[replace(LONG, size=48 * MIB)] * 6, checkpoint_every=60.0)
     on_south = [pool.saved_job(checkpoint_every=60.0) for _ in SOUTH]
     backlog = pool.submit(array=6)
     displaced = [job for job in on_north if pool.status(job).lab == "north-a"]
@@ -81,17 +83,52 @@ def test_displaced_jobs_get_another_campus_s_slots_before_new_jobs():
     pool.run(120)
     for job in on_south[:2]:
         pool.call(lambda core, job=job: core.control.cancel("ada", job))
-    pool.until(lambda: all(pool.status(job).state == "running" for job in displaced), 15)
+    pool.until(
+        lambda: all(pool.status(job).state == "running" for job in displaced), 70
+    )  # two copies take 54
     assert pool.status(backlog).counts == {"queued": 6}
 
 
-def test_copies_are_sent_ahead_of_a_closing_only_if_the_jobs_will_not_fit_at_home():
-    for jobs, is_sent in ((6, True), (3, False)):
-        closing = LabPlan("north-a", closes_at=2 * 3600)
-        pool = Pool(
-            (*NORTH, *SOUTH), plans(8 * MIB, closing), replica_share=0.0, send_ahead_seconds=3 * 3600.0
-        )
-        started = start_on_north(pool, *[LONG] * jobs, checkpoint_every=30.0)
-        pool.run(120)
-        for job in started:
-            assert has_replica(pool, job) == (is_sent and pool.status(job).lab == "north-a")
+@pytest.mark.parametrize(("most", "is_exchanged"), [(240.0, True), (0.0, False)])
+def test_a_job_with_a_replica_moves_so_that_one_too_large_to_cross_gets_its_slot(most, is_exchanged):
+    north = grid("north", 4, 1)
+    pool = Pool((*north, *SOUTH), plans(MIB), exchange_loss_seconds=most)
+    light, heavy = (
+        replace(LONG, size=MIB, delta_size=1000),
+        replace(LONG, size=200 * MIB, delta_size=64 * MIB),
+    )
+    *movers, large = start_on_north(pool, light, light, light, heavy, checkpoint_every=20.0)
+    on_south = [pool.saved_job(checkpoint_every=60.0) for _ in SOUTH]
+    pool.until(lambda: all(has_replica(pool, job) for job in movers))
+    backlog = pool.submit(array=3)
+    pool.runner(large).power_off()
+    pool.run(120)
+    assert pool.status(large).state == "restoring"
+    pool.call(lambda core: core.control.cancel("ada", on_south[0]))
+    pool.run(60)
+    assert (pool.status(large).state == "running") == is_exchanged
+    assert [pool.status(job).campus for job in movers].count("south") == is_exchanged
+    if is_exchanged:
+        assert pool.status(large).campus == "north"
+        assert pool.status(backlog).counts == {"queued": 3}
+
+
+def test_a_first_copy_that_takes_longer_than_the_interval_still_arrives():
+    pool = Pool((*NORTH, *SOUTH), plans(MIB), longest_interval_seconds=20.0)
+    [job] = start_on_north(pool, replace(LONG, size=16 * MIB, delta_size=1000), checkpoint_every=None)
+    pool.until(lambda: has_replica(pool, job), 200)  # it takes 71 s
+    for _ in range(3):
+        pool.until_saved(job, 25)
+
+
+def test_restores_do_not_all_book_a_campus_whose_uplink_refuses_their_copies(monkeypatch):
+    pool = Pool((*grid("north", 3, 4), *SOUTH), plans(MIB), replica_share=0.0)
+    jobs = start_on_north(pool, *[replace(LONG, size=64 * MIB)] * 12, checkpoint_every=60.0)
+
+    def refuse(self, order, host, sender):
+        self._state.forward(host, TransferFailed(order.job, order.id, TransferFault.BUSY))
+
+    monkeypatch.setattr(RemoteBookings, "admit", refuse)
+    switch_off(pool, "north-a")
+    pool.run(400)
+    assert sum("south" in pool.status(job).reason for job in jobs) == 1

@@ -67,6 +67,7 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     # Placement: what each thing is expected to cost a job
     restore_chance: float = 0.5  # that a placement ends in a restore, and not with the job's end
     power_off_loss_seconds: float = 200.0  # a lab that has just lost a host, and so may have lost power
+    full_lab_loss_seconds: float = 100.0  # a lab with no other slot free, and in proportion
     remote_loss_seconds: float = 400.0  # another campus
     closing_loss_seconds: float = 800.0  # a lab that is about to close
     write_back_loss_seconds: float = 1000.0  # a host without the memory for a directory that changes fast
@@ -91,20 +92,14 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     usual_trial_seconds: float = 45.0
     longest_trial_seconds: float = 600.0
     quick_move_seconds: float = 5.0  # a restore goes to another campus if its copy gets there this soon
-    move_backlog_seconds: float = 10.0  # no restore joins a longer queue for an uplink
+    move_backlog_seconds: float = 120.0  # no restore joins a longer queue for an uplink
     shortest_life_seconds: float = 3600.0  # added to a job's run time, when its wait is weighed against that
 
     # Replicas on other campuses
     replica_share: float = 0.5  # of an uplink's budget, for keeping them current
-    replica_refreshes_a_second: float = 20.0  # at most, for one campus
-    replica_life_seconds: float = 7 * 3600.0  # until its host leaves or its job ends
-    seed_margin: float = 2.5  # times what a first copy would take with the whole link
-    # How long before a lab closes its jobs' copies go to other campuses, if they will not fit on their own.
-    # It should leave only deltas to send afterwards, but three hours gained nothing on the full reference
-    # pool, so it is off. Try it where deltas are a small part of a copy. See journal/controller.md.
-    send_ahead_seconds: float = 0.0
-    ready_restores: float = 1.0  # that wait on each other campus with their copies there,
-    slots_a_ready_restore: float = 200.0  # and one more for every so many of its slots
+    exchange_loss_seconds: float = (
+        240.0  # the most that a job may lose by moving so that a restore gets its slot
+    )
 
     # Moving
     evacuate_seconds: float = 1800.0  # jobs and copies leave a lab over this long before it closes

@@ -7,6 +7,7 @@ import logging
 from math import inf
 from random import Random
 from typing import NamedTuple, assert_never
+from zlib import crc32
 
 from tidepool.model.fleet import CampusPlan
 from tidepool.model.host_messages import (
@@ -48,6 +49,7 @@ from tidepool.site.links.gauge import UplinkGauge
 from tidepool.site.links.remote import RemoteBookings
 from tidepool.site.links.transfers import Transfers
 from tidepool.site.membership import Membership
+from tidepool.site.reconcile.exchange import make_room
 from tidepool.site.reconcile.reconciler import Reconciler
 from tidepool.site.records import Records
 from tidepool.site.services.admission import count_openings, is_last_resort
@@ -83,6 +85,8 @@ class CampusCore:
         self._link_use: dict[str, float] = {}
         self._load_stale = True
         self._chores_at = now
+        # Campuses that kept in step would book the same slots elsewhere at the same moment.
+        self._chores_seconds = CHORES_SECONDS * (1 - 0.05 * crc32(name.encode()) / 2**32)
         self._resync_at = now + RESYNC_SECONDS
 
     @property
@@ -216,7 +220,7 @@ class CampusCore:
     def _offer_slots(self) -> None:
         """Before any other job is looked at."""
         state = self.state
-        for job in self._reconciler.queue.in_order():
+        for job in [job for job in state.dirty if job.run.leaves_for] + self._reconciler.queue.in_order():
             if not any(lab.free for lab in state.fleet.labs.values()):
                 return
             state.wake(job, self._reconciler.reconcile(job))
@@ -307,12 +311,13 @@ class CampusCore:
     def _do_chores(self) -> None:
         self.state.links.allow_preemptions()
         state = self.state
-        self._chores_at = state.clock.now + CHORES_SECONDS
+        self._chores_at = state.clock.now + self._chores_seconds
         self._load_stale = True
         state.has_free_slot = True  # an uplink may have cleared for a waiting restore
         self._measure_links()
         state.health.expire()
         self._reconciler.replicas.plan()
+        make_room(state, self._reconciler.queue, self._reconciler.replicas.current)
         self._remote.dismiss_lapsed()
         for host, job in [key for key, until in self._remote_slots.items() if until < state.clock.now]:
             del self._remote_slots[host, job]

@@ -24,6 +24,7 @@ class Campus:
         self.name = name
         self.uplink = uplink
         self.labs: list[Lab] = []
+        self.expects: dict[JobId, int] = {}  # the bytes of our restores that have booked a slot there
 
     @property
     def slots(self) -> int:

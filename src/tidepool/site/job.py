@@ -9,7 +9,7 @@ from math import inf
 from zlib import crc32
 
 from tidepool.model.host_messages import InstanceReport
-from tidepool.model.ids import Ticket
+from tidepool.model.ids import CampusName, Ticket
 from tidepool.model.job import Checkpoint, JobRecord, Placement, Proposal
 from tidepool.model.spec import JobSpec
 from tidepool.policy.links import Link
@@ -64,13 +64,14 @@ class Run:
         self.trial_started_at: float | None = None
         self.trial_failed = False  # trials that never last would keep a lost runner in place for ever
         self.move_after: float | None = None  # a move sets out from a capture no older than this
+        self.leaves_for: CampusName | None = None  # so that a restore gets its slot
         self.stay_until = 0.0  # after a move that found no better place
         self._started_before: float | None = None  # `started_at`, before the latest burst of reports
         self._burst_at = -inf
 
     def runner_changed(self, started_at: float | None) -> None:
         self.started_at = self._started_before = started_at
-        self.move_after, self.trial_failed = None, False
+        self.move_after, self.leaves_for, self.trial_failed = None, None, False
 
     def follow_clock(self, ran_seconds: float, now: float) -> None:
         """A pause of the host stops the instance's clock, and not ours."""

@@ -103,12 +103,14 @@ class CampusState:
 
     def unbook(self, host: Host, job: JobId) -> None:
         if host.bookings.pop(job, None):
+            if not host.local:
+                self.fleet.other_campuses[host.lab.campus].expects.pop(job, None)
             self.host_changed(host)
 
     def host_changed(self, host: Host) -> None:
         was_free = host.counted[1]
         is_free = self.fleet.recount(host)
-        self.has_free_slot |= is_free
+        self.has_free_slot |= is_free and host.local  # another campus's are shared out with the chores
         if was_free and not is_free:  # the jobs that would have been restored on it want another holder
             self.dirty.update((self.jobs[job], None) for job in host.holder_of)
         if host.local:

@@ -47,6 +47,8 @@ class Candidates:
             room = min(least_room(record.footprint), host.unbooked.free.memory)
             state.book(host, job.id, replace(record.needs, memory=max(record.needs.memory, room)))
             state.watch(job, host)
+            if holders and not host.local and all(each.lab.campus != host.lab.campus for each in holders):
+                state.fleet.other_campuses[host.lab.campus].expects[job.id] = job.size
         return host is not None
 
     def advance(self, job: Job, holders: list[Host]) -> tuple[Host, InstanceReport] | None:

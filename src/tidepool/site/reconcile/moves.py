@@ -31,6 +31,12 @@ def wanted_move(job: Job, runner: Host, state: CampusState) -> Move | None:
     def closes_too(host: Host) -> bool:
         return host.lab.closes <= lab.closes < inf
 
+    def is_elsewhere(host: Host) -> bool:
+        return host.lab.campus != run.leaves_for or host.lab.closes < clock.now + state.tuning.closing_seconds
+
+    if run.leaves_for:
+        why = "moved to give its slot to a job that had lost its host"
+        return Move(why, is_elsewhere, job.save.safe_at, state.tuning.quick_move_seconds)
     if may_try and runner.drained:
         return Move(
             "moved off a drained host", lambda host: False, since, state.tuning.drain_patience_seconds

@@ -3,7 +3,6 @@
 from dataclasses import dataclass
 from math import inf
 
-from tidepool.model.ids import CampusName
 from tidepool.model.job import Cause
 from tidepool.site.job import Job
 from tidepool.site.state import CampusState
@@ -19,7 +18,6 @@ class SlotQueue:
     def __init__(self, state: CampusState) -> None:
         self._state = state
         self._waiters: dict[Job, _Waiter] = {}
-        self._has_staged = False
 
     def join(self, job: Job) -> float:
         """Returns when it first did."""
@@ -35,10 +33,7 @@ class SlotQueue:
         self._waiters.pop(job, None)
 
     def in_order(self) -> list[Job]:
-        """Our own slots go first to the restores that can use no other."""
-        staged = {job for job in self._waiters if self.also_waits_on(job)}
-        self._has_staged = bool(staged)
-        return sorted(self._waiters, key=lambda job: (not job.is_restore, job in staged, -self.urgency(job)))
+        return sorted(self._waiters, key=lambda job: (not job.is_restore, -self.urgency(job)))
 
     def claims(self) -> list[Job]:
         """Those that will take a slot when one comes free."""
@@ -51,14 +46,6 @@ class SlotQueue:
         life = record.ran_seconds + (record.saved.ran_seconds if record.saved and record.runner else 0.0)
         return (waited + tuning.recheck_seconds) / (life + tuning.shortest_life_seconds)
 
-    def also_waits_on(self, job: Job) -> CampusName | None:
-        """The other campus that has its saved checkpoint."""
-        replica = job.save.replica
-        is_ready = (
-            replica is not None and replica.in_touch and replica.has_copy(job.id, job.record.checkpoint)
-        )
-        return replica.lab.campus if replica and is_ready else None
-
     def wait_of_last(self, waiting: int) -> float:
         """If so many wait for this campus's slots."""
         freed = self._state.fleet.slots_freed_at
@@ -69,7 +56,5 @@ class SlotQueue:
         state = self._state
         if not (job.is_restore or state.health.last_failure(job)):
             return 0.0
-        if self._has_staged and self._waiters and job.record.saved:  # their copies are there already
-            return state.tuning.quick_move_seconds
         waited = state.clock.now - self._waiters[job].since if job in self._waiters else 0.0
         return max(self.wait_of_last(len(self._waiters) + 1), waited, state.tuning.quick_move_seconds)

@@ -33,13 +33,13 @@ class Reconciler:
         self.exports = Exports(state)
         self.prefetch = Prefetch(state, inputs)
         self._results = Results(state)
-        self.replicas = Replicas(state, placement, self.queue, transfers)
+        self.replicas = Replicas(state, placement, transfers)
         self._holders = Holders(state, placement, pacer, transfers)
         self._copies = Copies(state, self._holders, transfers)
         self._candidates = Candidates(state, placement, transfers, inputs)
         self._restoring = Restoring(state, self._candidates, self.queue)
         saving = Saving(state, placement, pacer, self._copies)
-        self._running = Running(state, pacer, saving, self._candidates, self._restoring)
+        self._running = Running(state, pacer, saving, self._candidates, self._restoring, self.replicas)
 
     def reconcile(self, job: Job) -> float:
         """Take the next steps. Returns when to be called again, should nothing happen before."""

@@ -8,6 +8,7 @@ from tidepool.site.job import Job, RunPhase
 from tidepool.site.reconcile import reasons
 from tidepool.site.reconcile.candidates import Candidates
 from tidepool.site.reconcile.moves import wanted_move
+from tidepool.site.reconcile.replicas import Replicas
 from tidepool.site.reconcile.restoring import Restoring
 from tidepool.site.reconcile.saving import Saving
 from tidepool.site.services.detector import Verdict
@@ -17,13 +18,20 @@ from tidepool.site.state import CampusState
 
 class Running:
     def __init__(
-        self, state: CampusState, pacer: Pacer, saving: Saving, candidates: Candidates, restoring: Restoring
+        self,
+        state: CampusState,
+        pacer: Pacer,
+        saving: Saving,
+        candidates: Candidates,
+        restoring: Restoring,
+        replicas: Replicas,
     ) -> None:
         self._state = state
         self._pacer = pacer
         self._saving = saving
         self._candidates = candidates
         self._restoring = restoring
+        self._replicas = replicas
 
     def step(self, job: Job, placement: Placement, runner: Host) -> None:
         instance = job.instance_of(placement, runner)
@@ -31,7 +39,7 @@ class Running:
         if runner.in_touch and instance and not ending:
             self._run(job, placement, runner, instance)
             return
-        job.run.move_after = None
+        job.run.move_after = job.run.leaves_for = None
         if (ending is None or _may_resume(ending.outcome)) and self._saving.rescue(job, runner):
             self._restoring.enter(job, RunPhase.RESCUING)
         elif instance and ending:
@@ -44,6 +52,8 @@ class Running:
         has_ended = instance.phase is Phase.FINISHING or (saved is not None and saved.end is not None)
         shown = JobState.FINISHING if has_ended else JobState.RUNNING
         is_at_work = bool(instance.epoch) and not has_ended
+        if has_ended or job.save.capture:
+            job.run.leaves_for = None
         if has_ended:
             self._restoring.enter(job, RunPhase.FINISHING)
         else:
@@ -53,7 +63,11 @@ class Running:
         if job.record.trial:
             state.change(job, Note(shown, "", void_trial=True))
             return
-        if job.run.candidate is None:  # or a save would undo the move, and wait for the links that it booked
+        if job.run.candidate or job.run.leaves_for:
+            pass  # a save would undo the move, and wait for the links that it booked
+        elif is_at_work and job.run.move_after is None and self._replicas.puts_off_saves(job):
+            state.clock.again_in(state.tuning.retry_seconds)
+        else:
             self._saving.take(job, placement, runner, instance)
         if capture := job.save.capture:
             if not self._saving.advance(job, capture, runner):
@@ -89,7 +103,7 @@ class Running:
         if move and saved and job.save.safe_at >= move.saved_after:
             if self._restoring.move(job, saved.checkpoint, runner, move):
                 return
-            run.move_after = None
+            run.move_after = run.leaves_for = None
             run.stay_until = state.clock.now + max(job.pace.interval, state.tuning.stay_seconds)
         self._restoring.enter(job, RunPhase.RUNNING if run.move_after is None else RunPhase.MOVING)
         whole = self._saving.lacks_base(job)

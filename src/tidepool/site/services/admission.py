@@ -1,6 +1,5 @@
 """How many more jobs a campus will take from the queue."""
 
-from tidepool.policy.cadence import affordable_interval, weight_of
 from tidepool.site.state import CampusState
 
 LABS_TO_SAVE_AT_HOME = 3  # the runner's, and two for its holders
@@ -30,14 +29,13 @@ def _usual_size(state: CampusState) -> float:
 
 
 def _uplink_openings(state: CampusState) -> int:
-    """A campus that saves across its uplink takes only the jobs that the uplink can save."""
-    uplink, jobs, tuning = state.fleet.uplink.outward, state.jobs.values(), state.tuning
-    deltas = [job.pace.delta_size for job in jobs if job.pace.delta_size]
-    if deltas:
-        usual = weight_of(sum(deltas) // len(deltas))
-        if affordable_interval(usual, uplink, tuning) > tuning.thin_interval_seconds / 2:
-            return 0
+    """A campus that saves across its uplink takes jobs no faster than it can send their first copies."""
+    tuning, usual = state.tuning, _usual_size(state)
     young = state.clock.now - 1.5 * tuning.first_save_seconds  # an older one without a size may need no link
-    unknown = sum(not job.size and job.save.safe_at > young for job in jobs)
-    room = (tuning.bearable_save_seconds - uplink.backlog_seconds) * uplink.budget
-    return max(int(room / _usual_size(state)), 0 if uplink.owed_bytes else 1) - unknown
+    owed = sum(
+        job.size or usual * (job.save.safe_at > young) for job in state.jobs.values() if not job.record.saved
+    )
+    return max(
+        int((tuning.bearable_save_seconds * state.fleet.uplink.outward.budget - owed) / usual),
+        0 if owed else 1,
+    )

@@ -95,7 +95,9 @@ class Placement:
             # The lab's jobs share its link, and each one more makes their checkpoints older.
             age = (lab.slots - lab.free_slots + 1) * tuning.usual_delta / lab.link.outward.budget
             wait = min(journey, tuning.failure_loss_seconds) + lab.link.inward.backlog_seconds * bool(holders)
-            loss = self._noisy(tuning.restore_chance * age) + wait + self._away(lab)
+            # A lab's free slots are where the jobs whose copies it holds would be restored.
+            crowding = tuning.full_lab_loss_seconds * (1 - lab.free_slots / lab.slots)
+            loss = self._noisy(tuning.restore_chance * age + crowding) + wait + self._away(lab)
             scored.append((loss + self._hazard(job, lab, failed), lab))
         return sorted(scored, key=lambda each: each[0])
 
@@ -103,10 +105,16 @@ class Placement:
         """Seconds for a copy to reach that lab's campus. One that cannot set out soon stays where it is."""
         if not holders or any(lab.uplink is holder.lab.uplink for holder in holders):
             return 0.0
-        links = (holders[0].lab.uplink.outward, lab.uplink.inward)
-        if any(link.backlog_seconds > self._state.tuning.move_backlog_seconds for link in links):
+        out, way_in = holders[0].lab.uplink.outward, lab.uplink.inward
+        # A copy that the other campus has refused for now is on no link's books.
+        far = self._state.fleet.other_campuses.get(lab.campus)
+        queues = (
+            (out, out.owed_bytes),
+            (way_in, max(way_in.owed_bytes, sum(far.expects.values()) if far else 0)),
+        )
+        if any(owed > self._state.tuning.move_backlog_seconds * link.budget for link, owed in queues):
             return inf
-        return max((link.owed_bytes + job.size) / link.budget for link in links)
+        return max((owed + job.size) / link.budget for link, owed in queues)
 
     def _cramped(self, job: Job, host: Host) -> float:
         free, tuning = host.unbooked.free, self._state.tuning
@@ -286,7 +294,7 @@ class Placement:
         uplink = fleet.uplink.outward
         first_copy_seconds = (uplink.owed_bytes + job.size) / uplink.budget
         interval = affordable_interval(weight_of(job.pace.delta_size), uplink, tuning)
-        return max(first_copy_seconds, interval) <= max(job.pace.interval, tuning.move_backlog_seconds)
+        return max(first_copy_seconds, interval) <= max(job.pace.interval, tuning.recheck_seconds)
 
     def _strained_labs(self, job: Job) -> list[Lab]:
         """The free slots may all be behind one link, and are not worth the saves that would queue there."""
