@@ -41,7 +41,7 @@ class Part(NamedTuple):
 
     @property
     def pollers(self) -> int:
-        return math.ceil(self.polls_a_second / POLLS_A_THREAD)
+        return max(1, math.ceil(self.polls_a_second / POLLS_A_THREAD))
 
 
 def attend(part: Part) -> Waits:

@@ -17,6 +17,7 @@ import time
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import AbstractAsyncContextManager
 from typing import Any
 
 import msgspec
@@ -43,7 +44,7 @@ from drills.bench.gauges import (
 from drills.bench.imitation import LabOrder, enrol
 from drills.bench.trials import parse_trials, parser_of
 from tidepool.broker.ledger.etcd import record_pages
-from tidepool.broker.ledger.gateway import open_gateway
+from tidepool.broker.ledger.gateway import Gateway, get, open_gateway
 from tidepool.broker.replication.process import client_endpoint
 from tidepool.local.pool import LocalPool
 from tidepool.model import site_messages as site
@@ -222,15 +223,20 @@ class Bench:
             time.sleep(start - time.time())
             controller.waits.clear()
             processes = self._processes()
+            before = uvloop.run(self._revision())
             used = cores_used(list(processes.values()), options.seconds)
-            waits, polls = list(controller.waits), polling.result()["status"]
+            show(
+                "Writes to etcd", f"{(uvloop.run(self._revision()) - before) / options.seconds:.0f} a second"
+            )
+            waits, polls = list(controller.waits), polling.result().get("status")
         controller.rates.update(dict.fromkeys(controller.rates, 0.0))
         show(
             "Share of a core",
             ", ".join(f"{name} {each:.0%}" for name, each in zip(processes, used, strict=True)),
         )
         show(f"{len(waits) / options.seconds:.0f} changes a second", spread(waits))
-        show(f"{len(polls) / options.seconds:.0f} polls a second", spread(polls))
+        if polls:
+            show(f"{len(polls) / options.seconds:.0f} polls a second", spread(polls))
         controller.rates[controller.end] = 10_000
         self._client.wait(array)
         controller.rates[controller.end] = 0
@@ -281,13 +287,20 @@ class Bench:
             f"{records:,} records of {size / 2**20:.2f} MiB, in a file of {on_disk:.0f}; memory: {memory}",
         )
 
+    async def _revision(self) -> int:
+        async with self._etcd() as gateway:
+            return (await gateway.transact([], [get(b"seal")])).header.revision
+
     async def _count_records(self) -> tuple[int, int]:
+        async with self._etcd() as gateway:
+            sizes = [len(key) + len(value) async for page in record_pages(gateway) for key, value in page]
+        return len(sizes), sum(sizes)
+
+    def _etcd(self) -> AbstractAsyncContextManager[Gateway]:
         leader = leader_of(self._pool)
         keys = self._pool.folder(leader) / "data/ledger/keys"
         tls = client_context(Credentials(keys / "ca.pem", keys / "member.pem", keys / "member.key"))
-        async with open_gateway(tls, None, lambda: [client_endpoint(leader.settings.listen)]) as gateway:
-            sizes = [len(key) + len(value) async for page in record_pages(gateway) for key, value in page]
-        return len(sizes), sum(sizes)
+        return open_gateway(tls, None, lambda: [client_endpoint(leader.settings.listen)])
 
 
 def _folder_of(pool: LocalPool, role: Role) -> Folder:

@@ -2,11 +2,16 @@
 
 It waits for as many calls as there have just been. So a lone caller never waits, a few in a loop wait only
 for each other, and a steady stream is taken a few at a time.
+
+Controllers wait for nothing before they send more, so they would keep the ledger writing as fast as it can.
+Commits for them are held to one a window, beyond a short burst. See journal/leader-at-scale.md.
 """
 
 import asyncio
+import time
 
 ENOUGH_CALLS = 12
+BURST = 8  # commits
 
 
 class BatchWindow:
@@ -15,6 +20,16 @@ class BatchWindow:
         self._answered = 0  # since the last wait
         self._expected = 0
         self._complete = asyncio.Event()
+        self._paid_until = 0.0
+
+    def charge(self) -> None:
+        """For a commit that controllers wait for."""
+        self._paid_until = max(self._paid_until, time.monotonic()) + self._seconds
+
+    async def pace(self) -> None:
+        if (early := self._paid_until - BURST * self._seconds - time.monotonic()) > 0:
+            await asyncio.sleep(early)
+            self._expected = 0  # callers have had their time to gather
 
     def note_answers(self, answered: int, waiting: int) -> None:
         self._answered += answered

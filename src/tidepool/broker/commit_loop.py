@@ -71,6 +71,8 @@ class CommitLoop:
             while not self._broken:
                 if not self._staged:
                     await self._work.wait()
+                await self._window.pace()
+                if not self._staged:
                     await self._window.wait(len(self._uncommitted))
                 self._work.clear()
                 await self._commit()
@@ -146,6 +148,8 @@ class CommitLoop:
         await self._take(_Step(groups[-1] if groups else [], self._committing, stamp))
 
     async def _take(self, step: _Step) -> None:
+        if any(batch.messages for each in (step, self._staged) if each for batch in each.batches):
+            self._window.charge()
         if writes := {key: value for batch in step.batches for key, value in batch.writes.items()}:
             is_durable = await self._term.stage(writes)
             self._release_staged()

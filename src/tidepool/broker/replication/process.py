@@ -29,7 +29,7 @@ SETTINGS = {
     "ELECTION_TIMEOUT": "700",
     "PRE_VOTE": "true",
     "STRICT_RECONFIG_CHECK": "false",  # it refuses any change for five seconds after a member returns
-    "SNAPSHOT_COUNT": "10000",
+    "SNAPSHOT_COUNT": "1000",  # it keeps these and 5,000 more writes in memory
     "MAX_TXN_OPS": "100000",
     "MAX_REQUEST_BYTES": str(10 << 20),
     "QUOTA_BACKEND_BYTES": str(8 << 30),
