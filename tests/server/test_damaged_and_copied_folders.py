@@ -1,5 +1,6 @@
 """Real brokers meet flipped bits, old copies, clones and full disks. No answer may change."""
 
+import asyncio
 import os
 import shutil
 import sqlite3
@@ -12,13 +13,17 @@ from functools import partial
 import pytest
 
 from tests.server.test_broker_faults import assert_refuses
+from tidepool.broker.ledger.etcd import HOLDER, WRITTEN
+from tidepool.broker.ledger.gateway import Range, open_gateway
 from tidepool.broker.recovery import recover
+from tidepool.broker.replication.process import client_endpoint
 from tidepool.client import Client
 from tidepool.host.memory import Known
 from tidepool.local.plan import new_plan, regular_fleet
 from tidepool.model.errors import TidepoolError
 from tidepool.model.spec import JobSpec
 from tidepool.model.views import Role
+from tidepool.net.tls import Credentials, client_context
 from tidepool.node.checked_file import read_checked
 
 
@@ -35,6 +40,17 @@ def flip(path, text, at, copies=None):
 
 def database_of(pool, name):
     return pool.folder(name).data / "ledger/etcd/member/snap/db"
+
+
+async def guards_of(pool, name):
+    keys, endpoint = pool.folder(name).data / "ledger/keys", client_endpoint(pool.folder(name).address)
+    tls = client_context(Credentials(keys / "ca.pem", keys / "member.pem", keys / "member.key"))
+    async with open_gateway(tls, None, lambda: [endpoint]) as gateway:
+        own = [
+            await gateway.ask("kv/range", {"key": key, "serializable": True}, Range)
+            for key in (HOLDER, WRITTEN)
+        ]
+    return [pair.value for each in own for pair in each.kvs]
 
 
 def warnings_of(pool, name):
@@ -94,7 +110,13 @@ def test_a_member_whose_guard_is_damaged_is_rebuilt(brokers):
     leader = pool.leader()
     follower = min(set(pool.names) - {leader})
     term = pool.log(leader).rpartition("Leading in term ")[2][:16].encode()
-    pool.eventually(lambda: flip(database_of(pool, follower), term + b" ", 3))
+
+    def has_struck():
+        """Values that etcd has just replaced in its memory may be all that is in the file."""
+        flip(database_of(pool, follower), term + b" ", 3)
+        return not all(value.startswith(term) for value in asyncio.run(guards_of(pool, follower)))
+
+    pool.eventually(has_struck)
     pool.submit(5)
     pool.eventually(lambda: "damaged" in warnings_of(pool, follower))
     pool.wait_until_ready()
