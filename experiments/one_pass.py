@@ -46,7 +46,7 @@ def now() -> np.ndarray:
 def measure(way: str, state: np.ndarray, changed: int, work: Path, disk: Path, saves: int) -> str:
     rng, laps, base = np.random.default_rng(), [], None
     noise = rng.bit_generator.random_raw((4096, PAGE // 8))
-    native.calls().use_vectors(way != "no-vectors")
+    native.calls().use_vectors(512 * (way != "no-vectors"))
     tracker, store = Tracker(JOB, work, disk), CapturingStore(disk / "store", 2**50)
     for number in range(1, saves + 7):
         for some in np.array_split(rng.choice(len(state), changed, replace=False), changed // 256 + 1):

@@ -33,8 +33,8 @@ def by_the_definition(key, page):
     return np.array([sum(map(int.__mul__, half, [*sums, 1])) % 2**128 >> 64 for half in halves], np.uint64)
 
 
-@pytest.mark.parametrize("vectors", [0, 1])
-def test_both_loops_compute_the_defined_hash(vectors):
+@pytest.mark.parametrize("vectors", [0, 256, 512])
+def test_all_loops_compute_the_defined_hash(vectors):
     native.calls().use_vectors(vectors)
     try:
         key = native.Key()
@@ -43,7 +43,7 @@ def test_both_loops_compute_the_defined_hash(vectors):
             expected = by_the_definition(secret, page) ^ by_the_definition(secret, bytes(PAGE))
             assert (key.fingerprints(np.frombuffer(page, np.uint8)) == expected).all()
     finally:
-        native.calls().use_vectors(1)
+        native.calls().use_vectors(512)
 
 
 def test_every_bit_of_a_page_counts_and_every_key_is_new():

@@ -61,14 +61,30 @@ __attribute__((target("avx2"))) static void nh_avx2(const uint32_t *key, const c
     for (int pass = 0; pass < PASSES; pass++)
         sums[pass] = (uint64_t)lanes[pass][0] + lanes[pass][1] + lanes[pass][2] + lanes[pass][3];
 }
+
+__attribute__((target("avx512f"))) static void nh_avx512(const uint32_t *key, const char *page, uint64_t *sums) {
+    __m512i lanes[PASSES] = {0};
+    for (int at = 0; at < PAGE / 4; at += 16) {
+        __builtin_prefetch(page + 4 * at + PAGE);
+        __m512i words = _mm512_loadu_si512(page + 4 * at);
+#pragma GCC unroll 4
+        for (int pass = 0; pass < PASSES; pass++) {
+            __m512i x = _mm512_add_epi32(words, _mm512_loadu_si512(key + at + SHIFT * pass));
+            lanes[pass] = _mm512_add_epi64(lanes[pass], _mm512_mul_epu32(x, _mm512_srli_epi64(x, 32)));
+        }
+    }
+#pragma GCC unroll 4
+    for (int pass = 0; pass < PASSES; pass++) sums[pass] = _mm512_reduce_add_epi64(lanes[pass]);
+}
 #endif
 
 static void (*nh)(const uint32_t *, const char *, uint64_t *) = nh_plain;
 
-void use_vectors(int wanted) {
+void use_vectors(int most_bits) {
     nh = nh_plain;
 #ifdef __x86_64__
-    if (wanted && __builtin_cpu_supports("avx2")) nh = nh_avx2;
+    if (most_bits >= 256 && __builtin_cpu_supports("avx2")) nh = nh_avx2;
+    if (most_bits >= 512 && __builtin_cpu_supports("avx512f")) nh = nh_avx512;
 #endif
 }
 

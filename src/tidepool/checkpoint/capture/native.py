@@ -60,7 +60,7 @@ def calls() -> ctypes.CDLL:
     loaded.read_slots.argtypes = c_int, c_int, c_void_p, c_void_p, c_size_t, c_void_p, c_void_p, c_int
     loaded.look.argtypes = c_void_p, c_char_p, c_void_p, c_size_t, c_void_p
     loaded.madvise.argtypes = c_void_p, c_size_t, c_int  # libc's, since `mmap`'s keeps the lock
-    loaded.use_vectors(1)
+    loaded.use_vectors(512)
     return loaded
 
 
