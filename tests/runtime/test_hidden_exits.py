@@ -25,6 +25,16 @@ int main(void) {
     return 85;
 }
 """
+ALLOCATES = """
+import os, signal
+signal.signal(signal.SIGALRM, lambda *_: None)
+signal.siginterrupt(signal.SIGALRM, {interrupts})
+signal.setitimer(signal.ITIMER_REAL, 1e-4, 1e-4)
+file = os.open("big", os.O_RDWR | os.O_CREAT)
+for _ in range(100):
+    os.posix_fallocate(file, 0, 70 << 20)
+signal.setitimer(signal.ITIMER_REAL, 0)
+"""
 
 
 @BOTH_FILTERS
@@ -36,6 +46,7 @@ int main(void) {
         f"{STEP} & wait",
         f"{STEP}; {STEP}; true",
         f"CASE=a {STEP}; CASE=b {STEP} || CASE=b {STEP}",
+        f"(CASE=a {STEP}; CASE=b {STEP}; exit $?); CASE=b {STEP}",
         "(exit 85) | cat; (sleep 0.1)",
         "python3 -c 'import os; os._exit(256 + 85)' | cat",
         "python3 -c 'import os, subprocess, sys; subprocess.run(sys.argv[1:])' sh -c 'exit 85'",
@@ -53,6 +64,8 @@ async def test_a_job_that_hides_the_code_fails_and_names_the_fix(start, script, 
         f"set -o pipefail; {STEP} | cat",
         f"{STEP}; code=$?; sleep 0.05; exit $code",
         f"until {STEP}; do :; done",
+        f"until ({STEP}; exit $?); do :; done",
+        "until sh -c 'SESSION=$$ \"$@\"; exit $?' launcher " + STEP + "; do :; done",
         "TIDEPOOL_OWN_85=1 sh -c 'exit 85' || echo whole",
         "sh -c 'exit 84'; sh -c 'exit 86'; echo whole",
     ],
@@ -60,6 +73,12 @@ async def test_a_job_that_hides_the_code_fails_and_names_the_fix(start, script, 
 async def test_a_job_that_deals_with_the_code_ends_right(start, script, options):
     job = await start(["bash", "-c", script], **options)
     assert (await job.finish(), job.stdout) == (SUCCESS, "whole\n")
+
+
+@pytest.mark.parametrize("interrupts", [False, True])
+async def test_an_fallocate_that_a_signal_calls_off_is_not_taken_for_an_exit(start, interrupts):
+    job = await start(["python3", "-c", ALLOCATES.format(interrupts=interrupts)], disk=100 << 20)
+    assert await job.finish() == SUCCESS
 
 
 async def test_its_own_failure_keeps_its_code(start):

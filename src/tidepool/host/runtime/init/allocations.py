@@ -56,3 +56,6 @@ class Allocations:
 
     def called_off(self) -> None:
         pass
+
+    def repeated(self) -> None:
+        pass

@@ -23,13 +23,26 @@ TYPE_CHECKING = False  # importing `typing` would slow every start
 if TYPE_CHECKING:
     from collections.abc import Callable
 
+    Run = tuple[bytes, bytes, str] | None
+
 RESTART_CODE = 85
 OWN_MEANING = b"TIDEPOOL_OWN_85=1"
 CRASHES = (-4, -5, -11, 132, 133, 139)  # what a C library does when its `_exit` returns, and a shell's word
 SHORTEST_GAP_SECONDS, LONGEST_GAP_SECONDS = 0.002, 5.0
-_INTERRUPTED = "an exit that a signal called off"
+REPEAT_SECONDS = 1.0
 _EXITS = {"x86_64": ((60, 231), (1, 252)), "aarch64": ((93, 94), (1, 248))}[os.uname().machine]
 _IF_85 = step(LOAD, ARGUMENTS) + step(AND, 0xFF) + step(IF_EQUAL, RESTART_CODE, 0, 1) + NOTIFY + ALLOW
+
+
+class _LeftOff:
+    """A process that exited with 85, and those of its ancestors that passed the code on."""
+
+    def __init__(self, pid: str) -> None:
+        self.name = _read(pid, "comm").decode(errors="replace").strip()
+        self.ancestors = set()
+        while pid := _status(pid, b"PPid"):
+            self.ancestors.add(pid)
+        self.runs: dict[Run, set[str]] = {}  # each with the processes that were there at its exit
 
 
 class Exits:
@@ -39,48 +52,57 @@ class Exits:
         self.rules = {NATIVE: dict.fromkeys(_EXITS[0], _IF_85), COMPATIBLE: dict.fromkeys(_EXITS[1], _IF_85)}
         self._tell = tell
         self._lock = _thread.allocate_lock()
-        self._left_off: dict[object, tuple[str, set[str]]] = {}  # each one's name, and who was there then
+        self._left_off: list[_LeftOff] = []
+        self._called_off: list[float] = []  # when; each may have been an exit
         self._at = 0.0
         self._is_awaiting = False
 
     def objection(self) -> str:
         """To a checkpoint or a success, until the job has itself started again whatever exited with 85."""
-        for name, _ in list(self._left_off.values()):
+        for name in [each.name for each in self._left_off[:1]] + [""] * bool(self._called_off):
             return (
                 f"{name or 'a process'} exited with 85, to be started again, but the command did not pass "
-                "that code on. A pipeline needs `set -o pipefail`. If 85 means something else to it, give "
-                f"it {OWN_MEANING.decode()}"
+                "that code on. A pipeline needs `set -o pipefail`. If the job deals with that code itself, "
+                f"give it {OWN_MEANING.decode()}"
             )
         return ""
 
     def note(self, thread: int, arguments: "list[int]") -> None:
         pid = str(thread)
         if OWN_MEANING not in _read(pid, "environ").split(b"\0"):
-            self._add(_run_of(pid) or object(), _read(pid, "comm").decode(errors="replace").strip())
-        self._drop(_INTERRUPTED)  # the kernel has repeated the call
+            self._add(pid)
 
     def called_off(self) -> None:
-        self._add(_INTERRUPTED, "")
+        with self._lock:
+            self._called_off.append(time.monotonic())
+            self._tell(self.objection())
+
+    def repeated(self) -> None:
+        """A call has been handed over, so those that were called off just before were attempts at it."""
+        with self._lock:
+            if self._called_off:
+                self._called_off = [at for at in self._called_off if at < time.monotonic() - REPEAT_SECONDS]
+                self._tell(self.objection())
 
     def meant(self, code: int) -> int:
         """The command's exit code, had no signal cut in while an exit was being handed over."""
-        return RESTART_CODE if _INTERRUPTED in self._left_off and code in CRASHES else code
+        return RESTART_CODE if self._called_off and code in CRASHES else code
 
     def forget(self) -> None:
         with self._lock:
-            self._left_off.clear()
+            self._left_off, self._called_off = [], []
 
-    def _add(self, run: object, name: str) -> None:
+    def _add(self, pid: str) -> None:
+        process, run, pids = _status(pid, b"Tgid"), _run_of(pid), _pids()
         with self._lock:
-            self._left_off[run], self._at = (name, _pids()), time.monotonic()
+            if not (passed_on := [each for each in self._left_off if process in each.ancestors]):
+                self._left_off += (passed_on := [_LeftOff(pid)])
+            for each in passed_on if run else ():
+                each.runs[run] = pids
+            self._at = time.monotonic()
             self._tell(self.objection())
-            if isinstance(run, tuple) and not self._is_awaiting and _has_begun(self._await_new_starts):
+            if run and not self._is_awaiting and _has_begun(self._await_new_starts):
                 self._is_awaiting = True
-
-    def _drop(self, run: object) -> None:
-        with self._lock:
-            if self._left_off.pop(run, None):
-                self._tell(self.objection())
 
     def _await_new_starts(self) -> None:
         """A start that is too brief to be seen leaves the job in doubt, which is the safe side."""
@@ -89,10 +111,12 @@ class Exits:
                 min(max((time.monotonic() - self._at) / 32, SHORTEST_GAP_SECONDS), LONGEST_GAP_SECONDS)
             )
             with self._lock:
+                before = self.objection()
                 for pid in _pids():
-                    if (run := _run_of(pid)) in self._left_off and pid not in self._left_off[run][1]:
-                        del self._left_off[run]
-                        self._tell(self.objection())
+                    run = _run_of(pid)
+                    self._left_off = [e for e in self._left_off if pid in e.runs.get(run, {pid})]
+                if self.objection() != before:
+                    self._tell(self.objection())
                 if not self._left_off:
                     self._is_awaiting = False
                     return
@@ -105,14 +129,18 @@ def _has_begun(work: "Callable[[], object]") -> bool:
         return False
 
 
-def _run_of(pid: str) -> "tuple[bytes, bytes, str] | None":
+def _run_of(pid: str) -> "Run":
     """What two runs of one program on one case share. Forks, such as subshells, all look alike."""
     try:
-        line, parent = _read(pid, "cmdline"), _read(pid, "stat").rpartition(b")")[2].split()[1].decode()
+        line, parent = _read(pid, "cmdline"), _status(pid, b"PPid")
         is_its_own = line and line != _read(parent, "cmdline")
         return (line, _read(pid, "environ"), os.readlink(f"/proc/{pid}/cwd")) if is_its_own else None
-    except (OSError, IndexError):
+    except OSError:
         return None
+
+
+def _status(pid: str, key: bytes) -> str:
+    return _read(pid, "status").partition(b"\n%s:\t" % key)[2].partition(b"\n")[0].decode()
 
 
 def _pids() -> "set[str]":

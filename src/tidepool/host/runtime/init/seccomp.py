@@ -21,6 +21,9 @@ if TYPE_CHECKING:
         def called_off(self) -> None:
             """By a signal, before anyone saw which call it was."""
 
+        def repeated(self) -> None:
+            """After each call, whoever watches for it."""
+
 
 _SECCOMP, NATIVE, COMPATIBLE = {
     "x86_64": (317, 0xC000003E, 0x40000003),
@@ -66,6 +69,8 @@ def show(watchers: "list[Watcher]", notification: "Notification") -> None:
     for watcher in watchers:
         if number in watcher.rules.get(architecture, ()):
             watcher.note(thread, arguments)
+    for watcher in watchers:
+        watcher.repeated()
 
 
 def install(all_rules: "list[Rules]") -> int:
