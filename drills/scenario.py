@@ -132,6 +132,7 @@ class JobClass(Struct, frozen=True):
     result_size: Size = 4096
     step: Duration = 0.25  # between safe points
     computes: str | None = None  # a program of drills.computing, which it runs in place of its steps
+    saves: Literal["exit", "restart-files", "background", "vm"] | None = None  # in place of safe points
     # What the program itself spends, which only a simulation can impose.
     save_time: Duration = 0.0  # to write its state, when a checkpoint is due
     start_time: Duration = 0.0  # to resume

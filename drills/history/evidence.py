@@ -138,9 +138,10 @@ class Evidence:
     @cached_property
     def sentinels(self) -> list[str]:
         """The jobs by which stalls are timed."""
-        if self.begin.sentinels is None:
-            return list(self.statuses)
-        return [job for each in self.every(Submit) if each.kind == self.begin.sentinels for job in each.jobs]
+        return list(self.statuses) if self.begin.sentinels is None else self.jobs_of(self.begin.sentinels)
+
+    def jobs_of(self, kind: str) -> list[str]:
+        return [job for each in self.every(Submit) if each.kind == kind for job in each.jobs]
 
     @cached_property
     def _sizes(self) -> dict[str, int]:

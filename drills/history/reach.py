@@ -22,6 +22,7 @@ from drills.history.testimony import (
 from drills.history.upkeep import restarted
 from drills.scenario import Action
 
+_SAVERS = ("exit", "restart-files", "background", "vm")
 _WANTED = {
     "promises-rescues": ["gaps in saved numbers", "drafts saved after their runner's death"],
     "promises-large-copies": ["restores on a holder"],
@@ -35,6 +36,8 @@ _WANTED = {
     "promises-delayed": ["saves held up in flight"],
     "promises-relays": ["saves in flight at a holder's death"],
     "promises-bases": ["restores from a save after both holders were wiped"],
+    "promises-savers": [f"restores from a save of a job of class {kind}" for kind in _SAVERS[:-1]],
+    "promises-vms": ["restores from a save of a job of class vm"],
     "promises-holds": ["holds"],
     "promises-resume": ["cancelled jobs resumed"],
     "promises-decay": ["restores of a job with a damaged copy"],
@@ -54,6 +57,7 @@ def reached(run: Evidence) -> dict[str, int]:
         "saves held up in flight": sum(_held_up(run)),
         "saves in flight at a holder's death": sum(_past_a_holders_death(run)),
         "restores from a save after both holders were wiped": sum(_restores_after_wipes(run)),
+        **{f"restores from a save of a job of class {kind}": sum(_restores(run, kind)) for kind in _SAVERS},
         "cancelled jobs resumed": len(run.every(Resumed)),
         "holds": len(run.every(Hold)),
         "restores of a job with a damaged copy": sum(_restores_past_damage(run)),
@@ -112,6 +116,11 @@ def _past_a_holders_death(run: Evidence) -> Iterator[bool]:
     for job, taken, committed in _saves(run):
         deaths = (each for each in run.outages if each.action in DEATHS and taken < each.begins < committed)
         yield any(_holders_at(run, job, each.begins).intersection(each.nodes) for each in deaths)
+
+
+def _restores(run: Evidence, kind: str) -> Iterator[bool]:
+    for job in run.jobs_of(kind):
+        yield from (each["resumed_from"] > 0 for each in run.instances.get(job, ()))
 
 
 def _restores_after_wipes(run: Evidence) -> Iterator[bool]:

@@ -137,6 +137,7 @@ def a_number_names_one_checkpoint(run: Evidence) -> Iterator[str]:
 
 def unsaved_work_is_shown_at_risk(run: Evidence) -> Iterator[str]:
     """All the work since the saved safe point, whatever drafts came after and however late the save."""
+    guests = set(run.jobs_of("vm"))  # whose clocks fall behind, and so cannot date a safe point
     for job in run.lines:
         starts = {each["epoch"]: each["started_at"] for each in run.instances.get(job, ())}
         steps = run.steps(job)
@@ -144,7 +145,7 @@ def unsaved_work_is_shown_at_risk(run: Evidence) -> Iterator[str]:
         for status in run.statuses.get(job, ()):
             view = status.view
             if view["state"] == "running" and view["epoch"] in starts:
-                went_on = steps.get(heads_of(view)[0][0], math.inf)
+                went_on = math.inf if job in guests else steps.get(heads_of(view)[0][0], math.inf)
                 saved = min(view["saved_at"] or 0, went_on + STALL_SECONDS)  # a failover may go uncounted
                 unsaved = min(status.sent, last_step) - max(saved, starts[view["epoch"]])
                 if view["at_risk_seconds"] < unsaved - _CLOCKS_DIFFER_SECONDS:

@@ -225,4 +225,16 @@ def submit_arguments(key: str, batch: Batch, scratch: Path) -> list[str]:
         f"--input={scratch / standard.INPUT}",
         f"--result={standard.RESULT}",
     ]
+    if kind.saves:
+        flags += [f"--input={Path(standard.__file__).with_name('savers.py')}", *_flags_to_save(kind.saves)]
+        wrapped = ["sh", "-c", 'timeout 1h python3 savers.py "$0"; exit $?']
+        return [*flags, "--", *wrapped, json.dumps(plan | {"saves": kind.saves})]
     return [*flags, "--", "python3", "-S", "standard.py", json.dumps(plan)]
+
+
+def _flags_to_save(way: str) -> list[str]:
+    if way != "vm":
+        return [f"--restart-files={standard.STATE}"] * (way == "restart-files")
+    if not (image := os.environ.get("TIDEPOOL_TEST_IMAGE")):
+        raise DrillError("Set TIDEPOOL_TEST_IMAGE to a folder that `tidepool image build` has made.")
+    return ["--runtime=vm", f"--image={image}"]

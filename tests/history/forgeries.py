@@ -268,6 +268,8 @@ FORGERIES = {
         called("promises-large-copies") | copy_on("b2"),
         called("promises-relays"),
         called("promises-bases"),
+        called("promises-savers"),
+        called("promises-vms"),
         UPKEEP | drained("b2"),
         UPKEEP | {"backup": None},
         UPKEEP | {"leader returns": None},
