@@ -169,7 +169,8 @@ class VaultLine:
         """None if it does not answer."""
         with suppress(TidepoolError, TimeoutError):
             async with asyncio.timeout(LAST_PING_SECONDS):
-                if (uptime := await ping.uptime_of(self._session, address)) is not None:
+                uptime = await ping.uptime_of(self._session, address)
+                if uptime is not None or self._session.closed:
                     return uptime
                 answer = await self._exchange(address, "GET", ping.PATH, None, LAST_PING_SECONDS)  # for 0.3.0
                 return wire.parse(answer, float)
