@@ -1,6 +1,6 @@
 """Three vaults with no broker around them, so that the full load fits four cores (journal/vault-batches.md).
 
-    python -m experiments.vault_alone [--without batches log small-results] [--saves 400] [--ends 40]
+    python -m experiments.vault_alone [--without batches log small-results one-pass] [--saves 400] [--ends 40]
 
 The leader is a stand-in that grants everything. Each `--without` puts back the design that lost.
 """
@@ -23,7 +23,7 @@ from aiohttp import web
 from drills.bench.gauges import cores_used, spread
 from tidepool.broker.api.errors import errors_as_json
 from tidepool.broker.signer import Signer
-from tidepool.broker.vault import batcher, copier, packing
+from tidepool.broker.vault import batcher, contents, copier, packing
 from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.namespace import Namespace
 from tidepool.broker.vault.peers import Lines
@@ -80,10 +80,12 @@ def go_without(designs):
         packing.Packer.put = lambda self, blobs: {
             name: error for each in blobs.items() for name, error in put(self, dict([each])).items()
         }
-        batcher.Batcher.__init__ = lambda self, handle, at_once=None: made(self, handle)
+        batcher.Batcher.__init__ = lambda self, handle, **_: made(self, handle)
         copier.Copier.store = lambda self, write: asyncio.create_task(store_alone(self, write))
     if "small-results" in designs:
         wire.SMALL_BUNDLE_BYTES = -1
+    if "one-pass" in designs:
+        contents.SHORT_BYTES = 0
 
 
 async def store_alone(self, write):
@@ -166,7 +168,9 @@ async def load(folder, brokers, files, options, heads):
         reader, *sessions = [
             await stack.enter_async_context(client_session(context)) for _ in range(HOSTS + 1)
         ]
-        hosts = [VaultClient(each, lambda: addresses) for each in sessions]
+        hosts = [
+            VaultClient(each, lambda at=addresses[index % 3]: [at]) for index, each in enumerate(sessions)
+        ]
         for host in hosts:
             await save(host, running())
         ending, start = iter(heads), time.monotonic() + WARM_UP_SECONDS
@@ -183,7 +187,9 @@ async def load(folder, brokers, files, options, heads):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--without", nargs="*", default=[], choices=["batches", "log", "small-results"])
+    parser.add_argument(
+        "--without", nargs="*", default=[], choices=["batches", "log", "small-results", "one-pass"]
+    )
     parser.add_argument("--saves", type=float, default=400)
     parser.add_argument("--ends", type=float, default=40)
     parser.add_argument("--seconds", type=float, default=20)

@@ -79,6 +79,12 @@ def read_header(digest: Digest, blob: bytes) -> Header:
     return Header(size, content_hash, Head(length, previous.hex() if any(previous) else ""))
 
 
+def link_in(header: bytes) -> tuple[int, int, Digest]:
+    """Of a header that has been verified: the content's size, and the length and digest before it."""
+    size, _, length, previous = _HEADER.unpack(header)
+    return size, length, previous.hex()
+
+
 def decode(digest: Digest, blob: bytes) -> bytes:
     """The verified content. It never takes more memory than the verified header allows."""
     header = read_header(digest, blob)

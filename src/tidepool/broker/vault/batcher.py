@@ -9,7 +9,7 @@ from typing import Generic, TypeVar
 from tidepool.broker.tasks import cancel_all
 from tidepool.model.errors import Code, TidepoolError
 
-GAP_SECONDS = 0.02
+GAP_SECONDS = 0.04
 BURST_BATCHES = 10  # which follow each other without a gap, so that in a quiet pool nothing waits
 MOST_ITEMS = 256
 
@@ -21,11 +21,15 @@ class Batcher(Generic[Item, Result]):
     """Under load it starts one batch in each gap. So the more requests there are, the less each costs."""
 
     def __init__(
-        self, handle: Callable[[list[Item]], Awaitable[Sequence[Result]]], at_once: float = inf
+        self,
+        handle: Callable[[list[Item]], Awaitable[Sequence[Result]]],
+        at_once: float = inf,
+        gap: float = GAP_SECONDS,
     ) -> None:
         """`handle` gives a result for each item. What it raises fails them all."""
         self._handle = handle
         self._at_once = at_once
+        self._gap = gap
         self._waiting: deque[tuple[Item, asyncio.Future[Result]]] = deque()
         self._running: set[asyncio.Task[None]] = set()
         self._timer: asyncio.Handle | None = None
@@ -49,7 +53,7 @@ class Batcher(Generic[Item, Result]):
 
     def _start(self) -> None:
         now, self._timer = asyncio.get_running_loop().time(), None
-        self._due = min(max(self._due, now - BURST_BATCHES * GAP_SECONDS), now) + GAP_SECONDS
+        self._due = min(max(self._due, now - BURST_BATCHES * self._gap), now) + self._gap
         batch = [self._waiting.popleft() for _ in range(min(len(self._waiting), MOST_ITEMS))]
         task = asyncio.create_task(self._run(batch))
         self._running.add(task)

@@ -47,6 +47,8 @@ async def body_of(request: web.Request, *, paced: bool = False) -> bytes:
     """Another broker's may be `paced`, and then takes as long as the uplinks make it."""
     chunks, left = [], length_of(request)
     try:
+        if request.content.is_eof():  # as a small one is, and then it needs no timers
+            return request.content.read_nowait()
         async with asyncio.timeout(None if paced else BODY_SECONDS):
             while left:
                 async with asyncio.timeout(PACED_STALL_SECONDS if paced else STALL_SECONDS):

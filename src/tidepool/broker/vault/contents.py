@@ -2,6 +2,7 @@
 
 from bisect import bisect_left, bisect_right
 from collections.abc import AsyncGenerator
+from contextlib import suppress
 from operator import attrgetter
 
 from tidepool.broker.vault.namespace import Namespace
@@ -18,6 +19,7 @@ CACHED_MANIFESTS = 32
 CACHED_CHAINS = 16
 LONG_CHAIN = 64  # shorter walks are not worth remembering
 READ_AHEAD_BYTES = 1 << 20
+SHORT_BYTES = 256 << 10
 SEGMENTS_A_TURN = 256  # so that no reader waits long behind a long stream
 
 _length = attrgetter("length")
@@ -40,6 +42,11 @@ class Contents:
         return described
 
     async def output(self, namespace: Namespace, head: Head, offset: int) -> AsyncGenerator[bytes, None]:
+        if 0 < head.length - offset <= SHORT_BYTES and (
+            whole := await self._short_output(namespace, head, offset)
+        ):
+            yield whole
+            return
         heads = await self._chain(namespace, head, offset)
         at = 0
         while at < len(heads) - 1:
@@ -72,6 +79,18 @@ class Contents:
             _, parts = await self.manifest(namespace, results.digest)
             digests.update(parts, [results.digest])
         return digests
+
+    async def _short_output(self, namespace: Namespace, head: Head, offset: int) -> bytes:
+        """In one pass over the pack, or nothing if that lacks any of it.
+
+        It is verified on the loop. A thread would hand over the interpreter's lock for each segment.
+        """
+        packed_chain = self._replicas.disk.packed_chain
+        chain = await self._replicas.along_chain(packed_chain, namespace, head, offset, SEGMENTS_A_TURN)
+        with suppress(blobs.DamagedBlob):
+            if chain and blobs.read_header(*chain[0]).size <= SHORT_BYTES:
+                return b"".join(blobs.decode(*segment) for segment in chain)[offset - head.length :]
+        return b""
 
     async def _chain(self, namespace: Namespace, head: Head, offset: int) -> list[Head]:
         """As `_walk`. Long walks are remembered, so that reading a long stream in pages stays linear."""

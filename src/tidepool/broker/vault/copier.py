@@ -22,6 +22,7 @@ SENDS_PER_PEER = {"batch": 16, "small": 16, "large": 4}  # large ones share a pa
 BACKLOG_BYTES = 256 << 20  # waiting for one peer; past this it is left to catch up later
 LEAST_CHARGE_BYTES = 64 << 10
 OVERDUE_SECONDS = 1.5
+SYNC_GAP_SECONDS = 0.02
 
 Copy: TypeAlias = asyncio.Future[str]  # what went wrong, or nothing once it is synced
 PutMany: TypeAlias = Callable[[list[Write]], Awaitable[list[OSError | TidepoolError | None]]]
@@ -35,7 +36,7 @@ class Copier:
         self._me = me
         self._put_many = put_many
         self._missed = missed
-        self._to_disk = Batcher(self._store, at_once=1)
+        self._to_disk = Batcher(self._store, at_once=1, gap=SYNC_GAP_SECONDS)
         self._to_peers: dict[tuple[str, Address], Batcher[Write, str]] = {}
         self.under_way: dict[Copy, tuple[float, str]] = {}  # since when, and to which broker
         self._backlog: Counter[str] = Counter()

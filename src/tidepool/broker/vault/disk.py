@@ -112,6 +112,13 @@ class Disk:
             self.packer.sync(namespace)
         return lacking
 
+    def packed_chain(
+        self, namespace: Namespace, head: Head, offset: int, most: int
+    ) -> list[tuple[Digest, bytes]]:
+        with suppress(OSError), self._packs.reading(namespace) as its_pack:
+            return its_pack.chain(head, offset, most)
+        return []
+
     def walk_back(self, namespace: Namespace, head: Head, length: int, most: float = inf) -> list[Head]:
         """The heads before `head`, down to one no longer than `length`, or until a segment is not here."""
         folder, heads = self._folder(namespace), list[Head]()

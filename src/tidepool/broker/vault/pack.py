@@ -16,6 +16,7 @@ from tidepool.broker.vault import records
 from tidepool.broker.vault.namespace import Namespace
 from tidepool.files import blobs
 from tidepool.model.ids import Digest
+from tidepool.model.job import Head
 from tidepool.model.lru import LruCache
 
 NAME = "pack"
@@ -71,13 +72,26 @@ class Pack:
             places = self._places
         return lambda digest: place.header if (place := places.get(digest)) else None
 
+    def chain(self, head: Head, offset: int, most: int) -> list[tuple[Digest, bytes]]:
+        """The unverified segments from `offset` to `head`. None, unless all are here and at most `most`."""
+        chain, (length, digest) = list[tuple[Digest, _Place]](), (head.length, head.digest)
+        with self._reading() as file:
+            while length > offset:
+                if not file or not (place := self._places.get(digest)) or len(chain) == most:
+                    return []
+                chain.append((digest, place))
+                size, length_before, digest = blobs.link_in(place.header)
+                if not size or (length := length - size) != length_before:
+                    return []
+            return [(digest, _blob_at(file, place)) for digest, place in reversed(chain) if file]
+
     def read(self, digests: Iterable[Digest]) -> dict[Digest, tuple[bytes, bytes]]:
         """Those that are here and intact: each blob, and its verified content."""
         found = {}
         with self._reading() as file:
             for digest in digests:
                 if file and (place := self._places.get(digest)):
-                    blob = records.read(file, place.offset + records.FRAME_BYTES, place.length)
+                    blob = _blob_at(file, place)
                     try:
                         found[digest] = blob, blobs.decode(digest, blob)
                     except blobs.DamagedBlob:
@@ -149,6 +163,10 @@ class Packs:
                 self._last_read.put(pack, None, count + _RECORDS_FOR_A_PACK)
             else:
                 self._last_read.discard(pack)
+
+
+def _blob_at(file: BinaryIO, place: _Place) -> bytes:
+    return records.read(file, place.offset + records.FRAME_BYTES, place.length)
 
 
 def _whole_record(file: BinaryIO, place: _Place) -> memoryview:
