@@ -11,6 +11,14 @@ groups:
           summary: No broker gives metrics. If none leads, jobs run on, but none is saved or restored.
           remedy: Check Prometheus's token, then read the brokers' logs.
 
+      - alert: TidepoolLedgerUnconfirmed
+        expr: min(tidepool_ledger_confirmed) == 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: The pool has restarted, and takes no jobs until more of its nodes are back.
+          remedy: Run tidepool brokers, and start the nodes that it names or follow its advice.
+
       - alert: TidepoolBrokerMissing
         expr: max by (broker) (tidepool_broker_in_touch) == 0
         for: 5m

@@ -289,9 +289,12 @@ def test_a_lone_broker_takes_jobs_again_once_a_controller_has_vouched_for_its_di
     pool.pool.kill("broker1", *controllers(pool))
     pool.pool.start("broker1")
     pool.check_nothing_is_lost()
-    assert_refuses(pool, "broker1", "until a controller has confirmed")
-    pool.pool.start(*controllers(pool))
-    pool.submit(1)
+    assert_refuses(pool, "broker1", "until other nodes confirm")
+    with pool.client("broker1") as client:
+        assert "takes no job" in client.pool().warning and "takes no jobs" in warnings_of(pool, "broker1")
+        pool.pool.start(*controllers(pool))
+        pool.submit(1)
+        assert not client.pool().warning and not warnings_of(pool, "broker1")
 
 
 def test_a_clone_is_named_and_has_no_vote(brokers):

@@ -96,6 +96,7 @@ def _of_queue(pool: PoolView) -> Iterator[Metric]:
     yield _gauges("jobs", "Jobs that have not been removed", ["state"], jobs)
     yield _gauge("queue_limit", "Queued jobs beyond which submissions are refused", pool.max_queued)
     yield _gauge("users_waiting", "Users with a job in the queue", pool.users_waiting)
+    yield _gauge("ledger_confirmed", "0 while the ledger is in doubt, and takes no jobs", not pool.warning)
 
 
 def _of_checkpoints(exposure: Exposure) -> Iterator[Metric]:

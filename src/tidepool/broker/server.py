@@ -125,6 +125,8 @@ class Broker:
         role = "leading" if leading else "following" if led else "looking for a leader"
         ready, lagging = led and in_place and is_trusted and not problem, self._lagging()
         state, warnings = problem or doubt or role, self._peers.warnings()
+        if ready and doubt:  # which can last as long as most desktops are off
+            warnings += ("The pool takes no jobs yet. The leader's state in `tidepool brokers` says why.",)
         return json_response(BrokerHealth(self._folder.name, leading, ready, state, lagging, warnings))
 
     def _excuse(self) -> str:

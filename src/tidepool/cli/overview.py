@@ -50,7 +50,7 @@ def pool(as_json: bool) -> None:
         ("Brokers", ", ".join(view.brokers)),
         ("You", f"{me.name}, using {_usage(me)} of storage"),
     ]
-    click.echo(fields(summary))
+    click.echo(fields(summary + [("Warning", view.warning)] * bool(view.warning)))
 
 
 @click.command()

@@ -182,6 +182,7 @@ class PoolView(Struct, frozen=True):
     users_waiting: int
     brokers: tuple[Address, ...]
     controllers: tuple[Address, ...]
+    warning: str = ""  # why it takes no jobs
 
 
 class UserRequest(Request, frozen=True):

@@ -97,6 +97,7 @@ class BrokerCore:
             storage,
             dispatcher,
             assignments,
+            trust.explain,
             clock,
             settings,
         )

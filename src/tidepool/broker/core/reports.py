@@ -66,6 +66,7 @@ class Reports:
         storage: Storage,
         dispatcher: Dispatcher,
         assignments: Assignments,
+        doubt: Callable[[], str],
         clock: Clock,
         settings: Settings,
     ) -> None:
@@ -78,6 +79,7 @@ class Reports:
         self._storage = storage
         self._dispatcher = dispatcher
         self._assignments = assignments
+        self._doubt = doubt
         self._settings = settings
         waits = Waits(directory, dispatcher, queue)
         self._viewer = partial(Viewer, histories, directory, dispatcher, waits, clock)
@@ -208,6 +210,7 @@ class Reports:
             self._queue.users_waiting,
             self._members.brokers(),
             self._assignments.addresses(),
+            self._doubt(),
         )
 
     def user(self, name: UserName) -> UserView:

@@ -115,11 +115,11 @@ class Doubt(Struct, frozen=True):
         if self.unwitnessed:
             missing = [*self.missing_controllers]
             missing += [f"{self.missing_hosts} more of its hosts"] * bool(self.missing_hosts)
-            waits = f"It waits for {' and '.join(missing)}. " if missing else ""
             return (
-                "The ledger has just been read from disk, and takes no job until a controller has confirmed "
-                f"that it is the latest. One that has just started needs a host for that. {waits}"
-                f"Start them. If they are gone, and this disk is no old snapshot, {accept}."
+                "The ledger has just been read from disk, and takes no job or change to one until other "
+                "nodes confirm that it is the latest. "
+                f"It waits for {' and '.join(missing) or 'a controller and a host'}. To go on without them, "
+                f"an administrator who knows that the disk is no old snapshot can {accept}."
             )
         return ""
 

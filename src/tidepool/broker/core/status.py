@@ -20,10 +20,10 @@ from tidepool.model.spec import JobSpec, Resources
 from tidepool.model.units import format_duration
 from tidepool.model.views import HolderView, InstanceView, JobView
 
-# An array is in the first of these states that any of its jobs is in.
 MAY_LACK_OUTPUT = (
     "the brokers lost writes while it ran, and `logs` will say if any of its output went with them"
 )
+# An array is in the first of these states that any of its jobs is in.
 _PRECEDENCE = (
     JobState.RUNNING,
     JobState.RESTORING,
