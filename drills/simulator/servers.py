@@ -3,12 +3,15 @@
 from collections.abc import Callable
 from random import Random
 
+from msgspec.structs import replace
+
 from drills.scenario import Scenario
 from drills.simulator.clock import Clock
 from drills.trace import Batch, users
 from tidepool.broker.core import BrokerCore, Settings
 from tidepool.broker.core.uplinks import Shares, Way
 from tidepool.broker.signer import SECRET_BYTES, Signer
+from tidepool.model.fleet import CampusPlan
 from tidepool.model.host_messages import JobOrder
 from tidepool.model.job import JobRecord
 from tidepool.model.site_messages import FromCampus, JobNews, Roster, SiteHello, ToCampus
@@ -16,8 +19,10 @@ from tidepool.model.spec import Bundle, JobSpec
 from tidepool.model.views import Member, Role, SubmitRequest, UserRequest
 from tidepool.policy.tuning import Tuning
 from tidepool.site.campus import CampusCore
+from tidepool.site.services.admission import LABS_TO_SAVE_AT_HOME
 
 TICK_SECONDS = 1.0
+EARLY_SPEED, EARLY_SECONDS = 8, 3300.0  # of the uplinks, within the shortest warm-up
 MOST_ROUNDS = 100_000  # at one moment
 
 
@@ -54,6 +59,9 @@ class Servers:
         for user in users(scenario):
             broker.accounts.set_user(UserRequest(user))
         broker.members.apply_plans(scenario.fleet.plans)
+        if clock.now:  # it begins midway
+            broker.members.apply_plans(_early_plans(scenario))
+            clock.after(EARLY_SECONDS, self._replan, scenario.fleet.plans)
         nodes = scenario.nodes()
         for node in nodes:
             address = None if node.lab else f"{node.name}:1"
@@ -132,6 +140,10 @@ class Servers:
                     self.campuses[message.campus].from_broker(message.items, message.stamp, now)
                     self.stirred[message.campus] = None
 
+    def _replan(self, plans: tuple[CampusPlan, ...]) -> None:
+        self._broker_stirred = True
+        self._broker.members.apply_plans(plans)
+
     def _wake(self, name: str, wanted_at: float) -> None:
         if wanted_at == self._wake_at[name]:
             self._wake_at[name] = float("inf")
@@ -142,3 +154,12 @@ class Servers:
         self._broker.tick()
         self._broker_stirred = True
         self._clock.after(TICK_SECONDS, self._tick)
+
+
+def _early_plans(scenario: Scenario) -> list[CampusPlan]:
+    """Replicas, and a thin campus's jobs under a backlog, take many hours of the uplinks to build up."""
+    return [
+        replace(plan, uplink=plan.uplink * EARLY_SPEED)
+        for plan in scenario.fleet.plans
+        if scenario.load.backlog or len(plan.labs) >= LABS_TO_SAVE_AT_HOME
+    ]
