@@ -128,9 +128,7 @@ class Accounts:
 
     def close(self) -> None:
         """Find when each job was eligible, and leave out what came before the books were opened."""
-        lives = [
-            Life(job.submitted_at, _or_never(job.started_at), _or_never(job.finished_at)) for job in self.jobs
-        ]
+        lives = [self._life(job) for job in self.jobs]
         for job, at in zip(self.jobs, eligible_times(lives, self.lent), strict=True):
             job.eligible_at = max(at, self.opened_at) if at < self.now else None
             job.is_whole = at >= self.opened_at
@@ -158,6 +156,12 @@ class Accounts:
             whole.lent_in_window += part.lent_in_window
             whole.now = part.now
         return whole
+
+    def _life(self, job: Account) -> Life:
+        """A warm-up fills the pool slowly. A slot that stood free then makes no waiting job eligible now."""
+        started = _or_never(job.started_at)
+        submitted = max(job.submitted_at, min(self.opened_at, started))
+        return Life(submitted, started, _or_never(job.finished_at))
 
     def _own_hours(self) -> list[Hour]:
         return self.hours[int(self.opened_at // HOUR) : ceil(self.now / HOUR)]

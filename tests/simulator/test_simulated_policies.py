@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from drills.scenario import Action, Churn, Fault, read_scenario
 from drills.simulator import __main__ as command
 from drills.simulator import picture
-from drills.simulator.accounts import Part
+from drills.simulator.accounts import Account, Accounts, Part
 from drills.simulator.baselines.plans import PLANS
 from drills.simulator.baselines.pool import BaselinePool
 from drills.simulator.costs import Costs
@@ -86,6 +86,17 @@ def test_slices_count_each_hour_once_and_agree_with_a_whole_run():
         )
         assert ours == pytest.approx(theirs, rel=0.1), part
     assert sliced["lost_percent"] == pytest.approx(sum(sliced["lost_percent_by_part"].values()), rel=0.1)
+
+
+def test_a_slot_that_was_free_only_in_the_warm_up_makes_no_job_eligible():
+    books = Accounts()
+    books.lent += [(0.0, 1)]
+    overtaken, running = (Account(None, None, submitted_at) for submitted_at in (10.0, 20.0))
+    running.started_at = 20.0
+    books.jobs += [overtaken, running]
+    books.opened_at, books.now = 3600.0, 7200.0
+    books.close()
+    assert (overtaken.eligible_at, running.eligible_at) == (None, 3600.0)
 
 
 def test_every_policy_is_given_the_same_jobs():

@@ -55,6 +55,7 @@ class Placement:
 
         def loss_on(host: Host) -> float:
             others = len(host.holder_of) - (job.id in host.holder_of)  # each loses a place to be restored
+            others += sum(each not in state.jobs for each in host.holdings)  # other campuses' replicas
             spoilt = others * self._fetch_seconds(job, host) / state.tuning.jobs_a_free_slot
             unfit = state.tuning.failure_loss_seconds * (host in failed)
             return (
