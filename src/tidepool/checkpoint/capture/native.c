@@ -110,15 +110,27 @@ static uint64_t anchor_at(const char *bytes) {
     return (sum ^ sum >> 29) * 0x9E3779B97F4A7C15u;
 }
 
-/* Lists up to `room` offsets and their anchors, where `sieve` has the bit that the anchor's top bits name. */
-size_t find_anchors(const char *bytes, size_t size, const uint8_t *sieve, int bits, uint64_t *found, size_t room) {
+/* Sorted anchors, and a sieve with a bit for the top `bits` of each. */
+typedef struct { const uint64_t *sorted; uint64_t count; const uint8_t *sieve; uint64_t bits; } Anchors;
+
+static inline int64_t index_of(const Anchors *known, uint64_t anchor) {
+    uint64_t bit = anchor >> (64 - known->bits), low = 0;
+    if (!(known->sieve[bit / 8] >> bit % 8 & 1)) return -1;
+    for (uint64_t left = known->count; left > 1; left -= left / 2)
+        if (known->sorted[low + left / 2] <= anchor) low += left / 2;
+    return known->sorted[low] == anchor ? (int64_t)low : -1;
+}
+
+/* Lists up to `room` offsets at which a known anchor lies, each with its index. */
+size_t find_anchors(const char *bytes, size_t size, const Anchors *known, int64_t *found, size_t room) {
     size_t count = 0;
     for (size_t at = 0; at + ANCHOR <= size && count < room; at++) {
-        uint64_t anchor = anchor_at(bytes + at), bit = anchor >> (64 - bits);
-        if (sieve[bit / 8] >> bit % 8 & 1) {
-            found[2 * count] = at;
-            found[2 * count++ + 1] = anchor;
-        }
+        int64_t index = index_of(known, anchor_at(bytes + at));
+        if (index < 0) continue;
+        found[2 * count] = at;
+        found[2 * count++ + 1] = index;
+        if (at + BLOCK + ANCHOR <= size && index_of(known, anchor_at(bytes + at + BLOCK)) >= 0)
+            at += BLOCK - 1; /* the whole block has moved */
     }
     return count;
 }

@@ -27,6 +27,10 @@ STATUS = [
 ]
 
 
+class Anchors(Structure):
+    _fields_ = (("sorted", c_void_p), ("count", c_uint64), ("sieve", c_void_p), ("bits", c_uint64))
+
+
 class Supply(Structure):
     _fields_ = (("listed", c_void_p), *((field, c_uint64) for field in ("count", "fresh", "limit", "taken")))
 
@@ -55,7 +59,7 @@ class Task(Structure):
 def calls() -> ctypes.CDLL:
     loaded = ctypes.CDLL(str(library()), use_errno=True)
     loaded.fingerprint.argtypes = c_void_p, c_void_p, c_size_t, c_void_p
-    loaded.find_anchors.argtypes = c_void_p, c_size_t, c_void_p, c_int, c_void_p, c_size_t
+    loaded.find_anchors.argtypes = c_void_p, c_size_t, c_void_p, c_void_p, c_size_t
     loaded.gather.argtypes = c_void_p, c_void_p, c_size_t, c_void_p
     loaded.read_slots.argtypes = c_int, c_int, c_void_p, c_void_p, c_size_t, c_void_p, c_void_p, c_int
     loaded.look.argtypes = c_void_p, c_char_p, c_void_p, c_size_t, c_void_p

@@ -9,17 +9,19 @@ from __future__ import annotations
 
 import os
 from collections.abc import Callable
+from ctypes import byref
 from functools import cached_property
 
 from tidepool.checkpoint.capture import native
 from tidepool.checkpoint.capture.imprint import Imprint
 from tidepool.checkpoint.capture.native import address
-from tidepool.checkpoint.tables.arrays import BLOCK, PAGE, Array, find, np
+from tidepool.checkpoint.tables.arrays import BLOCK, PAGE, Array, np
 from tidepool.checkpoint.wire import codec
 from tidepool.checkpoint.wire.messages import MAX_REFERENCE_ROWS
 
 _PROBE_BYTES = BLOCK + 32  # any moved stretch of this length has an anchor in it
 _PATIENCE = 8  # after so many frames in a row with no hit, only one in so many is probed
+_SEARCHED_BYTES = 4 * 2**20  # in vain, after which a frame is searched only if its probe hits
 _MAX_HITS = 16384
 
 
@@ -32,16 +34,19 @@ class ShiftFinder:
     def __init__(self, base: Imprint, key: native.Key, read: Callable[[Array, Array], Array | None]) -> None:
         """`read` gives the flagged pages of some of the base's rows, if they are held."""
         self._base, self._key, self._read = base, key, read
-        self._misses = 0
+        self._misses = self._missed_bytes = 0
 
     def patch(self, pages: Array, sources: Array) -> tuple[list[int], bytes]:
         """The base's rows that it refers to, or none, and the patch."""
         content, manifest = pages.reshape(-1), self._base.manifest
         self._misses += 1
-        if self._misses > _PATIENCE:
+        if self._misses > _PATIENCE and self._misses % _PATIENCE:
+            return [], b""
+        if self._misses > _PATIENCE or self._missed_bytes > _SEARCHED_BYTES:
             middle = max(len(content) - _PROBE_BYTES, 0) // 2
-            if self._misses % _PATIENCE or not self._hits(content[middle:][:_PROBE_BYTES]):
+            if not self._hits(content[middle:][:_PROBE_BYTES]):
                 return [], b""
+        self._missed_bytes += len(content)
         if not (hits := self._hits(content)):
             return [], b""
         near = [*hits, *(row - 1 for row in hits), *(row + 1 for row in hits), *sources.tolist()]
@@ -54,7 +59,7 @@ class ShiftFinder:
         else:
             patch = _patch(content, held)
         if len(rows):
-            self._misses = 0
+            self._misses = self._missed_bytes = 0
         return rows.tolist(), patch
 
     def _patch_by_fingerprints(self, content: Array, hits: dict[int, int]) -> tuple[Array, bytes]:
@@ -90,11 +95,14 @@ class ShiftFinder:
     def _hits(self, content: Array) -> dict[int, int]:
         """Rows of the base that seem to begin in these bytes, and where."""
         anchors, rows, sieve, bits = self._index
-        found = np.empty((_MAX_HITS, 2), np.uint64)
-        search = native.calls().find_anchors
-        count = search(address(content), len(content), address(sieve), bits, address(found), _MAX_HITS)
-        at = find(anchors, found[:count, 1])
-        return dict(zip(rows[at[at >= 0]].tolist(), found[:count, 0][at >= 0].tolist(), strict=True))
+        known, found = (
+            native.Anchors(address(anchors), len(anchors), address(sieve), bits),
+            np.empty((_MAX_HITS, 2), np.int64),
+        )
+        count = native.calls().find_anchors(
+            address(content), len(content), byref(known), address(found), _MAX_HITS
+        )
+        return dict(zip(rows[found[:count, 1]].tolist(), found[:count, 0].tolist(), strict=True))
 
     @cached_property
     def _index(self) -> tuple[Array, Array, Array, int]:
