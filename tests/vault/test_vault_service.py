@@ -15,7 +15,7 @@ from tidepool.files.pack import pack_inputs
 from tidepool.files.results import pack_results
 from tidepool.files.unpack import unpack
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.job import Head, Output
+from tidepool.model.job import Gap, Head, Output, Stream
 from tidepool.model.views import Role, UserRequest
 from tidepool.net.brokers import exchange
 from tidepool.net.identity import tls_name
@@ -123,6 +123,17 @@ async def test_only_the_parts_that_were_offered_are_taken(one, folder):
     with refused(Code.INVALID):
         await one.as_user(request, "PUT", f"/vault/inputs/{digest}", blob)
     assert one.blobs("b1") == before
+
+
+@pytest.mark.parametrize("other", [b"two", b"tw", b"twoo"])
+async def test_a_gap_is_not_filled_from_another_history(one, other):
+    job, host, vault = one.run_job(), one.host(), one.running["b1"]
+    [ours], [theirs] = await one.print(host, job, b"one"), await one.print(host, job, other)
+    [later] = await one.print(host, job, b"three", theirs.after)
+    for before in (Head(), theirs.after):
+        await vault.require_join("ada", job, Gap(Stream.STDOUT, before, later.after))
+    with refused(Code.NOT_FOUND):
+        await vault.require_join("ada", job, Gap(Stream.STDOUT, ours.after, later.after))
 
 
 async def test_output_is_read_from_any_offset(one):

@@ -80,6 +80,9 @@ async def _output(call: Call, query: OutputQuery) -> OutputPart:
 async def _read_output(call: Call, view: JobView, stream: Stream, offset: int) -> bytes:
     head = readable_head(view.output, view.gaps, stream, offset)
     try:
+        for gap in view.gaps:
+            if (gap.stream, gap.before.length) == (stream, offset):
+                await call.vault(Vault.require_join, view.user, view.id, gap)
         return await call.vault(Vault.output_part, view.user, view.id, head, offset)
     except TidepoolError as error:
         if error.code is Code.NOT_FOUND and any(gap.covers(stream, offset) for gap in view.gaps):

@@ -60,6 +60,9 @@ class Contents:
             yield b"".join(contents)[max(0, offset - heads[at].length) :]
             at += len(contents)
 
+    async def extends(self, namespace: Namespace, head: Head, before: Head) -> bool:
+        return (await self._chain(namespace, head, before.length))[0] == before
+
     async def referred_to(
         self, namespace: Namespace, output: Output, results: Bundle | None, gaps: tuple[Gap, ...] = ()
     ) -> set[Digest]:

@@ -32,7 +32,7 @@ from tidepool.files.bundle import BundleManifest, parse_manifest, read_part
 from tidepool.files.wire import LARGE_BLOB_BYTES, SMALL_BUNDLE_BYTES, Wanted
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address, CampusName, Digest, HostName, JobId, UserName
-from tidepool.model.job import Head, ResultsReceipt, SegmentReceipt, Stream
+from tidepool.model.job import Gap, Head, ResultsReceipt, SegmentReceipt, Stream
 from tidepool.model.spec import Bundle
 from tidepool.net.calls import Reach
 
@@ -128,6 +128,11 @@ class Vault:
                 if len(part) >= OUTPUT_PART_BYTES:
                     break
         return bytes(part)
+
+    async def require_join(self, user: UserName, job: JobId, gap: Gap) -> None:
+        """A save that was given back may come from another history than the output before it."""
+        if not await self._contents.extends(Namespace.of_job(user, job), gap.after, gap.before):
+            raise TidepoolError(Code.NOT_FOUND, "No output joins the two ends of the gap.")
 
     async def read_output(
         self, user: UserName, job: JobId, head: Head, offset: int
