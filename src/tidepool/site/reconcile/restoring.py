@@ -141,9 +141,9 @@ class Restoring:
     def _may_take_over(self, job: Job, lost: Host, successor: Host, counted_from: float) -> bool:
         state, tuning, unsaved = self._state, self._state.tuning, lost.since - job.save.safe_at
         # A trial saves and shows nothing, and a host that has been silent for a minute seldom wakes soon.
-        trial = min(unsaved, max(tuning.usual_trial_seconds, unsaved / 10), tuning.longest_trial_seconds)
+        patience = min(max(tuning.usual_trial_seconds, unsaved / 10), tuning.longest_trial_seconds)
         return (
-            state.clock.reached(counted_from + trial)
+            state.clock.reached(min(counted_from + min(unsaved, patience), lost.since + 2 * patience))
             and not state.detector.is_in_grace()
             and not state.detector.is_excused(lost, job.run.started_at, successor)
         )
