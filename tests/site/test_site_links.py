@@ -85,7 +85,7 @@ def test_a_young_job_that_loses_its_host_resumes_from_its_draft():
         job for job in jobs if not (view := pool.status(job)).saved_checkpoint and view.draft_age_seconds
     )
     pool.runner(job).kill()
-    pool.until(lambda: pool.status(job).epoch == 2)
+    pool.until(lambda: pool.status(job).epoch == 2 and len(pool.starts(job)) == 2)
     assert pool.starts(job)[-1].origin is not None
     pool.finish(*jobs)
 
