@@ -26,10 +26,11 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
 
     # A transfer, and a holder's work
     handshake_seconds: float = 0.03
-    talk_per_end: float = 0.015  # a connection, and the reports around it
-    wire_per_gb: float = 1.52  # at each end
-    check_per_gb: float = 1.65  # to rebuild and hash the blocks that have a changed page
-    take_per_gb: float = 5.5  # of what arrives, most of it for new pages in the cache
+    talk_per_end: float = 0.07  # a connection, and the reports around it
+    wire_per_gb: float = 1.1  # at each end
+    fetch_per_gb: float = 0.5  # more at the sending end, to read and encode the pages
+    check_per_gb: float = 0.9  # to rebuild and hash the blocks that have a changed page; not for a draft
+    take_per_gb: float = 0.5  # of what arrives
     tables_per_gb: float = 0.015  # of the whole state
     write_per_gb: float = 0.23
     written_per_byte_changed: float = 1.25  # compaction included
@@ -45,8 +46,10 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     agent_start: float = 1.0
 
     # Who pays for the agent's CPU
-    watch_share: float = 0.005  # of a core, for each running job
-    spare_core_loss: float = 0.05  # the share of it that jobs lose, though a core is free
+    watch_share: float = 0.002  # of a core, for each running job
+    # The share of it that jobs lose with one core to spare, and with more. With none they lose it all.
+    last_core_loss: float = 0.4
+    spare_core_loss: float = 0.03
 
     # Bytes written back for each that a job changes in a directory on the disk. Large folios go whole.
     write_back_amplification: float = 120.0
@@ -56,6 +59,9 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     program_start: float = 0.0
     unwanted_safe_point: float = 0.0
     unseen_pause: float = 0.0  # by which a save delays the job, beyond what its agent reports
+
+    def cpu_share(self, spare_cores: int) -> float:
+        return 1.0 if spare_cores <= 0 else self.last_core_loss if spare_cores == 1 else self.spare_core_loss
 
     def capture(self, state: Amount, changed: Amount) -> Amount:
         """A change of the whole state stands for a capture that holds everything."""
@@ -69,18 +75,14 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
         return self.seal_floor + self.hash_per_gb * touched(state, changed) / GB
 
     def send(self, size: Amount) -> Amount:
-        return self.talk_per_end + self.wire_per_gb * size / GB
+        return self.talk_per_end + (self.wire_per_gb + self.fetch_per_gb) * size / GB
 
     def receive(self, state: Amount, size: Amount) -> Amount:
-        return (
-            self.send(size)
-            + (
-                self.check_per_gb * touched(state, size)
-                + self.take_per_gb * size
-                + self.tables_per_gb * state
-            )
-            / GB
-        )
+        taking = (self.wire_per_gb + self.take_per_gb) * size + self.tables_per_gb * state
+        return self.talk_per_end + taking / GB
+
+    def check(self, state: Amount, changed: Amount) -> Amount:
+        return self.check_per_gb * touched(state, changed) / GB
 
     def written(self, state: Amount, changed: Amount) -> Amount:
         return self.written_per_byte_changed * changed + self.written_per_byte_of_state * state

@@ -15,7 +15,7 @@ from drills.simulator.transfers import Arrival, Carriage, Transfers
 from drills.simulator.vaults import Vaults
 from drills.simulator.wires import Wires
 from tidepool.host.core import HostCore, effects, events
-from tidepool.host.core.host import SMALL_DRAFTS_BYTES
+from tidepool.host.core.wear import Diary
 from tidepool.host.instance.residence import (
     LEAST_REWRITE_RATE,
     LEAST_REWRITTEN_BYTES,
@@ -26,6 +26,7 @@ from tidepool.host.instance.saving import RECLAIMED_BYTES
 from tidepool.host.store_adapter import LEAST_HELD_BYTES
 from tidepool.model.fleet import Offer
 from tidepool.model.host_messages import (
+    SMALL_DRAFTS_BYTES,
     UNGRANTED_RATE,
     Holding,
     Prepare,
@@ -78,6 +79,8 @@ class Desktop:
         self.inputs: dict[str, int] = {}  # sizes by digest, the least recently used first
         self._around = around
         self._clock = around.clock
+        self._diary = Diary()
+        self._metered = 0
         self._boots = 0
         self._wake_at = inf
         self._deferred: list[tuple[Callable[..., object], tuple[Any, ...]]] = []
@@ -106,6 +109,12 @@ class Desktop:
         """What is lent, less what instances take, and other jobs' held pages and drafts."""
         taken = sum(run.memory for run in self.runs.values())
         return self.offer.total.memory - taken - self.store.memory_of_all_but(job)
+
+    def meter_writes(self) -> None:
+        self._diary.add(int(self.hardware.written) - self._metered, self._clock.now)
+        self._metered = int(self.hardware.written)
+        if self.core and self.paused_at is None:
+            self.handle(events.Written(self._diary.total))
 
     def boot(self) -> None:
         self._boots += 1

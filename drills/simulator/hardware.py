@@ -22,7 +22,7 @@ class Hardware:
         self.computed += seconds
         if self.runs:
             working = self._working()
-            lost = seconds if len(working) >= self._cores else seconds * self._costs.spare_core_loss
+            lost = seconds * self._costs.cpu_share(self._cores - len(working))
             for run in working:
                 run.hold_up(Part.CPU, lost / len(working), self._clock.now)
 
@@ -38,7 +38,7 @@ class Hardware:
     def watch(self, run: Run, seconds: float) -> None:
         """What it cost to look after that job for so long."""
         self.computed += seconds * self._costs.watch_share
-        share = 1.0 if len(self._working()) >= self._cores else self._costs.spare_core_loss
+        share = self._costs.cpu_share(self._cores - len(self._working()))
         run.hold_up(Part.CPU, seconds * self._costs.watch_share * share, self._clock.now)
 
     def write(self, size: float, since: float) -> float:

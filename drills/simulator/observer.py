@@ -58,10 +58,7 @@ class Observer:
     def book_running(self, now: float) -> None:
         for run in self._official.values():
             is_alive = run.stopped_at == inf or run.stopped_by[0] == "pause"
-            saved = self.records[run.job].saved
-            run.account.kept = (
-                run.work_at(now) if is_alive else float(saved.checkpoint.root) if saved else 0.0
-            )
+            run.account.kept = run.work_at(now) if is_alive else self._surviving(self.records[run.job])
             self._book_pauses(run, now)
 
     def book_waiting(self, now: float) -> None:
@@ -82,6 +79,14 @@ class Observer:
             placement = record.trial or record.runner
             if placement and (desktop := self._desktops[placement.host]).connected and desktop.runs:
                 yield desktop.campus
+
+    def _surviving(self, record: JobRecord) -> float:
+        """The work that a lost job is to go on from."""
+        for desktop in self._desktops.values() if record.draft else ():
+            shelf = desktop.store.shelves.get(record.id)
+            if record.draft and shelf and record.draft in shelf.copies and record.draft not in shelf.bases:
+                return float(record.draft.root)
+        return float(record.saved.checkpoint.root) if record.saved else 0.0
 
     def _is_safe(self, record: JobRecord) -> bool:
         runner = record.trial or record.runner

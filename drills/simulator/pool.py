@@ -42,6 +42,7 @@ from tidepool.policy.tuning import Tuning
 from tidepool.site.fleet import Host
 
 SAMPLE_SECONDS = 30.0
+METER_SECONDS = 1800.0
 FILLING_STEP_SECONDS = 10
 RESUBMIT_SECONDS = 0.5  # for a user to see a job's end and submit the next
 POWER_OFF_HOSTS = 20  # an outage of this many at once is followed up by itself
@@ -64,7 +65,7 @@ class Pool:
         self._random = Random(seed)
         self._arrivals = Arrivals(scenario, seed, begin)
         self._outages = Outages()
-        offers = {lab.name: _offer(lab) for lab in scenario.labs}
+        offers = {lab.name: _offer(lab, self.cores) for lab in scenario.labs}
         self.desktops = {
             node.name: Desktop(node.name, node.campus, node.lab, offers[node.lab], self)
             for node in scenario.nodes()
@@ -89,14 +90,14 @@ class Pool:
             self._lending.note(desktop.name, begin, absent=bool(self._outages.on(desktop.name)))
             self._boot(desktop, 0)
         self._plan_next_fault()
-        filling = (
-            range(int(begin), int(begin + scenario.load.filling) + 1, FILLING_STEP_SECONDS) if begin else ()
-        )
+        seconds = scenario.load.filling if begin else scenario.load.ramp
+        filling = range(int(begin), int(begin + seconds) + FILLING_STEP_SECONDS, FILLING_STEP_SECONDS)
         for at in sorted({0.0, *filling, *(kind.at for kind in scenario.jobs)}):
             self.clock.at(at, self._submit)
         if scenario.load.backlog:
             self.clock.at(scenario.duration, self._withdraw_backlog)
         self.clock.after(0.0, self._sample)
+        self.clock.after(METER_SECONDS, self._meter_writes)
 
     @property
     def unfinished(self) -> int:
@@ -171,6 +172,11 @@ class Pool:
         for name in self._servers.campuses:
             hour.busy[name] = hour.busy.get(name, 0.0) + busy[name] * SAMPLE_SECONDS
         self.clock.after(SAMPLE_SECONDS, self._sample)
+
+    def _meter_writes(self) -> None:
+        for desktop in self.desktops.values():
+            desktop.meter_writes()
+        self.clock.after(METER_SECONDS, self._meter_writes)
 
     def _plan_next_fault(self) -> None:
         if self._timeline:
@@ -252,6 +258,6 @@ class Pool:
         self._servers.campuses[desktop.campus].host_joined(self._host(desktop), hello, desktop.name, now)
 
 
-def _offer(lab: LabEntry) -> Offer:
+def _offer(lab: LabEntry, cores: int) -> Offer:
     total = Resources(lab.memory or lab.slots * 8 * GIB, lab.disk or 50 * GIB, lab.cores or lab.slots)
-    return Offer(lab.slots, total, "x86_64", lab.labels)
+    return Offer(lab.slots, total, "x86_64", lab.labels, machine_cores=cores)

@@ -22,6 +22,7 @@ class Shelf:
         self.memory: dict[Checkpoint, int] = {}
         self.read_back_at = -inf
         self.arrived_at = -inf  # whole
+        self.written_work = inf  # of the latest copy on the disk, whose pages its drafts go on sharing
 
 
 class Store:
@@ -57,6 +58,7 @@ class Store:
         """The bytes by which it differs from the nearest version here, or on the disk here."""
         shelf, work, gap = self.shelves.get(job), float(checkpoint.root), inf
         if shelf:
+            gap = abs(work - shelf.written_work) if on_disk else inf
             for copy in shelf.copies.values():
                 if not (on_disk and copy.in_memory):
                     gap = min(gap, abs(work - float(copy.checkpoint.root)))
@@ -84,7 +86,9 @@ class Store:
         costs, now, shelf = self._costs, self._clock.now, self.shelves.get(job)
         size = float(state) if changed >= state else costs.written(float(state), float(changed))
         seconds = self._hardware.write(size, since)
-        self._hardware.compute(costs.read_back_per_gb * changed / GB)
+        self._hardware.compute(
+            costs.check(float(state), float(changed)) + costs.read_back_per_gb * changed / GB
+        )
         if shelf and changed < state and now - shelf.read_back_at > costs.read_back_every_seconds:
             shelf.read_back_at = now
             self._hardware.compute(costs.read_back_per_gb * state / GB)
@@ -94,6 +98,7 @@ class Store:
         shelf, now = self._shelf(job), self._clock.now
         shelf.copies[copy.checkpoint] = copy
         shelf.memory.pop(copy.checkpoint, None)
+        shelf.written_work = float(copy.checkpoint.root)
         if copy.added >= copy.size:
             shelf.read_back_at = shelf.arrived_at = now
 

@@ -173,12 +173,12 @@ def test_a_holder_that_refuses_the_base_of_a_draft_is_not_asked_again_at_once():
     pool = new_pool(with_jobs(CALM, change_time=3000.0), 1, Tuning(daily_save_bytes=1e9), Costs())
     jobs = pool._servers.campuses["north"].state.jobs
     while not (
-        drafting := [j for j in jobs.values() if j.save.phase.name == "DRAFTING" and j.pace.drafts_leave_lab]
+        drafting := [j for j in jobs.values() if j.save.phase.name == "DRAFTING" and j.pace.drafts_to]
     ):
         assert pool.clock.now < 1200
         pool.run(pool.clock.now + 0.05)
     job = drafting[0]
-    holder, saves = pool.desktops[job.save.holders[0].name], job.record.checkpoint.number
+    holder, saves = pool.desktops[job.pace.drafts_to.name], job.record.checkpoint.number
     holder.handle(events.DiskMeasured(0, 0))
     for checkpoint in list(holder.store.shelves[job.id].copies):
         holder.store.drop(job.id, checkpoint)

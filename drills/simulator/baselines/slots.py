@@ -83,7 +83,9 @@ class Slots:
         hosts = self._host[working]
         jobs = np.bincount(hosts, minlength=len(self._cpu))[hosts]
         lost = self._cpu[hosts] / jobs + costs.watch_share * seconds
-        lost *= np.where(jobs >= self._scenario.hosts.cores, 1.0, costs.spare_core_loss)
+        lost *= np.array([costs.cpu_share(spare) for spare in range(3)])[
+            (self._scenario.hosts.cores - jobs).clip(0, 2)
+        ]
         self._hold_up(Part.CPU, working, lost, now)
         self._cpu[:] = 0.0
 
@@ -159,7 +161,7 @@ class Slots:
                 self._state[slots[sending]],
             )
             np.add.at(self._cpu, self._host[slots[sending]], self._costs.send(size))
-            np.add.at(self._cpu, keepers, self._costs.receive(state, size))
+            np.add.at(self._cpu, keepers, self._costs.receive(state, size) + self._costs.check(state, size))
             self._write(keepers, state, size)
 
     def _write(self, hosts: Indices, state: Floats, changed: Floats) -> None:

@@ -1,5 +1,6 @@
 """A node's node.toml: what its administrator may change. Who the node is comes from its credentials."""
 
+import os
 import platform
 from typing import Annotated
 
@@ -63,6 +64,7 @@ class HostSettings(Struct, frozen=True):
             self.labels,
             network_rate=self.network_rate,
             daily_writes=self.daily_writes,
+            machine_cores=len(os.sched_getaffinity(0)),
         )
 
 

@@ -52,6 +52,7 @@ class Offer(Struct, frozen=True):
     daily_writes: int | None = None  # its owner's limit on the bytes written to its disk in any 24 hours
     # The newer fields of a spec that it can read. An older controller drops this, and gets no such job.
     features: tuple[str, ...] = ()
+    machine_cores: int = 0  # lent or not; 0 from a host of 0.3.0
 
     def has(self, features: tuple[str, ...]) -> bool:
         return all(feature in self.features for feature in features)

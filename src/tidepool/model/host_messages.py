@@ -24,6 +24,7 @@ def handshake_seconds(hosts: int) -> float:
     return min(hosts / HANDSHAKES_A_SECOND, DEPUTY_SPREAD_SECONDS)
 
 
+SMALL_DRAFTS_BYTES = 64 * 2**20  # which a host keeps even with no memory to spare, or after a reclaim
 UNGRANTED_RATE = 1 << 20
 SHUTTING_DOWN = "the host's agent is shutting down"  # the reason in its last vitals
 ANY_RATE = 1 << 60

@@ -11,19 +11,28 @@ LEDGER_SHARE = 0.4  # of the thinnest uplink that has a broker, while one of the
 
 class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     # Pacing
-    link_fill: float = 0.7  # of a link's budget that saves are planned to use; the rest is for repair
+    link_fill: float = 0.8  # of a link's budget that saves are planned to use; the rest is for repair
     save_cost_seconds: float = 0.01  # what a save is taken to cost beyond what its host measures
-    # Where no core is spare, a job also pays for the CPU that sends, relays, checks and writes its delta.
-    cpu_seconds_a_save: float = 0.05
-    cpu_seconds_a_gigabyte: float = 8.0
-    daily_save_bytes: float = 230e9  # of changes, to each host's disk. Its log's upkeep adds a quarter.
+    # The share of an agent's CPU time that its host's jobs lose: with no spare core, with one, and with more
+    cpu_shares: tuple[float, float, float] = (1.0, 0.4, 0.03)
+    cpu_seconds_a_save: float = 0.1  # on each host that it passes
+    send_seconds_a_gigabyte: float = 2.5  # to hash a delta and send it
+    take_seconds_a_gigabyte: float = 1.6  # to receive it
+    keep_seconds_a_gigabyte: float = 3.0  # to check it, write it and pass it on
+    wear_seconds_a_gigabyte: float = 0.2  # of a job's time, that it is worth to spare an owner's disk
+    daily_write_bytes: float = 330e9  # to each host's disk, for whatever reason
+    daily_save_bytes: float = 230e9  # of changes. Its log's upkeep adds a quarter, and first copies more.
+    write_margin: float = 0.2  # of the day's bytes; over that last part its saves are slowed to that share
     first_save_seconds: float = 20.0
     longest_interval_seconds: float = 1800.0  # unless the links demand more
-    least_draft_gain: float = 0.0002  # of a job's time, which drafts must be expected to save
+    least_draft_gain: float = 0.0001  # of a job's time, which drafts must be expected to save
+    new_peer_loss: float = 0.0002  # of its time, for the first copy that a neighbour needs
     draft_link_share: float = 0.25  # of the runner's own link, at most
-    earliest_save: float = 0.7  # of such a job's interval; sooner than that, every capture is a draft
+    far_exposure: float = 0.15  # the share of runners' losses that take a draft in another lab too
+    near_exposure: float = 0.3  # and one in their own
+    earliest_save: float = 1.0  # of such a job's interval; sooner than that, every capture is a draft
     save_delay_per_delta: float = 0.1  # of the interval more, for each delta's worth that a link owes others
-    longest_save_delay: float = 0.8  # of the interval
+    longest_save_delay: float = 0.5  # of the interval
 
     # The hazard: how often a host stops being lent
     prior_hazard: float = 0.07 / 3600
@@ -131,6 +140,9 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     cut_off_silences: int = 3  # in that window, besides the one that leaves the campus out of touch
     cut_off_share: float = 0.1  # of each lab's hosts: with no more in touch, the campus is cut off
     cut_off_seconds: float = 300.0  # how long such a campus keeps its jobs
+
+    def cpu_share(self, spare_cores: int | None) -> float:
+        return 0.0 if spare_cores is None else self.cpu_shares[min(spare_cores, 2)]
 
     @property
     def closing_seconds(self) -> float:

@@ -47,6 +47,7 @@ class Lab:
         self.link = link
         self.uplink = uplink
         self.hosts: list[Host] = []
+        self.disks = Link(name, 0.0)  # the sum of its hosts' `disk`, for its weight alone
         self.free: dict[Host, None] = {}  # ready, with a slot that nothing has booked
         self.in_touch = 0
         self.slots = 0  # of its ready hosts
@@ -77,6 +78,7 @@ class Host:
         self.wear: Link | None = None  # its owner's limit on writes, which stretches intervals as a link does
         self.disk = Link(name, 0.0)  # likewise, the pool's own budget for writes. Pacing sets it.
         self.writes_left = inf
+        self.held = 0  # bytes of its free memory that captures and drafts are expected to take. Likewise.
         self.damaged, self.damage, self.written = 0, "", 0
         self.room = NO_ROOM  # as it reported it, without the bookings
         self.bookings: dict[JobId, Resources] = {}  # slots promised that its reports do not show yet
@@ -108,6 +110,13 @@ class Host:
     def is_limited(self) -> bool:
         """By its owner, in what it may send or write."""
         return self.offer is not None and bool(self.offer.network_rate or self.offer.daily_writes)
+
+    def spare_cores(self, more: int = 0) -> int | None:
+        """That its jobs would leave to its agent, with so many more taken. None if it would run no job."""
+        if self.offer is None or not (taken := self.offer.total.cores - self.unbooked.free.cores + more):
+            return None
+        guess = self.offer.total.cores if self.offer.slots > 1 else taken + 2
+        return max(0, (self.offer.machine_cores or guess) - taken)
 
     @property
     def unbooked(self) -> Room:

@@ -6,12 +6,14 @@ A job is two state machines: its run, and its save.
 from dataclasses import dataclass
 from enum import Enum, auto
 from math import inf
+from typing import NamedTuple
 from zlib import crc32
 
 from tidepool.model.host_messages import InstanceReport
 from tidepool.model.ids import CampusName, Ticket
 from tidepool.model.job import Checkpoint, JobRecord, Placement, Proposal
 from tidepool.model.spec import JobSpec
+from tidepool.policy.cadence import Growth
 from tidepool.policy.links import Link
 from tidepool.site.fleet import Host
 
@@ -135,6 +137,16 @@ class SaveState:
         self.stop()
 
 
+class Order(NamedTuple):
+    """For a capture."""
+
+    epoch: int
+    number: int
+    at_once: bool
+    whole: bool
+    may_draft: bool
+
+
 class Pace:
     """How often the job is captured and saved, and why. Only services/pacing.py writes it."""
 
@@ -142,18 +154,21 @@ class Pace:
         self.cost_seconds: float | None = None  # of a checkpoint, as its hosts measured it
         self.delta_size = 0
         self.changed_size = 0  # what a holder writes for that delta
+        self.growth = Growth()
+        self.holds_delta = False  # its runner keeps only what has changed, unless it is asked for everything
         self.captured_at = -inf
         self.interval = 0.0
         self.draft_interval = 0.0  # 0 unless its saves are rare enough for drafts to pay
-        self.drafts_leave_lab = False  # they go to its first holder, and not to a neighbour
-        self.affordable = 0.0  # the shortest interval that its links allow
+        self.drafts_to: Host | None = None  # a holder; or else they go to a neighbour
+        self.exposure = 1.0  # the share of its losses after which it would go back to its last save
+        self.planned: tuple[Host, int, bool] | None = None  # the runner and capture that all those are for
         self.slowed_by: Link | None = None  # the link that keeps `interval` above what is wanted
-        self.ordered: tuple[int, int, bool, bool, bool] | None = None  # what its runner was last told
+        self.ordered: Order | None = None  # what its runner was last told
         self.route: list[Link] = []
         self.route_from: Host | None = None  # the runner for which that was worked out
         self.weight = 0.0
-        self.disks: list[Link] = []  # its holders'
-        self.disk_weight = 0.0
+        self.loads: list[tuple[Link, float]] = []  # its weight on each link, and on its holders' disks
+        self.held: list[tuple[Host, int]] = []  # the memory that its changed pages take
 
 
 class Job:
@@ -189,6 +204,16 @@ class Job:
     def instance_of(self, placement: Placement, host: Host) -> InstanceReport | None:
         instance = self.instance_on(host)
         return instance if instance and instance.ticket == placement.ticket else None
+
+    def is_followed_by(self, host: Host, base: Checkpoint | None) -> bool:
+        """Whether it has that checkpoint or a later draft. It drops an outlived draft without a word."""
+        holding, record = host.holdings.get(self.id), self.record
+        if holding is None or base is None:
+            return False
+        kept = (*holding.copies, *(each for each in holding.in_memory if not record.has_outlived(each)))
+        return any(
+            each == base or (each.epoch == record.epoch and each.number > base.number) for each in kept
+        )
 
     def is_prepared_on(self, host: Host) -> bool:
         return self.run.candidate is not None and self.run.candidate.host is host

@@ -19,6 +19,7 @@ from tidepool.host.core.wear import Wear
 from tidepool.model.fleet import Offer, Room
 from tidepool.model.host_messages import (
     SHUTTING_DOWN,
+    SMALL_DRAFTS_BYTES,
     Abort,
     Ask,
     Discard,
@@ -38,7 +39,6 @@ from tidepool.model.ids import HostName, JobId, RunId, Ticket
 from tidepool.model.job import Cause, Checkpoint, CommittedSave, JobRecord, Outcome, Stamp
 
 RECLAIMED = "its owner has reclaimed the host"
-SMALL_DRAFTS_BYTES = 64 * 2**20  # which a host keeps even with no memory to spare, or after a reclaim
 
 
 class HostCore:

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from tidepool.model.host_messages import Persist
+from tidepool.model.host_messages import SMALL_DRAFTS_BYTES, Persist
 from tidepool.model.job import Checkpoint, beyond
 from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import Save, SetHolders
@@ -40,7 +40,9 @@ class Copies:
         # One that has the base goes first, and relays to one that has not.
         sources += self._transfers.relays(job, checkpoint)
         priority = min(priority, self._urgency(job, runner))
-        for target in sorted(unserved, key=lambda host: not _has_base(job, capture, host)):
+        for target in sorted(
+            unserved, key=lambda host: (not _has_base(job, capture, host), host is not job.pace.drafts_to)
+        ):
             if self._send(job, capture, sources, runner, target, priority) and _is_first_hop(sources, runner):
                 break
         self._record_repair(job, runner)
@@ -49,9 +51,13 @@ class Copies:
     def send_draft(self, job: Job, capture: Capture, runner: Host, peer: Host) -> bool:
         if self._state.clock.now < job.save.no_drafts_until or self._state.health.avoids(job, peer):
             return False
-        sources = self._state.sources(job, capture.proposal.checkpoint)
-        near = [runner] if runner in sources and _has_base(job, capture, peer) else sources
-        return self._send(job, capture, near, runner, peer, Priority.SAVE, in_memory=peer.streams)
+        if not (runner.can_send(job.id, capture.proposal.checkpoint) and _has_base(job, capture, peer)):
+            return False
+        # A large first copy goes to its disk, so that later drafts need memory only for their changes.
+        saved = job.record.checkpoint
+        is_first = saved is not None and job.size > SMALL_DRAFTS_BYTES and not job.is_followed_by(peer, saved)
+        in_memory = peer.streams and not is_first
+        return self._send(job, capture, [runner], runner, peer, Priority.SAVE, in_memory=in_memory)
 
     def is_queued(self, job: Job) -> bool:
         """Whether the capture in hand waits for a link, and has yet to set out for any holder."""
@@ -144,7 +150,9 @@ class Copies:
             # The runner holds only a delta, so a holder first sends what that builds on.
             base = Shipping(saved.checkpoint, saved.size, since, priority)
             return self._ship(job, base, state.holders(job, saved.checkpoint), target)
-        size = proposal.delta_size if saved and _has_since(job, saved.checkpoint, target) else proposal.size
+        size = (
+            proposal.delta_size if saved and job.is_followed_by(target, saved.checkpoint) else proposal.size
+        )
         return self._ship(
             job, Shipping(proposal.checkpoint, size, since, priority, in_memory), sources, target
         )
@@ -197,13 +205,4 @@ def _is_first_hop(sources: list[Host], runner: Host | None) -> bool:
 
 def _has_base(job: Job, capture: Capture, host: Host) -> bool:
     """Whether the runner can serve that host."""
-    return capture.proposal.base is None or _has_since(job, capture.proposal.base, host)
-
-
-def _has_since(job: Job, base: Checkpoint, host: Host) -> bool:
-    """That checkpoint, or a later draft."""
-    holding = host.holdings.get(job.id)
-    kept = (*holding.copies, *holding.in_memory) if holding else ()
-    return any(
-        each == base or (each.epoch == job.record.epoch and each.number > base.number) for each in kept
-    )
+    return capture.proposal.base is None or job.is_followed_by(host, capture.proposal.base)

@@ -12,7 +12,6 @@ from tidepool.site.reconcile.replicas import Replicas
 from tidepool.site.reconcile.restoring import Restoring
 from tidepool.site.reconcile.saving import Saving
 from tidepool.site.services.detector import Verdict
-from tidepool.site.services.pacing import Pacer
 from tidepool.site.state import CampusState
 
 
@@ -20,14 +19,12 @@ class Running:
     def __init__(
         self,
         state: CampusState,
-        pacer: Pacer,
         saving: Saving,
         candidates: Candidates,
         restoring: Restoring,
         replicas: Replicas,
     ) -> None:
         self._state = state
-        self._pacer = pacer
         self._saving = saving
         self._candidates = candidates
         self._restoring = restoring
@@ -74,8 +71,7 @@ class Running:
                 state.note(job, shown, *reasons.why_no_holders(job, state))
                 return
             if is_at_work and not job.changing and self._saving.wants_newer(job, capture):
-                whole = self._saving.lacks_base(job)
-                self._pacer.order_next(job, placement.epoch, runner, at_once=True, whole=whole)
+                self._saving.order_next(job, placement.epoch, runner, at_once=True)
         elif is_at_work:
             self._move_or_order_save(job, placement, runner)
         trouble, link = "" if has_ended else instance.trouble, self._saving.held_up_by(job)
@@ -106,10 +102,7 @@ class Running:
             run.move_after = run.leaves_for = None
             run.stay_until = state.clock.now + max(job.pace.interval, state.tuning.stay_seconds)
         self._restoring.enter(job, RunPhase.RUNNING if run.move_after is None else RunPhase.MOVING)
-        whole = self._saving.lacks_base(job)
-        self._pacer.order_next(
-            job, placement.epoch, runner, at_once=whole or run.move_after is not None, whole=whole
-        )
+        self._saving.order_next(job, placement.epoch, runner, at_once=run.move_after is not None)
 
     def _end(
         self, job: Job, placement: Placement, runner: Host, instance: InstanceReport, ending: Ending

@@ -47,7 +47,15 @@ class Saving:
         if save.phase is SavePhase.IDLE and self._can_save_draft(job, runner):
             draft = save.draft
         # The next safe point may be hours away, and a draft may never reach its peer.
-        if draft and (save.wanted_since or self._state.clock.reached(self._pacer.save_due_at(job))):
+        if draft and (
+            save.wanted_since
+            or (
+                draft is save.draft
+                and _neighbour_goes_first(job)
+                and not self._pacer.may_stay_draft(job, draft)
+            )
+            or self._state.clock.reached(self._pacer.save_due_at(job))
+        ):
             save.begin(draft, SavePhase.REPLICATING)
 
     def advance(self, job: Job, capture: Capture, runner: Host) -> bool:
@@ -68,6 +76,22 @@ class Saving:
         if may_set_aside and self._copies.is_queued(job):
             self._set_aside(job, capture, runner)
         return can_be_saved
+
+    def order_next(self, job: Job, epoch: int, runner: Host, *, at_once: bool) -> None:
+        """A new neighbour gets everything from the runner, since a holder's copy would cross lab links."""
+        save, lacks_base = job.save, self.lacks_base(job)
+        self._pacer.plan(job, runner)
+        if job.pace.draft_interval and not job.pace.drafts_to:
+            save.neighbour = self._placement.neighbour(job, runner)
+            if save.neighbour is None:
+                tuning = self._state.tuning
+                save.pause_drafts(
+                    self._state.clock.now, tuning.transfer_backoff_seconds, tuning.longest_interval_seconds
+                )
+                self._pacer.plan(job, runner)
+        peer = save.neighbour if _neighbour_goes_first(job) else None
+        whole = peer is not None and not job.is_followed_by(peer, job.record.checkpoint)
+        self._pacer.order_next(job, epoch, runner, at_once=at_once or lacks_base, whole=whole or lacks_base)
 
     def wants_newer(self, job: Job, capture: Capture) -> bool:
         return self._may_be_replaced(job) and self._state.clock.reached(self._stale_at(job, capture))
@@ -107,29 +131,31 @@ class Saving:
 
     def _begin(self, job: Job, capture: Capture, runner: Host) -> None:
         can_wait = _is_staying(job, capture, runner) and job.save.wanted_since is None
-        is_draft = can_wait and not self.lacks_base(job) and self._pacer.may_stay_draft(job, capture)
-        job.save.begin(capture, SavePhase.DRAFTING if is_draft else SavePhase.REPLICATING)
-        self._pacer.captured(job, capture, runner, is_draft=is_draft)
+        can_wait = can_wait and not self.lacks_base(job)
+        is_draft = can_wait and self._pacer.may_stay_draft(job, capture)
+        is_for_neighbour = can_wait and _neighbour_goes_first(job)
+        job.save.begin(capture, SavePhase.DRAFTING if is_draft or is_for_neighbour else SavePhase.REPLICATING)
+        self._pacer.captured(job, capture, is_draft=is_draft)
 
     def _keep_as_draft(self, job: Job, capture: Capture, runner: Host) -> None:
-        """A neighbour gets even a capture that is to be saved, in case the runner is lost before it is."""
         save, checkpoint = job.save, capture.proposal.checkpoint
-        if job.pace.drafts_leave_lab:
-            if save.phase is not SavePhase.DRAFTING:
-                return
-            peer = next((host for host in save.holders if host.takes_more), None)
-        else:
-            peer = save.neighbour = self._placement.neighbour(job, runner)
+        peer = job.pace.drafts_to or save.neighbour
+        if job.pace.drafts_to and save.phase is not SavePhase.DRAFTING:
+            return
         if peer and peer.can_send(job.id, checkpoint):
             if save.phase is SavePhase.DRAFTING:
                 self._state.change(job, Draft(checkpoint, max(0.0, self._state.clock.now - capture.at)))
-        elif not (peer and self._copies.send_draft(job, capture, runner, peer)):
+        elif peer and peer.takes_more and self._copies.send_draft(job, capture, runner, peer):
+            return
+        elif save.phase is SavePhase.DRAFTING and _neighbour_goes_first(job):
+            self._state.change(job, Draft(checkpoint))  # uses up its number, and the next is for another
+        else:
             save.phase = SavePhase.REPLICATING
 
     def _set_aside(self, job: Job, capture: Capture, runner: Host) -> None:
         """Name a queued capture as the draft. A job with nothing saved first sends it to a neighbour."""
         state, save, checkpoint = self._state, job.save, capture.proposal.checkpoint
-        if job.pace.draft_interval and job.pace.drafts_leave_lab:
+        if job.pace.drafts_to:
             return  # this would outlive the draft that its holder has
         if job.record.saved is None and state.tuning.drafts_young_jobs:
             assert save.wanted_since is not None
@@ -172,6 +198,11 @@ class Saving:
             return False
         thinnest = min((link.budget for link in job.pace.route), default=0)
         return HOLDERS * draft.proposal.delta_size < thinnest * (draft.at - job.save.safe_at)
+
+
+def _neighbour_goes_first(job: Job) -> bool:
+    """It gets even a capture that is to be saved, since it would need everything again if it missed one."""
+    return job.pace.holds_delta and job.pace.draft_interval > 0 and job.pace.drafts_to is None
 
 
 def _is_staying(job: Job, capture: Capture, runner: Host) -> bool:

@@ -1,27 +1,25 @@
 """Says when a job's next capture is due, and whether it must be saved or may stay a draft.
 
-Captures come at the interval at which the job loses least, given all that one costs it. Saves come no faster
-than its links and its holders' disks can bear, and drafts in a peer's memory fill the time between them.
+There are three plans: save every capture; or between saves send drafts to a holder, or to a neighbour in the
+runner's lab. Each gets the intervals at which it loses least, given the pause, the CPU that other jobs lose,
+the wear of disks and the budgets of links. The job follows the plan that loses least.
 """
 
+from itertools import pairwise
 from math import inf
 
-from tidepool.model.host_messages import Due
+from tidepool.model.host_messages import SMALL_DRAFTS_BYTES, Due
 from tidepool.model.job import SaveCost
-from tidepool.policy.cadence import (
-    affordable_interval,
-    is_modest,
-    share_lost,
-    use_of_allowance,
-    wanted_interval,
-    weight_of,
-)
-from tidepool.policy.links import path
+from tidepool.policy.cadence import is_modest, weight_of
+from tidepool.policy.links import Link, path
 from tidepool.policy.reliability import Reliability
+from tidepool.policy.save_plans import Plan, Planner
 from tidepool.policy.timetable import DAY
 from tidepool.site.fleet import Host
-from tidepool.site.job import Capture, Job
+from tidepool.site.job import Capture, Job, Order
 from tidepool.site.state import CampusState
+
+GB = 1e9
 
 
 class Pacer:
@@ -37,66 +35,93 @@ class Pacer:
             self._reliability.left(host.name, now, its_own_doing=is_its_own, was_stopped=was_stopped)
 
     def runner_changed(self, job: Job) -> None:
-        job.pace.draft_interval = 0.0
+        job.pace.draft_interval, job.pace.drafts_to = 0.0, None
 
     def repeat_order(self, job: Job) -> None:
         """Its runner may have missed the last."""
         job.pace.ordered = None
 
-    def captured(self, job: Job, capture: Capture, runner: Host, *, is_draft: bool) -> None:
-        pace, proposal = job.pace, capture.proposal
+    def captured(self, job: Job, capture: Capture, *, is_draft: bool) -> None:
+        pace, proposal, saved = job.pace, capture.proposal, job.record.saved
         pace.captured_at = capture.at
         cost = proposal.cost or SaveCost(proposal.pause_seconds)
-        if job.record.saved is None:  # a first capture copies everything, so its pause says nothing
+        if saved is None:  # a first capture copies everything, so its pause says nothing
             pace.cost_seconds = cost.own + cost.restart or None
             return
+        if pace.delta_size and pace.ordered and pace.ordered.whole and proposal.base is None:
+            return  # and nor does one that was asked to
         # It falls at once and rises slowly, since an instance's second pause is several times the later ones.
         pace.cost_seconds = min(cost.seconds, ((pace.cost_seconds or cost.seconds) + cost.seconds) / 2)
+        pace.holds_delta = proposal.base is not None
+        is_its_own = saved.checkpoint.epoch == proposal.checkpoint.epoch
+        age = proposal.ran_seconds - saved.ran_seconds * is_its_own
+        pace.growth.observe(age, proposal.delta_size, proposal.size)
         if not (is_draft and pace.delta_size):
             pace.delta_size, pace.changed_size = proposal.delta_size, proposal.changed or proposal.delta_size
-            self.route(job, runner)
 
     def route(self, job: Job, runner: Host | None) -> None:
-        """Enter the job's saves on the links that they will cross, on their way to its holders."""
-        pace, holders = job.pace, job.save.holders
-        for link in pace.route:
-            link.weight = max(0.0, link.weight - pace.weight)
-            link.savers -= 1
-        route = [host.wear for host in holders if host.wear]
-        if runner:
-            for sender, holder in zip((runner, *holders), holders, strict=False):
-                route += path(sender, holder)
-        pace.route, pace.route_from = route, runner
-        # A first copy that weighed nothing would make its holders' labs look idle, and draw every other.
-        size = pace.delta_size if job.record.saved else job.size
-        crossing = pace.draft_interval if pace.draft_interval and pace.drafts_leave_lab else pace.interval
-        pace.weight = weight_of(size) * use_of_allowance(pace.affordable, crossing)
-        for link in route:
-            link.weight += pace.weight
-            link.savers += 1
-        self._enter_on_disks(job)
-
-    def _enter_on_disks(self, job: Job) -> None:
-        pace, tuning = job.pace, self._state.tuning
-        for disk in pace.disks:
-            disk.weight = max(0.0, disk.weight - pace.disk_weight)
-        pace.disks = [host.disk for host in job.save.holders]
-        pace.disk_weight = weight_of(pace.changed_size)
-        for disk in pace.disks:
-            disk.budget = tuning.daily_save_bytes / DAY
-            disk.weight += pace.disk_weight
+        """Enter what the job will send, write and keep in memory on the links and hosts that bear it."""
+        pace, tuning, holders = job.pace, self._state.tuning, job.save.holders
+        if pace.drafts_to not in holders:
+            pace.drafts_to = None
+        chain = _chain(runner, holders, pace.drafts_to)
+        hops = [path(sender, holder) for sender, holder in pairwise(chain)]
+        route = [host.wear for host in holders if host.wear] + [link for hop in hops for link in hop]
+        pressure, disks = (
+            self._pressure(route),
+            [disk for host in holders for disk in (host.disk, host.lab.disks)],
+        )
+        if job.record.saved and pace.interval:
+            pace.weight = pace.growth.weight(pace.interval, pressure, pace.exposure)
+            on_disks = pace.growth.weight(pace.interval, self._disk_pressure(job), pace.exposure)
+            on_disks *= _expansion(job)
+        else:  # a first copy that weighed nothing would make its holders' labs look idle, and draw all others
+            pace.weight, on_disks = weight_of(job.size), 0.0
+        loads = [(link, pace.weight) for link in route] + [(disk, on_disks) for disk in disks]
+        if pace.drafts_to and hops:
+            drafts = pace.growth.weight(pace.draft_interval, self._pressure(hops[0]))
+            loads = [(link, max(drafts, load) if link in hops[0] else load) for link, load in loads]
+        for link, load in pace.loads:
+            link.weight, link.savers = max(0.0, link.weight - load), link.savers - 1
+        for link, load in loads:
+            link.weight, link.savers = link.weight + load, link.savers + 1
+        pace.route, pace.route_from, pace.loads = route, runner, loads
+        for host in holders:
+            left = (1 - host.written / tuning.daily_write_bytes) / tuning.write_margin
+            host.disk.budget = tuning.daily_save_bytes / DAY * min(1.0, max(tuning.write_margin, left))
+        self._book_memory(job, runner)
 
     def order_next(self, job: Job, epoch: int, runner: Host, *, at_once: bool, whole: bool) -> None:
         pace, number = job.pace, job.record.next_number
-        order = (epoch, number, at_once, whole, self._state.clock.reached(job.save.no_drafts_until))
+        order = Order(epoch, number, at_once, whole, self._state.clock.reached(job.save.no_drafts_until))
         if pace.ordered == order:
             return
         pace.ordered = order
-        self._set_interval(job, runner)
         after = 0.0 if at_once else max(0.0, self._due_at(job) - self._state.clock.now)
         self._state.order(
             runner, Due(job.id, epoch, number, after, pace.draft_interval or pace.interval, whole)
         )
+
+    def plan(self, job: Job, runner: Host) -> None:
+        """Once for each capture, and again when a pause of its drafts begins or ends."""
+        pace, tuning, asked = job.pace, self._state.tuning, job.spec.checkpoint_every
+        may_draft = self._state.clock.reached(job.save.no_drafts_until) and not runner.is_limited
+        if pace.planned == (planned := (runner, job.record.next_number, may_draft)):
+            return
+        pace.planned = planned
+        best, peer, pace.slowed_by = Plan(0.0, min(asked or inf, tuning.first_save_seconds)), None, None
+        if (cost := self._measured_cost(job)) is not None:
+            planner = self._planner(job, runner, cost)
+            best = planner.saves_only()
+            if may_draft and pace.route and self._has_memory(job, runner, pace.growth.after(best.interval)):
+                drafts, host = self._best_drafts(job, runner, planner)
+                if drafts.draft_interval and best.loss - drafts.loss > tuning.least_draft_gain:
+                    best, peer = drafts, host
+            if best.interval <= pace.growth.affordable_interval(planner.link_pressure, best.exposure):
+                pace.slowed_by = max(pace.route, key=lambda link: link.pressure)
+        _, pace.interval, pace.draft_interval, pace.exposure = best
+        pace.drafts_to = peer
+        self.route(job, runner)
 
     def may_stay_draft(self, job: Job, capture: Capture) -> bool:
         """A save is put off while its links are busy, so that it does not grow old in their queue."""
@@ -104,62 +129,100 @@ class Pacer:
         if not (pace.draft_interval and pace.route):
             return False
         deltas_owed = max(link.owed_bytes for link in pace.route) / max(1, capture.proposal.delta_size)
-        due = tuning.earliest_save + min(tuning.save_delay_per_delta * deltas_owed, tuning.longest_save_delay)
-        return capture.at - job.save.safe_at < due * pace.interval
+        delay = min(tuning.save_delay_per_delta * deltas_owed, tuning.longest_save_delay)
+        due = tuning.earliest_save + delay * (pace.slowed_by is not None)
+        return capture.at - job.save.safe_at + pace.draft_interval / 2 < due * pace.interval
 
     def save_due_at(self, job: Job) -> float:
         """When its latest draft is to be saved, if no newer capture has been."""
-        tuning, pace = self._state.tuning, job.pace
-        latest = tuning.earliest_save + tuning.longest_save_delay
-        return job.save.safe_at + latest * pace.interval + 2 * pace.draft_interval
+        latest = self._state.tuning.earliest_save + self._state.tuning.longest_save_delay
+        return job.save.safe_at + latest * job.pace.interval + 2 * job.pace.draft_interval
 
-    def _set_interval(self, job: Job, runner: Host) -> None:
-        pace, tuning, asked = job.pace, self._state.tuning, job.spec.checkpoint_every
-        pace.slowed_by, pace.affordable, pace.draft_interval = None, 0.0, 0.0
-        if (cost := self._whole_cost(job, runner)) is None:
-            pace.interval = min(asked or tuning.first_save_seconds, tuning.first_save_seconds)
-            return
+    def _planner(self, job: Job, runner: Host, cost: float) -> Planner:
+        pace, tuning, holders = job.pace, self._state.tuning, job.save.holders
+        asked, longest = job.spec.checkpoint_every or inf, tuning.longest_interval_seconds
         hazard = self._reliability.hazard(runner.name, self._state.clock.now)
-        pace.interval = wanted = wanted_interval(cost, hazard, asked, tuning)
-        if not pace.route:
-            return
-        tightest = max(pace.route, key=lambda link: link.pressure)
-        affordable = affordable_interval(weight_of(pace.delta_size), tightest, tuning)
-        if asked and asked < affordable and is_modest(pace.delta_size / asked, pace.route):
-            affordable = asked
-        pace.affordable = affordable
-        if affordable > wanted:
-            pace.interval, pace.slowed_by = affordable, tightest
-        sparing = pace.disk_weight * max((disk.pressure for disk in pace.disks), default=0.0)
-        pace.interval = max(pace.interval, min(sparing, asked or sparing))
-        if not runner.is_limited and self._state.clock.now >= job.save.no_drafts_until:
-            self._set_draft_interval(job, runner, wanted, cost)
+        on_holders = sum(map(self._cpu_share, holders))
+        keeping = on_holders * (tuning.take_seconds_a_gigabyte + tuning.keep_seconds_a_gigabyte)
+        keeping += tuning.wear_seconds_a_gigabyte * _expansion(job) * len(holders)
+        cost += tuning.save_cost_seconds + tuning.cpu_seconds_a_save * (self._cpu_share(runner) + on_holders)
+        is_excused = asked < inf and is_modest(pace.growth.rate(asked), pace.route)
+        return Planner(
+            pace.growth,
+            # An owner who asks for more saves than would pay takes the hazard to be that much greater.
+            hazard=max(hazard, 2 * cost / min(asked, longest) ** 2),
+            capture=cost,
+            sending=self._cpu_share(runner) * tuning.send_seconds_a_gigabyte / GB,
+            keeping=keeping / GB,
+            link_pressure=0.0 if is_excused else self._pressure(pace.route),
+            disk_pressure=self._disk_pressure(job),
+            rate=min((link.budget for link in pace.route), default=inf),
+            longest=longest,
+            asked=asked,
+        )
 
-    def _set_draft_interval(self, job: Job, runner: Host, wanted: float, cost: float) -> None:
-        """Drafts fill the time between saves, if they gain more than their rescue takes after a loss."""
-        pace, tuning = job.pace, self._state.tuning
-        interval = max(wanted, pace.delta_size / (tuning.draft_link_share * runner.links[0].outward.budget))
-        # A lab may go all at once, so they leave it if its link can bear that.
-        pace.drafts_leave_lab = pace.affordable <= interval or runner.lab.in_touch < 2
-        if pace.drafts_leave_lab:
-            interval = max(interval, pace.affordable)
-        hazard = 2 * cost / wanted**2  # or the one that its owner's own choice of interval implies
-        rescue = pace.delta_size / min(link.budget for link in pace.route)
-        gain = share_lost(pace.interval, cost, hazard) - share_lost(interval, cost, hazard) - hazard * rescue
-        if interval < pace.interval and gain > tuning.least_draft_gain:
-            pace.draft_interval = interval
+    def _best_drafts(self, job: Job, runner: Host, planner: Planner) -> tuple[Plan, Host | None]:
+        """A change of peer must gain something, as the new one is first sent all that it lacks."""
+        pace, tuning, saved = job.pace, self._state.tuning, job.record.checkpoint
+        growth, neighbour = pace.growth, job.save.neighbour
+        least = growth.limit / (tuning.draft_link_share * runner.links[0].outward.budget) - growth.lag
+        best, peer = Plan(inf, 0.0), None
+        for host in job.save.holders:
+            if host.takes_more and not host.is_limited and job.is_followed_by(host, saved):
+                pressure = self._pressure(path(runner, host))
+                plan = planner.drafts_to_holder(self._taking(host), pressure, least, tuning.far_exposure)
+                loss = plan.loss + tuning.new_peer_loss / 2 * (host is not pace.drafts_to)
+                if loss < best.loss and self._has_memory(job, host, growth.after(plan.interval)):
+                    best, peer = plan._replace(loss=loss), host
+        if neighbour and not (neighbour.lab is runner.lab and job.is_followed_by(neighbour, saved)):
+            neighbour = None
+        if runner.lab.in_touch > 1 and (
+            neighbour or not pace.holds_delta or self._has_memory(job, runner, job.size)
+        ):
+            taking = self._taking(neighbour) if neighbour else 0.0
+            plan = planner.drafts_to_neighbour(taking, least, tuning.near_exposure)
+            if (loss := plan.loss + tuning.new_peer_loss * (neighbour is None)) < best.loss:
+                best, peer = plan._replace(loss=loss), None
+        return best, peer
 
-    def _whole_cost(self, job: Job, runner: Host) -> float | None:
-        """What a checkpoint takes from the job, if that is known yet."""
-        pace, tuning, saved = job.pace, self._state.tuning, job.record.saved
-        measured = pace.cost_seconds
-        if measured is None and saved and saved.cost and saved.checkpoint.number > 1:
-            measured = saved.cost.seconds  # another controller saw it
-        if measured is None:
-            return None
-        is_crowded = runner.offer and runner.offer.slots > 1 and not runner.room.free.cores
-        cpu = tuning.cpu_seconds_a_save + tuning.cpu_seconds_a_gigabyte * pace.delta_size / 1e9
-        return measured + tuning.save_cost_seconds + (cpu if is_crowded else 0.0)
+    def _pressure(self, links: list[Link]) -> float:
+        return max((link.pressure for link in links), default=0.0) / self._state.tuning.link_fill
+
+    def _disk_pressure(self, job: Job) -> float:
+        return max((host.disk.pressure for host in job.save.holders if host.disk.budget), default=0.0)
+
+    def _cpu_share(self, host: Host) -> float:
+        return self._state.tuning.cpu_share(host.spare_cores())
+
+    def _taking(self, host: Host) -> float:
+        """The seconds that its jobs lose for each byte that it receives."""
+        return self._cpu_share(host) * self._state.tuning.take_seconds_a_gigabyte / GB
+
+    def _measured_cost(self, job: Job) -> float | None:
+        saved = job.record.saved
+        if job.pace.cost_seconds is None and saved and saved.cost and saved.checkpoint.number > 1:
+            return saved.cost.seconds  # another controller saw it
+        return job.pace.cost_seconds
+
+    def _book_memory(self, job: Job, runner: Host | None) -> None:
+        """The runner holds what has changed since the last save, and so does the host of its drafts."""
+        pace = job.pace
+        for host, size in pace.held:
+            host.held -= size
+        pace.held = []
+        if runner and job.save.holders and pace.draft_interval:
+            size = int(pace.growth.after(pace.interval) * _expansion(job))
+            pace.held.append((runner, size))
+            if pace.drafts_to:
+                pace.held.append((pace.drafts_to, size))
+            elif pace.draft_interval and job.save.neighbour:
+                pace.held.append((job.save.neighbour, int(pace.growth.limit * _expansion(job))))
+        for host, size in pace.held:
+            host.held += size
+
+    def _has_memory(self, job: Job, host: Host, delta: float) -> bool:
+        own = sum(size for holder, size in job.pace.held if holder is host)
+        return delta * _expansion(job) <= max(host.room.free.memory - host.held + own, SMALL_DRAFTS_BYTES)
 
     def _due_at(self, job: Job) -> float:
         pace, saved, asked = job.pace, job.record.saved, job.spec.checkpoint_every
@@ -170,3 +233,12 @@ class Pacer:
             # If another controller saw that save, `safe_at` is only when this one met the job.
             return min(due, saved.captured_at - self._state.clock.wall_offset + asked)
         return due
+
+
+def _chain(runner: Host | None, holders: list[Host], first: Host | None) -> list[Host]:
+    return [runner, *sorted(holders, key=lambda host: host is not first)] if runner else []
+
+
+def _expansion(job: Job) -> float:
+    """Bytes of pages for each on the wire."""
+    return max(1.0, job.pace.changed_size / max(1, job.pace.delta_size))

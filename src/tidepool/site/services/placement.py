@@ -120,7 +120,9 @@ class Placement:
     def _cramped(self, job: Job, host: Host) -> float:
         free, tuning = host.unbooked.free, self._state.tuning
         loss = tuning.write_back_loss_seconds * (least_room(job.record.footprint) > free.memory)
-        return loss + tuning.last_core_loss_seconds * _is_crowded(host, job.record.needs.cores)
+        return loss + tuning.last_core_loss_seconds * tuning.cpu_share(
+            host.spare_cores(job.record.needs.cores)
+        )
 
     def _away(self, lab: Lab) -> float:
         """On another campus a job takes a slot that is promised there, and needs new holders."""
@@ -212,7 +214,11 @@ class Placement:
         if known := next(filter(will_do, returned), None):
             return known
         drawn = self._draw(runner.lab.hosts, will_do)
-        return max(drawn, key=lambda host: host.room.free.memory / (1 + len(host.holdings)), default=None)
+        return max(
+            drawn,
+            key=lambda host: (host.room.free.memory - host.held) / (1 + len(host.holdings)),
+            default=None,
+        )
 
     def _best_holder(
         self,
@@ -244,6 +250,7 @@ class Placement:
         age = (
             self._age_behind(job, lab.link.inward) + self._age_behind(job, lab.link.outward) / 2
         )  # one relays
+        age += self._worn(job, lab.disks.weight / max(1, lab.in_touch))
         may_go_too = state.detector.may_be_off(lab) or any(lab.fails_with(host.lab) for host in beside)
         loss = tuning.power_off_loss_seconds * may_go_too
         if lab.campus != state.fleet.campus:
@@ -252,6 +259,11 @@ class Placement:
                 loss += tuning.remote_loss_seconds  # a second copy beside the first would spare both uplinks
         fetch = 0.0 if lab.free else self._fetch_seconds(job, lab.hosts[0])
         return loss + self._noisy(tuning.restore_chance * (age + fetch))
+
+    def _worn(self, job: Job, weight: float) -> float:
+        """For the time by which sharing a disk's budget with so much would delay its saves."""
+        tuning, size = self._state.tuning, job.pace.changed_size or self._state.tuning.usual_delta
+        return tuning.wear_weight * weight_of(size) * weight * DAY / tuning.daily_save_bytes
 
     def _age_behind(self, job: Job, link: Link) -> float:
         """The interval that the link would afford the job, and the wait for its first copy."""
@@ -267,11 +279,11 @@ class Placement:
         fetches = _rivals(host, runner) + len(host.holder_of) / tuning.jobs_a_free_slot
         fetches += not host.has_slot_for(job.spec, job.record.needs)
         wait = fetches * self._fetch_seconds(job, host)
-        worn = weight_of(job.pace.changed_size or job.size) * host.disk.weight * DAY / tuning.daily_save_bytes
-        crowded = tuning.last_core_loss_seconds * _is_crowded(host, 0)
-        return tuning.restore_chance * (wait + tuning.wear_weight * worn + crowded) + self._throttled(
-            job, host
+        worn = self._worn(job, host.disk.weight) + tuning.failure_loss_seconds * (
+            host.written > tuning.daily_write_bytes
         )
+        crowded = tuning.last_core_loss_seconds * tuning.cpu_share(host.spare_cores())
+        return tuning.restore_chance * (wait + worn + crowded) + self._throttled(job, host)
 
     def _tiers(
         self, job: Job, runner: Host | None, taken: set[Lab], better_than: Place
@@ -350,11 +362,6 @@ class Placement:
 
     def _noisy(self, value: float) -> float:
         return value * (1 + self._state.tuning.noise * self._state.random.random())
-
-
-def _is_crowded(host: Host, more_cores: int) -> bool:
-    """One that lends a single slot is taken to keep other cores back."""
-    return host.offer is not None and host.offer.slots > 1 and host.unbooked.free.cores <= more_cores
 
 
 def _rivals(host: Host, runner: Host | None) -> int:
