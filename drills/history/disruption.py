@@ -3,11 +3,13 @@
 import math
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
+from itertools import pairwise
 
 from drills.history.evidence import DEATHS, Evidence, Outage, holders_of
 from drills.history.testimony import Attempt, Hold
 from drills.record import Json
 from drills.scenario import ON_VAULTS, Action
+from tidepool.model.reasons import GAVE_ITS_SLOT
 
 STALL_SECONDS = 5.0
 _TAKES_EFFECT_SECONDS = 0.3  # a fault is recorded just before it is imposed
@@ -95,7 +97,10 @@ def service_returns_in_time(run: Evidence) -> Iterator[str]:
 
 
 def no_healthy_job_is_interrupted(run: Evidence) -> Iterator[str]:
-    """Each instance that was lost has a fault on its own host that explains it, or was held by its owner."""
+    """Each instance that was lost has a fault on its own host that explains it, or was held by its owner.
+
+    Or it moved to give its slot to a job that was waiting for one.
+    """
     for job, instances in run.instances.items():
         for instance in instances[:-1]:
             host, ended = instance["host"], instance["ended_at"]
@@ -103,11 +108,31 @@ def no_healthy_job_is_interrupted(run: Evidence) -> Iterator[str]:
                 any(_explains(run, fault, instance) for fault in run.outages_of(host))
                 or run.is_damaged(host, job, ended - run.unread_seconds(job) - _AFTERMATH_SECONDS, ended)
                 or _was_held(run, job, instance)
+                or _gave_its_slot(run, job, instance)
             ):
                 yield (
                     f"job {job} lost epoch {instance['epoch']} at {run.when(ended)} ({instance['ended']}), "
                     f"which no fault on {host} explains"
                 )
+
+
+def _gave_its_slot(run: Evidence, job: str, instance: Json) -> bool:
+    """To a job of its campus that had lost its host, and only if it went on at once on another campus."""
+    if instance["ended"] != GAVE_ITS_SLOT:
+        return False
+    ended, campus = instance["ended_at"], instance["campus"]
+    after = next(each for each in run.instances[job] if each["epoch"] > instance["epoch"])
+    if after["campus"] == campus or after["started_at"] > ended + 1:
+        return False
+    return any(
+        lost["campus"] == campus
+        and lost["ended"] != GAVE_ITS_SLOT
+        and (lost.get("stopped_at") or lost.get("lost_at") or lost["ended_at"] or math.inf) <= ended
+        and restored["started_at"] >= ended - _AFTERMATH_SECONDS
+        for other, instances in run.instances.items()
+        if other != job
+        for lost, restored in pairwise(instances)
+    )
 
 
 def _explains(run: Evidence, fault: Outage, instance: Json) -> bool:

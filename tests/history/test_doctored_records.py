@@ -61,6 +61,7 @@ from tests.history.sound_run import (
     stock,
     vault_hit,
 )
+from tidepool.model.reasons import GAVE_ITS_SLOT
 
 INNOCENT = {
     "as it is": {},
@@ -190,6 +191,29 @@ def test_an_instance_that_was_granted_while_its_host_was_being_killed_dies_too(r
     changes = {"runner dies": fault(0.8, Action.KILL, "a1")}
     changes["runner returns"] = fault(returned_at, Action.KILL, "a1", begins=False)
     assert is_sound != any(disruption.no_healthy_job_is_interrupted(evidence(changes)))
+
+
+@pytest.mark.parametrize(
+    ("moved", "lost", "restored_after", "is_sound"),
+    [
+        ({}, {}, 1, True),
+        ({"ended": "lost"}, {}, 1, False),
+        ({}, {}, -6, False),  # it had a slot already
+        ({}, {"stopped_at": 1000}, 1, False),
+        ({}, {"campus": "west"}, 1, False),
+        ({}, {"ended": GAVE_ITS_SLOT}, 1, False),
+    ],
+)
+def test_a_healthy_job_may_move_only_for_a_displaced_job_that_waits(moved, lost, restored_after, is_sound):
+    first = instance(1, "a1", 0, 2) | {"campus": "north", "ended": GAVE_ITS_SLOT} | moved
+    at = first["ended_at"]
+    second = instance(2, "d1", 2, 3) | {"campus": "south", "started_at": at}
+    displaced = instance(1, "b1", 0, 2) | {"campus": "north", "ended": "lost", "stopped_at": 1} | lost
+    restored = instance(2, "a1", 2, 3) | {"campus": "north", "started_at": at + restored_after}
+    changes = {"runner dies": None, "history": History("1", [first, second], at=32)}
+    changes["another"] = History("2", [displaced, restored], at=32)
+    findings = disruption.no_healthy_job_is_interrupted(evidence(changes))
+    assert is_sound != any(each.startswith("job 1 ") for each in findings)
 
 
 def test_a_death_does_not_explain_the_late_loss_of_an_instance_granted_long_after_it():

@@ -89,10 +89,8 @@ def test_displaced_jobs_get_another_campus_s_slots_before_new_jobs():
     assert pool.status(backlog).counts == {"queued": 6}
 
 
-@pytest.mark.parametrize(("most", "is_exchanged"), [(240.0, True), (0.0, False)])
-def test_a_job_with_a_replica_moves_so_that_one_too_large_to_cross_gets_its_slot(most, is_exchanged):
-    north = grid("north", 4, 1)
-    pool = Pool((*north, *SOUTH), plans(MIB), exchange_loss_seconds=most)
+def full_pool_with_a_large_job_waiting(**tuning):
+    pool = Pool((*grid("north", 4, 1), *SOUTH), plans(MIB), **tuning)
     light, heavy = (
         replace(LONG, size=MIB, delta_size=1000),
         replace(LONG, size=200 * MIB, delta_size=64 * MIB),
@@ -104,13 +102,63 @@ def test_a_job_with_a_replica_moves_so_that_one_too_large_to_cross_gets_its_slot
     pool.runner(large).power_off()
     pool.run(120)
     assert pool.status(large).state == "restoring"
-    pool.call(lambda core: core.control.cancel("ada", on_south[0]))
+    return pool, movers, large, on_south, backlog
+
+
+def cancel(pool, *jobs):
+    for job in jobs:
+        pool.call(lambda core, job=job: core.control.cancel("ada", job))
+
+
+@pytest.mark.parametrize(("most", "is_exchanged"), [(240.0, True), (0.0, False)])
+def test_a_job_with_a_replica_moves_so_that_one_too_large_to_cross_gets_its_slot(most, is_exchanged):
+    pool, movers, large, on_south, backlog = full_pool_with_a_large_job_waiting(exchange_loss_seconds=most)
+    cancel(pool, on_south[0])
     pool.run(60)
     assert (pool.status(large).state == "running") == is_exchanged
     assert [pool.status(job).campus for job in movers].count("south") == is_exchanged
     if is_exchanged:
         assert pool.status(large).campus == "north"
         assert pool.status(backlog).counts == {"queued": 3}
+
+
+def test_one_waiting_job_moves_one_job_however_many_slots_come_free():
+    pool, movers, large, on_south, _ = full_pool_with_a_large_job_waiting()
+    for job in on_south[:4]:
+        cancel(pool, job)
+        pool.run(1.5)
+    pool.run(60)
+    assert pool.status(large).state == "running"
+    assert [pool.status(job).campus for job in movers].count("south") == 1
+
+
+@pytest.mark.parametrize("delay", [0.0, 0.4])
+@pytest.mark.parametrize(
+    "victim", ["runner", "target", "north-site", "south-site", "broker", "the waiting job"]
+)
+def test_an_exchange_survives_the_loss_of_any_party(victim, delay):
+    pool, movers, large, on_south, backlog = full_pool_with_a_large_job_waiting()
+    target, [north] = pool.runner(on_south[0]), pool.controllers["north-site"].core._campuses.values()
+    cancel(pool, on_south[0])
+    pool.until(lambda: any(job.run.leaves_for for job in north.state.jobs.values()))
+    [mover] = [job.id for job in north.state.jobs.values() if job.run.leaves_for]
+    parties = {"runner": pool.runner(mover), "target": target, "broker": next(iter(pool.brokers.values()))}
+    pool.run(delay)
+    if victim == "the waiting job":
+        cancel(pool, large)
+    else:
+        party = (parties | pool.controllers)[victim]
+        party.power_off() if victim in ("runner", "target") else party.process.kill()
+        pool.run(10)
+        party.start()
+    pool.run(60)
+    for job in movers:
+        pool.until_saved(job)
+    for machine in pool.machines.values():
+        if not machine.agent:
+            machine.start()
+    pool.finish(*movers, *on_south[1:], backlog, *[large] * (victim != "the waiting job"))
+    pool.until_clean(700)
 
 
 def test_a_first_copy_that_takes_longer_than_the_interval_still_arrives():

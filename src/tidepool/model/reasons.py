@@ -6,6 +6,8 @@ an instance ended, its code is the value of that `Cause`.
 
 from enum import StrEnum
 
+GAVE_ITS_SLOT = "moved to give its slot to a job that had lost its host"  # how an instance ended
+
 
 class Reason(StrEnum):
     NONE = ""

@@ -49,7 +49,7 @@ from tidepool.site.links.gauge import UplinkGauge
 from tidepool.site.links.remote import RemoteBookings
 from tidepool.site.links.transfers import Transfers
 from tidepool.site.membership import Membership
-from tidepool.site.reconcile.exchange import make_room
+from tidepool.site.reconcile.exchange import Exchange
 from tidepool.site.reconcile.reconciler import Reconciler
 from tidepool.site.records import Records
 from tidepool.site.services.admission import count_openings, is_last_resort
@@ -77,6 +77,7 @@ class CampusCore:
         self._pacer = Pacer(state)
         self._membership = Membership(state, self._pacer)
         self._reconciler = Reconciler(state, self._transfers, self._pacer)
+        self._exchange = Exchange(state, self._reconciler.queue)
         self._records = Records(state, self._membership, self._reconciler, self._pacer)
         self._remote_slots: dict[tuple[Host, JobId], float] = {}
         self.overruns = 0
@@ -317,7 +318,7 @@ class CampusCore:
         self._measure_links()
         state.health.expire()
         self._reconciler.replicas.plan()
-        make_room(state, self._reconciler.queue, self._reconciler.replicas.current)
+        self._exchange.make_room(self._reconciler.replicas.current)
         self._remote.dismiss_lapsed()
         for host, job in [key for key, until in self._remote_slots.items() if until < state.clock.now]:
             del self._remote_slots[host, job]

@@ -13,42 +13,68 @@ from tidepool.site.reconcile.queue import SlotQueue
 from tidepool.site.state import CampusState
 
 
-def make_room(state: CampusState, queue: SlotQueue, replicated: Iterable[Job]) -> None:
-    waiting = [job for job in queue.claims() if job.is_restore]
-    room = {name: each.free_slots for name, each in state.fleet.other_campuses.items()} if waiting else {}
-    if not any(room.values()) or state.detector.is_in_grace():
-        return
-    for job in waiting:
-        if replica := _current_replica(job):
-            room[replica.lab.campus] -= 1  # it takes that slot itself
-    wanted = len(waiting) - sum(job.run.leaves_for is not None for job in state.jobs.values())
-    # A move loses the work since the job's last save, so the one that has just saved goes.
-    for job in sorted(replicated, key=lambda job: -job.save.safe_at):
-        replica, runner = _current_replica(job), state.runner_of(job)
-        if not (replica and runner and room[replica.lab.campus] > 0 and _is_ready(job, state)):
-            continue
-        loss = state.clock.now - job.save.safe_at + 2 * job.size / replica.links[0].inward.budget
-        if wanted <= 0 or loss >= min(queue.wait_of_last(wanted) / 2, state.tuning.exchange_loss_seconds):
-            continue
-        is_of_use = runner.takes_more and any(
-            each.record.needs.within(job.record.needs) and runner.could_run(each.spec, each.record.needs)
+class Exchange:
+    def __init__(self, state: CampusState, queue: SlotQueue) -> None:
+        self._state = state
+        self._queue = queue
+        self._leaving: dict[Job, float] = {}  # when each was last seen on its way
+
+    def make_room(self, replicated: Iterable[Job]) -> None:
+        """Call it every few seconds. No more jobs leave than restores wait, so none moves for new work."""
+        state = self._state
+        waiting = [job for job in self._queue.claims() if job.is_restore]
+        wanted = len(waiting) - self._count_leaving()
+        for job in [job for job in reversed(self._leaving) if job.run.leaves_for][: max(0, -wanted)]:
+            job.run.leaves_for = None
+            state.mark(job)
+        if wanted > 0 and not state.detector.is_in_grace():
+            self._choose(replicated, waiting, wanted)
+
+    def _count_leaving(self) -> int:
+        """One that has gone counts a little longer, until its host has reported the slot."""
+        state, now = self._state, self._state.clock.now
+        for job, seen_at in list(self._leaving.items()):
+            if job.id in state.jobs and job.run.leaves_for:
+                self._leaving[job] = now
+            elif job.id in state.jobs or now > seen_at + state.tuning.quick_move_seconds:
+                del self._leaving[job]
+        return len(self._leaving)
+
+    def _choose(self, replicated: Iterable[Job], waiting: list[Job], wanted: int) -> None:
+        """A move loses the work since the job's last save, so those that have just saved go."""
+        state = self._state
+        room = {name: each.free_slots for name, each in state.fleet.other_campuses.items()}
+        for job in waiting:
+            if replica := _current_replica(job):
+                room[replica.lab.campus] -= 1  # it takes that slot itself
+        if all(free <= 0 for free in room.values()):
+            return
+        for job in sorted(replicated, key=lambda job: -job.save.safe_at):
+            replica = _current_replica(job)
+            if wanted and replica and room[replica.lab.campus] > 0 and self._frees_a_slot(job, waiting):
+                loss = state.clock.now - job.save.safe_at + 2 * job.size / replica.links[0].inward.budget
+                if loss < min(self._queue.wait_of_last(wanted) / 2, state.tuning.exchange_loss_seconds):
+                    job.run.leaves_for, self._leaving[job] = replica.lab.campus, state.clock.now
+                    room[replica.lab.campus] -= 1
+                    wanted -= 1
+                    state.mark(job)
+
+    def _frees_a_slot(self, job: Job, waiting: list[Job]) -> bool:
+        """Whether it can leave now, and one of those could run in its place."""
+        state, run, runner = self._state, job.run, self._state.runner_of(job)
+        is_idle = job.save.capture is None and not job.changing and run.leaves_for is None
+        if not (is_idle and run.phase is RunPhase.RUNNING and state.clock.now >= run.stay_until):
+            return False
+        return runner is not None and any(
+            each.record.needs.within(job.record.needs)
+            and runner.could_run(each.spec, each.record.needs)
+            and runner.takes_more
+            and not state.health.avoids(each, runner)
             for each in waiting
         )
-        if is_of_use:
-            job.run.leaves_for = replica.lab.campus
-            room[replica.lab.campus] -= 1
-            wanted -= 1
-            state.mark(job)
 
 
 def _current_replica(job: Job) -> Host | None:
     replica = job.save.replica
-    return (
-        replica if replica and replica.in_touch and replica.has_copy(job.id, job.record.checkpoint) else None
-    )
-
-
-def _is_ready(job: Job, state: CampusState) -> bool:
-    run = job.run
-    is_idle = job.save.capture is None and not job.changing and run.leaves_for is None
-    return is_idle and run.phase is RunPhase.RUNNING and state.clock.now >= run.stay_until
+    is_current = replica is not None and replica.in_touch and replica.has_copy(job.id, job.record.checkpoint)
+    return replica if is_current else None

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from math import inf
 from typing import NamedTuple
 
+from tidepool.model.reasons import GAVE_ITS_SLOT
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
 from tidepool.site.state import CampusState
@@ -35,8 +36,7 @@ def wanted_move(job: Job, runner: Host, state: CampusState) -> Move | None:
         return host.lab.campus != run.leaves_for or host.lab.closes < clock.now + state.tuning.closing_seconds
 
     if run.leaves_for:
-        why = "moved to give its slot to a job that had lost its host"
-        return Move(why, is_elsewhere, job.save.safe_at, state.tuning.quick_move_seconds)
+        return Move(GAVE_ITS_SLOT, is_elsewhere, job.save.safe_at, state.tuning.quick_move_seconds)
     if may_try and runner.drained:
         return Move(
             "moved off a drained host", lambda host: False, since, state.tuning.drain_patience_seconds
