@@ -79,6 +79,7 @@ def test_slices_count_each_hour_once_and_agree_with_a_whole_run():
     assert len(sliced["hours"]) == 10
     for figure in ("kept_hours", "unfinished", "goodput_percent", "saves"):
         assert sliced[figure] == pytest.approx(whole[figure], rel=0.1)
+    assert 0 <= sliced["jobs"] - whole["jobs"] <= scenario.load.running  # those that begin the second slice
     for part in Part:  # a slice draws jobs of its own, so their starts and ends are compared job for job
         ours, theirs = (
             run["lost_percent_by_part"][part] / (run["jobs"] if part is Part.ENDS else 1)
