@@ -65,11 +65,13 @@ PLACEMENT = (
 )
 QUEUE = ("exchange", "replicas", "queue for an uplink", "short jobs first")
 CASES = {  # the longest first
+    "full-real": Case("full", (), (15, 16.5, 19), ()),
     "full": Case("full", (), (15, 16.5, 19), QUEUE, lab_link=100 * GBIT, tuning=QUICK),
     "blackout": Case("blackout", (), (1.5, 3, 3.25), ("replicas",), off=("beacon",)),
     "ferry": Case("full", ("estuary", "ferry"), (7, 9, 15), ("thin moves",)),
-    "thin": Case("thin", ("beacon",), (8, 9.5, 11.5), PLACEMENT),
+    "thin": Case("thin", ("beacon",), (7, 9.5, 11.5), PLACEMENT),
     "classes": Case("reference", ("beacon",), (8, 9.5, 13.5), (*PLACEMENT, "waiting on trial")),
+    "reboot": Case("reboot", ("cove",), (3, 4.5, 5.5), ()),
     "closing": Case("reference", ("anchor",), (16, 17.25, 18.25), ("evacuation",)),
     "three-anchor": Case(
         "reference", ("anchor",), (2, 3, 3.5), PLACEMENT, ("anchor-5", "anchor-9", "anchor-13")
