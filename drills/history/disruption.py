@@ -16,6 +16,7 @@ _TAKES_EFFECT_SECONDS = 0.3  # a fault is recorded just before it is imposed
 _IMPOSED_SECONDS = 5.0  # at the latest, on a starved machine. A later grant is a grant to a dead host.
 _AFTERMATH_SECONDS = 5.0  # a host that has just returned may not have been heard from yet
 _NOTICED_SECONDS = 2.0  # a shorter silence is no reason to give a host up
+_RESTORED_SECONDS = 30.0  # for a job that has a slot, and its copy on that campus
 KEPT_SECONDS = 300.0  # for which a cut-off campus keeps its jobs
 _CHURN = "churn"  # never stops in a large pool, so it excuses only the jobs that it touches
 _PROMISED = (Action.KILL, Action.POWER_OFF, Action.WIPE, Action.PAUSE, *ON_VAULTS)  # the 5 s, that is
@@ -101,6 +102,7 @@ def no_healthy_job_is_interrupted(run: Evidence) -> Iterator[str]:
 
     Or it moved to give its slot to a job that was waiting for one.
     """
+    exchanged = list(_exchanges(run))
     for job, instances in run.instances.items():
         for instance in instances[:-1]:
             host, ended = instance["host"], instance["ended_at"]
@@ -108,7 +110,7 @@ def no_healthy_job_is_interrupted(run: Evidence) -> Iterator[str]:
                 any(_explains(run, fault, instance) for fault in run.outages_of(host))
                 or run.is_damaged(host, job, ended - run.unread_seconds(job) - _AFTERMATH_SECONDS, ended)
                 or _was_held(run, job, instance)
-                or _gave_its_slot(run, job, instance)
+                or any(instance is each for each in exchanged)
             ):
                 yield (
                     f"job {job} lost epoch {instance['epoch']} at {run.when(ended)} ({instance['ended']}), "
@@ -116,22 +118,31 @@ def no_healthy_job_is_interrupted(run: Evidence) -> Iterator[str]:
                 )
 
 
-def _gave_its_slot(run: Evidence, job: str, instance: Json) -> bool:
-    """To a job of its campus that had lost its host, and only if it went on at once on another campus."""
-    if instance["ended"] != GAVE_ITS_SLOT:
-        return False
-    ended, campus = instance["ended_at"], instance["campus"]
-    after = next(each for each in run.instances[job] if each["epoch"] > instance["epoch"])
-    if after["campus"] == campus or after["started_at"] > ended + 1:
-        return False
-    return any(
-        lost["campus"] == campus
-        and lost["ended"] != GAVE_ITS_SLOT
-        and (lost.get("stopped_at") or lost.get("lost_at") or lost["ended_at"] or math.inf) <= ended
+def _exchanges(run: Evidence) -> Iterator[Json]:
+    """The instances that went on at once on another campus, each for a different job that was displaced."""
+    steps = [step for instances in run.instances.values() for step in pairwise(instances)]
+    displaced = [
+        (lost, restored)
+        for lost, restored in sorted(steps, key=lambda step: step[1]["started_at"])
+        if any(_explains(run, fault, lost) for fault in run.outages_of(lost["host"]))
+    ]
+    moves = [step for step in steps if step[0]["ended"] == GAVE_ITS_SLOT]
+    for moved, after in sorted(moves, key=lambda step: step[0]["ended_at"]):
+        went_on = after["campus"] != moved["campus"] and after["started_at"] <= moved["ended_at"] + 1
+        if went_on and (served := next((step for step in displaced if _was_served(run, moved, *step)), None)):
+            displaced.remove(served)
+            yield moved
+
+
+def _was_served(run: Evidence, moved: Json, lost: Json, restored: Json) -> bool:
+    """It was waiting on that campus, and soon ran again. So the slot did not go to a new job instead."""
+    ended, due = moved["ended_at"], moved["ended_at"] + _RESTORED_SECONDS
+    hindrances = [*on_servers(run), *run.outages_of(moved["host"])]
+    return bool(
+        lost["campus"] == moved["campus"]
+        and (lost.get("stopped_at") or lost["ended_at"]) <= ended
         and restored["started_at"] >= ended - _AFTERMATH_SECONDS
-        for other, instances in run.instances.items()
-        if other != job
-        for lost, restored in pairwise(instances)
+        and (restored["started_at"] <= due or any(each.overlaps(ended, due) for each in hindrances))
     )
 
 

@@ -194,26 +194,33 @@ def test_an_instance_that_was_granted_while_its_host_was_being_killed_dies_too(r
 
 
 @pytest.mark.parametrize(
-    ("moved", "lost", "restored_after", "is_sound"),
+    ("change", "findings"),
     [
-        ({}, {}, 1, True),
-        ({"ended": "lost"}, {}, 1, False),
-        ({}, {}, -6, False),  # it had a slot already
-        ({}, {"stopped_at": 1000}, 1, False),
-        ({}, {"campus": "west"}, 1, False),
-        ({}, {"ended": GAVE_ITS_SLOT}, 1, False),
+        ({}, 0),
+        ({"moved": {"ended": "lost"}}, 1),
+        ({"after": {"campus": "north"}}, 1),
+        ({"after": {"started_at": 23}}, 1),
+        ({"lost": {"campus": "west"}}, 1),
+        ({"lost": {"stopped_at": 21.5}}, 1),
+        ({"lost": {"host": "c1"}}, 2),  # which met no fault
+        ({"restored": {"started_at": 15}}, 1),  # it had a slot already
+        ({"restored": {"started_at": 52}}, 1),  # the slot went to another
+        ({"twin": {}}, 1),
     ],
 )
-def test_a_healthy_job_may_move_only_for_a_displaced_job_that_waits(moved, lost, restored_after, is_sound):
-    first = instance(1, "a1", 0, 2) | {"campus": "north", "ended": GAVE_ITS_SLOT} | moved
-    at = first["ended_at"]
-    second = instance(2, "d1", 2, 3) | {"campus": "south", "started_at": at}
-    displaced = instance(1, "b1", 0, 2) | {"campus": "north", "ended": "lost", "stopped_at": 1} | lost
-    restored = instance(2, "a1", 2, 3) | {"campus": "north", "started_at": at + restored_after}
-    changes = {"runner dies": None, "history": History("1", [first, second], at=32)}
-    changes["another"] = History("2", [displaced, restored], at=32)
-    findings = disruption.no_healthy_job_is_interrupted(evidence(changes))
-    assert is_sound != any(each.startswith("job 1 ") for each in findings)
+def test_a_healthy_job_may_move_only_for_a_displaced_job_that_gets_its_slot(change, findings):
+    def made(name, epoch, host, **fields):
+        return instance(epoch, host, 0, 2) | {"campus": "north"} | fields | change.get(name, {})
+
+    moved, after = made("moved", 1, "a1", ended=GAVE_ITS_SLOT), made("after", 2, "d1", campus="south")
+    displaced = [made("lost", 1, "b1", stopped_at=10), made("restored", 2, "a1", started_at=22)]
+    changes = {
+        "runner dies": fault(10, Action.KILL, "b1"),
+        "history": History("1", [moved, after], at=32),
+        "displaced": History("2", displaced, at=32),
+        "twin": History("3", [moved | {"host": "b2"}, after], at=32) if "twin" in change else None,
+    }
+    assert len(list(disruption.no_healthy_job_is_interrupted(evidence(changes)))) == findings
 
 
 def test_a_death_does_not_explain_the_late_loss_of_an_instance_granted_long_after_it():
