@@ -22,6 +22,7 @@ COLD = {
     "compile",
     "controller",
     "figures",
+    "floors",
     "picture",
     "server",
     "slices",

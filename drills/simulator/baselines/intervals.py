@@ -24,7 +24,7 @@ def save_size(plan: Plan, memory: Floats, state: Floats, changed: Floats) -> Flo
 class Intervals:
     def __init__(self, scenario: Scenario, plan: Plan, costs: Costs) -> None:
         self._fill = plan.fill
-        tables = [_by_price(kind, plan, costs, _hazard(scenario)) for kind in scenario.jobs]
+        tables = [_by_price(kind, plan, costs, hazard_of(scenario)) for kind in scenario.jobs]
         self.seconds = np.array([seconds for seconds, _ in tables])  # by class and price
         self._rates = np.array([rates for _, rates in tables])
 
@@ -34,7 +34,7 @@ class Intervals:
         return np.minimum((use > self._fill).sum(axis=1), len(_PRICES) - 1), use[:, 0]
 
 
-def _hazard(scenario: Scenario) -> float:
+def hazard_of(scenario: Scenario) -> float:
     """How often a host leaves, a second. A baseline is told it, where Tidepool has to learn it."""
     classes = scenario.churn.classes
     daily = (
