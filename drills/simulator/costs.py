@@ -16,8 +16,8 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
 
     # A capture, on the runner
     pause_floor: float = 0.012
-    scan_per_gb: float = 0.18  # of the whole state
-    copy_per_gb: float = 0.105  # of the blocks that have a changed page
+    scan_per_gb: float = 0.095  # of the whole state
+    copy_per_gb: float = 0.09  # of the blocks that have a changed page
     new_memory_per_gb: float = 1.75  # if it holds everything
     hash_per_gb: float = 0.47  # of those blocks, after the pause
     capture_threads: int = 4
@@ -55,9 +55,9 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     write_back_amplification: float = 120.0
     talk_a_save: int = 5500  # bytes to and from the broker, the drills' output included
 
-    # Added to every program's own. One that looks at TIDEPOOL_DUE offers no safe point in vain.
+    # Added to every program's own
     program_start: float = 0.0
-    unwanted_safe_point: float = 0.0
+    unwanted_safe_point: float = 15e-6  # a look at TIDEPOOL_DUE, after each step
     unseen_pause: float = 0.0  # by which a save delays the job, beyond what its agent reports
 
     def cpu_share(self, spare_cores: int) -> float:

@@ -40,6 +40,7 @@ from tidepool.model.spec import Bundle
 
 NO_OUTPUT = Output()
 PROCESS_BYTES = 16 << 20  # of a job's memory, beside its mapped state
+MARGIN_BYTES = 269 << 20  # of what a job was promised and does not use, that is not borrowed
 SHARED_MEMORY_BYTES = 1 << 60  # a host's service has a /dev/shm of its own
 INPUTS_SHARE_OF_DISK = 10  # as in host/agent.py
 
@@ -107,7 +108,7 @@ class Desktop:
 
     def _spare_memory(self, job: str) -> int:
         """What is lent, less what instances take, and other jobs' held pages and drafts."""
-        taken = sum(run.memory for run in self.runs.values())
+        taken = sum(run.memory - _unused(run) for run in self.runs.values())
         return self.offer.total.memory - taken - self.store.memory_of_all_but(job)
 
     def meter_writes(self) -> None:
@@ -272,6 +273,7 @@ class Desktop:
             self._offer_safe_point(run)
         if not run.is_in_memory:
             self.later(LOOK_SECONDS[0], self._write_back, run, LOOK_SECONDS[0])
+        self.later(LOOK_SECONDS[0], self.handle, events.MemoryUnused(run.job, run.ticket, _unused(run)))
         self._watch_for_end(run)
 
     def _write_back(self, run: Run, seconds: float) -> None:
@@ -395,3 +397,7 @@ class Desktop:
         ):
             self.store.drop(job, copy.checkpoint)
             self.handle(events.CopyDamaged(job, copy.checkpoint))
+
+
+def _unused(run: Run) -> int:
+    return max(0, run.memory - run.account.task.state - PROCESS_BYTES - MARGIN_BYTES)

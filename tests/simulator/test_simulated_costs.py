@@ -51,7 +51,7 @@ def with_memory(scenario, memory):
 @both
 def test_a_program_pays_for_its_own_saving_and_is_saved_less_often(policy):
     plain, slow = simulate(CALM, policy)[0], simulate(with_jobs(CALM, save_time=5.0), policy)[0]
-    assert lost(plain, Part.OWN) == 0
+    assert lost(plain, Part.OWN) < 1e-4 * sum(job.kept for job in plain.jobs)  # its looks at TIDEPOOL_DUE
     assert lost(slow, Part.OWN) == pytest.approx(5 * (slow.saves + slow.drafts), rel=0.1)
     assert slow.saves + slow.drafts < (plain.saves + plain.drafts) / 2
 

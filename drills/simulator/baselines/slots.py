@@ -40,6 +40,7 @@ class Slots:
         self._tightest: Indices = np.zeros(count, np.intp)
         self._length, self._memory, self._state, self._working_set, self._change_time = np.zeros((5, count))
         self._own = np.zeros(count)  # seconds that a save costs the program itself
+        self._step = np.ones(count)  # between its safe points
         self._numbers = {name: number for number, name in enumerate(placement.hosts)}
         self._host = np.array([self._numbers[host.name] for host in placement.host_of])
         self._keeper = np.full((count, SAVE_LANES), SERVER)
@@ -59,6 +60,7 @@ class Slots:
         self._length[slot], self._state[slot] = account.task.length, account.task.state
         self._memory[slot], self.captured[slot] = kind.memory, origin or NO_COPY
         self._working_set[slot], self._change_time[slot] = kind.working_set, kind.change_time
+        self._step[slot] = kind.step
         self._own[slot] = kind.save_time + kind.exits * kind.start_time
 
     def keep_at(self, slot: int, lane: int, host: str, keeper: str, held: float) -> None:
@@ -137,8 +139,9 @@ class Slots:
         costs, state, hosts = self._costs, self._state[slots], self._host[slots]
         work = self._length[slots] - (self.ends[slots] - at)
         changed = self._changed(slots, self.captured[slots], work)
+        looks = (work - self.captured[slots].clip(min=0.0)) / self._step[slots]
         self.captured[slots] = work
-        self._hold_up(Part.OWN, slots, self._own[slots], at)
+        self._hold_up(Part.OWN, slots, self._own[slots] + looks * costs.unwanted_safe_point, at)
         self._hold_up(Part.PAUSES, slots, costs.pause(state, changed), at)
         # The capture's other threads take the cores of other jobs, where none is idle.
         jobs, threads = (

@@ -83,6 +83,7 @@ class Vitals(Message, frozen=True):
     damaged: int = 0  # how often this run has found something damaged on its disk
     damage: str = ""  # the latest
     written: int = 0  # bytes, to its disk in the last 24 hours
+    unused_memory: int = 0  # of what its jobs were promised, which captures and drafts may borrow
 
 
 class Hello(Message, frozen=True):

@@ -78,7 +78,8 @@ class Host:
         self.wear: Link | None = None  # its owner's limit on writes, which stretches intervals as a link does
         self.disk = Link(name, 0.0)  # likewise, the pool's own budget for writes. Pacing sets it.
         self.writes_left = inf
-        self.held = 0  # bytes of its free memory that captures and drafts are expected to take. Likewise.
+        self.unused_memory = 0  # of what its jobs were promised
+        self.held = 0  # the memory that captures and drafts are expected to take. Pacing sets it.
         self.damaged, self.damage, self.written = 0, "", 0
         self.room = NO_ROOM  # as it reported it, without the bookings
         self.bookings: dict[JobId, Resources] = {}  # slots promised that its reports do not show yet
@@ -110,6 +111,10 @@ class Host:
     def is_limited(self) -> bool:
         """By its owner, in what it may send or write."""
         return self.offer is not None and bool(self.offer.network_rate or self.offer.daily_writes)
+
+    @property
+    def spare_memory(self) -> int:
+        return self.room.free.memory + self.unused_memory - self.held
 
     def spare_cores(self, more: int = 0) -> int | None:
         """That its jobs would leave to its agent, with so many more taken. None if it would run no job."""

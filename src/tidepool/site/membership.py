@@ -125,7 +125,7 @@ class Membership:
 
     def _review(self, host: Host) -> None:
         vitals = self._vitals[host]
-        host.room = vitals.room
+        host.room, host.unused_memory = vitals.room, vitals.unused_memory
         host.writes_left = inf if vitals.writes_left is None else vitals.writes_left
         host.damaged, host.damage, host.written = vitals.damaged, vitals.damage[:200], vitals.written
         if not vitals.fit:

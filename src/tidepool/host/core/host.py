@@ -411,6 +411,8 @@ class HostCore:
             or told.reason != self.reason
             or told.damaged != self._damaged
             or self._wear.is_news(told.written)
+            or abs(self._capacity.unused_memory - told.unused_memory)
+            > told.unused_memory // 4 + SMALL_DRAFTS_BYTES
         )
 
     def _new_vitals(self, room: Room) -> Vitals:
@@ -426,6 +428,7 @@ class HostCore:
             self._damaged,
             self._damage,
             self._wear.written,
+            self._capacity.unused_memory,
         )
 
     def _holding(self, share: Share, now: float) -> Holding:

@@ -222,7 +222,7 @@ class Pacer:
 
     def _has_memory(self, job: Job, host: Host, delta: float) -> bool:
         own = sum(size for holder, size in job.pace.held if holder is host)
-        return delta * _expansion(job) <= max(host.room.free.memory - host.held + own, SMALL_DRAFTS_BYTES)
+        return delta * _expansion(job) <= max(host.spare_memory + own, SMALL_DRAFTS_BYTES)
 
     def _due_at(self, job: Job) -> float:
         pace, saved, asked = job.pace, job.record.saved, job.spec.checkpoint_every

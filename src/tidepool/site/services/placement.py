@@ -216,7 +216,7 @@ class Placement:
         drawn = self._draw(runner.lab.hosts, will_do)
         return max(
             drawn,
-            key=lambda host: (host.room.free.memory - host.held) / (1 + len(host.holdings)),
+            key=lambda host: host.spare_memory / (1 + len(host.holdings)),
             default=None,
         )
 
