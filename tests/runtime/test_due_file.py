@@ -36,6 +36,7 @@ async def end_while_due(start, script):
         f"({UNTIL_DUE}; exit 85) || exit 1",
         f"{UNTIL_DUE}; exit 0",
         "[ -f /run/tidepool/due ]",
+        "[ -L $TIDEPOOL_DUE ]",
         "python3 -c 'from tidepool import guest; assert guest.due()'",
     ],
 )
@@ -63,6 +64,26 @@ async def test_a_job_that_has_looked_again_after_an_answer_may_end_after_another
     await save(job)
     await save(job)
     assert await job.finish() == SUCCESS
+
+
+@pytest.mark.parametrize("redirection", [">log", "2>log >&2", "| gzip >log"])
+async def test_an_exit_85_that_was_asked_for_never_empties_a_log(start, redirection):
+    script = f"set -o pipefail; (echo line; sleep 0.2; {UNTIL_DUE}; exit 85) {redirection}"
+    job = await start(["bash", "-c", script])
+    job.sandbox.set_due(True)
+    assert isinstance(outcome := await job.sandbox.next_event(), Outcome)
+    assert (outcome.cause, "/work/log" in outcome.detail, outcome.signal_after > 0) == (
+        Cause.LOST,
+        True,
+        True,
+    )
+
+
+@pytest.mark.parametrize("script", [f"(echo; {UNTIL_DUE}; exit 85) >>log", "(echo; exit 85) >log"])
+async def test_one_that_appends_or_was_not_asked_for_is_a_safe_point(start, script):
+    job = await start(script)
+    job.sandbox.set_due(True)
+    assert await job.sandbox.next_event() == SafePoint(exited=True)
 
 
 async def test_a_job_that_never_looks_ends_at_once(start):

@@ -111,6 +111,8 @@ async def test_a_filter_that_is_stuck_costs_the_job_one_long_wait(bash):
     [
         "exec ./count >log",
         "./count >log; cat log",
+        "./count 2>log >&2",
+        "(echo warning >&2; exec ./count) 2>log",
         "./count | cat >log",
         "./count | /usr/bin/tee log",
         "./count | tee log | cat",

@@ -18,6 +18,7 @@ class DueFile:
         self._shows_looks = self._found.are_stamped()
         self._began_at = self._taken_at = time.monotonic()
         self._is_shown = self._was_shown = False  # the second, since its last safe point
+        self._was_found = False  # before it was last shown or hidden
         self._answered_at = inf  # when it first offered after finding a checkpoint due
         self._goes_on = False  # it has looked again since
 
@@ -27,6 +28,9 @@ class DueFile:
 
     def show(self, is_due: bool) -> None:
         path = bubblewrap.due_path(self._launch)
+        if is_due != self._is_shown:
+            self._was_found, self._goes_on = self._is_found(), self._has_gone_on()
+            self._again.forget()
         self._is_shown = is_due
         self._was_shown |= is_due
         with suppress(OSError):  # it is so already, or the disk is full, which the watch reports
@@ -42,7 +46,7 @@ class DueFile:
             self._taken_at = now
         self._found.forget()
         self._again.forget()
-        self._was_shown = self._is_shown
+        self._was_shown, self._was_found = self._is_shown, False
 
     def judge(self, outcome: Outcome) -> Outcome:
         """As `Signaller.judge`. A job that offered is believed once it has looked again, as loops do."""
@@ -59,6 +63,9 @@ class DueFile:
         return Outcome(Cause.LOST, detail=detail, signal_after=wait)
 
     def _is_found(self) -> bool:
+        """A look that does not follow the last link, as by `lstat`, still passes the ones before it."""
+        if self._was_found or (self._is_shown and self._again.first() is not None):
+            return True
         return self._was_shown and (not self._shows_looks or self._found.first() is not None)
 
     def _has_gone_on(self) -> bool:

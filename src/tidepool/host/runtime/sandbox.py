@@ -220,7 +220,10 @@ class ProcessSandbox:
         self._end(_cannot_write(channels.error))
         assert self._limits is not None
         self._end(await asyncio.to_thread(self._limits.check, []))
-        return due_file.judge(self._signaller.judge(outcome) if self._signaller else outcome)
+        judged = due_file.judge(self._signaller.judge(outcome) if self._signaller else outcome)
+        if outcome.exit_code == RESTART.exit_code:  # what would spoil a restart is its own affair, if unasked
+            return replace(judged, detail=outcome.detail) if judged.signal_after else RESTART
+        return judged
 
     async def _watch(self, run: Run) -> Outcome:
         ending, asking = asyncio.create_task(run.wait()), asyncio.create_task(self._keep_asking(run))

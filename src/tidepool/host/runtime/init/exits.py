@@ -55,6 +55,7 @@ class Exits:
         self._left_off: list[_LeftOff] = []
         self._called_off: list[float] = []  # when; each may have been an exit
         self._at = 0.0
+        self._logs: set[str] = set()
         self._is_awaiting = False
 
     def objection(self) -> str:
@@ -69,6 +70,7 @@ class Exits:
 
     def note(self, thread: int, arguments: "list[int]") -> None:
         pid = str(thread)
+        self._logs.update(log for each in _pids() for number in (1, 2) if (log := _log_of(each, number)))
         if OWN_MEANING not in _read(pid, "environ").split(b"\0"):
             self._add(pid)
 
@@ -87,6 +89,12 @@ class Exits:
     def meant(self, code: int) -> int:
         """The command's exit code, had no signal cut in while an exit was being handed over."""
         return RESTART_CODE if self._called_off and code in CRASHES else code
+
+    def emptied_log(self) -> str:
+        """A file of the job's output that the next start would open with `>` again, if there is one."""
+        return min(
+            (log for log in set(self._logs) if os.path.isfile(log) and os.path.getsize(log)), default=""
+        )
 
     def forget(self) -> None:
         with self._lock:
@@ -141,6 +149,14 @@ def _run_of(pid: str) -> "Run":
 
 def _status(pid: str, key: bytes) -> str:
     return _read(pid, "status").partition(b"\n%s:\t" % key)[2].partition(b"\n")[0].decode()
+
+
+def _log_of(pid: str, number: int) -> str:
+    try:
+        path, flags = os.readlink(f"/proc/{pid}/fd/{number}"), _read(pid, f"fdinfo/{number}").split()[3]
+    except (OSError, IndexError):
+        return ""
+    return path if path.startswith("/work/") and not int(flags, 8) & os.O_APPEND else ""
 
 
 def _pids() -> "set[str]":

@@ -41,7 +41,10 @@ def report(message: str) -> None:
 
 
 def end(message: str) -> None:
+    """As process 1, whose kill reaches just its own sandbox."""
+    assert os.getpid() == 1
     report(message)
+    seccomp.libc.kill(-1, signal.SIGKILL)  # or a call that is held would fail, and its thread go on
     os._exit(0)
 
 
@@ -205,4 +208,4 @@ def main(
         job = start(command, environment, descriptors, oom_score, nice, int)
     ending = watch(job, exits)
     hand_on_tee_logs(ending == RESTART)
-    end(ending)
+    end(f"empties {log}" if ending == RESTART and (log := exits.emptied_log()) else ending)

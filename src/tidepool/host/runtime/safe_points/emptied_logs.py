@@ -27,11 +27,11 @@ def logs_of(pid: int) -> Iterator[str]:
 def _output_descriptors(pid: int) -> list[str]:
     """A shell keeps its stdout under another number during a redirection, such as that of its offer.
 
-    It may be moving it back meanwhile, so descriptor 1 is looked at last.
+    It may be moving it back meanwhile, so its own numbers are looked at last.
     """
     if name_of(command_of(pid)) not in {"tee", *SHELLS}:
-        return ["1"]
-    return [*{*os.listdir(f"/proc/{pid}/fd")} - {"0", "1", "2"}, "1"]
+        return ["1", "2"]
+    return [*{*os.listdir(f"/proc/{pid}/fd")} - {"0", "1", "2"}, "1", "2"]
 
 
 def _overwrites(pid: int, number: str) -> bool:

@@ -106,7 +106,7 @@ class Settling:
             if not self._is_restart_file(os.fsencode(log)):
                 return (
                     f"Its output goes to {log[-60:]!r}, which the command would empty after a restore. "
-                    "Append to it, with `>>` or `tee -a`."
+                    "Append to it, with `>>`, `2>>` or `tee -a`."
                 )
         return ""
 
