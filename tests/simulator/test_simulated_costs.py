@@ -21,6 +21,7 @@ from drills.trace import outages
 from tidepool.host.core import events
 from tidepool.model.host_messages import TransferFault
 from tidepool.policy.tuning import Tuning
+from tidepool.site.fleet import Host
 
 CALM = replace(read_scenario(Path(__file__).with_name("tiny.toml")), churn=Churn(), faults=())
 HOSTS = sum(lab.hosts for lab in CALM.labs)
@@ -78,7 +79,8 @@ def test_a_directory_that_no_memory_holds_stalls_a_job_that_rewrites_it():
     assert roomy["lost_percent"] < 15 and tight["lost_percent"] > 80
 
 
-def test_a_draft_that_finds_no_memory_is_not_offered_again_at_once():
+def test_a_draft_that_finds_no_memory_is_not_offered_again_at_once(monkeypatch):
+    monkeypatch.setattr(Host, "spare_memory", 1 << 40)  # or the controller would know not to offer it
     scenario = with_memory(with_jobs(CALM, working_set=190 << 20, change_time=1e4), CALM.jobs[0].memory)
     accounts, _ = simulate(replace(scenario, duration=600.0, load=Load(backlog=1)), Tuning())
     assert 0 < accounts.refusals["full"] < 10 * HOSTS

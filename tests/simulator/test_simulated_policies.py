@@ -60,7 +60,7 @@ def test_the_parts_add_up_to_the_time_lost_as_seen_from_outside(policy, seed):
 def test_without_faults_only_saves_starts_and_ends_are_lost(policy):
     accounts, _ = simulate(policy, CALM)
     lost = {part for part, seconds in lost_seconds(accounts).items() if seconds}
-    assert lost == ({Part.ENDS} if policy == "restart" else {Part.ENDS, Part.PAUSES, Part.CPU})
+    assert lost == ({Part.ENDS} if policy == "restart" else {Part.ENDS, Part.OWN, Part.PAUSES, Part.CPU})
     assert not accounts.restores
 
 
