@@ -81,7 +81,8 @@ def test_a_directory_that_no_memory_holds_stalls_a_job_that_rewrites_it():
 
 def test_a_draft_that_finds_no_memory_is_not_offered_again_at_once(monkeypatch):
     monkeypatch.setattr(Host, "spare_memory", 1 << 40)  # or the controller would know not to offer it
-    scenario = with_memory(with_jobs(CALM, working_set=190 << 20, change_time=1e4), CALM.jobs[0].memory)
+    memory = 400 << 20  # so little that none is borrowed
+    scenario = with_memory(with_jobs(CALM, working_set=190 << 20, change_time=1e4, memory=memory), memory)
     accounts, _ = simulate(replace(scenario, duration=600.0, load=Load(backlog=1)), Tuning())
     assert 0 < accounts.refusals["full"] < 10 * HOSTS
 
