@@ -110,10 +110,8 @@ async def vault(name, folder, port, brokers, files, options):
         app = web.Application(middlewares=[errors_as_json])
         app.add_routes(routes(Here(service), service.leader_client.answer, service.peers.brokers))
         app.router.add_get("/output/{what}", output)
-        async with (
-            ping.diverted(Listener(port), ping.Answerer().answer) as entrance,
-            serve_entrance(app, entrance, server_context(files, members_only=False)),
-        ):
+        entrance = ping.Diverter(Listener(port))
+        async with serve_entrance(app, entrance, server_context(files, members_only=False)):
             await service.run()
 
 

@@ -5,7 +5,6 @@ import re
 import shutil
 import socket
 from contextlib import AsyncExitStack, closing
-from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -76,6 +75,7 @@ class Vaults:
         self.running = {}
         self.awake = {}
         self.puts = 0
+        self.pinged = asyncio.Event()
         self._stacks = {}
         self._sessions = AsyncExitStack()
         self._open_campus()
@@ -160,6 +160,16 @@ class Vaults:
             self.puts += request.method == "PUT" and "/peer/" not in request.path
             return await handler(request)
 
+        class UnlessPaused(ping.Answerer):
+            def connection_made(answerer, transport):
+                super().connection_made(transport)
+                stack.callback(transport.abort)
+
+            def data_received(answerer, data):
+                self.pinged.set()
+                answer, waking = super().data_received, asyncio.create_task(self.awake[name].wait())
+                waking.add_done_callback(lambda _: waking.cancelled() or answer(data))
+
         def brokers():
             return self.rosters.get(name, self.members)
 
@@ -178,8 +188,7 @@ class Vaults:
         tls = server_context(self.credentials(Role.BROKER, name), members_only=False)
         port = stack.enter_context(socket.create_server(("127.0.0.1", 0), backlog=1024))
         port.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 5)  # as a broker's has
-        pings = partial(unless_paused, handler=ping.Answerer().answer)
-        entrance = await stack.enter_async_context(ping.diverted(Listener(port), pings))
+        entrance = ping.Diverter(Listener(port), UnlessPaused)
         await stack.enter_async_context(serve_entrance(app, entrance, tls, port.close))
         self.members[name] = f"127.0.0.1:{port.getsockname()[1]}"
 

@@ -136,17 +136,15 @@ async def test_a_wiped_broker_gets_a_jobs_output_in_one_message(three):
 async def test_hosts_that_wait_at_a_busy_broker_make_no_handshakes_and_stay(three, monkeypatch):
     monkeypatch.setattr(vault_line, "PING_AFTER_SECONDS", 0.01)
     monkeypatch.setattr(vault_line, "HASTY_PING_SECONDS", 60)
-    host, connections, pinged = three.host(), set(), asyncio.Event()
+    host, connections = three.host(), set()
     host.line._favourite, grant = three.members["b1"], Vault.grant
 
     def note(request):
-        if request.secure and "/peer/" not in request.path:
+        if "/peer/" not in request.path:
             connections.add(request.transport)
-        elif not request.secure:
-            pinged.set()
 
     async def slowly(*arguments):
-        await pinged.wait()
+        await three.pinged.wait()
         return await grant(*arguments)
 
     monkeypatch.setattr(Vault, "grant", slowly)
@@ -163,3 +161,15 @@ async def test_a_host_leaves_a_paused_broker_for_one_that_knows_no_plain_pings(t
     host.line._favourite = three.members["b3"]
     three.awake["b3"].clear()
     assert await three.print(host, job, b"hello")
+
+
+async def test_when_the_brokers_wake_together_a_host_waits_for_its_own(three, monkeypatch):
+    line, rounds = three.host().line, asyncio.Queue()
+    others = iter([None, three.members["b2"], three.members["b2"]])
+    monkeypatch.setattr(vault_line, "PING_AFTER_SECONDS", 0.001)
+    monkeypatch.setattr(
+        line, "_first_to_answer_besides", lambda _: rounds.put_nowait(1) or asyncio.sleep(0, next(others))
+    )
+    three.awake["b1"].clear()
+    assert await line._until_another_is_livelier(three.members["b1"], 0.001) == three.members["b2"]
+    assert rounds.qsize() == 3

@@ -4,6 +4,7 @@ The header holds the content's hash, so a name does not depend on how the conten
 segment's header also holds the head before it, so a chain can be walked and verified by its headers alone.
 """
 
+import os
 import re
 import struct
 import threading
@@ -135,7 +136,7 @@ class BlobFolder:
         file = self._file(digest)
         try:
             with file.open("rb") as reader:
-                blob = reader.read(MAX_BLOB_BYTES + 1)
+                blob = reader.read(min(os.fstat(reader.fileno()).st_size, MAX_BLOB_BYTES + 1))
             decode(digest, blob)
         except FileNotFoundError:
             raise TidepoolError(Code.NOT_FOUND, f"The blob {digest[:12]} is not here.") from None

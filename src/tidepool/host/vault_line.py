@@ -26,6 +26,7 @@ FIRST_PAUSE_SECONDS = 0.02
 LONGEST_PAUSE_SECONDS = 0.5
 LONGEST_PING_GAP_SECONDS = 8.0
 LAST_PING_SECONDS = 10.0
+WAKING_SECONDS = 4.0  # brokers that were silent together wake together, and the first to answer is no better
 SMALL_REQUESTS_A_CONNECTION = 8
 HOMESICK_SECONDS = 10.0  # how often a host that has left its campus's broker sees whether it answers again
 
@@ -146,7 +147,7 @@ class VaultLine:
 
     async def _until_another_is_livelier(self, address: Address, ping_seconds: float) -> Address:
         """A deadline cannot tell a paused broker from a slow link, but a ping to each broker can."""
-        wait, began = PING_AFTER_SECONDS, time.monotonic()
+        wait, began, were_all_silent = PING_AFTER_SECONDS, time.monotonic(), False
         while True:
             is_doubted, self._is_doubted = self._is_doubted, False
             await asyncio.sleep(0 if is_doubted else wait)
@@ -156,7 +157,10 @@ class VaultLine:
             if _answer_of(own) is None:
                 other = await self._first_to_answer_besides(address)
                 if other and _answer_of(own) is None:  # if all are slow, a move would only add to their load
-                    return other
+                    if not were_all_silent:
+                        return other
+                    wait = min(wait, WAKING_SECONDS)
+                were_all_silent = other is None
             if (uptime := _answer_of(own)) is not None and uptime < waited:
                 return address  # it lost power, and the request with it
 

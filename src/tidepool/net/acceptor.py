@@ -92,7 +92,7 @@ class Acceptor:
                 await asyncio.sleep(_ACCEPT_AGAIN_SECONDS)
 
     async def _shake_hands(self, connection: socket.socket) -> None:
-        if _has_left(connection):
+        if has_left(connection):
             connection.close()
             return
         with suppress(OSError):  # a stranger, or a dialler that has given up
@@ -110,7 +110,7 @@ async def readable(descriptor: int) -> None:
         loop.remove_reader(descriptor)
 
 
-def _has_left(connection: socket.socket) -> bool:
+def has_left(connection: socket.socket) -> bool:
     poll = select.poll()
     poll.register(connection, select.POLLRDHUP)
     return bool(poll.poll(0))

@@ -8,48 +8,49 @@ to send a request, and nothing else is served this way.
 import asyncio
 import socket
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager, suppress
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+from typing import cast
 
 import aiohttp
-from aiohttp import web
 
 from tidepool.model.ids import Address
-from tidepool.net.acceptor import Entrance
+from tidepool.net.acceptor import Entrance, has_left
 from tidepool.net.handover import PING_OPENING
 from tidepool.net.http import IDLE_SECONDS
 
 PATH = "/vault/ping"
 _MOST_BYTES = 64
-_SHUTDOWN_SECONDS = 0.01
 
 
-class Answerer:
-    def __init__(self) -> None:
-        self._started_at = time.monotonic()
+class Answerer(asyncio.Protocol):
+    """Gives the uptime, whatever is asked. A fixed answer costs a tenth of a web server's."""
 
-    async def answer(self, request: web.BaseRequest) -> web.Response:
-        """Gives the uptime, whatever is asked."""
-        return web.json_response(time.monotonic() - self._started_at)
+    def __init__(self, started_at: float) -> None:
+        self._started_at = started_at
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._expiry = asyncio.get_running_loop().call_later(IDLE_SECONDS, self._transport.abort)
+
+    def connection_lost(self, error: Exception | None) -> None:
+        self._expiry.cancel()
+
+    def data_received(self, data: bytes) -> None:
+        if self._transport.get_write_buffer_size():  # it asks, and does not read
+            self._transport.abort()
+        elif data.endswith(b"\r\n\r\n") and not self._transport.is_closing():
+            uptime = b"%.3f" % (time.monotonic() - self._started_at)
+            self._transport.write(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s" % (len(uptime), uptime))
 
 
-@asynccontextmanager
-async def diverted(
-    entrance: Entrance, answer: Callable[[web.BaseRequest], Awaitable[web.StreamResponse]]
-) -> AsyncIterator[Entrance]:
-    """The same entrance without its pings. They are served at once, and do not wait behind handshakes."""
-    server = web.Server(answer, access_log=None, keepalive_timeout=IDLE_SECONDS)
-    try:
-        yield _Diverter(entrance, server)
-    finally:
-        server.pre_shutdown()
-        await server.shutdown(_SHUTDOWN_SECONDS)
+class Diverter:
+    """An entrance without its pings. They are answered at once, and do not wait behind handshakes."""
 
-
-class _Diverter:
-    def __init__(self, entrance: Entrance, server: web.Server) -> None:
+    def __init__(self, entrance: Entrance, answerer: Callable[[float], asyncio.Protocol] = Answerer) -> None:
         self._entrance = entrance
-        self._server = server
+        self._make_answerer = partial(answerer, time.monotonic())
         self._taking: set[asyncio.Task[None]] = set()
 
     def fileno(self) -> int:
@@ -58,7 +59,9 @@ class _Diverter:
     def arrivals(self, most: int) -> list[socket.socket]:
         others = []
         for connection in self._entrance.arrivals(most):
-            if _is_ping(connection):
+            if has_left(connection):  # as thousands have, after a pause
+                connection.close()
+            elif _is_ping(connection):
                 self._taking.add(task := asyncio.create_task(self._take(connection)))
                 task.add_done_callback(self._taking.discard)
             else:
@@ -67,7 +70,7 @@ class _Diverter:
 
     async def _take(self, connection: socket.socket) -> None:
         with suppress(OSError):
-            await asyncio.get_running_loop().connect_accepted_socket(self._server, connection)
+            await asyncio.get_running_loop().connect_accepted_socket(self._make_answerer, connection)
 
 
 def _is_ping(connection: socket.socket) -> bool:

@@ -9,7 +9,7 @@ from typing import Generic, TypeVar
 from tidepool.broker.tasks import cancel_all
 from tidepool.model.errors import Code, TidepoolError
 
-GAP_SECONDS = 0.04
+GAP_SECONDS = 0.08
 BURST_BATCHES = 10  # which follow each other without a gap, so that in a quiet pool nothing waits
 MOST_ITEMS = 256
 

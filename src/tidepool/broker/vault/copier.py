@@ -22,7 +22,7 @@ SENDS_PER_PEER = {"batch": 16, "small": 16, "large": 4}  # large ones share a pa
 BACKLOG_BYTES = 256 << 20  # waiting for one peer; past this it is left to catch up later
 LEAST_CHARGE_BYTES = 64 << 10
 OVERDUE_SECONDS = 1.5
-SYNC_GAP_SECONDS = 0.02
+SYNC_GAP_SECONDS = 0.04
 
 Copy: TypeAlias = asyncio.Future[str]  # what went wrong, or nothing once it is synced
 PutMany: TypeAlias = Callable[[list[Write]], Awaitable[list[OSError | TidepoolError | None]]]

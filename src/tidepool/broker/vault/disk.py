@@ -17,10 +17,12 @@ from tidepool.broker.vault.rechecks import Rechecks
 from tidepool.broker.vault.space import Space, disk_is_full
 from tidepool.files import blobs, segments
 from tidepool.files.blobs import DAMAGED_SUFFIX, BlobFolder, is_digest
+from tidepool.files.bundle import parse_manifest
 from tidepool.model.errors import TidepoolError
 from tidepool.model.formats import Format
 from tidepool.model.ids import Digest
-from tidepool.model.job import Head
+from tidepool.model.job import Head, Output
+from tidepool.model.spec import Bundle
 
 RESERVE_BYTES = 4 << 30  # left free for the ledger
 RESERVE_SHARE = 0.05  # or this much of a small disk
@@ -179,6 +181,20 @@ class Disk:
 
     def remove(self, namespace: Namespace) -> None:
         shutil.rmtree(self._folder(namespace).path, ignore_errors=True)  # what is left goes in the next round
+
+    def holds_exactly(self, namespace: Namespace, output: Output, results: Bundle | None) -> bool:
+        """Whether trimming would find nothing to do, as after most jobs. False if that is not plain."""
+        with suppress(TidepoolError, OSError):
+            its_pack = self._packs.of(namespace)
+            if (others := its_pack.besides((output.stdout, output.stderr))) is None:
+                return False
+            wanted = set()
+            if results:
+                if not (found := its_pack.read([results.digest])):
+                    return False
+                wanted = {results.digest, *parse_manifest(results.digest, found[results.digest][0]).parts}
+            return wanted == others.union(_names(self._folder(namespace).path)) - {pack.NAME}
+        return False
 
     def trim(self, namespace: Namespace, keep: Collection[Digest]) -> None:
         """Delete all but those blobs, and any damaged copy of one that is still to be replaced."""

@@ -74,16 +74,31 @@ class Pack:
 
     def chain(self, head: Head, offset: int, most: int) -> list[tuple[Digest, bytes]]:
         """The unverified segments from `offset` to `head`. None, unless all are here and at most `most`."""
-        chain, (length, digest) = list[tuple[Digest, _Place]](), (head.length, head.digest)
         with self._reading() as file:
-            while length > offset:
-                if not file or not (place := self._places.get(digest)) or len(chain) == most:
-                    return []
-                chain.append((digest, place))
-                size, length_before, digest = blobs.link_in(place.header)
-                if not size or (length := length - size) != length_before:
-                    return []
-            return [(digest, _blob_at(file, place)) for digest, place in reversed(chain) if file]
+            names = self._names_back(head, offset, most)
+            return [(name, _blob_at(file, self._places[name])) for name in reversed(names or ()) if file]
+
+    def besides(self, heads: Iterable[Head]) -> set[Digest] | None:
+        """The blobs on none of those chains. None if it lacks a segment, or has damage or repeats."""
+        with self._reading():
+            others = set(self._places)
+            for head in heads:
+                if (names := self._names_back(head, 0, len(self._places))) is None:
+                    return None
+                others.difference_update(names)
+            sound = sum(records.FRAME_BYTES + place.length for place in self._places.values())
+            return others if sound == self._scanned else None
+
+    def _names_back(self, head: Head, offset: int, most: int) -> list[Digest] | None:
+        names, length, digest = list[Digest](), head.length, head.digest
+        while length > offset:
+            if not (place := self._places.get(digest)) or len(names) == most:
+                return None
+            names.append(digest)
+            size, length_before, digest = blobs.link_in(place.header)
+            if not size or (length := length - size) != length_before:
+                return None
+        return names
 
     def read(self, digests: Iterable[Digest]) -> dict[Digest, tuple[bytes, bytes]]:
         """Those that are here and intact: each blob, and its verified content."""

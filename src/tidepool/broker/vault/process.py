@@ -100,10 +100,7 @@ async def _serve(folder: Folder, disk: Disk, lines: _Lines) -> None:
         )
         app = web.Application(middlewares=[errors_as_json])
         app.add_routes(routes(Here(vault), vault.leader_client.answer, vault.peers.brokers))
-        async with (
-            ping.diverted(handover.Receiver(lines.connections), ping.Answerer().answer) as entrance,
-            serve_entrance(app, entrance, tls.server),
-        ):
+        async with serve_entrance(app, ping.Diverter(handover.Receiver(lines.connections)), tls.server):
             await first_of(
                 local_core.run(), answer_calls(vault, lines.calls), vault.run(), tls.follow_renewals()
             )

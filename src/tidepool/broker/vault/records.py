@@ -24,8 +24,12 @@ def framed(payload: bytes) -> bytes:
 
 def scan(file: BinaryIO, at: int, end: int, largest: int) -> Iterator[tuple[int, bytes]]:
     """Each sound record's offset and payload."""
+    base, window = at, b""
     while at < end:
-        if payload := sound_payload(file, at, largest):
+        if at >= base + len(window):
+            base, window = at, read(file, at, min(end - at, BUFFER_BYTES)) or bytes(_SEARCH_BYTES)
+        # A record may cross the window's end, or the window an unreadable sector.
+        if payload := _payload_in(window, at - base, largest) or sound_payload(file, at, largest):
             yield at, payload
             at += FRAME_BYTES + len(payload)
         else:
@@ -34,11 +38,20 @@ def scan(file: BinaryIO, at: int, end: int, largest: int) -> Iterator[tuple[int,
 
 
 def sound_payload(file: BinaryIO, offset: int, largest: int) -> bytes | None:
-    mark, length, checksum = _FRAME.unpack(read(file, offset, FRAME_BYTES).ljust(FRAME_BYTES))
+    frame = read(file, offset, FRAME_BYTES).ljust(FRAME_BYTES)
+    mark, length, _ = _FRAME.unpack(frame)
     if mark != _MARK or length > largest:
         return None
-    payload = read(file, offset + FRAME_BYTES, length)
-    return payload if len(payload) == length and zlib.crc32(payload) == checksum else None
+    return _payload_in(frame + read(file, offset + FRAME_BYTES, length), 0, largest)
+
+
+def _payload_in(window: bytes, offset: int, largest: int) -> bytes | None:
+    if (start := offset + FRAME_BYTES) > len(window):
+        return None
+    mark, length, checksum = _FRAME.unpack_from(window, offset)
+    if mark != _MARK or length > largest or start + length > len(window):
+        return None
+    return payload if zlib.crc32(payload := window[start : start + length]) == checksum else None
 
 
 def read(file: BinaryIO, offset: int, length: int) -> bytes:

@@ -2,9 +2,11 @@
 
 import asyncio
 import re
+import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection
 from contextlib import asynccontextmanager, nullcontext, suppress
+from functools import partial
 from typing import TypeVar
 
 from aiohttp import web
@@ -55,17 +57,17 @@ def routes(
 ) -> list[web.RouteDef]:
     public, job = _Public(vault), "/vault/jobs/{job}"
     return [
-        web.get(ping.PATH, ping.Answerer().answer),  # for hosts of 0.3.0
+        web.put(  # the commonest goes first, as they are tried in turn
+            f"{job}/output/{{stream:stdout|stderr}}/{_DIGEST}",
+            public.put_segment,
+            expect_handler=public.give_leave,
+        ),
+        web.get(ping.PATH, partial(_ping, time.monotonic())),  # for hosts of 0.3.0
         web.put(f"/vault/inputs/{_BUNDLE}", public.offer_inputs),
         web.put(f"/vault/inputs/{_BUNDLE}/{_DIGEST}", public.put_inputs_part),
         web.get(f"{job}/results", public.get_small_results, allow_head=False),
         web.get(f"{job}/results/{_DIGEST}", public.get_results, allow_head=False),
         web.get(f"{job}/inputs/{_DIGEST}", public.get_inputs, allow_head=False),
-        web.put(
-            f"{job}/output/{{stream:stdout|stderr}}/{_DIGEST}",
-            public.put_segment,
-            expect_handler=public.give_leave,
-        ),
         web.put(f"{job}/small-results/{_DIGEST}", public.put_small_results, expect_handler=public.give_leave),
         web.put(f"{job}/results/{_DIGEST}", public.offer_results, expect_handler=public.give_leave),
         web.put(
@@ -80,6 +82,10 @@ def routes(
         ),
         *peer_routes(vault, answer, brokers),
     ]
+
+
+async def _ping(started_at: float, request: web.Request) -> web.Response:
+    return json_response(time.monotonic() - started_at)
 
 
 class _Turns:

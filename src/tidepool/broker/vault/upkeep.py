@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import time
-from collections.abc import Iterator
+from collections.abc import AsyncIterator, Iterator
 from typing import NamedTuple, NoReturn, TypeVar
 
 from tidepool.broker.vault.contents import Contents
@@ -17,9 +17,10 @@ from tidepool.model.errors import TidepoolError
 from tidepool.model.ids import Digest
 
 NAMESPACES_IN_A_QUESTION = 500
-SCRUB_TURN_SECONDS = 0.02
+TURN_SECONDS = 0.02
 BETWEEN_SCRUB_TURNS = DutyCycle(factor=30, least_seconds=0, most_seconds=10)
 
+BETWEEN_TURNS = DutyCycle(factor=2, least_seconds=0, most_seconds=0.1)  # of collection, and of the log
 LOG_SECONDS = 60.0  # the longer, the more saves share each pack's sync, and the more a start replays
 LOG_BYTES = 32 << 20
 LOG_LOOK_SECONDS = 1.0
@@ -46,24 +47,31 @@ class Collector:
             batch = namespaces[start : start + NAMESPACES_IN_A_QUESTION]
             answer = await self._leader_client.ask(AskVerdicts(batch))
             verdicts = dict(zip(batch, answer.verdicts, strict=True))
-            for namespace in await self._replicas.off_loop(self._due, verdicts):
+            async for namespace in _in_turns(self._replicas, self._due(verdicts), BETWEEN_TURNS):
                 try:
                     await self._apply(namespace, verdicts[namespace])
                 except TidepoolError as error:
                     log.warning("Keeping all of %s for now: %s", namespace, error)
 
-    def _due(self, verdicts: dict[Namespace, CollectionVerdict]) -> list[Namespace]:
-        return [
-            namespace
-            for namespace, verdict in verdicts.items()
-            if verdict.gone or (verdict.final_output and not self._is_trimmed(namespace))
-        ]
+    def _due(self, verdicts: dict[Namespace, CollectionVerdict]) -> Iterator[Namespace | None]:
+        """One finding for each."""
+        for namespace, verdict in verdicts.items():
+            yield namespace if verdict.gone or not self._is_trimmed(namespace, verdict) else None
 
-    def _is_trimmed(self, namespace: Namespace) -> bool:
+    def _is_trimmed(self, namespace: Namespace, verdict: CollectionVerdict) -> bool:
+        if not verdict.final_output:
+            return True
         try:
-            return self._replicas.disk.extent(namespace) == self._trimmed.get(namespace)
+            extent = self._replicas.disk.extent(namespace)
         except OSError:
             return False  # trimming it reports the trouble
+        if extent != self._trimmed.get(namespace):
+            if verdict.gaps or not self._replicas.disk.holds_exactly(
+                namespace, verdict.final_output, verdict.results
+            ):
+                return False
+            self._trimmed[namespace] = extent
+        return True
 
     async def _apply(self, namespace: Namespace, verdict: CollectionVerdict) -> None:
         disk, off_loop = self._replicas.disk, self._replicas.off_loop
@@ -85,8 +93,7 @@ async def keep_log_short(replicas: Replicas) -> NoReturn:
     while True:
         due = time.monotonic() + LOG_SECONDS
         try:
-            steps = packer.empty_log()
-            while await replicas.off_loop(_for_a_while, steps):
+            async for _ in _in_turns(replicas, packer.empty_log(), BETWEEN_TURNS):
                 pass
         except TidepoolError as error:
             log.error("The vault's log could not be emptied: %s", error)
@@ -112,14 +119,20 @@ async def scrub(
     Damage stays in a pack until its job is over, so `known_damage` notes what earlier rounds saw to.
     """
     known_damage = {} if known_damage is None else known_damage
-    findings = _inspect(replicas.disk, known_damage)
+    async for damage in _in_turns(replicas, _inspect(replicas.disk, known_damage), cycle):
+        await _repair(replicas, damage, known_damage)
+
+
+async def _in_turns(replicas: Replicas, findings: Iterator[T | None], cycle: DutyCycle) -> AsyncIterator[T]:
+    """Takes blocking steps off the loop, with rests."""
     while True:
         began = time.monotonic()
         if not (found := await replicas.off_loop(_for_a_while, findings)):
             return
         worked = time.monotonic() - began
-        for damage in filter(None, found):
-            await _repair(replicas, damage, known_damage)
+        for finding in found:
+            if finding is not None:
+                yield finding
         await asyncio.sleep(cycle.after(worked))
 
 
@@ -154,7 +167,7 @@ def _inspect(disk: Disk, known_damage: dict[Namespace, _Mended]) -> Iterator[_Da
 
 
 def _for_a_while(findings: Iterator[T]) -> list[T]:
-    found, until = [], time.monotonic() + SCRUB_TURN_SECONDS
+    found, until = [], time.monotonic() + TURN_SECONDS
     for finding in findings:
         found.append(finding)
         if time.monotonic() > until:
