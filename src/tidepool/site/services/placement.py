@@ -120,9 +120,9 @@ class Placement:
     def _cramped(self, job: Job, host: Host) -> float:
         free, tuning = host.unbooked.free, self._state.tuning
         loss = tuning.write_back_loss_seconds * (least_room(job.record.footprint) > free.memory)
-        return loss + tuning.last_core_loss_seconds * tuning.cpu_share(
-            host.spare_cores(job.record.needs.cores)
-        )
+        spare = host.spare_cores(job.record.needs.cores) or 0
+        alone = spare + (host.offer.total.cores - free.cores if host.offer else 0)
+        return loss + tuning.last_core_loss_seconds * (tuning.cpu_share(spare) - tuning.cpu_share(alone))
 
     def _away(self, lab: Lab) -> float:
         """On another campus a job takes a slot that is promised there, and needs new holders."""
@@ -279,9 +279,8 @@ class Placement:
         fetches = _rivals(host, runner) + len(host.holder_of) / tuning.jobs_a_free_slot
         fetches += not host.has_slot_for(job.spec, job.record.needs)
         wait = fetches * self._fetch_seconds(job, host)
-        worn = self._worn(job, host.disk.weight) + tuning.failure_loss_seconds * (
-            host.written > tuning.daily_write_bytes
-        )
+        worn = self._worn(job, host.disk.weight)
+        worn += tuning.failure_loss_seconds * (host.written > tuning.daily_write_bytes)
         crowded = tuning.last_core_loss_seconds * tuning.cpu_share(host.spare_cores())
         return tuning.restore_chance * (wait + worn + crowded) + self._throttled(job, host)
 
