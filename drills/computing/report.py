@@ -22,7 +22,9 @@ def _row(run: Line, lines: list[Line]) -> tuple[str, ...]:
     alone = [line for line in there if "outside" in line and line["program"] == run["program"]]
     outside = fmean(line["outside"] for line in alone) if alone else run["useful_outside"]
     samples = [line for line in there if "agent_cpu" in line and run["since"] <= line["at"] <= run["until"]]
-    reported = run["reported"] and sum(run["reported"][part] for part in ("pause", "own", "restart"))
+    reported = run["reported"] and sum(
+        run["reported"].get(part, 0) for part in ("pause", "own", "restart", "cpu")
+    )
     without_steal = None
     if samples and alone:
         stolen = _rate(samples, "stolen") / sum("useful" in line for line in there)

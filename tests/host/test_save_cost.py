@@ -1,6 +1,8 @@
 """What a checkpoint is taken to cost. The bounds are wide, as a busy machine may only lengthen a wait."""
 
 import asyncio
+import os
+import subprocess
 import time
 
 import pytest
@@ -68,3 +70,26 @@ async def test_a_signalled_job_is_timed_from_the_request(ask):
     script = f"trap 'sleep 0.5; {OFFER}' USR1; touch ready; while :; do sleep 0.02; done"
     cost, waited = await ask(script, checkpoint_signal="SIGUSR1")
     assert 0.5 <= cost.own <= waited + 0.1
+
+
+def test_a_wait_for_a_core_counts_only_as_far_as_the_agent_worked(tmp_path):
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, [min(cores)])
+    jobs = [subprocess.Popen(["sh", "-c", "while :; do :; done"]) for _ in range(2)]
+    try:
+        meter, pids = CostMeter(tmp_path, JobSpec(("true",))), [jobs[0].pid]
+        began = time.process_time()
+        time.sleep(0.5)  # the two only keep each other waiting
+        idle = meter.shared_cpu(pids)
+        assert idle <= 1.5 * (time.process_time() - began) + 0.01
+        until = time.thread_time() + 0.1
+        while time.thread_time() < until:
+            pass
+        busy = meter.shared_cpu(pids)
+        assert busy > 0.08
+        assert meter.at_end().so_far == pytest.approx(idle + busy)
+    finally:
+        os.sched_setaffinity(0, cores)
+        for job in jobs:
+            job.kill()
+            job.wait()

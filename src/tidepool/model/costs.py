@@ -8,7 +8,12 @@ from tidepool.model.units import format_duration
 
 def describe_cost(cost: SaveCost) -> str:
     return seconds_by_cause(
-        {"writing its own state": cost.own, "paused": cost.pause, "starting again": cost.restart}
+        {
+            "writing its own state": cost.own,
+            "paused": cost.pause,
+            "starting again": cost.restart,
+            "waiting for a core": cost.cpu,
+        }
     )
 
 

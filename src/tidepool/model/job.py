@@ -141,15 +141,18 @@ class SaveCost(Struct, frozen=True):
     pause: float = 0.0  # it stood still at its safe point
     own: float = 0.0  # it wrote its state, because it was asked to
     restart: float = 0.0  # it started again after exit 85
-    earlier: float = 0.0  # all three, for the checkpoints that this one descends from
+    earlier: float = 0.0  # all four, for the checkpoints that this one descends from
+    # Since the checkpoint before, it waited for a core while its host was saving it or others' jobs.
+    cpu: float = 0.0
 
     @property
     def seconds(self) -> float:
+        """Without `cpu`, which depends on other jobs' saves as much as on this one's."""
         return self.pause + self.own + self.restart
 
     @property
     def so_far(self) -> float:
-        return self.earlier + self.seconds
+        return self.earlier + self.seconds + self.cpu
 
 
 class Proposal(Struct, frozen=True):

@@ -1,4 +1,5 @@
-"""Measures what each checkpoint takes from a job: its own saving, the pause, and its start after exit 85.
+"""Measures what each checkpoint takes from a job: its own saving, the pause, its start after exit 85,
+and its wait for a core that saving was using.
 
 The work that a job goes on doing between a checkpoint's falling due and its noticing is not a cost.
 """
@@ -10,6 +11,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from tidepool.host.runtime import usage
 from tidepool.host.runtime.looks import Looks
 from tidepool.model.job import SaveCost
 from tidepool.model.spec import JobSpec
@@ -17,6 +19,7 @@ from tidepool.model.spec import JobSpec
 LONGEST_START_SECONDS = 600.0
 SHORTEST_POLL_SECONDS = 0.05
 POLL_SHARE = 0.05  # of the time since the start, which bounds the error
+KERNEL_FACTOR = 1.5  # the agent's CPU, with what the kernel does for it elsewhere
 
 
 class CostMeter:
@@ -30,6 +33,8 @@ class CostMeter:
         self._start = origin.restart if origin else 0.0
         self._so_far = origin.so_far if origin else 0.0
         self._cost = SaveCost()
+        self._cores = spec.cores
+        self._waits: tuple[dict[str, float], float] = {}, time.process_time()
         self.can_be_saved = False  # it has looked for TIDEPOOL_DUE, or offered a safe point
 
     def falls_due(self) -> None:
@@ -51,6 +56,15 @@ class CostMeter:
         elif (self._is_signalled or not self._shows_looks) and not self._offers_unasked:
             self._cost = SaveCost(own=self._quickest_answer, restart=restart)  # it had the least work in it
         self._looks.forget()
+
+    def shared_cpu(self, pids: list[int]) -> float:
+        """Call after `taken`. It blocks. A wait that the agent's work cannot explain is not saving's."""
+        (before, agent_before), now = self._waits, (usage.waits_for_cores(pids), time.process_time())
+        waited = sum(max(seconds - before.get(thread, 0.0), 0.0) for thread, seconds in now[0].items())
+        self._waits = now
+        seconds = min(waited, KERNEL_FACTOR * (now[1] - agent_before)) / self._cores
+        self._so_far += seconds
+        return seconds
 
     def taken(self, pause: float) -> SaveCost:
         self._due_at, self._offers_unasked = None, False

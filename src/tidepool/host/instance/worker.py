@@ -8,6 +8,8 @@ from collections.abc import Awaitable, Callable
 from math import inf
 from typing import assert_never
 
+from msgspec.structs import replace
+
 from tidepool.checkpoint.capture.tracker import Tracker
 from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom
 from tidepool.checkpoint.tables.manifest import Manifest
@@ -254,7 +256,9 @@ class Worker:
             if self._killed:
                 save.discard()  # the end's upload may already have passed this safe point
             self._may_go_on.set()
-            await save.finish(self._meter.taken(time.monotonic() - self._paused_at))
+            cost = self._meter.taken(time.monotonic() - self._paused_at)
+            cpu = await in_thread(lambda: self._meter.shared_cpu(self.place.use.pids()))
+            await save.finish(replace(cost, cpu=cpu))
 
     async def _save_end(self, order: effects.Capture) -> None:
         await self._kill()

@@ -41,6 +41,7 @@ class Use:
     written: int = 0  # to the disk, by the processes that run now
     # The memory that it takes now, with any directory that is there. It blocks, and is set once the job runs.
     measure: Callable[[], int] | None = None
+    pids: Callable[[], list[int]] = list  # likewise
 
 
 @dataclass(frozen=True)

@@ -134,10 +134,9 @@ class ProcessSandbox:
             self._cgroup = cgroups.JobCgroup(jobs, replace(limits, memory=max(limits.memory, room)))
             self._cgroup.make()
         self._limits = Watch(self._bwrap, self._launch, self._cgroup)
-        self._launch.use.measure = self._memory_taken
-
-    def _memory_taken(self) -> int:
-        return usage.memory_taken(self._bwrap, self._launch, run.pids() if (run := self._run) else [])
+        use = self._launch.use
+        use.pids = lambda: run.pids() if (run := self._run) else []
+        use.measure = lambda: usage.memory_taken(self._bwrap, self._launch, use.pids())
 
     def _clear_away(self) -> None:
         if self._cgroup:

@@ -57,6 +57,18 @@ def memory_taken(bwrap: str, launch: Launch, pids: list[int]) -> int:
     return apart.use.memory + apart.use.directory
 
 
+def waits_for_cores(pids: list[int]) -> dict[str, float]:
+    """For each thread, the seconds for which it has been ready to run while something else ran."""
+    waits = {}
+    for pid in pids:
+        with suppress(OSError):
+            for thread in os.listdir(f"/proc/{pid}/task"):
+                waits[thread] = (
+                    int(Path(f"/proc/{pid}/task/{thread}/schedstat").read_bytes().split()[1]) / 1e9
+                )
+    return waits
+
+
 def mapped_for_writing(pids: list[int]) -> int:
     """The most of the directory's files that one process shares with the disk."""
     most = 0

@@ -38,9 +38,9 @@ const causes = (parts) =>
     .map(([cause, count]) => `${seconds(count)} ${cause}`)
     .join(", ");
 
-function saveCost({ pause, own, restart }) {
-  const parts = { "writing its own state": own, paused: pause, "starting again": restart };
-  return figure("A save costs", seconds(pause + own + restart), causes(parts));
+function saveCost({ pause, own, restart, cpu = 0 }) {
+  const parts = { "writing its own state": own, paused: pause, "starting again": restart, "waiting for a core": cpu };
+  return figure("A save costs", seconds(pause + own + restart + cpu), causes(parts));
 }
 
 function lost({ losses: { saving, redone, waiting } }) {
