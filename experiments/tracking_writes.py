@@ -3,13 +3,16 @@
     python -m experiments.tracking_writes [MIB]
 
 This process plays both parts. It write-protects its mapping of a file in memory, changes scattered pages,
-asks `PAGEMAP_SCAN` which, and fingerprints only those. It needs Linux 6.7 on x86-64.
+asks `PAGEMAP_SCAN` which, and fingerprints only those. Then it tries ways round that.
+It needs Linux 6.7 on x86-64.
 """
 
 import ctypes
 import fcntl
 import mmap
 import os
+import resource
+import select
 import statistics
 import struct
 import sys
@@ -25,6 +28,7 @@ USERFAULTFD, USER_MODE_ONLY = 323, 1
 API, REGISTER, PAGEMAP_SCAN = 0xC018AA3F, 0xC020AA00, 0xC0606610
 FEATURES = 1 << 12 | 1 << 13 | 1 << 15  # protect shared memory, and unpopulated pages; resolve in the kernel
 MODE_PROTECT, PROTECT_AGAIN, WRITTEN = 2, 3, 2
+ALL_EVENTS = 0xFFF
 libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -57,6 +61,83 @@ def cpu_ms(work):
     return (time.thread_time() - began) * 1000
 
 
+def by_mapping(file, job):
+    """The tracked mapping"""
+    job[0, 0] = 9
+
+
+def by_pwrite(file, job):
+    """`pwrite`"""
+    os.pwrite(file, b"changed", 0)
+
+
+def by_hole(file, job):
+    """Punching a hole"""
+    libc.madvise(ctypes.c_void_p(address(job)), ctypes.c_size_t(PAGE), mmap.MADV_REMOVE)
+
+
+def by_child(file, job):
+    """A forked child, which then exits"""
+    if not (child := os.fork()):
+        job[0, 0] = 9
+        os._exit(0)
+    os.waitpid(child, 0)
+
+
+def by_dropping(file, job):
+    """The tracked mapping, whose page is then dropped"""
+    job[0, 0] = 9
+    libc.madvise(ctypes.c_void_p(address(job)), ctypes.c_size_t(PAGE), mmap.MADV_DONTNEED)
+
+
+def by_passing_mapping(file, job):
+    """A second mapping, which is then closed"""
+    with mmap.mmap(file, PAGE) as second:
+        second[0] += 8  # a read first, so that no write ever faults
+
+
+def by_quiet_mapping(file, job):
+    """The same, of a descriptor with `O_NOATIME`"""
+    fcntl.fcntl(file, fcntl.F_SETFL, os.O_NOATIME)
+    by_passing_mapping(file, job)
+
+
+def by_alias(file, job):
+    """An alias from `mremap`, which is then closed"""
+    libc.mremap.restype = ctypes.c_void_p
+    alias = libc.mremap(ctypes.c_void_p(address(job)), ctypes.c_size_t(0), ctypes.c_size_t(PAGE), 1)
+    ctypes.memset(alias, 9, 1)
+    libc.munmap(ctypes.c_void_p(alias), ctypes.c_size_t(PAGE))
+
+
+WAYS = by_mapping, by_pwrite, by_hole, by_child, by_dropping, by_passing_mapping, by_quiet_mapping, by_alias
+
+
+def try_to_escape(way):
+    """Whether it was tracked, and what else an agent could have noticed, to fall back on a scan."""
+    with tempfile.TemporaryFile(dir="/dev/shm") as file:
+        file.write(b"\1" * 16 * PAGE)
+        file.flush()
+        job = np.frombuffer(mmap.mmap(file.fileno(), 0), np.uint8).reshape(-1, PAGE)
+        job[:, 1] = 2
+        tracked = Tracked(job)
+        os.utime(file.fileno(), (0, 1))
+        events = libc.inotify_init1(os.O_NONBLOCK)
+        libc.inotify_add_watch(events, b"/proc/self/fd/%d" % file.fileno(), ALL_EVENTS)
+        children = resource.getrusage(resource.RUSAGE_CHILDREN).ru_minflt
+        way(file.fileno(), job)
+        status = os.fstat(file.fileno())
+        alarms = {
+            "inotify": select.select([events], [], [], 0)[0],
+            "access time": status.st_atime != 0,
+            "modification time": status.st_mtime != 1,
+            "a new process": resource.getrusage(resource.RUSAGE_CHILDREN).ru_minflt != children,
+        }
+        os.close(events)
+        assert os.pread(file.fileno(), 1, 0) != b"\1"
+        return "yes" if len(tracked.written()) else "no", ", ".join(filter(alarms.get, alarms)) or "none"
+
+
 def main() -> None:
     size, key, rng = int((sys.argv[1:] or [2000])[0]) * MIB, Key(), np.random.default_rng()
     with tempfile.TemporaryFile(dir="/dev/shm") as file:
@@ -86,16 +167,9 @@ def main() -> None:
                 f"| {share * size / MIB:g} |",
                 *(f"{statistics.median(each):.0f} |" for each in zip(*laps, strict=True)),
             )
-
-        os.pwrite(file.fileno(), b"changed", 0)
-        print("Seen of one page changed by pwrite:", len(tracked.written()))
-        plain[1, 0] = 9
-        print("By a second mapping:", len(tracked.written()))
-        if not (child := os.fork()):
-            job[2, 0] = 9
-            os._exit(0)
-        os.waitpid(child, 0)
-        print("By a forked child:", len(tracked.written()))
+    print("| A page is changed by | Tracked | Alarms |")
+    for way in WAYS:
+        print(f"| {way.__doc__} |", *(f"{cell} |" for cell in try_to_escape(way)))
 
 
 if __name__ == "__main__":
