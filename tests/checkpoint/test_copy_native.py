@@ -62,6 +62,7 @@ def test_a_file_that_is_cut_short_under_the_loop_ends_nothing():
     os.pwrite(file, content, 0)
     mapped = np.frombuffer(mmap.mmap(file, 0), np.uint8)
     blocks.rows["size"], blocks.rows["position"], blocks.rows["former"] = len(content), range(128), -1
+    prints = np.empty((16, 2), np.uint64)  # which every row overwrites
 
     def cut():
         while not is_over.is_set():
@@ -73,7 +74,7 @@ def test_a_file_that_is_cut_short_under_the_loop_ends_nothing():
     try:
         while errors.count(errno.ENODATA) < 200:
             task = native.Task(b"", file, address(mapped), 128, count=128)
-            task.rows, task.prints, task.slots = map(address, (blocks.rows, blocks.prints, blocks.slots))
+            task.rows, task.prints, task.slots = map(address, (blocks.rows, prints, blocks.slots))
             errors.append(native.calls().scan(byref(native.Pass(address(key.bytes))), byref(task)))
     finally:
         is_over.set()

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import ctypes
 import errno
+import mmap
 import os
 import threading
 from collections.abc import Callable
@@ -14,14 +15,17 @@ from itertools import count
 
 from tidepool.checkpoint.capture import native
 from tidepool.checkpoint.capture.head_start import HeadStart
-from tidepool.checkpoint.capture.held import MAX_THREADS, SCRATCH_PAGES, HeldPages
+from tidepool.checkpoint.capture.held import MAP_NORESERVE, MAX_THREADS, SCRATCH_PAGES, HeldPages
+from tidepool.checkpoint.capture.imprint import Imprint, prints_of
 from tidepool.checkpoint.capture.mappings import Mapping
 from tidepool.checkpoint.capture.native import address
 from tidepool.checkpoint.errors import BadCopy, NoCopy
 from tidepool.checkpoint.tables.arrays import BLOCK, BLOCK_PAGES, PAGE, Array, batches, np, to_flags
+from tidepool.checkpoint.tables.entries import MAX_BLOCKS
 from tidepool.checkpoint.tables.manifest import DIGEST_BYTES, NAME_BYTES, hash_blocks
 
 _NAMED_PAGES = 192  # at a time, which stay in a core's cache
+_MOST_PRINTS = 2 * (2 * MAX_BLOCKS + 1) * BLOCK_PAGES  # a scan's limit, for a directory and its overlay
 _ALONE_PAGES = 10_000
 _FILE_COST = 15  # opening one takes as long as reading this many pages
 
@@ -29,17 +33,13 @@ _FILE_COST = 15  # opening one takes as long as reading this many pages
 @dataclass
 class Blocks:
     rows: Array  # of `native.ROW`
-    prints: Array
     slots: Array
     names: Array  # as bytes; zeros until a block has been named
 
     @classmethod
     def blank(cls, count: int) -> Blocks:
-        prints, slots = (
-            np.empty((count, BLOCK_PAGES, 2), np.uint64),
-            np.empty((count, BLOCK_PAGES), np.uint32),
-        )
-        return cls(np.zeros(count, native.ROW), prints, slots, np.zeros((count, NAME_BYTES), np.uint8))
+        slots = np.empty((count, BLOCK_PAGES), np.uint32)
+        return cls(np.zeros(count, native.ROW), slots, np.zeros((count, NAME_BYTES), np.uint8))
 
     @classmethod
     def join(cls, parts: list[Blocks]) -> Blocks:
@@ -81,15 +81,22 @@ class Readers:
         self,
         held: HeldPages,
         key: native.Key,
-        formers: Array | None,
+        formers: Imprint | None,
         hold: int,
         expected: int,
         early: HeadStart | None,
     ):
         """`expected` pages are likely to have changed. Memory beyond that serves to name blocks later."""
         self._held, self._key, self._formers, self._expected = held, key, formers, expected
-        known = None if formers is None else address(formers)
-        self._pass = native.Pass(address(key.bytes), known, ctypes.addressof(held.pool), hold)
+        known = (address(formers.prints), address(formers.spans)) if formers else (None, None)
+        # It never moves, and only the part that is used takes memory.
+        room = mmap.mmap(-1, _MOST_PRINTS * 16, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | MAP_NORESERVE)
+        self._prints, self._print_count, self._counting = (
+            np.frombuffer(room, np.uint64).reshape(-1, 2),
+            0,
+            threading.Lock(),
+        )
+        self._pass = native.Pass(address(key.bytes), *known, ctypes.addressof(held.pool), hold)
         if early:
             self._pass.early_prints, self._pass.early_slots = address(early.prints), address(early.slots)
         self.early = early
@@ -98,6 +105,10 @@ class Readers:
         self._numbers, self._own = count(), threading.local()
         self._naming = threading.Lock()  # threads that hash at once mostly hand the interpreter to and fro
         native.calls().catch_bus_errors()
+
+    @property
+    def prints(self) -> Array:
+        return self._prints[: self._print_count]
 
     def begin(self, work: Callable[[], None]) -> Future[None]:
         """The first few milliseconds of work are done here. On a busy host, waking a thread takes longer."""
@@ -109,6 +120,11 @@ class Readers:
 
     def read(self, blocks: Blocks, files: Files) -> list[Future[None]]:
         left = blocks.rows["size"] - blocks.rows["position"].astype(np.uint64) * BLOCK
+        counts = (np.minimum(left, BLOCK).astype(np.int64) + PAGE - 1) // PAGE
+        with self._counting:
+            first, self._print_count = self._print_count, self._print_count + int(counts.sum())
+            assert self._print_count <= _MOST_PRINTS
+        blocks.rows["prints"] = np.stack([first + np.cumsum(counts) - counts, counts], axis=1)
         pages = np.where(left < BLOCK, left // PAGE + 1 + _FILE_COST, BLOCK_PAGES).astype(np.int32)
         parts = batches(np.arange(len(pages)), pages, SCRATCH_PAGES - 2 * BLOCK_PAGES, SCRATCH_PAGES)
         spans = [slice(int(part[0]), int(part[-1]) + 1) for part in parts]
@@ -122,6 +138,7 @@ class Readers:
             self._own.buffer = np.empty((_NAMED_PAGES + BLOCK_PAGES, PAGE), np.uint8)
         counts, slots = present.sum(axis=1), blocks.slots[rows][present]
         stops, digests = np.cumsum(counts), []
+        all_prints = prints_of(self._prints, blocks.rows["prints"][rows], present)
         if in_scratch:
             slots = np.repeat(
                 blocks.rows["scratch"][rows] - (stops - counts).astype(np.int64), counts.astype(np.int64)
@@ -129,7 +146,7 @@ class Readers:
         for some in batches(np.arange(len(rows)), counts, _NAMED_PAGES, _NAMED_PAGES):
             self._go_on()
             its = slots[stops[some[0]] - counts[some[0]] : stops[some[-1]]]
-            prints = blocks.prints[rows[some]][present[some]]
+            prints = all_prints[stops[some[0]] - counts[some[0]] : stops[some[-1]]]
             pages = verified(self._held, self._key, partial(self._held.view, its, self._own.buffer), prints)
             digests += hash_blocks(pages, counts[some])
         blocks.names[rows, :DIGEST_BYTES] = np.frombuffer(b"".join(digests), np.uint8).reshape(
@@ -146,7 +163,7 @@ class Readers:
         self._go_on()
         blocks = whole.take(span)
         task = native.Task(files.names, -1, count=len(blocks.rows))
-        task.rows, task.prints, task.slots = map(address, (blocks.rows, blocks.prints, blocks.slots))
+        task.rows, task.prints, task.slots = map(address, (blocks.rows, self._prints, blocks.slots))
         if files.mapping:
             task.mapped, task.mapped_blocks = files.mapping.address, files.mapping.blocks
             blocks.rows["mapping"] = files.mapping.number

@@ -27,7 +27,7 @@ class HeadStart:
     def __init__(self, base: Imprint, held: HeldPages, key: native.Key) -> None:
         self.base, self._held, self._key = base, held, key
         self.prints = np.zeros_like(base.prints)
-        self.slots = np.zeros((len(base.prints), BLOCK_PAGES), np.uint32)
+        self.slots = np.zeros((len(base.spans), BLOCK_PAGES), np.uint32)
         self._holding: Holding | None = None
 
     def run(self, files: list[tuple[Mapping, Array]], disk: int, must_stop: Callable[[], bool]) -> None:
@@ -53,20 +53,22 @@ class HeadStart:
 
     def _copy(self, mapping: Mapping, formers: Array) -> int:
         """Not through the mapping: a page must not change between its fingerprint and its copy."""
-        formers = formers[self.base.manifest.positions[formers] < mapping.blocks]
+        is_whole = self.base.spans[formers, 1] == BLOCK_PAGES
+        formers = formers[is_whole & (self.base.manifest.positions[formers] < mapping.blocks)]
         rows = np.zeros(len(formers), native.ROW)
         rows["size"], rows["former"] = mapping.blocks * BLOCK, formers
         rows["position"] = self.base.manifest.positions[formers]
-        prints, slots = self.prints[formers], self.slots[formers]
+        rows["prints"], slots = self.base.spans[formers], self.slots[formers]
         task = native.Task(b"", mapping.file, count=len(rows))
-        task.rows, task.prints, task.slots = map(address, (rows, prints, slots))
+        task.rows, task.prints, task.slots = map(address, (rows, self.prints, slots))
         whole = native.Pass(
             address(self._key.bytes),
             address(self.base.prints),
+            address(self.base.spans),
             ctypes.addressof(self._held.pool),
             native.HOLD_PAGES,
         )
         error = int(native.calls().scan(ctypes.byref(whole), ctypes.byref(task)))
         done = slice(task.done)
-        self.prints[formers[done]], self.slots[formers[done]] = prints[done], slots[done]
+        self.slots[formers[done]] = slots[done]
         return error

@@ -26,7 +26,7 @@ SCRATCH_PAGES = 2048  # for each thread
 MAX_THREADS = 8
 _SCRATCH_SPACES = MAX_THREADS + 1  # their caller reads too
 _FIRST_SLOT = 1 + _SCRATCH_SPACES * SCRATCH_PAGES  # after a page of zeros, and those
-_MAP_NORESERVE, _MADV_WIPEONFORK, _MADV_POPULATE_WRITE = 0x4000, 18, 23
+MAP_NORESERVE, _MADV_WIPEONFORK, _MADV_POPULATE_WRITE = 0x4000, 18, 23
 _FREED_AT_ONCE = 8192
 _MOVED = IN_FILE + IN_FILE // 2  # added to a slot, for the place in the file that it is moved to
 _WRITE_BEHIND = 3  # SYNC_FILE_RANGE_WAIT_BEFORE, and SYNC_FILE_RANGE_WRITE
@@ -53,7 +53,7 @@ class HeldPages:
         self.is_damaged = False  # so the next capture must not build on what is held
         self.is_closing = False
         self._most = os.sysconf("SC_PHYS_PAGES")
-        flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | _MAP_NORESERVE
+        flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | MAP_NORESERVE
         self._memory = mmap.mmap(-1, (_FIRST_SLOT + self._most) * PAGE, flags)
         self._memory.madvise(_MADV_WIPEONFORK)  # or starting a sandbox would make every page fault again
         self._memory.madvise(mmap.MADV_DONTDUMP)

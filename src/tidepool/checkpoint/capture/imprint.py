@@ -5,16 +5,28 @@ from __future__ import annotations
 from array import array
 from bisect import bisect_left
 
-from tidepool.checkpoint.tables.arrays import Array, find, np
+from tidepool.checkpoint.tables.arrays import BLOCK_PAGES, Array, find, np
 from tidepool.checkpoint.tables.entries import Kind
 from tidepool.checkpoint.tables.manifest import Manifest, place_keys
 
 
+def prints_of(prints: Array, spans: Array, flags: Array) -> Array:
+    """Of the flagged pages of the rows that have those spans."""
+    found: Array = prints[(spans[:, :1] + np.arange(BLOCK_PAGES, dtype=np.uint32))[flags]]
+    return found
+
+
 class Imprint:
-    def __init__(self, manifest: Manifest, prints: Array, anchors: Array) -> None:
+    def __init__(self, manifest: Manifest, prints: Array, rows: Array) -> None:
+        """`rows` are the manifest's, as `native.ROW`."""
         self.manifest = manifest
-        self.prints = prints  # for each row and page, two words
-        self.anchors = anchors  # for each row
+        self.prints = prints  # two words for each page
+        self.spans, self.anchors, self.mappings = (
+            rows[each].copy() for each in ("prints", "anchor", "mapping")
+        )
+
+    def prints_of(self, rows: Array, flags: Array) -> Array:
+        return prints_of(self.prints, self.spans[rows], flags)
 
 
 class Formers:

@@ -216,6 +216,8 @@ int read_slots(int file, int second, const uint32_t *slots, const int64_t *order
     return 0;
 }
 
+typedef struct { uint32_t first, count; } Span; /* a row has a fingerprint for each page up to its file's end */
+
 typedef struct {
     uint64_t size;     /* of its file */
     uint64_t anchor;   /* of its first page that is not zeros */
@@ -227,15 +229,17 @@ typedef struct {
     int32_t folder;    /* the descriptor of its file's folder */
     uint32_t scratch;  /* if not 0, the slot from which all of its pages lie, for naming it in the pause */
     uint32_t mapping;  /* the number of its file's mapping, or 0 */
+    Span prints;       /* where its fingerprints go */
 } Row;
 
 enum { HOLD_NONE, HOLD_PAGES, HOLD_CHANGED, HOLD_ALL }; /* changed pages alone; their blocks; every block */
 typedef struct {
     const Key *key;
-    const Print (*formers)[PAGES];
+    const Print *formers;
+    const Span *former_spans;
     Pool *pool;
     int64_t hold;
-    const Print (*early_prints)[PAGES]; /* if not null, of a head start's copies, for each former row */
+    const Print *early_prints; /* if not null, of a head start's copies, laid out as `formers` */
     const uint32_t (*early_slots)[PAGES];
 } Pass;
 
@@ -246,7 +250,7 @@ typedef struct {
     uint64_t mapped_blocks;
     uint64_t scratch;   /* if not 0, the next slot for naming a block, of which only changed pages are held */
     Row *rows;
-    Print (*prints)[PAGES];
+    Print *prints;
     uint32_t (*slots)[PAGES];
     uint64_t count, done;
 } Task;
@@ -255,10 +259,12 @@ static int hold(const Pass *pass, Task *task, const char *block, Row *row, const
     Pool *pool = pass->pool;
     unsigned kept = task->scratch || pass->hold == HOLD_PAGES ? row->present & row->changed : row->present;
     unsigned early = 0;
-    if (pass->early_slots && row->former >= 0)
+    if (pass->early_slots && row->former >= 0) {
+        const Print *copied = pass->early_prints + pass->former_spans[row->former].first;
         for (int page = 0; page < PAGES; page++)
             if (kept >> page & 1 && pass->early_slots[row->former][page])
-                early |= !memcmp(prints + page, pass->early_prints[row->former] + page, sizeof *prints) << page;
+                early |= !memcmp(prints + page, copied + page, sizeof *prints) << page;
+    }
     uint32_t taken[PAGES], *next = taken;
     int count = __builtin_popcount(kept & ~early), in_memory = !count || take(&pool->in_memory, count, 0, taken);
     if (!in_memory && !take(&pool->in_file, count, IN_FILE, taken)) return EFBIG;
@@ -282,17 +288,18 @@ static int hold(const Pass *pass, Task *task, const char *block, Row *row, const
 }
 
 static int take_in(const Pass *pass, Task *task, const char *block, size_t pages) {
-    static const Print none[PAGES];
+    static const Print none;
     Row *row = task->rows + task->done;
-    Print *prints = task->prints[task->done];
-    const Print *formers = row->former < 0 ? none : pass->formers[row->former];
+    Print *prints = task->prints + row->prints.first;
+    Span former = row->former < 0 ? (Span){0} : pass->former_spans[row->former];
     fingerprint(pass->key, block, pages, prints);
-    memset(prints + pages, 0, (PAGES - pages) * sizeof *prints);
     memset(task->slots[task->done], 0, sizeof *task->slots);
     row->present = row->changed = row->scratch = 0;
-    for (int page = 0; page < PAGES; page++) {
-        row->present |= !!memcmp(prints + page, none, sizeof *prints) << page;
-        row->changed |= !!memcmp(prints + page, formers + page, sizeof *prints) << page;
+    for (size_t page = 0; page < pages || page < former.count; page++) {
+        const Print *now = page < pages ? prints + page : &none;
+        const Print *then = page < former.count ? pass->formers + former.first + page : &none;
+        row->present |= !!memcmp(now, &none, sizeof none) << page;
+        row->changed |= !!memcmp(now, then, sizeof none) << page;
     }
     if (!row->present) return 0;
     row->anchor = anchor_at(block + __builtin_ctz(row->present) * PAGE);

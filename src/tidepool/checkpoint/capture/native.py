@@ -19,7 +19,7 @@ KEY_BYTES = PAGE + 192 + 160  # before the fingerprint of zeros
 ROW = [
     *(("size", "u8"), ("anchor", "u8"), ("name", "u4"), ("position", "u4"), ("former", "i4")),
     *(("owner", "i4"), ("present", "u2"), ("changed", "u2"), ("folder", "i4")),
-    *(("scratch", "u4"), ("mapping", "u4")),
+    *(("scratch", "u4"), ("mapping", "u4"), ("prints", "u4", 2)),
 ]
 STATUS = [
     *((field, "i8") for field in ("mode", "size", "allocated", "links", "seconds", "nanoseconds")),
@@ -41,7 +41,13 @@ class Pool(Structure):
 
 class Pass(Structure):
     _fields_ = (
-        *(("key", c_void_p), ("formers", c_void_p), ("pool", c_void_p), ("hold", c_int64)),
+        *(
+            ("key", c_void_p),
+            ("formers", c_void_p),
+            ("former_spans", c_void_p),
+            ("pool", c_void_p),
+            ("hold", c_int64),
+        ),
         *(("early_prints", c_void_p), ("early_slots", c_void_p)),
     )
 

@@ -67,7 +67,7 @@ class ShiftFinder:
         places = {row - 1: at - int(manifest.page_counts[row - 1]) * PAGE for row, at in hits.items() if row}
         known: dict[int, tuple[Array, Array]] = {}  # for a row: which of its pages, and their content
         for row, at in (places | hits).items():
-            prints = self._base.prints[row][manifest.present(np.array([row]))[0]]
+            prints = self._base.prints_of(one := np.array([row]), manifest.present(one))
             first, stop = max(-(at // PAGE), 0), min((len(content) - at) // PAGE, len(prints))
             if first < stop and len(known) < MAX_REFERENCE_ROWS:
                 window = content[at + first * PAGE : at + stop * PAGE].reshape(-1, PAGE)

@@ -119,7 +119,9 @@ class Snapshot:
 
     def read(self, imprint: Imprint, holding: Holding, rows: Array, flags: Array, to: Array) -> Array:
         slots = holding.slots[rows][flags]
-        return verified(self.held, self.key, partial(self.held.read, slots, to), imprint.prints[rows][flags])
+        return verified(
+            self.held, self.key, partial(self.held.read, slots, to), imprint.prints_of(rows, flags)
+        )
 
     def _whole(self, rows: Array) -> Iterator[Frame]:
         work = batches(rows, self.manifest.page_counts[rows], PLAIN_FRAME_PAGES, MAX_FRAME_ROWS)

@@ -62,7 +62,6 @@ class _Latest:
     ancestors: list[Ancestor]  # of it, the oldest first
     holding: ref[Holding]  # it goes when the snapshot does, which is once it has been saved
     kept: Holding | None  # unless it is kept whole, for XOR
-    mappings: Array  # for each row, as in `native.ROW`
 
 
 class Tracker:
@@ -92,8 +91,8 @@ class Tracker:
             if np.array_equal(places, manifest.places) and np.array_equal(
                 to_flags(masks), manifest.present(np.arange(len(manifest)))
             ):
-                imprint = Imprint(manifest, blocks.prints, blocks.rows["anchor"].copy())
-                self.advance(imprint, [], Holding(self.held, blocks.slots), is_small, blocks)
+                imprint = Imprint(manifest, capture.prints, blocks.rows)
+                self.advance(imprint, [], Holding(self.held, blocks.slots), is_small)
 
     def needs(self, directory_bytes: int) -> tuple[int, int]:
         """The memory that the next capture is likely to need, and the most that it could make use of."""
@@ -115,7 +114,10 @@ class Tracker:
             if not latest or self.held.is_filling or changed * PAGE - limits.memory < _LEAST_OVERFLOW_BYTES:
                 return
             self.head_starts_barred -= 1
-            files = [(each, np.flatnonzero(latest.mappings == each.number)) for each in self.mappings.kept()]
+            files = [
+                (each, np.flatnonzero(latest.imprint.mappings == each.number))
+                for each in self.mappings.kept()
+            ]
             if self.head_starts_barred < 0 and any(len(rows) for _, rows in files):
                 self.head_start = early = HeadStart(latest.imprint, self.held, self.key)
                 early.run(files, limits.disk // 2, lambda: self._is_due or self.held.is_closing)
@@ -132,13 +134,9 @@ class Tracker:
             self._is_due = False
             return Capture(self, saved, None, limits)
 
-    def advance(
-        self, imprint: Imprint, ancestors: list[Ancestor], holding: Holding, is_kept: bool, blocks: Blocks
-    ) -> None:
+    def advance(self, imprint: Imprint, ancestors: list[Ancestor], holding: Holding, is_kept: bool) -> None:
         kept = holding if is_kept else None
-        self.latest = _Latest(
-            imprint, Formers(imprint.manifest), ancestors, ref(holding), kept, blocks.rows["mapping"].copy()
-        )
+        self.latest = _Latest(imprint, Formers(imprint.manifest), ancestors, ref(holding), kept)
 
     def is_crowded(self, memory: int) -> bool:
         """Whether the next capture will fit only if the last is given up, and it then holds everything."""
@@ -207,7 +205,7 @@ class Capture(ExitStack):
         self._is_open = True
         with self._step():
             self.enter_context(tracker.held.filling(limits))
-            formers = latest.imprint.prints if latest else None
+            formers = latest.imprint if latest else None
             self._readers = Readers(
                 tracker.held, tracker.key, formers, hold, tracker.outlook.changed_pages, self._early
             )
@@ -215,6 +213,10 @@ class Capture(ExitStack):
             self.callback(tracker.mappings.turn)
             self._scan = Scan(self._readers, latest.formers if latest else None, tracker.mappings)
             self._scan.run(tracker.directory)
+
+    @property
+    def prints(self) -> Array:
+        return self._readers.prints
 
     def overlay(self, folder: Path) -> None:
         """Adds a still folder's files, in place of any at the same paths. Raises OSError if it cannot."""
@@ -239,7 +241,7 @@ class Capture(ExitStack):
             self._name(blocks)
             tracker.outlook.learn(blocks, is_first=self._latest is None)
             manifest = _manifest(tracker.job, epoch, number, extra, entries, blocks)
-            imprint = Imprint(manifest, blocks.prints, blocks.rows["anchor"].copy())
+            imprint = Imprint(manifest, self.prints, blocks.rows)
             ancestors = self._ancestors(blocks)
             is_kept = self._has_all and tracker.outlook.wants_whole(manifest.page_bytes, self._limits.memory)
             wanted = blocks.rows["present"] & (
@@ -255,7 +257,7 @@ class Capture(ExitStack):
             size, tracker.outlook.packing = snapshot.size(tracker.outlook.packing)
             delta_size, changed = snapshot.delta_size(self._saved), snapshot.changed_bytes(self._saved)
             self._watch.check()
-            tracker.advance(imprint, ancestors, holding, is_kept, blocks)
+            tracker.advance(imprint, ancestors, holding, is_kept)
             if self._early and self._early.share_used_by(holding) < _WORTH_A_HEAD_START:
                 tracker.head_starts_barred = _CAPTURES_WITHOUT
             tracker.snapshots.add(snapshot)
