@@ -41,9 +41,10 @@ def _spent(pid: int) -> tuple[float, float]:
     return time.clock_gettime(clock), int(process_tree.read_fields(f"/proc/{pid}/io")["write_bytes"]) / 1e6
 
 
-def measure(pool: LocalPool, client: Client, name: str, saves: int) -> str:
-    source, size = Path(__file__).with_name("saves_job.py").read_text(), CLASSES[name][0]
-    command = ("python3", "-c", source, *map(str, CLASSES[name]))
+def measure(pool: LocalPool, client: Client, name: str, saves: int, smaller: int) -> str:
+    source = Path(__file__).with_name("saves_job.py").read_text()
+    size, working, changed = (max(mib // smaller, 1) for mib in CLASSES[name])
+    command = ("python3", "-c", source, *map(str, (size, working, changed)))
     job = client.submit(
         JobSpec(command, results=("sum",), memory=200 * MIB, disk=(size + 100) * MIB, checkpoint_every=2)
     )
@@ -74,7 +75,7 @@ def measure(pool: LocalPool, client: Client, name: str, saves: int) -> str:
     wait_until("its copies to go", lambda: not any(pool.path.glob("nodes/*/data/copies/*/*")))
     later = [statistics.median(column) for column in zip(*laps[2:], strict=True)]
     figures = (*later[:-1], laps[0][0], laps[1][0], laps[0][4], laps[0][-1], peak)
-    return f"| {name} | {CLASSES[name][2]} | " + " | ".join(f"{figure:,.3f}" for figure in figures) + " |"
+    return f"| {name} | {changed} | " + " | ".join(f"{figure:,.3f}" for figure in figures) + " |"
 
 
 def main() -> None:
@@ -82,6 +83,7 @@ def main() -> None:
     parser.add_argument("classes", nargs="*", metavar="CLASS", help=f"of {', '.join(CLASSES)}; default all")
     parser.add_argument("--lent", type=int, default=8192, help="the job is promised 2,300 of it")
     parser.add_argument("--saves", type=int, default=4, help="after the second")
+    parser.add_argument("--smaller", type=int, choices=(1, 2, 4), default=1, help="divides every size")
     options = parser.parse_args()
     if options.saves < 1 or options.lent < 2300 or not set(options.classes) <= set(CLASSES):
         parser.error(f"--saves is at least 1, --lent at least 2300, and the classes are {', '.join(CLASSES)}")
@@ -94,7 +96,7 @@ def main() -> None:
     )
     with local_pool(replace(fleet, campuses=(replace(campus, labs=labs),))) as pool, connect(pool) as client:
         for name in options.classes or CLASSES:
-            print(measure(pool, client, name, options.saves), flush=True)
+            print(measure(pool, client, name, options.saves, options.smaller), flush=True)
 
 
 if __name__ == "__main__":
