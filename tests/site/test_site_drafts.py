@@ -108,6 +108,7 @@ def test_a_draft_is_saved_in_the_end_if_no_safe_point_follows():
     run, draft = pool.starts(job)[0], record(pool, job).draft
     force_setattr(run.program, "safe_every", 0)
     pool.until_saved(job, 1000)
+    pool.run(1)  # the leader's core has it before the ledger does
     assert record(pool, job).checkpoint == draft
 
 
