@@ -16,6 +16,7 @@ from drills.scenario import read_scenario
 from drills.simulator import pool as pools
 from drills.simulator.costs import Costs
 from drills.simulator.pool import Pool
+from experiments.policies import first_saves
 from tidepool.policy.tuning import Tuning
 
 SEEDS = range(1, 13)
@@ -55,6 +56,8 @@ def measure(file, tuning, seed):
 if __name__ == "__main__":
     file, *settings = sys.argv[1:]
     tuning = {name: ast.literal_eval(value) for name, value in (each.split("=") for each in settings)}
+    if fill := tuning.pop("gate", None):
+        first_saves.gate(fill)
     with ProcessPoolExecutor(4) as processes:
         runs = list(processes.map(measure, [file] * len(SEEDS), [tuning] * len(SEEDS), SEEDS))
     pairs = {name: [fmean(run[name][which] for run in runs) for which in (0, 1)] for name in runs[0]}
