@@ -19,7 +19,7 @@ from drills.simulator.pool import Pool
 from experiments.policies import first_saves
 from tidepool.policy.tuning import Tuning
 
-SEEDS = range(1, 13)
+SEEDS = range(1, 25)
 
 
 def measure(file, tuning, seed):

@@ -47,6 +47,7 @@ class Flow:
         "bypasses_vault",
         "ceiling",
         "is_fixed",
+        "is_fresh",
         "is_half_done",
         "is_small",
         "links",
@@ -77,6 +78,7 @@ class Flow:
         self.on_change: Callable[[], None] | None = on_change  # of its rate; None once it is closed
         self.ceiling = inf  # set by something other than these links
         self.is_fixed = False  # its host takes no second rate
+        self.is_fresh = False  # until `overstay`; if it is brief, only a restore pre-empts it
         self.is_half_done = False  # its save can no longer be captured afresh, and only grows older
         self.bypasses_vault = False  # so the vaults must leave it room on an uplink
         self.is_small = True  # its size is trusted, so it is not given more than it could use
@@ -95,6 +97,7 @@ class LinkScheduler:
         self._tuning = tuning
         self._weights = (tuning.restore_weight, tuning.repair_weight, tuning.first_save_weight, 1.0)
         self._moving: dict[Link, dict[Flow, None]] = {}
+        self._flowing: dict[Link, dict[Flow, None]] = {}  # those of them that have more than a trickle
         self._queues: dict[Link, dict[Band, list[tuple[Rank, int, Flow]]]] = {}
         self._unexamined: list[tuple[Rank, int, Flow]] = []
         self._eased: dict[Link, None] = {}
@@ -132,10 +135,10 @@ class LinkScheduler:
                 self._set_rate(flow, max(1, int(ceiling)))
             self._examine(flow)
 
-    def unthrottle(self, flow: Flow) -> None:
-        """It has turned out larger than was thought."""
-        flow.is_small = False
-        self._examine(flow)
+    def overstay(self, flow: Flow) -> None:
+        """It should have ended by now, and others may take its rate."""
+        flow.is_fresh = False
+        self._eased.update(dict.fromkeys(flow.links))
 
     def close(self, flow: Flow) -> None:
         flow.on_change = None
@@ -145,6 +148,7 @@ class LinkScheduler:
             if flow.rate:
                 link.granted -= flow.rate
                 del self._moving[link][flow]
+                self._flowing[link].pop(flow, None)
                 self._eased[link] = None
 
     def refit(self) -> None:
@@ -211,7 +215,7 @@ class LinkScheduler:
             return
         tuning, top = self._tuning, min(link.budget for link in flow.links)
         if flow.is_small:
-            top = min(top, max(flow.size / tuning.shortest_transfer_seconds, tuning.least_top_rate))
+            top = min(top, max(flow.size / self._least_seconds(flow), tuning.least_top_rate))
         step = max(1, int(top * (tuning.least_fixed_share if flow.is_fixed else tuning.floor_share / 2)))
         gain = int(min(top, flow.ceiling)) - flow.rate
         if flow.ceiling < top or not flow.rate:  # a ceiling is met exactly, to show that it is what binds
@@ -243,17 +247,31 @@ class LinkScheduler:
         self._set_rate(flow, flow.rate + gain)
         self._wait_at(flow, None if flow.is_fixed else bottleneck)
 
+    def _least_seconds(self, flow: Flow) -> float:
+        """A grant lies unused while the hosts connect, sync and report. In a queue, slow ones waste less."""
+        tuning = self._tuning
+        if flow.priority is Priority.RESTORE:
+            return tuning.shortest_transfer_seconds
+        queue = max((link.owed_bytes - flow.owed) / link.budget for link in flow.links)
+        return max(tuning.shortest_transfer_seconds, min(queue, tuning.brief_seconds))
+
     def _victims(self, link: Link, flow: Flow, wanted: int) -> list[tuple[Flow, int]]:
         """Who gives up how much, last in line first, for the flow to have that much more of the link."""
         floor, band = int(link.budget * self._tuning.floor_share), flow.rank[0]
         used: dict[Band, int] = {band: 0}
-        for each in self.moving(link):
+        flowing = sorted(self._flowing.get(link, ()), key=_rank, reverse=True)
+        for each in flowing:
             used[each.rank[0]] = used.get(each.rank[0], 0) + each.rate
         found, victims = int(link.spare), []
         below_floor = 0 if flow.priority is Priority.SPARE else floor - used[band] - found
-        for other in sorted(self.moving(link), key=_rank, reverse=True):
+        brief = 0.0 if flow.priority is Priority.RESTORE else self._tuning.brief_seconds
+        for other in flowing:
             its_band = other.rank[0]
-            rate = min(wanted - found, 0 if other.is_fixed else other.rate - self._tuning.trickle_rate)
+            if found >= wanted or (other.rank <= flow.rank and below_floor <= 0):
+                break
+            if other.is_fixed or (other.is_fresh and other.size < (other.rate + 1) * brief):
+                continue
+            rate = min(wanted - found, other.rate - self._tuning.trickle_rate)
             if its_band != band and other.priority is not Priority.SPARE:
                 rate = min(rate, used[its_band] - floor)
             if other.rank <= flow.rank:
@@ -269,6 +287,11 @@ class LinkScheduler:
         for link in flow.links:
             link.granted += rate - flow.rate
             self._moving.setdefault(link, {})[flow] = None
+            flowing = self._flowing.setdefault(link, {})
+            if rate > self._tuning.trickle_rate:
+                flowing[flow] = None
+            else:
+                flowing.pop(flow, None)
             if rate < flow.rate:
                 self._eased[link] = None
         flow.rate = rate

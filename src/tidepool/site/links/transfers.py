@@ -127,7 +127,7 @@ class Transfers:
             granted = partial(self._granted, shipment, leg)
             leg.flow = flow = Flow(path(source, target), size, shipping.priority, since, granted)
             flow.bypasses_vault, flow.owed, flow.ceiling = True, size // len(chosen), self._ceiling(job, leg)
-            flow.is_half_done = is_half_done
+            flow.is_half_done, flow.is_fresh = is_half_done, True
             state.links.request(flow)
             shipment.legs.append(leg)
             state.watch(job, source)
@@ -248,8 +248,8 @@ class Transfers:
     def _repeat(self, shipment: Shipment, leg: Leg) -> None:
         """Another campus's booking is a lease, and orders to it are dropped while it fails over."""
         state, tuning = self._state, self._state.tuning
-        if leg.flow.is_small and state.clock.reached(leg.started_at + 10 * tuning.shortest_transfer_seconds):
-            state.links.unthrottle(leg.flow)
+        if leg.flow.is_fresh and state.clock.reached(leg.started_at + 2 * tuning.brief_seconds):
+            state.links.overstay(leg.flow)
         if not leg.asked:
             seconds = tuning.repeat_transfer_seconds
         elif leg.ordered_at < leg.started_at + tuning.grace_seconds or state.detector.is_in_grace():
