@@ -70,7 +70,8 @@ class Copies:
         return bool(ours) and not (has_arrived or any(map(self._transfers.has_set_out, ours)))
 
     def is_on_its_way(self, job: Job, target: Host | None) -> bool:
-        return target in self._transfers.of(job)
+        shipment = self._transfers.of(job).get(target) if target else None
+        return shipment is not None and self._transfers.has_set_out(shipment)
 
     def bottleneck(self, job: Job) -> Link | None:
         """The link that holds up its save."""
