@@ -134,3 +134,23 @@ def test_no_link_passes_its_budget_none_idles_and_every_transfer_gets_its_turn(s
         for flow in flows:
             assert flow.rate or any(link.spare < 0.7 * link.budget for link in flow.links)
     assert not flows and not any(link.granted or link.owed_bytes for link in links)
+
+
+def test_a_transfer_that_is_about_to_end_is_left_to_unless_it_overstays():
+    lab = Lab()
+    brief = lab.start(40, is_fresh=True)
+    small = lab.start(4)
+    assert (rates(brief), small.rate) == ([100], 0)
+    lab.scheduler.overstay(brief)
+    lab.scheduler.grant()
+    assert small.rate > 0
+
+
+def test_behind_a_queue_small_transfers_go_slower_and_more_at_once():
+    lab = Lab()
+    alone = lab.start(5)
+    assert rates(alone) == [50]
+    lab.end(alone)
+    flows = [lab.scheduler.request(Flow([lab.link], 5 * MB, Priority.SAVE, n, lab.count)) for n in range(20)]
+    lab.scheduler.grant()
+    assert rates(*flows) == [10] * 10 + [0] * 10
