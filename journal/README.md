@@ -19,6 +19,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [vault](vault.md), [vault-process](vault-process.md) | Inputs, output and results; their own process, and packs |
 | | [uplinks](uplinks.md) | How the vaults share the uplinks with checkpoints |
 | | [link-scheduler](link-scheduler.md) | Which transfer goes first, and what each rule gains |
+| | [failover](failover.md) | Where the five seconds after a machine's death go |
 | | [client](client.md), [web-page](web-page.md) | The API, the commands and the page |
 | | [read-only-data](read-only-data.md) | Large inputs that are in no checkpoint |
 | | [kept-checkpoints](kept-checkpoints.md) | Fetching and resuming a stopped job's checkpoint; environments as software |

@@ -76,6 +76,47 @@ The large jobs of `peak-servers` share one uplink that needs 7 s for a round of 
 `promises-machines`, which used to fail, passed its one run, with a slowest save of 4.9 s on a busy machine.
 `uplinks-faults` is all waiting for links, and 0.3.0 overspent them; we did not find out whether that is the whole of its lead.
 
+## A crowd's first saves, again
+
+`python -m experiments.crowds drills/scenarios/peak-first-saves.toml` simulates that drill, and agreed with the real runs above to within a fifth. It showed lab links 90% full for a minute, so the last job
+had little to gain. The floor of 52 s leaves out the tenth of a link that is never granted, and the deltas of jobs that are already saved. With those it is 66 s. The median's leaves out that a host's link
+carries one copy in 7 s, and is about 21 s. But a crowd is all of one age, so "oldest first" was no order at all, and copies took turns at crawling.
+
+| The mean of 12 seeds, s: median; worst | First save | Greatest age |
+|---|--:|--:|
+| As it was | 34; 80 | 26; 64 |
+| **A.** A gate: a first save waits outside the scheduler until both hops have room, and only then gets its holders. Links 90% booked | 30; 101 | 17; 44 |
+| The same, booked twice over | 28; 88 | 19; 49 |
+| **B.** Capture afresh while the second hop waits, and bring the first holder up to date | 36; 80 | 19; 57 |
+| **C.** Smallest first | 26; 82 | 19; 72 |
+| C, but one that is a quarter done goes to the front | 27; 83 | 21; 58 |
+| C, and half done, in place of a quarter, for both that and discarding | 26; 87 | 19; 52 |
+| The same on 24 seeds, after the interval's planner changed | 27; 86 | 21; 63 |
+| **Chosen:** that, and a queued draft no longer holds up a newer capture | 27; 87 | 20; 45 |
+
+All three trade the last job's first save for everyone's age, since what is discarded or held back is link time. C gets the gate's gain in 25 lines. The gate is `experiments/policies/first_saves.py`.
+B added nothing to C. Committing only after a catch-up would improve the figure of age and nothing else, so it was not built.
+
+**Repairs did not move.** On `peak-repair`, two labs again took 15; 29 s, and 15 to 16; 27 to 30 with the gate, B and C, a floor of 4%, a weight of 256, wider bands, or no patience with a silent holder.
+The floor of 11 s counts only lost holders' copies, spread evenly. A lost runner's job needs a new holder too, and a repair's source cannot be chosen: in one run 390 MB
+had to move, and one lab's share of it needed 17 s of its whole link, after 3 s to notice.
+
+## When hosts are slow
+
+A grant lies unused while two hosts connect, sync and report. A small transfer was given the rate to last 0.1 s, and **after a second it was given all that it could take,** in case it was larger
+than ordered. Orders have long been bounds, so that only made slow hosts hold more of a link, which made the rest later still. Now nothing is raised, a transfer behind a queue is stretched to half a second,
+and one that brief is not pre-empted except by a restore.
+
+| Simulated: 300 jobs that change 2 MB, on six labs of 500 Mbit/s, for 110 s | Saves | First save, s |
+|---|--:|--:|
+| 0.02 s to connect: before; after | 3,380; 3,581 | 16, 32; 14, 29 |
+| 0.4 s to connect: before; after | 915; 1,976 | 34, 68; 24, 48 |
+
+With 600 first copies of 32 MB, sparing brief transfers took orders from 17,200 to 13,600, and aborts from 1,790 to 950. A real controller with 2,100 such jobs spent a quarter of a core
+sorting flows that had only a trickle to give. It now looks only at those with more.
+
+We first took that controller's full links for this collapse. They were mostly the imitated hosts' fault: a receiver never heard of a rise in its rate.
+
 ## A far source that sped up too soon
 
 On *Full*, an uplink reached 104 to 171% of its budget in four runs of five. We suspected the staging of restores, wrongly: with it off, `six-full` still reached 124%.

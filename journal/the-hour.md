@@ -25,6 +25,23 @@ ration even them, to gaps of 4 s with no fault at all, so the check of the slowe
 each job. So 4,000 agents got 188 cores, not the 400 that had been guessed; they were 39% busy. The leader was at a fifth of a core, which
 was put down to the witness. That run failed the 5 s too: one sentinel took 6.7 s after the leader's freeze.
 
+### For three times the jobs
+
+92 agents with 138 jobs of 32 MB, on four cores, took 2.5 cores and 14.6 GB once the first saves were over.
+
+| | Measured | For 4,000 agents and 6,000 jobs of 32 MB | Of 16 MB, estimated |
+|---|---|--:|--:|
+| An agent | 36 MB, and 50 MB for each job: a runner keeps a small state whole, with a delta and buffers | 440 GB | 300 GB |
+| A job | Its directory, and 10.5 MB of Python | 255 GB | 160 GB |
+| Holders' disks | 62 MB a job, and growing | 370 GB | 190 GB |
+| CPU | 1.4% of a core in agents and 0.4% in the job | 110 cores | 85 |
+
+Forty computing jobs need 48 cores with their spare slots, and the servers and the client 26. That leaves 166 cores with 710 GB, in 51 machines that are not evenly loaded. So the mix's states were halved,
+which still makes half as many bytes again as before. Starting 6,000 jobs at once would take every core for half a minute, which no real pool would feel, so the pool fills over four minutes.
+`hour-short`, below, gave way to `hour-twin`, which has a tenth of everything.
+
+A computing job is `drills/computing/job.c`, run by the standard job as its only step. So its output is a hash chain like the rest, and the checker needs no exception.
+
 ## Power loss
 
 | Run of 19 cuts; at first, seed 514762 | Result |

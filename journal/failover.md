@@ -1,0 +1,44 @@
+# Five seconds after a machine dies
+
+## The problem
+
+After a broker and a controller die together, every job is to save again within 5 s. [Four drills missed that](checking-0.4.md#runs) on machines with
+no idle CPU, by 0.1 to 3.5 s, and nobody knew why. We laid every node's log beside the saves that `status` showed.
+
+## Where the seconds went
+
+Four parties each had to notice a silence, and each began only when the one before had finished.
+
+| Step | Before, s | Change | After, s |
+|---|--:|---|--:|
+| A follower leads | 1.7 to 2.0 | None | 1.7 to 1.8 |
+| Controllers give the old leader up, and then dial | until 2.3 to 3.2 | They dial after three missed beats, and wait at the followers | 0.03 more |
+| The leader waits for the last controller | 1.0 more | Half that, since the living are now all there at once. Its tick and a commit come on top. | 0.7 to 1.0 more |
+| Hosts miss their controller, and try the others at random | until 2.4 to 3.4, or 1.2 after the appointment | Every campus has a deputy, which calls them | 0.06 for all |
+| A job whose last save just got in captures again, and finds its vault dead | 1.5 more | After a change of controller, the next request pings at once | 1.0 more |
+
+The slowest job was always the last kind. Its save had committed in the moment before the fault, so it had no order for the next.
+
+Deputies were only for campuses of 256 hosts, and hosts took a minute to connect to one. `promises-large-campus` takes a controller 9 s after its deputy
+returned, which fits its 8.5 s, though that run left us no logs. Hosts now connect at 50 a second. A small campus waits for the call for only a second or two, and still has every beat answered,
+so it loses little if the deputy is dead too.
+
+| `promises-machines`, seed 51, on four busy cores | The slowest save after each power-off, s | After each kill |
+|---|---|---|
+| Before | **5.0**, 4.9, 3.7, 4.8, **5.1** | 3.9, 3.1 |
+| After | 3.4, 4.5, 3.4, 4.0, 3.0 | 2.7, 2.5 |
+
+The changes were measured together. The first table has each one's own step, from those two runs' logs.
+
+## What is not a failover
+
+`promises-frozen` asks for 40 saves a second. On four shared cores its jobs saved every 3 to 5 s with no fault at all, and it failed with 7.6 s after the pause of a controller that **served no campus**.
+That is the CPU that a small save takes on three hosts, and no timeout bears on it. On two cores `promises-machines` could not even start a broker again in 4 s, and lost its quorum.
+
+## Options not taken
+
+| Option | Why not |
+|---|---|
+| Shorter silences | They are what a starved machine passes by accident. Nothing above shortens one, but for the wait for a controller that has had a second to dial. |
+| Every host pings its vault when its controller changes | A thousand handshakes on the two brokers that are left, while one of them loads the ledger |
+| The new leader knocks at the missing controller's port | It saves half a second after a power cut, and nothing after a pause. |
