@@ -139,6 +139,7 @@ def test_whatever_a_job_does_every_holder_gets_exactly_its_files(work, tmp_path,
         memory = Limits(rng.choice([0, 20 * PAGE, MIB, 2**40, 2**40]))
         if rng.random() < 0.15:
             follower.shrink()
+        memory = memory._replace(spares_pause=not (is_short and rng.random() < 0.5))
         if is_short and rng.random() < 0.8:
             follower.start_ahead(Limits(0, rng.choice([MIB, 2**40])))
             for _ in range(rng.randrange(3)):
@@ -327,6 +328,15 @@ def test_a_head_start_leaves_the_pause_only_what_has_changed_since(
         follower.shrink()
     # The file is not mapped at first, and a head start that was in vain is not tried again at once.
     assert used == [(0, SIZE - MIB), (SIZE, 0), (SIZE, SIZE - MIB), (0, SIZE - MIB)]
+
+
+@pytest.mark.parametrize(("spares_pause", "held"), [(True, SIZE), (False, SIZE // 16)])
+def test_unchanged_pages_are_held_only_to_spare_the_pause(runner, work, base, spares_pause, held):
+    for at in range(0, SIZE, BLOCK):
+        flip(work / "state", at)
+    (follower := tracker_of(runner, work)).outlook._xor_pays = False
+    with follower.capture(base, Limits(spares_pause=spares_pause)):
+        assert follower.held.pool.in_memory.taken * PAGE == held
 
 
 def test_memory_that_is_given_back_is_not_sent(runner, holder, work, base):

@@ -210,6 +210,7 @@ class Agent:
         store.set_limit(
             max(self._core.store_bytes - self._exports.disk_bytes - self.adapter.memory.overflow_bytes, 0)
         )
+        self.adapter.is_crowded = self._core.is_crowded
         self.adapter.memory.divide(self._core.draft_bytes)
         self._inputs.trim(lent // INPUTS_SHARE_OF_DISK, store.room() // 2, self._core.has_any_of)
 

@@ -83,10 +83,13 @@ class Readers:
         key: native.Key,
         formers: Imprint | None,
         hold: int,
-        expected: int,
+        expected: int | None,
         early: HeadStart | None,
     ):
-        """`expected` pages are likely to have changed. Memory beyond that serves to name blocks later."""
+        """`expected` pages are likely to have changed. Memory beyond that serves to name blocks later.
+
+        With None, all the work is done at once by the caller, which takes the least memory and CPU.
+        """
         self._held, self._key, self._formers, self._expected = held, key, formers, expected
         known = (address(formers.prints), address(formers.spans)) if formers else (None, None)
         # It never moves, and only the part that is used takes memory.
@@ -99,7 +102,7 @@ class Readers:
         self._pass = native.Pass(address(key.bytes), *known, ctypes.addressof(held.pool), hold)
         if early:
             self._pass.early_prints, self._pass.early_slots = address(early.prints), address(early.slots)
-        self.early = early
+        self._early = early  # which must outlast the threads
         self._threads = ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), MAX_THREADS), "capture")
         self._pages = 0
         self._numbers, self._own = count(), threading.local()
@@ -112,7 +115,7 @@ class Readers:
 
     def begin(self, work: Callable[[], None]) -> Future[None]:
         """The first few milliseconds of work are done here. On a busy host, waking a thread takes longer."""
-        if self._pages > _ALONE_PAGES:
+        if self._pages > _ALONE_PAGES and self._expected is not None:
             return self._threads.submit(work)
         work()
         (done := Future[None]()).set_result(None)
@@ -157,7 +160,7 @@ class Readers:
     def stop(self) -> None:
         """No thread is still at work when this returns."""
         self._threads.shutdown(cancel_futures=True)
-        self.early = None
+        self._early = None
 
     def _read(self, whole: Blocks, span: slice, files: Files) -> None:
         self._go_on()
@@ -183,7 +186,9 @@ class Readers:
             raise NoCopy("The capture has been given up.")
 
     def _is_tight(self) -> bool:
-        return bool(self.early) or self._held.memory_left < self._expected + MAX_THREADS * SCRATCH_PAGES
+        if self._early or self._expected is None:
+            return True
+        return self._held.memory_left < self._expected + MAX_THREADS * SCRATCH_PAGES
 
     def _read_by_force(self, task: native.Task, rows: Array, files: Files) -> None:
         start, count = int(rows["name"][task.done]), task.count

@@ -36,6 +36,7 @@ _CHUNK = 256  # pages that are given back together
 class Limits(NamedTuple):
     memory: int = 2**62  # in all
     disk: int = 2**62  # more than the file has already
+    spares_pause: bool = True  # at a price in memory and CPU, which is in vain if jobs have every core
 
 
 class Holding:

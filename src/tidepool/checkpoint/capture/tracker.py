@@ -206,9 +206,8 @@ class Capture(ExitStack):
         with self._step():
             self.enter_context(tracker.held.filling(limits))
             formers = latest.imprint if latest else None
-            self._readers = Readers(
-                tracker.held, tracker.key, formers, hold, tracker.outlook.changed_pages, self._early
-            )
+            expected = tracker.outlook.changed_pages if limits.spares_pause else None
+            self._readers = Readers(tracker.held, tracker.key, formers, hold, expected, self._early)
             self.callback(self._readers.stop)
             self.callback(tracker.mappings.turn)
             self._scan = Scan(self._readers, latest.formers if latest else None, tracker.mappings)

@@ -108,6 +108,11 @@ class HostCore:
         return max(0 if self._not_lending else spare, SMALL_DRAFTS_BYTES)
 
     @property
+    def is_crowded(self) -> bool:
+        """Whether jobs have every core of the machine."""
+        return 0 < self.offer.machine_cores <= self.offer.total.cores - self._capacity.room().free.cores
+
+    @property
     def instances(self) -> int:
         return len(self._capacity.instances)
 
