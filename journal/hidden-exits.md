@@ -1,0 +1,38 @@
+# An exit with 85 that the command hides
+
+## The problem
+
+`./simulate | tee log` ends with `tee`'s code. If `simulate` exits with 85 on its own timer, the job succeeded with its work half done. An exit that the pool had
+asked for [already went back](checkpoint-signal.md). Only a parent learns an exit code, and the tracer that saw them all [cost too much](outside-signals.md).
+
+## Seeing it
+
+| Option | Found |
+|---|---|
+| A pidfd for each process, and its exit information | It needs Linux 6.15, and a brief process is gone before anyone has opened one. Not built. |
+| Process accounting, or the kernel's process connector | The first needs root. So does the second before Linux 6.6. Not built. |
+| A preloaded `_exit`, or `pipefail` set for every shell | The first misses Go and static programs. The second breaks `yes \| head`, and misses every other wrapper. Not built. |
+| **A seccomp filter that hands over only `exit` and `exit_group` with 85** | Exact. The kernel caches its verdict on every other call. A guest's process 1 runs the same code. |
+
+A signal can call a handover off. If its handler lacks `SA_RESTART`, the exit then returns, and glibc crashes on purpose. A listener that blocks in its
+`ioctl` still hears that something was called off, where one that polls does not. So that counts as an exit with 85, and a crash right after it is read as one.
+A test has a timer of 20 kHz. With `restart_files` the listener must poll, so such a crash is still a crash there, and is missed if the command hides that too.
+
+## What to do about it
+
+| Option | Right for | Wrong for |
+|---|---|---|
+| Start the command again | `prog \| tee` | `prog; echo done` prints twice. A tool whose 85 means something else loops for ever. |
+| End the command at that exit | Both of the first | A wrapper that tidies up and passes the code on, and that tool again |
+| **Let it run on, save nothing, and fail it if it ends with 0** | All: no wrong answer and no loop | Nothing, but such a tool needs `TIDEPOOL_OWN_85=1` |
+
+Safe points are declined meanwhile, since a restore would forget the doubt. A script that starts the program again itself is believed: process 1 looks for a
+new process with the same arguments, environment and directory. It can miss a very brief one, and the job then fails, which is the safe side.
+
+One case is left. If the command itself exits with 85, it is taken to have passed on every such exit before. `a | tee log; b`, where both save by 85, looks just like
+a loop over cases that remembers the code, which is right.
+
+## Logs that the restart would empty
+
+The same hold shows where the job's output goes. If a file behind `>` or `2>` has something in it, an exit with 85 that the pool asked for is no safe point, and the job goes back.
+One that was not asked for still restarts, as it would under HTCondor. At other safe points `2>file` is now declined as `>file` was.
