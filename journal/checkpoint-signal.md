@@ -39,7 +39,7 @@ that saves and exits with 0 does the same. So the same rule holds, with the same
 
 | Option | Verdict |
 |---|---|
-| Find the hidden 85 | Only a parent learns an exit code, short of tracing, and it does nothing for exit 0. |
+| Find the hidden 85 | Only a parent learns an exit code, short of tracing, and it does nothing for exit 0. A [filter](hidden-exits.md) now finds it, for exits that nobody asked for. |
 | Doubt every end while a checkpoint is due | A job with no safe points is due all along, so it would run twice. |
 | The access time of the link that times a save | It is stamped by looks that find nothing too, so a look just before the request counts, and the meter resets it. It misses `/run/tidepool/due`. |
 | Make the file itself a link, through a second link that only a successful look follows | Chosen. The kernel stamps it before the job has its answer, so there is no race, and a job that never looks pays nothing. |

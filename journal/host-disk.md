@@ -38,8 +38,17 @@ Another process filled an ext4 loop device and freed it, 20 times each, on a 32-
 It looks again before 100 GB/s could fill the disk, which no writing reaches, and at least every 2 s. A bound of 50 ms cost nine times the CPU and
 still missed the short ones.
 
-**So a gap is left:** another program that takes the whole disk with `fallocate` and frees it between two looks, while the job writes. Sampling
-cannot close it. Nor does `statvfs` show a user quota, so the agent's user must have none.
+Sampling cannot see a disk that `fallocate` takes and frees between two looks, and `statvfs` does not show a user's quota. Each case needed its own answer.
+
+| Case | Answer | Tried |
+|---|---|---|
+| A user's or group's quota | `quotactl` needs no privilege for one's own, so its room is read along with the disk's | A real ext4 quota, in `drills.desktop shared` |
+| A job's own `fallocate`, which may also starve its neighbours | The [seccomp filter](hidden-exits.md) hands over those of 64 MB or more. One that cannot fit ends the instance before it is made. | On tmpfs and ext4 |
+| Anyone's, on XFS | XFS counts the blocks that it has ever allocated. More than was free at the last look means that it may have been full. | On a loop device, with no look during the fill |
+| Another user's, on ext4 | ext4 has no such counter. But the service gives its group the reserved blocks, which that user cannot take. | In the same drill |
+
+**A gap is left:** root's `fallocate` on ext4, anyone's there without the service or without reserved blocks, and anyone's on btrfs. NFS, ZFS and btrfs have quotas that `quotactl` does not show.
+Only a file system of the pool's own would close it all, and that takes the whole lent disk from the owner for good.
 
 ## Hosts that share a disk
 

@@ -91,4 +91,11 @@ nothing of the job: the last thing there, the names of its `data`, goes to bubbl
 |---|---|
 | `ProtectProc` in the unit | It hides other processes from the service, not the service from others. |
 | Blanking the arguments after each exec, by a tracer or a preloaded library | A poller sees them first. It needs the tracer back, or misses static programs, and it breaks the job's own `pgrep -f` and our test for filters. Not built. |
-| `hidepid`, set by `host join --service` | It works: a test runs and pauses a job under it as an ordinary user, and another user sees nothing. But it changes `/proc` for every service of the owner's desktop, and no desktop session has been tried with it. So `doctor` offers it. |
+| **`hidepid`, set by `host join --service`** (chosen) | It changes `/proc` for the whole machine, which no narrower way avoids: the kernel has no check on one process's `cmdline`. |
+
+Of the narrower ways, the first two fell on paper, as did a root helper that mounts over each `/proc/PID`, which comes too late for a poller.
+
+`hidepid` alone was not enough: `systemctl status` gets every command line from systemd itself, for any user. So a D-Bus rule denies those three calls to all but root.
+The usual `gid=` would have taken the full view from root's own daemons, such as logind, which lack the capability to trace. So the group stays root's, and the few daemons that are not
+root's get a `/proc` of their own, as the agent does. `python -m drills.desktop shared` passed on an emulated Debian 13: another user saw nothing in six ways in which root saw the argument,
+GNOME's login screen and a user's systemd started, polkit knew the active session, and leaving undid it. Debian 12, a full desktop session and the other daemons were not tried.

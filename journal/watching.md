@@ -16,3 +16,28 @@ rest, since its host also beats once a second instead of once in four, and start
 A long gap has a catch. Without a cgroup, a job far over its limit could exhaust the host between two looks. That counts as a loss, so it would be restored and do it
 again for ever. The gap is therefore never longer than the job would need to fill the host's free memory, at 2 GB a second for each core, nor shorter than the old 0.25 s.
 Nothing that is believed waits for a look: the checks of the host are made again at each capture and at the end.
+
+## The second round
+
+Timing each task and thread of an agent with one sleeping job showed that the job's own looks were now the small part. In ms of CPU a second, at loads of 40 to 60:
+
+| Part | Before | Change |
+|---|--:|---|
+| Collecting garbage, 5 ms every 10 s | 0.62 | Only once the agent's memory has moved, or after a minute. Going by CPU used failed: heartbeats alone passed the threshold. |
+| Sampling the disk, twice a second with 55 GB free | 0.60 | A bare `statvfs` while the free space is steady. The rate is the same. |
+| Measuring the disk for the offer | 0.10 | It was once a second on a disk with less free than is lent. Now it backs off to 4 s there, and to 10 s elsewhere. |
+| Counting writes | 0.13 | Every 30 s, if there is no limit |
+| The job's limits | 0.17 | Without cgroups a small host looked every 2 s. Such a look now reads one line, unless memory has been taken. |
+| The heartbeat and its answer, without the event loop's share | 0.52 | None. A host with a job beats four times as often. |
+
+| `python -m drills.bench.watching --seconds 60` | No jobs | One job | More for it | More for each of 20 |
+|---|--:|--:|--:|--:|
+| Before | 0.091% | 0.298% | 0.207% | 0.051% |
+| With the trigger by CPU | 0.073% | 0.254% | 0.181% | 0.042% |
+| Now | 0.041% | 0.155% | 0.114% | 0.032% |
+
+One run each. So a lone job still misses 0.1%, and half of what it costs is the heartbeat. Process 1 and the job's four threads in the agent do not wake at all.
+An agent with 60 jobs that each print and offer every second, and are saved every minute, took 10% of a core.
+
+A desktop also watches for its owner, and ran `loginctl` twice a second. It now does so only while a person has a session, or when the sessions have changed. That was not
+timed on a real desktop, and a locked screen still pays it.

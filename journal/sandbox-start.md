@@ -1,0 +1,31 @@
+# The CPU of a job that does nothing
+
+`python -m drills.bench.empty_jobs` gave 172 ms a job, against an aim of 80: broker 24, controller 7, agent 59, and the programs that the agent starts 82. A restart
+after exit 85 pays for those programs too. All figures are from a shared 32-core VM at loads of 50 to 110, as root, so only their ratios mean much.
+
+| Found | Change | Gain, from the profiles |
+|---|---|--:|
+| Process 1 compiled its own source at every start, and imported `enum` for `signal` | The sandbox's Python compiles it once for each agent, and it comes by a descriptor | 23 ms |
+| Some 55 files and folders were made on the disk, and removed | bubblewrap makes the small ones in its own memory. About 20 are left. | 16 ms |
+| An agent that is root ran five programs to make two mounts and drop root | A thread makes the namespace, and `nsenter` enters it | 7 ms |
+| bubblewrap reads the mount table again for each of 28 mounts | Links where the host has links, and plain files in `/etc` and `/sys` | 2 ms |
+
+The changes were not timed one by one. Together they took the sandbox from 110 to 118 ms of CPU to 72, and its start to exit from 142 ms to 103 (`drills.bench.sandbox`).
+With the vault's changes, and in turn with the old code, a job took 200, 147 and 125 ms against 198, 174 and 208. The first new run had 90 ms more in the agent's children, which no later
+one had, and whose cause was not found. Four more gave 99 to 126.
+
+## The floor, and what was not built
+
+At the same load, a minimal bubblewrap around `true` took 21 ms and a Python with `ctypes` 19, so 40 of the 56 to 68 ms that those programs now take.
+
+| Design | Would gain | Why not |
+|---|--:|---|
+| Process 1 in C | About 20 ms | It is the witness of rule 12 and the server of restart files. A second language there is a poor trade for jobs that run for hours. |
+| Start the next sandbox during the capture after exit 85 | No CPU; up to 0.1 s of waiting | See below. |
+| Keep one sandbox for many jobs | 40 ms | Jobs of different users would share namespaces. |
+
+## Exit 85
+
+From due to running again, a program with 32 MiB and no cost of its own took 0.22 s by exit 85, and 0.07 s when it wrote the same file and offered. With a mapped file it took 0.019 s.
+So the pool adds about 0.17 s to a program that needs 1.3 s to save and 5 s to start. The loss goes with the root of the cost, so that is 0.02 points of its 1.7%, and 0.01 for a program that offers.
+Whatever those programs lose beyond their floor is not lost between due and running again.
