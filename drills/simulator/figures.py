@@ -71,7 +71,8 @@ def figures(accounts: Accounts, scenario: Scenario, *, drained: bool) -> dict[st
     finished = [
         (job.task.length / HOUR, share)
         for job, share in zip(jobs, shares, strict=True)
-        if drained or (job.finished_at and job.is_whole)
+        # A slice begins with the rests of jobs, some of them minutes long, and a backlog starts those late.
+        if drained or (job.finished_at and job.is_whole and job.task.length >= min(job.batch.kind.length))
     ]
     job_seconds = sum(hour.job_seconds for hour in accounts.hours)
     window = accounts.hours[: ceil(accounts.seconds / HOUR)] if drained else accounts.hours

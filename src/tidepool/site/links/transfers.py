@@ -28,6 +28,7 @@ class Shipping(NamedTuple):
     since: float  # from when its age is counted
     priority: Priority
     in_memory: bool = False  # the target keeps it as a draft
+    most_rate: float = inf
 
 
 @dataclass(slots=True, eq=False)
@@ -35,6 +36,7 @@ class Leg:
     id: str
     source: Host
     is_relay: bool
+    most_rate: float
     flow: Flow = field(init=False)
     started_at: float = inf
     ordered_at: float = inf  # when both ends were last told
@@ -123,7 +125,7 @@ class Transfers:
         chosen = self._choose(job, shipping, sources, target)
         for source in chosen:
             is_relay = not source.can_send(job.id, shipping.checkpoint)
-            leg = Leg(f"{self._id_prefix}-{next(self._numbers)}", source, is_relay)
+            leg = Leg(f"{self._id_prefix}-{next(self._numbers)}", source, is_relay, shipping.most_rate)
             granted = partial(self._granted, shipment, leg)
             leg.flow = flow = Flow(path(source, target), size, shipping.priority, since, granted)
             flow.bypasses_vault, flow.owed, flow.ceiling = True, size // len(chosen), self._ceiling(job, leg)
@@ -231,7 +233,7 @@ class Transfers:
     def _ceiling(self, job: Job, leg: Leg) -> float:
         """A relay can go no faster than its feed."""
         feed = self.of(job).get(leg.source) if leg.is_relay else None
-        return min([float(feed.rate) if feed else inf, *map(float, leg.allowed.values())])
+        return min([leg.most_rate, float(feed.rate) if feed else inf, *map(float, leg.allowed.values())])
 
     def _granted(self, shipment: Shipment, leg: Leg) -> None:
         state, is_start = self._state, leg.started_at == inf

@@ -55,7 +55,7 @@ class Replicas:
     def refresh(self, job: Job) -> None:
         """For a running job with no save under way."""
         if job in self.current and (replica := self._base_of(job)):
-            self._send(job, replica, min(job.size, job.pace.delta_size or job.size), Priority.SAVE)
+            self._send(job, replica, min(job.size, job.pace.delta_size or job.size))
 
     def puts_off_saves(self, job: Job) -> bool:
         """A first copy that the next save outlived would have been sent in vain."""
@@ -83,13 +83,13 @@ class Replicas:
         left = min(left, sum(room.values()))
         bases = {job: self._base_of(job) for job in state.jobs.values() if self._is_saved_at_home(job)}
         costs = {
-            job: ((job.pace.delta_size or job.size) + whole / REFRESHES_A_SECOND) / job.pace.interval
-            for job in bases
+            job: job.pace.growth.rate(job.pace.interval) or job.size / job.pace.interval for job in bases
         }
+        refreshes = 0.0
         self.current, self._unseeded = {}, {}
         for job in sorted(bases, key=lambda job: costs[job] * (INCUMBENT if bases[job] else 1)):
             base, cost = bases[job], costs[job]
-            if cost > left - least:
+            if cost > left - least or refreshes + 1 / job.pace.interval > REFRESHES_A_SECOND:
                 continue
             if base is None:
                 self._unseeded[job] = None
@@ -97,6 +97,7 @@ class Replicas:
                 self.current[job] = None
                 room[campus] -= cost
                 left -= cost
+                refreshes += 1 / job.pace.interval
         self._seed_rate = max(left, least)
 
     def _seed(self) -> bool:
@@ -110,21 +111,22 @@ class Replicas:
             if not able:
                 continue
             del self._unseeded[job]
-            host = self._placement.replica(job, state.random.choices(able, [self._room[c] for c in able])[0])
-            if host:
-                self._send(job, host, job.size, Priority.SPARE)
+            (campus,) = state.random.choices(able, [self._room[each] for each in able])
+            if host := self._placement.replica(job, campus):
+                self._send(job, host, job.size, self._rate_to(campus))
                 self._seeding[job] = (host, seconds := job.size / self._seed_rate)
                 self._seed_at = max(self._seed_at, now - PLAN_SECONDS) + seconds
             return True
         return False
 
-    def _send(self, job: Job, host: Host, size: int, priority: Priority) -> None:
+    def _send(self, job: Job, host: Host, size: int, rate: float = inf) -> None:
+        """Ahead of saves. It takes little of a lab's link, and behind them it would come too late."""
         state, saved = self._state, job.record.saved
         assert saved is not None
         job.save.replica = host
         state.watch(job, host)
         if not (host.has_copy(job.id, saved.checkpoint) or host in self._transfers.of(job)):
-            shipping = Shipping(saved.checkpoint, size, state.clock.now, priority)
+            shipping = Shipping(saved.checkpoint, size, state.clock.now, Priority.FIRST_SAVE, most_rate=rate)
             self._transfers.ship(job, shipping, state.holders(job, saved.checkpoint), host)
 
     def _base_of(self, job: Job) -> Host | None:
