@@ -94,11 +94,8 @@ class Readers:
         known = (address(formers.prints), address(formers.spans)) if formers else (None, None)
         # It never moves, and only the part that is used takes memory.
         room = mmap.mmap(-1, _MOST_PRINTS * 16, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | MAP_NORESERVE)
-        self._prints, self._print_count, self._counting = (
-            np.frombuffer(room, np.uint64).reshape(-1, 2),
-            0,
-            threading.Lock(),
-        )
+        self._prints = np.frombuffer(room, np.uint64).reshape(-1, 2)
+        self._print_count, self._counting = 0, threading.Lock()
         self._pass = native.Pass(address(key.bytes), *known, ctypes.addressof(held.pool), hold)
         if early:
             self._pass.early_prints, self._pass.early_slots = address(early.prints), address(early.slots)
@@ -170,7 +167,7 @@ class Readers:
         if files.mapping:
             task.mapped, task.mapped_blocks = files.mapping.address, files.mapping.blocks
             blocks.rows["mapping"] = files.mapping.number
-        if is_tight := self._pass.hold == native.HOLD_CHANGED and self._is_tight():
+        if is_tight := self._pass.hold != native.HOLD_NONE and self._is_tight():
             if not hasattr(self._own, "scratch"):
                 self._own.scratch = self._held.scratch(next(self._numbers))
             task.scratch = self._own.scratch

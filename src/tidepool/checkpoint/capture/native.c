@@ -248,7 +248,7 @@ typedef struct {
     int64_t file;       /* if not -1, the rows' one file, already open */
     const char *mapped; /* if not null, the first `mapped_blocks` of the rows' one file */
     uint64_t mapped_blocks;
-    uint64_t scratch;   /* if not 0, the next slot for naming a block, of which only changed pages are held */
+    uint64_t scratch;   /* if not 0, memory is short: the next slot for a block that must be named in the pause */
     Row *rows;
     Print *prints;
     uint32_t (*slots)[PAGES];
@@ -257,7 +257,8 @@ typedef struct {
 
 static int hold(const Pass *pass, Task *task, const char *block, Row *row, const Print *prints, uint32_t *slots) {
     Pool *pool = pass->pool;
-    unsigned kept = task->scratch || pass->hold == HOLD_PAGES ? row->present & row->changed : row->present;
+    int whole = pass->hold == HOLD_ALL || (pass->hold == HOLD_CHANGED && !task->scratch);
+    unsigned kept = whole ? row->present : row->present & row->changed;
     unsigned early = 0;
     if (pass->early_slots && row->former >= 0) {
         const Print *copied = pass->early_prints + pass->former_spans[row->former].first;
