@@ -37,7 +37,9 @@ _IF_85 = step(LOAD, ARGUMENTS) + step(AND, 0xFF) + step(IF_EQUAL, RESTART_CODE, 
 class _LeftOff:
     """A process that exited with 85, and those of its ancestors that passed the code on."""
 
-    def __init__(self, pid: str) -> None:
+    def __init__(self, pid: str, were_there: "set[str]") -> None:
+        self.were_there = were_there
+        self.is_overtaken = False  # a program that began after it has exited with 85 too
         self.name = _read(pid, "comm").decode(errors="replace").strip()
         self.ancestors = set()
         while pid := _status(pid, b"PPid"):
@@ -87,7 +89,12 @@ class Exits:
                 self._tell(self.objection())
 
     def meant(self, code: int) -> int:
-        """The command's exit code, had no signal cut in while an exit was being handed over."""
+        """The command's exit code, had no signal cut in while an exit was being handed over.
+
+        A later stage's 85 does not pass an earlier one's on, so the command has then hidden that, as by 0.
+        """
+        if code == RESTART_CODE and any(each.is_overtaken for each in self._left_off):
+            return 0
         return RESTART_CODE if self._called_off and code in CRASHES else code
 
     def emptied_log(self) -> str:
@@ -103,14 +110,20 @@ class Exits:
     def _add(self, pid: str) -> None:
         process, run, pids = _status(pid, b"Tgid"), _run_of(pid), _pids()
         with self._lock:
+            self._note_start(process, run)
             if not (passed_on := [each for each in self._left_off if process in each.ancestors]):
-                self._left_off += (passed_on := [_LeftOff(pid)])
+                for each in self._left_off if run else ():
+                    each.is_overtaken |= process not in each.were_there
+                self._left_off += (passed_on := [_LeftOff(pid, pids)])
             for each in passed_on if run else ():
                 each.runs[run] = pids
             self._at = time.monotonic()
             self._tell(self.objection())
             if run and not self._is_awaiting and _has_begun(self._await_new_starts):
                 self._is_awaiting = True
+
+    def _note_start(self, pid: str, run: "Run") -> None:
+        self._left_off = [each for each in self._left_off if pid in each.runs.get(run, {pid})]
 
     def _await_new_starts(self) -> None:
         """A start that is too brief to be seen leaves the job in doubt, which is the safe side."""
@@ -121,8 +134,7 @@ class Exits:
             with self._lock:
                 before = self.objection()
                 for pid in _pids():
-                    run = _run_of(pid)
-                    self._left_off = [e for e in self._left_off if pid in e.runs.get(run, {pid})]
+                    self._note_start(pid, _run_of(pid))
                 if self.objection() != before:
                     self._tell(self.objection())
                 if not self._left_off:

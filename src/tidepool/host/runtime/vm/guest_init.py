@@ -162,9 +162,8 @@ def run_job(
     subprocess.run(["/bin/sh", "-c", "kill -KILL -1 2>/dev/null"], user=JOB_USER, check=False)
     if code is None or ran_out_of_memory():
         return ["out_of_memory"]
-    return (
-        ["left_off", exits.objection()] if code == 0 and exits.objection() else ["exited", exits.meant(code)]
-    )
+    code = exits.meant(code)
+    return ["left_off", exits.objection()] if code == 0 and exits.objection() else ["exited", code]
 
 
 def watch_exits() -> Any:
