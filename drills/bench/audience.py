@@ -4,6 +4,7 @@ import math
 import os
 import random
 import tempfile
+import threading
 import time
 from collections import defaultdict
 from collections.abc import Callable, Sequence
@@ -63,22 +64,25 @@ def attend(part: Part) -> Waits:
     return dict(user.waits)
 
 
-def follow(client_file: Path, jobs: Sequence[JobId], start: float, seconds: float) -> Waits:
-    """Each as a `logs -f` of its own, all beginning within a second."""
+def follow(client_file: Path, jobs: Sequence[JobId], since: float, ramp: float, until: float) -> Waits:
+    """Each as a `logs -f` of its own. They begin at random over `ramp` seconds."""
+    firsts: list[float] = []
+    checks: list[bool] = []
 
-    def one(job: JobId) -> float:
+    def one(job: JobId) -> None:
         with Client(client_file) as client:
-            _sleep_until(began := start + random.random())
-            length = len(part := client.output(job, Stream.STDOUT, 0).data)
-            first = time.time() - began
-            while (left := round(start + seconds - time.time(), 3)) > 0:
-                require(part == output_of(job, len(part), length - len(part)), f"{job}'s output is right")
-                part = client.output(job, Stream.STDOUT, length, wait=min(left, FOLLOW_SECONDS)).data
-                length += len(part)
-        return first
+            _sleep_until(began := since + random.uniform(0, ramp))
+            length = 0
+            for data in client.logs(job, follow=True):
+                firsts.extend([] if length else [time.time() - began])
+                checks.append(data == output_of(job, len(data), length))
+                length += len(data)
 
-    with ThreadPoolExecutor(len(jobs)) as threads:
-        return {"a follower's first answer": list(threads.map(one, jobs))}
+    for job in jobs:
+        threading.Thread(target=one, args=(job,), daemon=True).start()
+    _sleep_until(until)
+    require(all(checks), "the followers' output is right")
+    return {"a follower's first answer": firsts + [math.inf] * (len(jobs) - len(firsts))}
 
 
 class _User:

@@ -2,7 +2,7 @@
 
 Each enrols for itself, and has the product's own core, heartbeats and TLS connection. Only the work is
 imitated: a job prints nothing and never ends, unless it is BRIEF or BROKEN, and a transfer is a wait at the
-granted rate at both ends. It also runs on 0.3.0, for `drills.bench.against`.
+granted rate. It also runs on 0.3.0, for `drills.bench.against`.
 """
 
 import asyncio
@@ -52,6 +52,7 @@ from tidepool.node.tokens import JoinToken
 
 STATE_BYTES, DELTA_BYTES = 32 << 20, 2 << 20
 PAUSE_SECONDS, SEAL_SECONDS, PREPARE_SECONDS, STEP_SECONDS = 0.015, 0.05, 0.15, 0.1
+TARGET_RATE = 100 << 20  # at least
 STREAMS = hasattr(effects, "PersistCopy")  # 0.3.0 keeps nothing in memory
 RARE_LABEL = "rare"
 BRIEF = ("brief",)  # the command of a job that succeeds at once
@@ -173,7 +174,9 @@ class ImitatedHost:
             case effects.SendCopy(order) | effects.ReceiveCopy(order):
                 has_base = isinstance(effect, effects.SendCopy) or self._has_copy_of(order.job)
                 size = DELTA_BYTES if has_base and order.checkpoint.number > 1 else STATE_BYTES
-                self._move(order, size, size, order.rate)
+                # Only the source is told of a new rate, and the target cannot see its bytes arrive.
+                rate = order.rate if isinstance(effect, effects.SendCopy) else max(order.rate, TARGET_RATE)
+                self._move(order, size, size, rate)
             case effects.SetRate() if moving := self._transfers.get(effect.id):
                 moving.timer.cancel()
                 left = max(0.0, moving.ends_at - time.monotonic()) * moving.rate

@@ -44,7 +44,7 @@ from drills.bench.gauges import (
 from drills.bench.imitation import LabOrder, enrol
 from drills.bench.trials import parse_trials, parser_of
 from tidepool.broker.ledger.etcd import record_pages
-from tidepool.broker.ledger.gateway import Gateway, get, open_gateway
+from tidepool.broker.ledger.gateway import Gateway, get, open_gateway, put
 from tidepool.broker.replication.process import client_endpoint
 from tidepool.local.pool import LocalPool
 from tidepool.model import site_messages as site
@@ -83,6 +83,7 @@ SPEC = JobSpec(("simulate", "--steps", "1000000", "--config", "run.toml"))
 SINGLES_SHARE = 0.1  # of a month's jobs; the rest are in arrays
 ARRAY_JOBS = 200
 SETTLE_SECONDS = 150.0  # etcd keeps old revisions for up to two minutes
+LOG_ENTRIES = 16_000
 READ_BACK = 500
 
 
@@ -253,7 +254,7 @@ class Bench:
                 client.submit(msgspec.structs.replace(SPEC, array=ARRAY_JOBS))
             submit_singly(client, SPEC, third - arrays * ARRAY_JOBS)
             wait_until("the jobs", self._has_finished(goal), every=1, seconds=3000)
-            time.sleep(self._options.settle)
+            self._age()
             self._show_sizes(f"After {finished:,} jobs")
         leader, sample = leader_of(self._pool).name, random.sample(sorted(controller.results), READ_BACK)
         self._pool.kill(leader)
@@ -264,6 +265,17 @@ class Bench:
         require(client.me().jobs == {JobState.SUCCEEDED: len(controller.results)}, "every job is counted")
         self._pool.start(leader)
         wait_for_brokers(self._pool)
+
+    def _age(self) -> None:
+        """Days of small writes would pass. Without them, etcd's log would hold the rush's large ones."""
+        until = time.monotonic() + self._options.settle
+        uvloop.run(self._write_nothing())
+        time.sleep(max(0.0, until - time.monotonic()))
+
+    async def _write_nothing(self) -> None:
+        async with self._etcd() as gateway:
+            for _ in range(LOG_ENTRIES // 50):
+                await asyncio.gather(*(gateway.transact([], [put(b"seal", b"")]) for _ in range(50)))
 
     def _has_finished(self, count: int) -> Callable[[], bool]:
         return lambda: self._client.me().jobs.get(JobState.SUCCEEDED) == count

@@ -44,6 +44,7 @@ from tidepool.model.views import Role
 
 HOSTS_A_JOB = 1.25
 USER_PROCESSES = 4
+FOLLOWER_PROCESSES = 10
 LEAD_SECONDS = 4.0  # for the users' processes to start, and the hosts to see the signal
 WARM_UP_SECONDS = 300.0
 SETTLE_SECONDS = 10.0
@@ -75,6 +76,8 @@ class Bench:
 
     def measure(self) -> None:
         options, start = self._options, time.time() + LEAD_SECONDS
+        following_from = start
+        start += 2 * options.ramp * bool(options.followers)
         ends = [(start + moment, job) for moment, job in self._ends]
         polls, client_file = options.polls / USER_PROCESSES, self._pool.client_file
         successor = replace(self._spec, array=options.array if options.array > 1 else None)
@@ -84,17 +87,25 @@ class Bench:
         ]
         terms, waits = self._terms(), defaultdict[str, list[float]](list)
         followed = self._jobs[len(ends) :][: options.followers]
-        with ProcessPoolExecutor(2 * USER_PROCESSES, multiprocessing.get_context("spawn")) as processes:
+        shares = filter(None, (followed[index::FOLLOWER_PROCESSES] for index in range(FOLLOWER_PROCESSES)))
+        times, spawn = (
+            (following_from, options.ramp, start + options.seconds),
+            multiprocessing.get_context("spawn"),
+        )
+        with (
+            ProcessPoolExecutor(USER_PROCESSES, spawn) as processes,
+            spawn.Pool(FOLLOWER_PROCESSES if followed else 1) as followers,
+        ):
             following = [
-                processes.submit(audience.follow, client_file, share, start, options.seconds)
-                for index in range(USER_PROCESSES)
-                if (share := followed[index::USER_PROCESSES])
+                followers.apply_async(audience.follow, (client_file, each, *times)) for each in shares
             ]
             answers = processes.map(audience.attend, parts)
             durable.write_file(self._pool.path / SIGNAL_FILE, str(start).encode())
             time.sleep(max(0.0, start - time.time()))
             self._show_servers(options.seconds)
-            for answer in (*answers, *(each.result() for each in following)):
+            firsts = [each.get() for each in following]
+            followers.terminate()  # they would follow for ever
+            for answer in (*answers, *firsts):
                 for name, seconds in answer.items():
                     waits[name] += seconds
         gave_up = len(waits.pop(audience.GAVE_UP, []))
@@ -174,6 +185,7 @@ def main() -> None:
     parser.add_argument("--ends", type=float, default=40, help="a second")
     parser.add_argument("--polls", type=float, default=200, help="a second")
     parser.add_argument("--followers", type=int, default=0, help="of the output of jobs that do not end")
+    parser.add_argument("--ramp", type=float, default=20, help="seconds over which those begin")
     parser.add_argument("--array", type=int, default=20, help="new jobs that share one upload of inputs")
     parser.add_argument("--pause", type=float, default=0, help="seconds")
     parser.add_argument("--segments", type=int, default=65, help="of output, behind each job that ends")
