@@ -3,6 +3,7 @@
 import http.client
 import json
 import re
+import socket
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
@@ -139,6 +140,20 @@ def test_a_long_poll_answers_with_the_change(ada):
         ada.cancel(job)
         assert status.result()[1]["state"] == "cancelled"
         assert output.result()[1] == {"data": "", "length": 0, "final": True}
+
+
+def test_a_poll_that_may_linger_gives_signs_of_life_until_its_answer(ada):
+    job, context = ada.submit(SPEC), visitor_context(ada.config.ca)
+    context.check_hostname = False
+    head = f"Host: broker\r\nAuthorization: Bearer {ada.config.token}\r\n{routes.LINGER_HEADER}: 30\r\n\r\n"
+    with context.wrap_socket(socket.create_connection(split_address(ada.config.brokers[0]), 60)) as line:
+        line.sendall(f"GET /v1/jobs/{job}?wait=0.01 HTTP/1.1\r\n{head}".encode())
+        assert line.recv(4096) == b"HTTP/1.1 100 Continue\r\n\r\n"
+        ada.cancel(job)
+        with closing(answer := http.client.HTTPResponse(line)):
+            answer.begin()
+            assert json.loads(answer.read())["state"] == "cancelled"
+    assert refusal(ada, "GET", f"/v1/jobs/{job}", None, {routes.LINGER_HEADER: "nan"}) == (400, "invalid")
 
 
 @pytest.mark.parametrize(

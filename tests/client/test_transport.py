@@ -89,10 +89,11 @@ def client_of(folder):
 def test_a_client_moves_to_the_leader_that_a_follower_names(broker, client_of, monkeypatch):
     monkeypatch.setattr(transport, "HEDGE_SECONDS", 60)
     leader = broker(SUBMITTED, SUBMITTED)
-    follower = broker((*SUBMITTED, 1), (*SUBMITTED, leader.server_port))  # the first is not in its file
-    client = client_of(follower, leader)
-    assert [client.submit(SPEC) for _ in range(4)] == ["7"] * 4
-    assert (len(follower.seen), len(leader.seen)) == (2, 2)
+    named, stranger = (*SUBMITTED, leader.server_port), (*SUBMITTED, 1)  # which is not in its file
+    follower = broker(*[named] * (transport.FORWARDS_A_HANDSHAKE - 1), stranger, named)
+    client, forwarded = client_of(follower, leader), len(follower.script)
+    assert {client.submit(SPEC) for _ in range(forwarded + 2)} == {"7"}
+    assert (len(follower.seen), len(leader.seen)) == (forwarded, 2)
 
 
 def test_a_lost_acknowledgement_is_repeated_elsewhere_with_the_same_key(broker, client_of):

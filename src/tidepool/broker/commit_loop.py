@@ -103,16 +103,20 @@ class CommitLoop:
             raise
 
     async def call(self, use: Callable[[BrokerCore], T]) -> T:
+        result = await self.peek(use)
+        await self.committed()
+        return result
+
+    async def peek(self, use: Callable[[BrokerCore], T]) -> T:
+        """As `call`, but what it returns must not leave this process before `committed`."""
         if len(self._uncommitted) >= MAX_WAITING_CALLS:
             raise TidepoolError(Code.OVERLOADED, "The broker has too many requests waiting. Try again soon.")
         self._core.require_running()
         try:
-            result = self.apply(use)
+            return self.apply(use)
         except TidepoolError:
             await self.committed()  # a refusal is also a fact about the ledger
             raise
-        await self.committed()
-        return result
 
     @contextmanager
     def watching(self, job: JobId) -> Iterator[asyncio.Event]:

@@ -10,6 +10,7 @@ from aiohttp import web
 from tidepool.broker.api.requests import read_body
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address
+from tidepool.model.routes import LINGER_HEADER
 from tidepool.net.addresses import LEADER_HEADER
 from tidepool.net.identity import Role, tls_name
 
@@ -18,6 +19,7 @@ FORWARD_SECONDS = 45.0  # beyond the longest poll
 FORWARDS_AT_ONCE = 48  # each needs a connection, and a new one costs the leader a handshake
 _ONE_HOP_HEADERS = frozenset(
     {"connection", "content-length", "date", "expect", "host", "keep-alive", "server", "transfer-encoding"}
+    | {LINGER_HEADER.lower()}  # since the leader's signs of life would end here
 )
 
 

@@ -23,6 +23,7 @@ from tidepool.model.units import counted
 
 EXIT_TIMED_OUT = 124
 LIVE_SECONDS = 0.5
+REFRESH_SECONDS = 10.0  # of an array's counts
 NOT_COMMITTED = b"[not committed] "
 STUCK = (JobState.HELD, JobState.STRANDED)
 
@@ -71,7 +72,7 @@ def wait(job: str, timeout: float | None, as_json: bool) -> None:
     """
     said = ""
     try:
-        for view in connect().watch(job, timeout=timeout):
+        for view in connect().watch(job, timeout=timeout, refresh=REFRESH_SECONDS):
             trouble = _trouble(view)
             if trouble and trouble != said:
                 note(trouble)

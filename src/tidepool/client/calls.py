@@ -8,7 +8,7 @@ import msgspec
 from tidepool.client.transport import Transport
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.limits import check_job_id, check_name
-from tidepool.model.routes import MAX_BATCH, MAX_BODY_BYTES, A, BatchRequest, Q, Route
+from tidepool.model.routes import LINGER_HEADER, MAX_BATCH, MAX_BODY_BYTES, A, BatchRequest, Q, Route
 from tidepool.model.views import Request, SubmitRequest
 
 _HEADERS = {"Content-Type": "application/json"}
@@ -19,7 +19,13 @@ class Caller:
         self._transport = transport
 
     def __call__(
-        self, route: Route[Q, A], request: Q, subject: str = "", *, patience: float | None = None
+        self,
+        route: Route[Q, A],
+        request: Q,
+        subject: str = "",
+        *,
+        patience: float | None = None,
+        linger: int = 0,
     ) -> A:
         """`subject` is the job or the name in the route's path."""
         path, body = _path(route.path, subject), None
@@ -32,8 +38,9 @@ class Caller:
         if body and len(body) > MAX_BODY_BYTES:
             raise TidepoolError(Code.TOO_LARGE, f"A request may be at most {MAX_BODY_BYTES:,} bytes.")
         wait = getattr(request, "wait", 0.0)
+        headers = _HEADERS | {LINGER_HEADER: str(linger)} if linger else _HEADERS
         response = self._transport.request(
-            route.method, path, body, headers=_HEADERS, wait=wait, patience=patience
+            route.method, path, body, headers=headers, wait=wait, patience=patience
         )
         try:
             return msgspec.json.decode(response.body, type=route.answer)

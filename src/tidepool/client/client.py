@@ -194,16 +194,20 @@ class Client:
         """An array's jobs, in order. With `started`, only those that have had an instance."""
         return self._pages(routes.TASKS, array, TasksQuery(state, limit=page, started=started or None))
 
-    def watch(self, job: JobId, *, timeout: float | None = None) -> Iterator[JobView]:
-        """The status now, at each change of state and every few seconds, until the job is over.
+    def watch(
+        self, job: JobId, *, timeout: float | None = None, refresh: float = POLL_SECONDS
+    ) -> Iterator[JobView]:
+        """The status now, at each change of state and every `refresh` seconds (2 to 30), until it is over.
 
         Outlasts any outage, but raises `TimeoutError` after `timeout` seconds.
         """
         deadline = time.monotonic() + (FOREVER if timeout is None else timeout)
-        query = StatusQuery()
+        query, linger = StatusQuery(), 0
         while True:
             try:
-                view = self._call(routes.STATUS, query, job, patience=deadline - time.monotonic())
+                view = self._call(
+                    routes.STATUS, query, job, patience=deadline - time.monotonic(), linger=linger
+                )
             except TidepoolError as error:
                 if error.code is Code.UNAVAILABLE:
                     raise TimeoutError(error.message) from None
@@ -215,10 +219,11 @@ class Client:
             if left <= 0:
                 raise TimeoutError(f"{job} is still {view.state}.")
             query = StatusQuery(round(min(POLL_SECONDS, left), 3), view.state)
+            linger = int(min(refresh, left, routes.MAX_WAIT_SECONDS)) if refresh > POLL_SECONDS else 0
 
     def wait(self, job: JobId, *, timeout: float | None = None) -> JobView:
         """The status once the job, or every job of the array, is over. A held job is not over."""
-        return next(view for view in self.watch(job, timeout=timeout) if view.is_over)
+        return next(view for view in self.watch(job, timeout=timeout, refresh=FOREVER) if view.is_over)
 
     def logs(
         self,
@@ -231,7 +236,8 @@ class Client:
     ) -> Iterator[bytes]:
         """Committed output, each byte once. `follow` goes on to the job's end, through any outage."""
         while True:
-            part = self.output(job, stream, offset, wait=POLL_SECONDS if follow else 0, era=era)
+            query = OutputQuery(stream, offset, POLL_SECONDS if follow else 0)
+            part = self._output(job, query, era, linger=routes.MAX_WAIT_SECONDS if follow else 0)
             if part.data:
                 yield part.data
             offset, era = offset + len(part.data), part.era
@@ -245,9 +251,11 @@ class Client:
 
         Given the `era` of the part before, it refuses to go on from output that a restored ledger has lost.
         """
-        query = OutputQuery(stream, offset, wait)
-        part = self._call(routes.OUTPUT, query, job, patience=FOREVER if wait else None)
-        if offset and era not in (None, part.era):
+        return self._output(job, OutputQuery(stream, offset, wait), era)
+
+    def _output(self, job: JobId, query: OutputQuery, era: int | None, linger: int = 0) -> OutputPart:
+        part = self._call(routes.OUTPUT, query, job, patience=FOREVER if query.wait else None, linger=linger)
+        if query.offset and era not in (None, part.era):
             raise TidepoolError(
                 Code.CONFLICT,
                 f"The pool went back to an earlier state, so what was shown of {job}'s output may no longer "

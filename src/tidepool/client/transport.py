@@ -39,6 +39,8 @@ FIRST_DEADLINE_SECONDS = 2.0
 LAST_DEADLINE_SECONDS = 30.0
 DEADLINE_GROWTH = 1.5
 HEDGE_SECONDS = 0.1  # between one broker's handshake and the next one's
+FORWARDS_A_HANDSHAKE = 6  # cost the leader about the same, so a short command does not move to it
+MOVE_AGAIN_SECONDS = 20.0  # to the leader, after another broker has won that race
 LONGEST_PAUSE_SECONDS = 0.5
 QUIET_SECONDS = 3.0  # how long an outage lasts before it is worth a word
 MAX_ANSWER_BYTES = 256 << 20
@@ -104,6 +106,8 @@ class Transport:
         self._patience = patience
         self._on_outage = on_outage
         self._told = False  # of the present outage, which all threads share
+        self._move_at = time.monotonic() + random.uniform(0, MOVE_AGAIN_SECONDS)
+        self._forwarded = 0
         self._idle: deque[_Connection] = deque()
 
     def request(
@@ -178,7 +182,10 @@ class Transport:
             connection.close()
         else:
             self._idle.append(connection)
-        self._prefer(answer.headers.get(LEADER_HEADER))
+        if leader := answer.headers.get(LEADER_HEADER):
+            self._forwarded += FORWARDS_A_HANDSHAKE if wait >= 1 else 1
+            if self._forwarded >= FORWARDS_A_HANDSHAKE:
+                self._prefer(leader)
         if response.status < 400:
             self._told = False
             self._last_stamp.keep(answer.headers.get(STAMP_HEADER))
@@ -201,9 +208,10 @@ class Transport:
         except IndexError:
             return None
 
-    def _prefer(self, leader: Address | None) -> None:
-        """Only once, so that a leader out of this client's reach does not cost a handshake for each call."""
-        if leader in self._brokers[1:]:
+    def _prefer(self, leader: Address) -> None:
+        """Seldom, so that a leader out of this client's reach does not cost a handshake for each call."""
+        if leader in self._brokers[1:] or (leader in self._brokers and time.monotonic() > self._move_at):
+            self._move_at = time.monotonic() + random.uniform(0.5, 1.5) * MOVE_AGAIN_SECONDS
             self._brokers = sorted(self._brokers, key=lambda broker: broker != leader)
             self.close()
 

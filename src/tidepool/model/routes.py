@@ -41,6 +41,7 @@ MAX_WAIT_SECONDS = 30
 MAX_BATCH = 100
 STAMP_HEADER = "Tidepool-Stamp"  # given with a change, to be shown with the next one (rule 15)
 STAMP_FORM = r"([0-9]{1,18})/([0-9a-z-]{1,64})/([0-9a-f]{32})"
+LINGER_HEADER = "Tidepool-Linger"  # the seconds to which a `wait` may be drawn out, with signs of life
 ACT_AS_HEADER = "Tidepool-User"  # lets an administrator see and control that user's jobs
 
 Wait: TypeAlias = Annotated[float, Meta(ge=0, le=MAX_WAIT_SECONDS)]

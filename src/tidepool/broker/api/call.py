@@ -26,6 +26,7 @@ class Call:
     as_user: UserName | None
     subject: str  # the job or the name in the path
     stamp: Stamp | None  # that the client was given earlier
+    linger: float = 0.0  # to which a wait is drawn out
 
     async def run(self, use: Use[T]) -> T:
         return await self.leadership.call(lambda core: use(core, self._user(core)))
@@ -35,7 +36,7 @@ class Call:
         if not seconds:
             return await self.run(read)
         return await self.leadership.watch(
-            self.subject, lambda core: read(core, self._user(core)), done, seconds
+            self.subject, lambda core: read(core, self._user(core)), done, max(seconds, self.linger)
         )
 
     def _user(self, core: BrokerCore) -> UserName:

@@ -1,6 +1,9 @@
 """Turns the table of routes into aiohttp's."""
 
+import asyncio
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager, nullcontext
 from typing import Any
 
 from aiohttp import web
@@ -8,13 +11,34 @@ from aiohttp import web
 from tidepool.broker.api.call import Call
 from tidepool.broker.api.handlers import HANDLERS
 from tidepool.broker.api.openapi import describe_api
-from tidepool.broker.api.requests import acting_as, arguments_of, stamp_shown, subject_of
+from tidepool.broker.api.requests import acting_as, arguments_of, linger_of, stamp_shown, subject_of
 from tidepool.broker.api.throttle import Throttle
 from tidepool.broker.leadership import Leadership
 from tidepool.broker.vault.service import Vault
 from tidepool.model.routes import ROUTES, STAMP_HEADER, Route
 from tidepool.net.calls import Reach
 from tidepool.net.http import bearer_token, json_response
+
+SIGN_OF_LIFE_SECONDS = 2.0  # half of what a waiting client allows a silent broker
+
+
+@contextmanager
+def _signs_of_life(request: web.Request) -> Iterator[None]:
+    """A client must tell a paused broker from one with no news. This costs far less than its asking again."""
+    later = asyncio.get_running_loop().call_later
+    timer: asyncio.TimerHandle
+
+    def give_one() -> None:
+        nonlocal timer
+        if request.transport and not request.transport.is_closing():
+            request.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+            timer = later(SIGN_OF_LIFE_SECONDS, give_one)
+
+    timer = later(SIGN_OF_LIFE_SECONDS, give_one)
+    try:
+        yield
+    finally:
+        timer.cancel()
 
 
 def api_routes(leadership: Leadership, vault: Reach[Vault]) -> list[web.RouteDef]:
@@ -29,8 +53,10 @@ def api_routes(leadership: Leadership, vault: Reach[Vault]) -> list[web.RouteDef
             token = bearer_token(request)
             with throttle.admit(token, time.monotonic()):
                 who, subject, shown = acting_as(request), subject_of(request), stamp_shown(request)
-                call = Call(leadership, vault, token, route.admin, who, subject, shown)
-                response = json_response(await handler(call, await arguments_of(request, route)))
+                call = Call(leadership, vault, token, route.admin, who, subject, shown, linger_of(request))
+                arguments = await arguments_of(request, route)
+                with _signs_of_life(request) if call.linger else nullcontext():
+                    response = json_response(await handler(call, arguments))
             if route.method != "GET" and (stamp := leadership.stamp):
                 response.headers[STAMP_HEADER] = f"{stamp.sequence}/{stamp.term}/{stamp.mac}"
             return response

@@ -9,7 +9,17 @@ from aiohttp import web
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job import Stamp
 from tidepool.model.limits import check_job_id, check_name
-from tidepool.model.routes import ACT_AS_HEADER, MAX_BODY_BYTES, STAMP_FORM, STAMP_HEADER, A, Q, Route
+from tidepool.model.routes import (
+    ACT_AS_HEADER,
+    LINGER_HEADER,
+    MAX_BODY_BYTES,
+    MAX_WAIT_SECONDS,
+    STAMP_FORM,
+    STAMP_HEADER,
+    A,
+    Q,
+    Route,
+)
 
 BODY_SECONDS = 30.0
 
@@ -24,6 +34,13 @@ def acting_as(request: web.Request) -> str | None:
 def stamp_shown(request: web.Request) -> Stamp | None:
     parts = re.fullmatch(STAMP_FORM, request.headers.get(STAMP_HEADER, ""))
     return Stamp(int(parts[1]), parts[2], parts[3]) if parts else None
+
+
+def linger_of(request: web.Request) -> int:
+    given = request.headers.get(LINGER_HEADER, "0")
+    if not re.fullmatch("[0-9]{1,9}", given):
+        raise TidepoolError(Code.INVALID, f"{LINGER_HEADER} must be a whole number of seconds.")
+    return min(int(given), MAX_WAIT_SECONDS)
 
 
 def subject_of(request: web.Request) -> str:
