@@ -60,6 +60,13 @@ class GatedLedger:
         await asyncio.Event().wait()
 
 
+class NoVault:
+    read = None
+
+    def is_ready(self):
+        return False
+
+
 class NoNotes:
     def wants_recovery(self):
         return False
@@ -81,7 +88,7 @@ def listed(core):
 
 @asynccontextmanager
 async def leading(gather_seconds=0.0):
-    leadership, ledger = Leadership(build, NoNotes()), GatedLedger(gather_seconds)
+    leadership, ledger = Leadership(build, NoNotes(), NoVault()), GatedLedger(gather_seconds)
     running = asyncio.create_task(leadership.run(ledger))
     await until(lambda: leadership.leading)
     await leadership.call(listed)
@@ -214,7 +221,7 @@ async def test_a_watcher_of_a_task_is_woken_by_a_change_to_its_array():
 
 
 async def test_a_call_that_comes_just_before_a_term_is_answered_in_it():
-    leadership, ledger = Leadership(build, NoNotes()), GatedLedger()
+    leadership, ledger = Leadership(build, NoNotes(), NoVault()), GatedLedger()
     answer = await begin(leadership.call_when_leading(listed))
     assert not answer.done()
     await first_of(leadership.run(ledger), until(answer.done))

@@ -9,10 +9,12 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import NoReturn, TypeVar
 
+from tidepool.broker.cold_files import CoreLeader
 from tidepool.broker.commit_loop import CommitLoop
 from tidepool.broker.core import BrokerCore, recover
 from tidepool.broker.core.trust import review_of
 from tidepool.broker.ledger.checksum import CheckedTerm, last_term_was_checked
+from tidepool.broker.ledger.cold import ColdTerm, Store
 from tidepool.broker.ledger.interface import Ledger, Record, Term, TermLost, read_all
 from tidepool.broker.recovery import Notes
 from tidepool.broker.tasks import first_of, until
@@ -33,10 +35,13 @@ log = logging.getLogger(__name__)
 
 
 class Leadership:
-    def __init__(self, build_core: Callable[[list[Record], str], BrokerCore], notes: Notes) -> None:
+    def __init__(
+        self, build_core: Callable[[list[Record], str], BrokerCore], notes: Notes, store: Store
+    ) -> None:
         """`build_core` is given the ledger's records and the term's id, on another thread."""
         self._build_core = build_core
         self._notes = notes
+        self._store = store
         self._commit_loop: CommitLoop | None = None
         self._began = asyncio.Event()  # set while there is a commit loop
 
@@ -91,11 +96,13 @@ class Leadership:
         with commit_loop.watching(job) as changed:
             while True:
                 changed.clear()
-                value = await commit_loop.call(read)
+                value = await commit_loop.peek(read)
                 if done(value) or time.monotonic() >= deadline:
+                    await commit_loop.committed()
                     return value
                 with suppress(TimeoutError):
-                    await asyncio.wait_for(changed.wait(), deadline - time.monotonic())
+                    async with asyncio.timeout(deadline - time.monotonic()):
+                        await changed.wait()
 
     async def tail(self, user: UserName, job: JobId, stream: Stream, after: int) -> Tail | None:
         """What the job's runner has written past `after`. None if it has no runner that answers."""
@@ -118,18 +125,19 @@ class Leadership:
         while True:
             try:
                 await first_of(ledger.vacancy(), until(self._notes.wants_recovery))
-                term = CheckedTerm(await ledger.take())
+                term = ColdTerm(CheckedTerm(await ledger.take()), self._store)
                 await first_of(term.hold(), self._lead(term, prepare, on_durable))
             except TermLost as why:
                 log.warning("Not leading: %s", why)
             await asyncio.sleep(RETAKE_SECONDS)
 
     async def _lead(
-        self, term: Term, prepare: Callable[[BrokerCore], None], on_durable: Callable[[Stamp], None]
+        self, term: ColdTerm, prepare: Callable[[BrokerCore], None], on_durable: Callable[[Stamp], None]
     ) -> None:
         async def load() -> CommitLoop:
             log.info("Reading the ledger for term %s", term.id)
             core = await asyncio.to_thread(self._build_core, await read_all(term), term.id)
+            core.file_is_unused = term.has_let_go
             loaded = CommitLoop(core, term, on_durable)
             loaded.apply(prepare)
             return loaded
@@ -156,6 +164,7 @@ class Leadership:
                 commit_loop.keep_time(),
                 _report_halt(commit_loop),
                 _trim_heap(),
+                term.keep_tending(CoreLeader(commit_loop)),
                 until(self._notes.wants_recovery),
             )
         finally:

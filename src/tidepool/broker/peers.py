@@ -65,6 +65,7 @@ class Report(Struct, frozen=True):
     run: str = ""  # new with each start of its process
     is_copy: bool = False  # it has found another process at its own address
     damage: int = 0  # times that it has found its ledger's files damaged, since it started
+    reads_cold_files: bool = False
 
 
 def read_roster(folder: Folder) -> Roster:
@@ -156,6 +157,10 @@ class BrokerPeers:
             if time.time() < at + DAMAGE_SHOWN_SECONDS
         ]
         return (*copies, *damage)
+
+    def all_read_cold_files(self) -> bool:
+        others = set(self.brokers().values()) - {self._folder.address}
+        return all(each in self.reports and self.reports[each].reads_cold_files for each in others)
 
     def refuses_connections(self, address: Address) -> bool:
         return self._refusals[address] > 0
@@ -249,7 +254,8 @@ class BrokerPeers:
 
     def _report(self) -> Report:
         place = Format.WIRE.version, self._folder.address, self.roster
-        return Report(*place, self.leading, self.standing, self._run, bool(self._has_rival), len(self.damage))
+        is_copy = bool(self._has_rival)
+        return Report(*place, self.leading, self.standing, self._run, is_copy, len(self.damage), True)
 
     def _adopt(self, heard: Roster) -> None:
         newest = max(self.roster, heard, key=lambda roster: (roster.version, sorted(roster.brokers)))

@@ -14,6 +14,7 @@ from aiohttp.typedefs import Handler
 from tidepool.broker import metrics, peers, sites
 from tidepool.broker.api.errors import errors_as_json
 from tidepool.broker.api.mount import api_routes
+from tidepool.broker.cold_files import VaultStore
 from tidepool.broker.core import BrokerCore, Settings
 from tidepool.broker.enrolment import enrolment_routes, renew_own, seed_new_pool
 from tidepool.broker.forwarding import Forwarder
@@ -77,7 +78,7 @@ class Broker:
             raise TidepoolError(Code.UNFIT_MACHINE, NEEDS_ETCD)
         self._storage = Storage(folder.data, folder.name)
         self._storage.on_damage = self._peers.note_damage
-        self._leadership = Leadership(self._build_core, Notes(folder))
+        self._leadership = Leadership(self._build_core, Notes(folder), VaultStore(vault.reach, self._peers))
         self._forwarder = Forwarder(folder.address, session, self._excuse)
         self._vault = vault
         self._is_lone = True  # it leads from SQLite, if at all

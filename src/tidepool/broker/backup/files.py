@@ -97,6 +97,10 @@ class Reader:
         await asyncio.gather(*(work() for _ in range(NAMESPACES_AT_ONCE)))
         return failures
 
+    async def read_ledger_file(self, name: str) -> bytes:
+        namespace = Namespace.of_ledger_file(name)
+        return await self._replicas.read(namespace, namespace.upload[0])
+
     async def aclose(self) -> None:
         await self._replicas.close()
 

@@ -97,9 +97,7 @@ async def _read_whole(
 def _salvage(old: Disk, new: Disk, inventory: Inventory) -> None:
     """Copies the later output of unfinished jobs, for the saves that hosts will give back."""
     for namespace in old.namespaces():
-        record = (
-            None if namespace.section is Section.INPUTS else inventory.core.storage.record(namespace.name)
-        )
+        record = inventory.core.storage.record(namespace.name) if namespace.section is Section.JOBS else None
         if record and record.state not in FINAL_STATES:
             for digest in new.lacking(namespace, old.digests(namespace)):
                 try:

@@ -14,7 +14,8 @@ from tidepool.broker.backup.files import Inventory, Reader
 from tidepool.broker.backup.folder import Backup, BackupFolder
 from tidepool.broker.backup.summary import Summary, summarise
 from tidepool.broker.core.schema import ONLY, Halt, Snapshot, Table
-from tidepool.broker.ledger.checksum import verify
+from tidepool.broker.ledger import cold
+from tidepool.broker.ledger.checksum import verify, with_checksum
 from tidepool.broker.ledger.etcd import OPEN, record_pages
 from tidepool.broker.ledger.gateway import Gateway, get
 from tidepool.broker.ledger.hedge import Unanswered
@@ -44,6 +45,8 @@ async def take_backup(broker: Folder, target: BackupFolder) -> Summary:
         missed_before: set[object] = set()
         for _ in range(MOST_PASSES):
             taken_at, records = time.time(), await _read_ledger(broker)
+            if records != cold.without_files(records):
+                records = with_checksum(await cold.whole(records, reader.read_ledger_file))
             _require_progress(Snapshot(records), earlier, target.path)
             inventory = Inventory(records, keys)
             inventory.core.members.require(broker.name)

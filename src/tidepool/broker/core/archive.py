@@ -84,6 +84,9 @@ class Archive:
     def state_of(self, number: int) -> JobState:
         return self._singles[number].state
 
+    def has_finished(self, number: int) -> bool:
+        return number in self._singles and self.state_of(number) in FINAL_STATES
+
     def record(self, volume: Volume, task: int) -> JobRecord:
         return _decode_record(self._open(volume)[task].record or b"")
 

@@ -1,6 +1,6 @@
 """Puts the broker's state machine together from the ledger."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from tidepool.broker.core.accounts import Accounts
 from tidepool.broker.core.admission import Admission
@@ -17,19 +17,21 @@ from tidepool.broker.core.lost_saves import LostSaves
 from tidepool.broker.core.members import Members
 from tidepool.broker.core.outbox import Batch, Outbox
 from tidepool.broker.core.reports import Reports
-from tidepool.broker.core.schema import Snapshot
+from tidepool.broker.core.schema import Snapshot, Table
 from tidepool.broker.core.settings import Clock, Settings
 from tidepool.broker.core.sites import Sites
 from tidepool.broker.core.storage import Storage
 from tidepool.broker.core.survey import Surveyor
 from tidepool.broker.core.trust import LedgerTrust
 from tidepool.broker.core.uplinks import UplinkDivider
-from tidepool.broker.core.usage import Meter
+from tidepool.broker.core.usage import Meter, month_of
 from tidepool.broker.core.witnesses import Witnesses
 from tidepool.broker.signer import Signer
 from tidepool.model.job import Stamp
 from tidepool.model.views import Role
 from tidepool.policy.fair_share import FairQueue
+
+_JOBS_TABLES = frozenset({Table.SUBMISSION, Table.JOB, Table.HISTORY, Table.VOLUME})
 
 
 class BrokerCore:
@@ -105,6 +107,7 @@ class BrokerCore:
         self.drainer = Drainer(members, directory, jobs, dispatcher)
         self.uplinks = UplinkDivider(members, assignments, dispatcher, clock)
         self.meter = Meter(snapshot, outbox, jobs, directory, clock)
+        self.file_is_unused: Callable[[str, int], bool] = lambda name, sequence: False  # the shell knows
         if not self.halted:
             self.control.finish_sweeps()
 
@@ -122,6 +125,20 @@ class BrokerCore:
     def may_be_rehearsal(self) -> bool:
         """Then clients get no stamps, and keep those of the live pool."""
         return self._outbox.has_recovered and not self._assignments.has_had_a_controller()
+
+    def is_dormant(self, key: str) -> bool:
+        """Whether that record of the ledger is likely to stay as it is until a user removes something."""
+        table, _, name = key.partition("/")
+        if table == Table.USAGE:
+            return name[:7] < month_of(self._clock.wall)
+        return table == Table.INPUTS or (table in _JOBS_TABLES and self._jobs.is_over(name))
+
+    def has_let_go_of_file(self, name: str) -> bool:
+        """Of a cold file. A ledger in doubt may be an old one, that knows nothing of it."""
+        return not self.trust.explain() and self.file_is_unused(name, self.stamp().sequence)
+
+    def write_anyway(self) -> None:
+        self._outbox.touch()
 
     def require_running(self) -> None:
         self._outbox.require_running()

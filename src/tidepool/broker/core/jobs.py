@@ -95,6 +95,14 @@ class Jobs:
         family = self.families.get(str(number))
         return state in family.counts if family else self.archive.state_of(number) is state
 
+    def is_over(self, name: JobId) -> bool:
+        """Of a job or an array. It opens no volume, and does not know one that was removed."""
+        if family := self.families.get(submission_of(name)):
+            if "." in name:
+                return family.state_of(task_of(name)) in FINAL_STATES
+            return FINAL_STATES.issuperset(family.counts)
+        return "." not in name and self.archive.has_finished(int(name))
+
     def find(self, job: JobId) -> tuple[Family, JobRecord] | None:
         number, dot, index = job.partition(".")
         family = self._family(number) if _is_job_id(job) else None
@@ -176,7 +184,7 @@ class Jobs:
             self.invited.pop(new.id, None)
         outbox = self._outbox
         outbox.put(Table.JOB.key(new.id), new)
-        outbox.note_change(new.id)
+        outbox.note_change(new.id, of_state=new.state is not old.state)
         if old.campus:
             outbox.send(old.campus, JobNews(new, answers=answers))
         if new.campus and new.campus != old.campus:

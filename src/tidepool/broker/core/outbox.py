@@ -74,7 +74,7 @@ class Outbox:
         if snapshot.is_empty:
             self.put_encoded(FORMAT_KEY, str(Format.LEDGER.version).encode())
         if not self.halt:
-            self.put(Table.TERM.key(term), self._sequence + 1)  # no stamp may name a term the ledger lacks
+            self.touch()  # no stamp may name a term the ledger lacks
 
     def put(self, key: str, value: object) -> None:
         self.put_encoded(key, _encode(value))
@@ -82,6 +82,9 @@ class Outbox:
     def put_encoded(self, key: str, value: bytes) -> None:
         self._batch.writes[key] = value
         self._bytes += len(key) + len(value)
+
+    def touch(self) -> None:
+        self.put(Table.TERM.key(self._term), self._sequence + 1)
 
     def delete(self, key: str) -> None:
         self._batch.writes[key] = None
@@ -130,9 +133,11 @@ class Outbox:
             oldest = self.withdrawals.pop(next(iter(self.withdrawals)))
             self.delete(Table.WITHDRAWAL.key(str(oldest.number)))
 
-    def note_change(self, job: JobId) -> None:
+    def note_change(self, job: JobId, *, of_state: bool = True) -> None:
+        """An array shows only its jobs' states."""
         self._batch.changed.add(job)
-        self._batch.changed.add(submission_of(job))
+        if of_state:
+            self._batch.changed.add(submission_of(job))
 
     def send(self, campus: CampusName, order: CampusOrder) -> None:
         """Dropped if no controller serves the campus: the next one starts from the whole state."""

@@ -50,13 +50,14 @@ SAW_A_RECOVERY = (
 _KEY = Table.DOUBT.key(ONLY)
 
 
-def after_cold_start(records: list[tuple[str, bytes]], *, copied: bool) -> list[tuple[str, bytes]]:
+def after_cold_start(records: list[tuple[str, bytes]], *, copied: bool) -> dict[str, bytes]:
+    """To write with a new generation's copy of that ledger."""
     snapshot = Snapshot(records)
     if snapshot.is_empty:
-        return records
+        return {}
     doubt = snapshot.row(Table.DOUBT, ONLY, Doubt) or Doubt()
     doubt = replace(doubt, unwitnessed=True, copied=copied or doubt.copied)
-    return list((dict(records) | {_KEY: msgspec.msgpack.encode(doubt)}).items())
+    return {_KEY: msgspec.msgpack.encode(doubt)}
 
 
 def review_of(records: list[tuple[str, bytes]], *, is_logged: bool) -> dict[str, bytes]:

@@ -110,7 +110,7 @@ class Meter:
         """Nothing is known of a campus that no controller serves, so nothing is charged for it."""
         seconds = min(self._clock.now - self._charged_at, LONGEST_CHARGE_SECONDS)
         self._charged_at = self._clock.now
-        month = f"{datetime.fromtimestamp(self._clock.wall, UTC):%Y-%m}"
+        month = month_of(self._clock.wall)
         for (user, campus), jobs in self._user_jobs.items():
             if campus in self._outbox.routes:
                 cores = self._user_cores[user, campus]
@@ -131,6 +131,10 @@ class Meter:
             _add(self._stored, key, seconds)
             self._outbox.put(Table.USAGE.key("/".join(key)), self._stored[key])
         self._unstored, self._stored_at, self._has_inherited = {}, self._clock.now, False
+
+
+def month_of(wall: float) -> str:
+    return f"{datetime.fromtimestamp(wall, UTC):%Y-%m}"
 
 
 def _add(totals: Totals, key: tuple[str, ...], seconds: list[float]) -> None:

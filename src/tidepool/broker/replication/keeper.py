@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from tidepool.broker.core.trust import after_cold_start
 from tidepool.broker.ledger.checksum import with_checksum
+from tidepool.broker.ledger.cold import without_files
 from tidepool.broker.ledger.etcd import barrier
 from tidepool.broker.ledger.gateway import Gateway, open_gateway
 from tidepool.broker.ledger.hedge import Unanswered
@@ -185,7 +186,8 @@ class Keeper:
 
     async def _found(self, plan: Found) -> NoReturn:
         assert self._salvage is not None
-        records = with_checksum(after_cold_start(self._salvage.records, copied=plan.rests_on_copies))
+        doubt = after_cold_start(without_files(self._salvage.records), copied=plan.rests_on_copies)
+        records = with_checksum((dict(self._salvage.records) | doubt).items())
         self._storage.require_room_for_a_member(sum(len(value) for _, value in records))
         log.info("Founding generation %d of the ledger from this broker's disk", plan.generation)
         self._stand(Standing(running=True, generation=plan.generation))

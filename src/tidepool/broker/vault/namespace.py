@@ -16,12 +16,15 @@ from tidepool.model.ids import JOB_ID_PATTERN, NAME_PATTERN, Digest, JobId, User
 class Section(StrEnum):
     JOBS = "jobs"
     INPUTS = "inputs"
+    LEDGER = "ledger"  # one cold file, which belongs to no user
 
 
 _is_user = re.compile(NAME_PATTERN).match
+_is_numbered_digest = re.compile(r"\A[0-9]{1,18}-[0-9a-f]{64}\Z").match
 _IS_NAME = {
     Section.JOBS: re.compile(JOB_ID_PATTERN).match,
-    Section.INPUTS: re.compile(r"\A[0-9]{1,18}-[0-9a-f]{64}\Z").match,
+    Section.INPUTS: _is_numbered_digest,
+    Section.LEDGER: _is_numbered_digest,
 }
 
 
@@ -45,9 +48,13 @@ class Namespace(Struct, frozen=True, array_like=True, gc=False):
     def of_inputs(cls, user: UserName, bundle: Digest, number: int) -> Self:
         return cls(user, Section.INPUTS, f"{number}-{bundle}")
 
+    @classmethod
+    def of_ledger_file(cls, name: str) -> Self:
+        return cls("tidepool", Section.LEDGER, name)
+
     @property
     def upload(self) -> tuple[Digest, int]:
-        """The bundle and the number of a namespace of inputs."""
+        """The digest and the number of a namespace of inputs, or of a ledger's file."""
         number, _, bundle = self.name.partition("-")
         return bundle, int(number)
 

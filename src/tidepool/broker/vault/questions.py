@@ -232,6 +232,8 @@ def _inputs_namespace(core: BrokerCore, user: str, bundle: Digest) -> Namespace:
 
 
 def _verdict(core: BrokerCore, namespace: Namespace) -> CollectionVerdict:
+    if namespace.section is Section.LEDGER:
+        return CollectionVerdict(gone=core.has_let_go_of_file(namespace.name))
     if namespace.section is Section.INPUTS:
         return CollectionVerdict(gone=core.storage.inputs_dropped(namespace.user, *namespace.upload))
     record = core.storage.record(namespace.name)

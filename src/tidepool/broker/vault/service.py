@@ -119,6 +119,14 @@ class Vault:
         """For another broker. What went wrong with each, if anything."""
         return await asyncio.gather(*map(self.replicas.copier.store, writes))
 
+    async def read_ledger_file(self, namespace: Namespace) -> bytes:
+        return await self.replicas.read(namespace, namespace.upload[0])
+
+    async def write_ledger_file(self, namespace: Namespace, blob: bytes, brokers: Brokers) -> None:
+        """To every one of `brokers`, since no leader can do without it."""
+        for name, address in brokers.items():
+            await self.replicas.write(Write(namespace, {namespace.upload[0]: blob}), {name: address})
+
     async def output_part(self, user: UserName, job: JobId, head: Head, offset: int) -> bytes:
         """The first megabyte or so of `read_output`."""
         part = bytearray()
