@@ -29,8 +29,21 @@ A test has a timer of 20 kHz. With `restart_files` the listener must poll, so su
 Safe points are declined meanwhile, since a restore would forget the doubt. A script that starts the program again itself is believed: process 1 looks for a
 new process with the same arguments, environment and directory. It can miss a very brief one, and the job then fails, which is the safe side.
 
-One case is left. If the command itself exits with 85, it is taken to have passed on every such exit before. `a | tee log; b`, where both save by 85, looks just like
-a loop over cases that remembers the code, which is right.
+## What a second reader found
+
+Fifteen wrappers were tried. `timeout`, `mpirun`, `flock`, `time`, `strace`, Python's `subprocess` and a 32-bit program passed the code on as before.
+
+| Case | It did | Now |
+|---|---|---|
+| `a; b`, where both save by 85 | Succeeded, with `b` built on half of `a`'s work, since the command's own 85 was taken to pass on every earlier one | It fails at its first restart, if `b` began after `a` had exited |
+| `until mpirun prog; do :; done`, or a subshell there | Failed at its end. Ranks get a new environment each time, and a fork has no arguments of its own. | An exit and the ancestors that pass it on are one doubt, which a new start of any of them ends |
+| A large `fallocate` under a timer signal | Failed with "a process exited with 85", and was never saved | Calls that were called off in the second before a handover count as attempts at it |
+
+The first was left at first, because a loop over cases that remembers the code looks the same, and is right. That loop now fails within one interval and names
+`TIDEPOOL_OWN_85=1`, which is better than a wrong answer after a day. So does a script that answers 85 with other arguments. One that offers a safe point before the new start
+is not saved there. Confirming that capture once the program starts again would mend it, at the price of a third kind of provisional capture. Not built.
+
+The third row leaves a hole: a hidden exit that a signal calls off, within a second before another process's large `fallocate`.
 
 ## Logs that the restart would empty
 

@@ -565,6 +565,7 @@ Other names are under `tests/`. Figures of speed and size are measured, not prom
 | jobs | The sandbox; limits on memory and disk; exit 85 | `runtime/`, `acceptance/test_boundaries`, `drills.programs` |
 | | Any of five signals from outside, to any process, is a kill and uses no retry | History, `signals`; other ways of taking them by `runtime/test_outside_signals` |
 | | Calls that tracing or a freeze cuts short are carried on, with the listed exceptions | `runtime/test_interrupted_calls` alone |
-| vms | The same promises for a guest | `vm/`, `drills.bench.vms`. Not History, and never under KVM. |
+| saving | Exit 85, restart files and background saves keep P1 to P3 | History, `savers` |
+| vms | The same promises for a guest | History, `vms`; `vm/`, `drills.bench.vms`. Never under KVM. |
 | monitoring | Any broker shows the leader's figures; a user sees only totals of others' jobs | `web/`, `api/`; never under faults |
 | deploy | Users see only their own; a host speaks only for itself; revocation; a server's token admits one machine | `api/`, `broker_core/test_core_members`, `acceptance/test_boundaries`, `deploy/test_real_deployment` |

@@ -48,6 +48,18 @@ vouches by absence. Clients carry a stamp too, since an idle pool's hosts hear o
   while in doubt. All those controllers must answer, and more than half of the hosts. Hosts get the latest stamp on a heartbeat's answer, once a minute at most.
   A failover reads no disk, so it waits for nobody. The price: if a power cut leaves most desktops off, new jobs wait for them or for `broker recover`.
 
+Tried on local pools with one job, timing the first submission once the nodes had been started. Saves went on in every case, without waiting.
+
+| After | One broker | Three |
+|---|---|---|
+| The broker's restart, or its upgrade from 0.3.0 | 0.6 s | |
+| A cold start of everything | 0.3 s | 0.4 s |
+| 40 s without any server | 3.5 s | 5.6 s |
+| A cold start with three hosts of eight, or without one controller | Until `broker recover`, or `revoke` | Until `revoke` |
+
+In the last row `brokers` said that all were ready, and `pool` and the metrics said nothing. They now warn. A smaller quorum of hosts was considered: no quorum
+is a proof, since hosts acknowledge no write, but waiting costs only time.
+
 **A wrong guess:** that a controller which has met a host is a survivor. It may have met one old host of this very ledger, so the ledger remembers who restarted.
 
 **Clients' stamps then let a rehearsed restore halt the live pool:** one command sent to each was enough. A recovered broker with no controller now
@@ -77,6 +89,9 @@ like a trial. The same rule keeps holders from deleting those copies. It serves 
 Output that went with the vault cannot be made again, because a job need not be deterministic. The record lists it as a gap, and a read there fails with the
 offset to go on from. **Marking it as lost at once would have been wrong:** after a halt the vault usually has it, and the collector would have deleted it. So
 a gap only says that it may be missing, and each read finds out.
+
+**A save that is given back need not descend from the ledger's.** After an older backup has been restored and run, and then a newer one, the two have different output.
+With the vault salvaged, a reader got one history up to the gap and the other after it, in silence. A read at a gap's edge now walks the chain, and calls the gap lost unless its ends join.
 
 ## Usage
 **Tried and dropped:** store the rates, and let a new leader extrapolate by wall time. It wrote less, but overcharged in 14 of 300 simulated

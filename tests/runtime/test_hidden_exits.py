@@ -47,7 +47,7 @@ signal.setitimer(signal.ITIMER_REAL, 0)
         f"{STEP}; {STEP}; true",
         f"CASE=a {STEP}; CASE=b {STEP} || CASE=b {STEP}",
         f"(CASE=a {STEP}; CASE=b {STEP}; exit $?); CASE=b {STEP}",
-        f"{STEP}; sh -c '[ -e half ] || {{ cp steps half; exit 85; }}'",  # a stage that starts too soon
+        f"{STEP}; {STEP.replace('steps', 'later-steps')}",  # a stage that starts too soon
         "(exit 85) | cat; (sleep 0.1)",
         "python3 -c 'import os; os._exit(256 + 85)' | cat",
         "python3 -c 'import os, subprocess, sys; subprocess.run(sys.argv[1:])' sh -c 'exit 85'",
