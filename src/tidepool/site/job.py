@@ -206,13 +206,17 @@ class Job:
         return instance if instance and instance.ticket == placement.ticket else None
 
     def is_followed_by(self, host: Host, base: Checkpoint | None) -> bool:
-        """Whether it has that checkpoint or a later draft. It drops an outlived draft without a word."""
+        """Whether it has that checkpoint or a later draft.
+
+        It drops an outlived draft without a word, and with it the old copy that the draft had replaced.
+        """
         holding, record = host.holdings.get(self.id), self.record
         if holding is None or base is None:
             return False
-        kept = (*holding.copies, *(each for each in holding.in_memory if not record.has_outlived(each)))
         return any(
-            each == base or (each.epoch == record.epoch and each.number > base.number) for each in kept
+            (each == base or (each.epoch == record.epoch and each.number > base.number))
+            and not (holding.in_memory and record.has_outlived(each))
+            for each in (*holding.copies, *holding.in_memory)
         )
 
     def is_prepared_on(self, host: Host) -> bool:
