@@ -18,6 +18,7 @@ from tidepool.site.state import CampusState
 PLAN_SECONDS = 2.0
 JOBS_RANKED_A_SECOND = 25  # bounds the work of planning
 REFRESHES_A_SECOND = 20  # at most, since each costs the broker some messages
+FIRST_COPY_SECONDS = 600.0  # none is begun that should take longer, or awaited for twice that
 INCUMBENT = 0.5  # of its cost, so that jobs of about the same cost do not take turns
 LEAST_FOR_FIRST_COPIES = 0.1  # of the share
 
@@ -61,7 +62,7 @@ class Replicas:
         """A first copy that the next save outlived would have been sent in vain."""
         if job not in self._seeding or self._seeding[job][0] not in self._transfers.of(job):
             return False
-        return not self._state.clock.reached(self._must_save_at(job))
+        return not self._state.clock.reached(_must_save_at(job, 2 * FIRST_COPY_SECONDS))
 
     def forget(self, job: Job) -> None:
         self.current.pop(job, None)
@@ -106,7 +107,7 @@ class Replicas:
         for job in self._unseeded if open_now else ():
             if job in self._seeding or job.save.capture or not self._is_saved_at_home(job):
                 continue
-            time = self._must_save_at(job) - now
+            time = _must_save_at(job, FIRST_COPY_SECONDS) - now
             able = [each for each in open_now if 1.5 * job.size / self._rate_to(each) < time]
             if not able:
                 continue
@@ -149,10 +150,6 @@ class Replicas:
         )
         return is_running and all(host.local for host in job.save.holders)
 
-    def _must_save_at(self, job: Job) -> float:
-        longest = self._state.tuning.thin_interval_seconds
-        return job.save.safe_at + max(job.pace.interval, min(job.spec.checkpoint_every or longest, longest))
-
     def _rate_to(self, campus: Campus) -> float:
         state = self._state
         return state.tuning.spare_share * min(state.fleet.uplink.outward.budget, campus.uplink.inward.budget)
@@ -166,3 +163,7 @@ class Replicas:
         return campus.uplink.inward.backlog_seconds < limit and (
             ours.backlog_seconds < limit or 0 < booked < ours.budget * state.tuning.spare_share
         )
+
+
+def _must_save_at(job: Job, longest: float) -> float:
+    return job.save.safe_at + max(job.pace.interval, min(job.spec.checkpoint_every or longest, longest))
