@@ -1,6 +1,6 @@
 """Three vaults with no broker around them, so that the full load fits four cores (journal/vault-batches.md).
 
-    python -m experiments.vault_alone [--without batches log small-results one-pass] [--saves 400] [--ends 40]
+    python -m experiments.vault_alone [--without CHANGE...] [--saves 400] [--ends 40]
 
 The leader is a stand-in that grants everything. Each `--without` puts back the design that lost.
 """
@@ -43,6 +43,7 @@ from tidepool.net.http import client_session, json_response, serve_entrance
 from tidepool.net.identity import Identity, Role
 from tidepool.net.tls import Credentials, client_context, server_context
 from tidepool.node.authority import Authority, new_authority, new_key, public_key_of
+from tidepool.node.one_core import keep_on_one_core
 from tidepool.node.running import SERVER_GC_OBJECTS
 
 BROKERS, HOSTS, SEGMENTS, WARM_UP_SECONDS = ("b1", "b2", "b3"), 300, 65, 6
@@ -112,7 +113,9 @@ async def vault(name, folder, port, brokers, files, options):
         app.router.add_get("/output/{what}", output)
         entrance = ping.Diverter(Listener(port))
         async with serve_entrance(app, entrance, server_context(files, members_only=False)):
-            await service.run()
+            await asyncio.gather(
+                service.run(), *([] if "one-core" in options.without else [keep_on_one_core()])
+            )
 
 
 async def load(folder, brokers, files, options, heads):
@@ -186,7 +189,10 @@ async def load(folder, brokers, files, options, heads):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument(
-        "--without", nargs="*", default=[], choices=["batches", "log", "small-results", "one-pass"]
+        "--without",
+        nargs="*",
+        default=[],
+        choices=["batches", "log", "small-results", "one-pass", "one-core"],
     )
     parser.add_argument("--saves", type=float, default=400)
     parser.add_argument("--ends", type=float, default=40)

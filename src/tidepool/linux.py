@@ -30,6 +30,10 @@ def memfd_create(name: str) -> int:
     return _call("memfd_create", os.fsencode(name), _MFD_CLOEXEC)
 
 
+def current_cpu() -> int:
+    return _call("sched_getcpu")
+
+
 def _call(function: str, *arguments: int | bytes | None) -> int:
     import ctypes  # not at the top, since a researcher's commands need only the constant
 

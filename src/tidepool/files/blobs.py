@@ -71,12 +71,7 @@ def encode(content: bytes, before: Head = _NO_HEAD) -> tuple[Digest, bytes]:
 
 def read_header(digest: Digest, blob: bytes) -> Header:
     """Verify and parse the header. The first HEADER_BYTES of the blob are enough."""
-    header = blob[:HEADER_BYTES]
-    if len(header) < HEADER_BYTES or name_of(header) != digest:
-        raise DamagedBlob(digest)
-    size, content_hash, length, previous = _HEADER.unpack(header)
-    if size > MAX_CONTENT_BYTES:
-        raise DamagedBlob(digest)
+    size, content_hash, length, previous = _verified_fields(digest, blob)
     return Header(size, content_hash, Head(length, previous.hex() if any(previous) else ""))
 
 
@@ -88,17 +83,27 @@ def link_in(header: bytes) -> tuple[int, int, Digest]:
 
 def decode(digest: Digest, blob: bytes) -> bytes:
     """The verified content. It never takes more memory than the verified header allows."""
-    header = read_header(digest, blob)
+    size, content_hash, _, _ = _verified_fields(digest, blob)
     frame = memoryview(blob)[HEADER_BYTES:]
     try:
-        if len(blob) > largest_blob(header.size) or zstandard.frame_content_size(frame) != header.size:
+        if len(blob) > largest_blob(size) or zstandard.frame_content_size(frame) != size:
             raise DamagedBlob(digest)
-        content = _decompressor(header.size).decompress(frame, allow_extra_data=False)
+        content = _decompressor(size).decompress(frame, allow_extra_data=False)
     except zstandard.ZstdError:
         raise DamagedBlob(digest) from None
-    if blake3(content).digest() != header.content_hash:
+    if blake3(content).digest() != content_hash:
         raise DamagedBlob(digest)
     return content
+
+
+def _verified_fields(digest: Digest, blob: bytes) -> tuple[int, bytes, int, bytes]:
+    header = blob[:HEADER_BYTES]
+    if len(header) < HEADER_BYTES or name_of(header) != digest:
+        raise DamagedBlob(digest)
+    fields = _HEADER.unpack(header)
+    if fields[0] > MAX_CONTENT_BYTES:
+        raise DamagedBlob(digest)
+    return fields
 
 
 def _decompressor(size: int) -> zstandard.ZstdDecompressor:

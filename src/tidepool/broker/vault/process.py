@@ -30,6 +30,7 @@ from tidepool.net.calls import Here, There, answer_calls
 from tidepool.net.http import client_session, serve_entrance
 from tidepool.net.tls import VAULT_MARK
 from tidepool.node.folder import Folder
+from tidepool.node.one_core import keep_on_one_core
 from tidepool.node.renewal import NodeTls
 from tidepool.node.running import end_child, run_in_child
 
@@ -102,5 +103,9 @@ async def _serve(folder: Folder, disk: Disk, lines: _Lines) -> None:
         app.add_routes(routes(Here(vault), vault.leader_client.answer, vault.peers.brokers))
         async with serve_entrance(app, ping.Diverter(handover.Receiver(lines.connections)), tls.server):
             await first_of(
-                local_core.run(), answer_calls(vault, lines.calls), vault.run(), tls.follow_renewals()
+                local_core.run(),
+                answer_calls(vault, lines.calls),
+                vault.run(),
+                tls.follow_renewals(),
+                keep_on_one_core(),
             )

@@ -14,6 +14,7 @@ from aiohttp import web
 from tidepool.broker.api.requests import acting_as
 from tidepool.broker.vault.bodies import body_of, length_of, send_blob
 from tidepool.broker.vault.leader_client import Answering
+from tidepool.broker.vault.namespace import Namespace
 from tidepool.broker.vault.peer_routes import peer_routes
 from tidepool.broker.vault.questions import (
     Authenticate,
@@ -31,18 +32,21 @@ from tidepool.broker.vault.service import Vault
 from tidepool.files import wire
 from tidepool.files.blobs import MAX_BLOB_BYTES
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.ids import JobId
+from tidepool.model.ids import Digest, JobId
 from tidepool.model.job import Stream
 from tidepool.model.limits import check_job_id
+from tidepool.model.lru import LruCache
 from tidepool.model.problem import Problem
 from tidepool.net import ping
 from tidepool.net.calls import Reach
 from tidepool.net.http import bearer_token, json_response, peer_identity, require_member
 from tidepool.net.identity import Role
+from tidepool.net.pacer import PIECE_BYTES
 
 LARGE_UPLOADS = 64
 DOWNLOADS = 128
 TURNS_A_CAMPUS = 32  # of each of those. Its hosts' may be long, and must not hold up users or other campuses.
+RECENT_INPUTS_BYTES = 32 << 20  # kept as they were verified, since an array's jobs all ask for the same
 REASSURE_SECONDS = 1.5
 LEAVE_SECONDS = 240.0  # less than a host waits, or the uplinks' room would go to those that have given up
 
@@ -105,6 +109,7 @@ class _Public:
         self._vault = vault
         self._uploads = _Turns(LARGE_UPLOADS)
         self._downloads = _Turns(DOWNLOADS)
+        self._inputs = LruCache[tuple[Namespace, Digest], bytes](RECENT_INPUTS_BYTES)
 
     async def offer_inputs(self, request: web.Request) -> web.Response:
         token = bearer_token(request)
@@ -157,7 +162,12 @@ class _Public:
 
     async def get_inputs(self, request: web.Request) -> web.StreamResponse:
         host, bundle = require_member(request, Role.HOST).name, request.query.get("bundle", "")
-        return await self._download(request, ReadInputs(host, _job(request), bundle))
+        grant, _ = await self._vault(Vault.grant, ReadInputs(host, _job(request), bundle))
+        async with self._downloads.of(request):
+            key = (grant.namespace, request.match_info["digest"])
+            blob = self._inputs.get(key) or await self._read(request, grant)
+            self._inputs.put(key, blob, max(len(blob), PIECE_BYTES))
+            return await send_blob(self._vault, request, blob)
 
     async def give_leave(self, request: web.Request) -> web.Response | None:
         """Answers `Expect: 100-continue` once the uplinks have room. Reading slowly would hold no crowd."""
@@ -216,8 +226,11 @@ class _Public:
     async def _download(self, request: web.Request, question: Question) -> web.StreamResponse:
         grant, _ = await self._vault(Vault.grant, question)
         async with self._downloads.of(request):
-            reading = self._vault(Vault.read_bundle_blob, grant, request.match_info["digest"])
-            return await send_blob(self._vault, request, await self._patiently(request, reading))
+            return await send_blob(self._vault, request, await self._read(request, grant))
+
+    async def _read(self, request: web.Request, grant: Grant) -> bytes:
+        reading = self._vault(Vault.read_bundle_blob, grant, request.match_info["digest"])
+        return await self._patiently(request, reading)
 
     async def _patiently(self, request: web.Request, work: Awaitable[T]) -> T:
         """A client that heard nothing would try another broker, and crowd the uplinks with more copies."""
