@@ -35,6 +35,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [save-roofline](save-roofline.md), [one-pass](one-pass.md) | The least that a save can cost, and a capture with no copy on the runner |
 | | [delta-format](delta-format.md), [copy-store](copy-store.md), [pause](pause.md) | Capturing, sending and keeping a checkpoint |
 | | [page-log](page-log.md) | A holder that writes each page once, relays, and keeps no standby |
+| | [bulk-connection](bulk-connection.md), [memory-budget](memory-budget.md) | Less CPU for each byte moved; saving on hosts that lend every core |
 | | [save-latency](save-latency.md), [standbys](standbys.md) | Quicker saves, and restores that are ready beforehand |
 | Speed | [lost-time](lost-time.md), [baselines](baselines.md) | The scheduling policies, and their rivals |
 | | [computing-jobs](computing-jobs.md) | What jobs that really compute lose, and what each change gained |

@@ -58,7 +58,6 @@ Now one may take any free memory, the move is made if the host's whole offer wou
 
 ## Left
 
-- A job that was restored on a host without the room stays on the disk until it is next restored, though room may come free.
 - A VM whose disk image outgrows its share goes to the disk with its memory. A capture has one root, so the two cannot be parted.
 - `/tmp` and the job's own `/dev/shm` stay on the disk.
 - A job that writes its state only just before exit 85 is not seen to rewrite much, since its writes end with its processes.

@@ -61,11 +61,25 @@ Tracking wins below about 250 MiB, and would take a light job's loss from about 
 But it saw nothing of a `pwrite`, of a second mapping, or of a forked child. To be exact it would need a descriptor inside every process, and proof that there is no other way to the file. So it lost.
 Soft-dirty bits are blind in the same ways, and our kernel lacks them. QEMU's dirty log would be exact for a guest's memory, but QMP has no command that returns it. Neither was measured.
 
+**Can it fall back on the scan whenever something may have escaped?** The experiment now tries eight ways to change a page, and lists what an agent could have noticed.
+
+| A page is changed by | Tracked | What else shows |
+|---|---|---|
+| The tracked mapping, even if the page is then dropped | Yes | The modification time |
+| `pwrite`; punching a hole | No | inotify |
+| A forked child | No | A new process |
+| A second mapping that is closed again | No | The access time |
+| The same, of a descriptor with `O_NOATIME` | No | **Nothing** |
+| An alias from `mremap` that is closed again | No | **Only the modification time,** which tracked writes change too |
+
+The last two would need a filter on every `mmap` and `mremap`. So it stays an experiment. The scan was made quicker instead: with AVX-512, 128 ms of CPU where AVX2 took 167 and a plain read 110, at a load of 28.
+The earlier gain had seemed to be noise. A pause of 62 ms sets a floor of 0.16% for the reference pool, and tracking could take about 0.06 points off that.
+
 ## What fingerprints cannot do
 **XOR needs the former page.** On 2,000 MiB, bumped counters cost 421 MB in place of 2.3, and SQLite 115 MB in place of 3.9. Both are still under rsync, but it is a great loss on an uplink.
 So the state stays in spare memory while 48 sampled blocks show that XOR saves 1% of it. A first capture, which is all in memory anyway, stays until the second has judged.
 Emulated VMs show the same: on hosts with no memory to spare, a script's median delta went from 2.0 MB to 9.3, and xz's from 10 MB to 75. Their median pauses went from 0.11 and 0.16 s to 0.16 and 0.29, at a load of 47.
-Lending held pages the part of a job's own `memory` that it does not use would mend that, but could pass the owner's limit when the job grows. It is not built.
+Lending held pages the part of a job's own `memory` that it does not use would mend that, but could pass the owner's limit when the job grows. It was [built later](memory-budget.md).
 Keeping every state would have doubled a light job's memory for nothing.
 
 **Moved data** turned out to need no former pages. A window whose fingerprint equals a page of the base *is* that page, so the patch's dictionary can be built from the new data, with noise
@@ -84,6 +98,6 @@ for what is unknown. A match may run on into the noise, so the patch is unpacked
 
 ## What is left
 - A mapping keeps a deleted file alive until inotify reports it and it is unmapped. A job at its memory limit that deletes a long-lived file, and at once writes another, may be charged for both for a moment.
-- Fingerprints take 256 bytes for each block or small file, outside any budget, so an agent no longer stays under 256 MiB at the limits.
+- Fingerprints took 256 bytes for each small file, and were copied twice. At 16 bytes a page, the peak at the limit of files went from 494 MiB to 342, of which 128 are held pages. That is still over 256.
 - Held pages are one mapping as large as the machine's memory. A kernel with strict overcommit may refuse it. That has not been tried.
 - Only x86-64 has a vector loop, and nothing else has been run.

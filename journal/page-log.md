@@ -88,5 +88,5 @@ So one sends forwards and the other backwards, and they meet wherever their spee
 ## What is left
 - A changed page still has its whole block read and hashed on each holder. [save-roofline.md](save-roofline.md) says why.
 - After a restart there are no sums, so an aged copy is verified block by block: 7 to 9 s against 3 to 5 for a scrub, at a load of 150. No spinning disk was measured.
-- A holder whose copy is damaged gets all of it again, and one with an older base gets whole blocks.
+- A holder whose copy is damaged gets all of it again, and one with an older base gets whole blocks, [unless its sender has that base too](bulk-connection.md#a-holder-that-had-missed-the-drafts).
 - A restore on a host that had no copy starts only once the copy is on its disk.

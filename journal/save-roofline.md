@@ -41,7 +41,7 @@ The first save takes 16.8 s on a link of 1 Gbit/s, and a disk of 200 MB/s keeps 
 ## What follows
 - **The root hash stays.** A hash for each page would spare holders the rest of each changed block, which is 0.6 s in the middle column. But it would add
   4.3 s to the last, make the manifest sixteen times as long, and split a pool during its upgrade.
-- **The websocket stays.** Bare TLS sockets would save a fifth of the wire's CPU, for a second way to connect. [Longer messages](page-log.md#the-wire) mattered more.
+- **The websocket stays.** Bare TLS sockets would save a fifth of the wire's CPU, for a second way to connect. [Longer messages](page-log.md#the-wire) mattered more. Large transfers [later got one](bulk-connection.md) all the same.
 - **Memory is reused, and files are overwritten.** A first touch costs four times as much as hashing the page.
 - **Noise skips zstd.** We had found that zstd gives up on it quickly. It does, but its two new buffers for each frame do not come free.
 - **Read-backs go in disk order,** in large pieces. Block by block they cost five times as much.
