@@ -49,8 +49,8 @@ class Variant(NamedTuple):
 VARIANTS = {
     "reference": Variant("reference"),
     "ragged": Variant("ragged"),
-    "programs": Variant("programs", 0.7),
-    "thin": Variant("thin"),
+    "programs": Variant("programs", 0.5),
+    "thin": Variant("thin", 1.7, 168, 2),
     "reboot": Variant("reboot"),
     "three-labs": Variant("surprise-building", outage_hours=56),
     "shared-power": Variant("shared-power", outage_hours=56),
