@@ -43,11 +43,12 @@ Sampling cannot see a disk that `fallocate` takes and frees between two looks, a
 | Case | Answer | Tried |
 |---|---|---|
 | A user's or group's quota | `quotactl` needs no privilege for one's own, so its room is read along with the disk's | A real ext4 quota, in `drills.desktop shared` |
+| A quota of btrfs | Its limits and use are in sysfs | On a loop device |
 | A job's own `fallocate`, which may also starve its neighbours | The [seccomp filter](hidden-exits.md) hands over those of 64 MB or more. One that cannot fit ends the instance before it is made. | On tmpfs and ext4 |
 | Anyone's, on XFS | XFS counts the blocks that it has ever allocated. More than was free at the last look means that it may have been full. | On a loop device, with no look during the fill |
 | Another user's, on ext4 | ext4 has no such counter. But the service gives its group the reserved blocks, which that user cannot take. | In the same drill |
 
-**A gap is left:** root's `fallocate` on ext4, anyone's there without the service or without reserved blocks, and anyone's on btrfs. NFS, ZFS and btrfs have quotas that `quotactl` does not show.
+**A gap is left:** root's `fallocate` on ext4, anyone's there without the service or without reserved blocks, and anyone's on btrfs. NFS and ZFS have quotas that `quotactl` does not show.
 Only a file system of the pool's own would close it all, and that takes the whole lent disk from the owner for good.
 
 ## Hosts that share a disk

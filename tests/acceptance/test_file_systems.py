@@ -8,6 +8,7 @@ import pytest
 
 from tidepool.host.runtime import usage
 from tidepool.host.runtime.interface import Launch
+from tidepool.host.runtime.space import Space
 from tidepool.model.job import Cause
 from tidepool.model.spec import JobSpec
 
@@ -58,6 +59,15 @@ def test_blocks_that_xfs_adds_unasked_do_not_count(make_disk, tmp_path, hole):
 def test_a_full_btrfs_does_not_kill_the_agent_at_a_write_to_a_table(make_disk, tmp_path):
     disk = make_disk("btrfs", tmp_path / "btrfs", 128 * MIB)
     assert subprocess.run([sys.executable, "-c", REWRITE_A_TABLE_ON_A_FULL_DISK, disk]).returncode == 0
+
+
+def test_a_quota_of_btrfs_is_the_end_of_its_disk(make_disk, tmp_path):
+    disk = make_disk("btrfs", tmp_path / "btrfs", 1 << 30)
+    for words in (["quota", "enable"], ["qgroup", "limit", "100M"]):
+        subprocess.run(["btrfs", *words, disk], check=True)
+    assert 90 * MIB < Space.of(disk).free <= 100 * MIB
+    (disk / "file").write_bytes(bytes(60 * MIB))
+    assert 30 * MIB < Space.of(disk).free <= 40 * MIB
 
 
 def test_a_link_that_xfs_cannot_hold_sends_the_job_elsewhere_and_is_nobodys_fault(up, make_disk, tmp_path):

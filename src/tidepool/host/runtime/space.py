@@ -2,8 +2,10 @@
 
 import ctypes
 import errno
+import fcntl
 import os
 import struct
+import uuid
 from pathlib import Path
 from typing import NamedTuple
 
@@ -15,6 +17,7 @@ RESERVE_INODES = 4096
 _QUOTACTL_FD = 443  # on every architecture
 _GET_QUOTA, _USER, _GROUP = 0x800007 << 8, 0, 1
 _QUOTA = struct.Struct("6Q24x")  # hard and soft limits in KiB, and bytes used; likewise for inodes
+_BTRFS_INFO, _BTRFS_LOOK_UP, _BTRFS_TOP_INODE = 0x8400941F, 0xD0009412, 256
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -64,9 +67,10 @@ class Allocated:
 
 def _quotas(path: Path) -> list[tuple[int, ...]]:
     user, group = (os.geteuid(), os.getegid()) if os.geteuid() else (JOB_USER, JOB_USER)
-    folder = os.open(path, os.O_PATH)
+    folder = os.open(path, os.O_RDONLY)
     try:
-        return [quota for kind in ((_USER, user), (_GROUP, group)) if (quota := _quota(folder, *kind))]
+        quotas = [quota for kind in ((_USER, user), (_GROUP, group)) if (quota := _quota(folder, *kind))]
+        return quotas + _btrfs_quotas(folder)
     finally:
         os.close(folder)
 
@@ -81,3 +85,22 @@ def _quota(folder: int, kind: int, owner: int) -> tuple[int, ...] | None:
             question[0], b"/dev/block/%d:%d" % (os.major(device), os.minor(device)), *question[1:]
         )
     return None if failed else _QUOTA.unpack(answer)
+
+
+def _btrfs_quotas(folder: int) -> list[tuple[int, ...]]:
+    """Of its subvolume, and of every group of subvolumes, since only root may ask which it is in."""
+    info, lookup = bytearray(1024), bytearray(struct.pack("QQ4080x", 0, _BTRFS_TOP_INODE))
+    try:
+        fcntl.ioctl(folder, _BTRFS_INFO, info)
+        fcntl.ioctl(folder, _BTRFS_LOOK_UP, lookup)
+        own = f"0_{struct.unpack_from('Q', lookup)[0]}"
+        groups = Path(f"/sys/fs/btrfs/{uuid.UUID(bytes=bytes(info[16:32]))}/qgroups").glob("[0-9]*_*")
+        return [
+            (limit >> 10, 0, sum(int((group / name).read_text()) for name in (kind, "rsv_data")), 0, 0, 0)
+            for group in groups
+            if group.name == own or not group.name.startswith("0_")
+            for kind in ("referenced", "exclusive")
+            if (limit := int((group / f"max_{kind}").read_text()))
+        ]
+    except OSError:  # it is another file system
+        return []
