@@ -212,6 +212,8 @@ def test_recovery_reuses_nothing_even_if_a_recovery_was_lost_too(pool):
         fresh = (int(pool.submit()), record.epoch, record.version, pool.routes["north"][1])
         assert all(new > old for new, old in zip(fresh, used, strict=True))
         used = fresh
+        *ended, running = pool.core.reports.history("ada", job).instances
+        assert all(each.ended_at for each in ended) and "recovered" in ended[-1].ended and not running.ended
     assert SIGNER.made_stamp(stamp)
 
 

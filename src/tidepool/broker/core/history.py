@@ -10,7 +10,7 @@ from tidepool.broker.core.endings import OWN_FAILURES
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.schema import Snapshot, Table
 from tidepool.broker.core.settings import Clock
-from tidepool.broker.core.transitions import clipped
+from tidepool.broker.core.transitions import RECOVERED, clipped
 from tidepool.model.ids import HostName, JobId
 from tidepool.model.job import Cause, JobRecord, Outcome, Placement
 from tidepool.model.limits import MAX_HISTORY
@@ -37,6 +37,10 @@ class Histories:
         """A lost runner's epoch stays open until the takeover, but it is not running."""
         lost = record.runner.epoch if record.runner and record.lost_at else None
         instances = self.of(record.id)
+        for at, each in enumerate(instances):
+            if each.ended_at is None and record.has_closed(each.epoch):  # by a recovery, which has no clock
+                latest = instances[at + 1].started_at if at + 1 < len(instances) else self._clock.wall
+                instances[at] = replace(each, ended_at=latest, ended=RECOVERED)
         return tuple(
             replace(each, lost_at=record.lost_at) if each.epoch == lost else each for each in instances
         )

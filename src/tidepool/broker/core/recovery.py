@@ -21,7 +21,6 @@ from tidepool.model.reasons import Reason
 SEQUENCES_PER_ERA = 10**12
 NUMBERS_PER_ERA = 10**9
 RECORDS_PER_BATCH = (900 << 10) // MAX_REPORTED_BYTES
-REASON = "the ledger was recovered after losing writes"
 
 
 def recover(
@@ -53,7 +52,10 @@ def _job_rows(snapshot: Snapshot, floors: Floors) -> list[tuple[str, bytes | Non
         if record and not record.is_settled:
             if record.state is not JobState.HELD and record.state not in FINAL_STATES:
                 record = transitions.closed(
-                    record, transitions.waiting_state(record), REASON, code=Reason.LEDGER_RECOVERED
+                    record,
+                    transitions.waiting_state(record),
+                    transitions.RECOVERED,
+                    code=Reason.LEDGER_RECOVERED,
                 )
             record = replace(record, version=floors.version, last_epoch=floors.epoch)
             rows.append((Table.JOB.key(job), msgspec.msgpack.encode(record)))

@@ -15,6 +15,7 @@ from tidepool.model.views import ReleaseRequest
 
 HELD_BY_OWNER = "held by its owner"
 CANCELLED_BY_OWNER = "cancelled by its owner"
+RECOVERED = "the ledger was recovered after losing writes"
 MAX_REASON_CHARACTERS = 1_000
 MAX_FORMER_HOLDERS = 16
 
