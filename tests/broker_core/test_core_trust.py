@@ -127,7 +127,7 @@ def start_from_disk_with_new_controllers(pool):
 def test_controllers_that_started_from_disk_too_do_not_vouch_without_a_host():
     pool = Pool()
     start_from_disk_with_new_controllers(pool)
-    assert "needs a host" in refused(Code.UNAVAILABLE, pool.submit)
+    assert "more of its hosts" in refused(Code.UNAVAILABLE, pool.submit)
     pool.report("north", *(f"north-{lab}{number}" for lab in "abc" for number in "12"))
     pool.report("south", "south-a1")
     pool.wait(1)

@@ -180,7 +180,7 @@ def test_a_host_is_heard_before_snapshots_of_every_server_take_a_job(brokers):
     earlier = pool.log("broker1").count("has connected")
     pool.pool.start(*old)
     pool.eventually(lambda: pool.log("broker1").count("has connected") > earlier)
-    assert_refuses(pool, "broker1", "needs a host")
+    assert_refuses(pool, "broker1", "more of its hosts")
     pool.pool.resume(host.name)
     pool.wait_until_it_says("broker1", "lost writes")
 
