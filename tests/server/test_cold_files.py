@@ -45,6 +45,8 @@ class World:
     def is_ready(self):
         return True
 
+    is_wanted = is_ready
+
     def is_dormant(self, key):
         return key in KEYS
 

@@ -66,6 +66,8 @@ class NoVault:
     def is_ready(self):
         return False
 
+    is_wanted = is_ready
+
 
 class NoNotes:
     def wants_recovery(self):

@@ -20,9 +20,12 @@ class VaultStore:
             Vault.write_ledger_file, Namespace.of_ledger_file(name), blob, self._peers.brokers()
         )
 
+    def is_wanted(self) -> bool:
+        """A lone broker's ledger is a local file too, and may as well grow."""
+        return self._peers.roster.replicated
+
     def is_ready(self) -> bool:
-        """A lone broker's file is not copied to anyone, and may as well grow."""
-        return self._peers.roster.replicated and self._peers.all_read_cold_files()
+        return self._peers.all_read_cold_files()
 
 
 class CoreLeader:

@@ -26,7 +26,7 @@ FILE_BYTES, FILE_RECORDS = 1 << 20, 4_000  # a file is full at either
 ROUND_SECONDS = 5.0
 THAW_SECONDS = 30.0  # so that removing old jobs one by one does not rewrite a file for each
 KEPT_SECONDS = 600.0  # after a file is let go, for a backup that has just read its pointer
-KEYS_A_TURN = 1_000
+KEYS_A_TURN, TURN_SECONDS = 1_000, 0.1
 READS_AT_ONCE = 8
 
 _POINTER, _VOID = "cold/", "void/"
@@ -45,6 +45,9 @@ class Store(Protocol):
 
     async def write(self, name: str, blob: bytes) -> None:
         """Returns once every broker has synced it."""
+
+    def is_wanted(self) -> bool:
+        """If not, the term keeps no copy of what it has written, and makes no files."""
 
     def is_ready(self) -> bool:
         """Whether every broker is there, and knows of cold files."""
@@ -83,6 +86,7 @@ class ColdTerm:
         self.settle, self.confirm = term.settle, term.confirm
         self._term = term
         self._store = store
+        self._is_wanted = store.is_wanted()
         self._hot: dict[str, bytes] = {}
         self._file_of: dict[str, str] = {}
         self._sizes: Counter[str] = Counter()  # of each file, in records
@@ -99,7 +103,8 @@ class ColdTerm:
             raise LedgerDamaged(
                 f"some finished jobs' records cannot be read from the vault: {error}"
             ) from None
-        self._hot, self._void = dict(without_files(records)), set(_named(records, _VOID))
+        self._hot = dict(without_files(records)) if self._is_wanted else {}
+        self._void = set(_named(records, _VOID))
         self._file_of = {key: name for name, file in files.items() for key, _ in file}
         self._sizes = Counter(self._file_of.values())
         yield _merged(records, files)
@@ -145,9 +150,9 @@ class ColdTerm:
 
     async def _full_files(self, leader: Leader) -> AsyncIterator[list[Record]]:
         records, size = list[Record](), 0
-        for count, key in enumerate(list(self._hot) if self._store.is_ready() else ()):
+        for count, key in enumerate(list(self._hot) if self._store.is_ready() else (), start=1):
             if count % KEYS_A_TURN == 0:
-                await asyncio.sleep(0.01)
+                await asyncio.sleep(TURN_SECONDS)
             if key in self._hot and key not in self._file_of and leader.is_dormant(key):
                 records.append((key, self._hot[key]))
                 size += len(self._hot[key])
@@ -166,7 +171,7 @@ class ColdTerm:
         for key, value in writes.items():
             if value is None:
                 self._hot.pop(key, None)
-            else:
+            elif self._is_wanted:
                 self._hot[key] = value
             if key in self._file_of and key not in self._void:
                 self._void.add(key)
