@@ -19,7 +19,7 @@ So the second connection gains 28% where everything changes. The rest, which is 
 | Change | Why |
 |---|---|
 | A second connection, read and written by the transfer's own thread | A payload went through msgpack, a piece, the mask, the header and the reassembly. Now TLS reads it where it lies. `SO_RCVLOWAT` wakes the receiver once for 256 KiB. |
-| Short runs of slots are read by a loop in C | Ten runs in each block took longer to list in Python than to read. |
+| Short runs of slots are read by a loop in C | A block may lie in ten runs, and Python made a buffer for each. |
 | The allocator keeps buffers of 4 MiB and a page | A frame's 64 blocks were just over its limit, and so were new memory each time. |
 | Read-back sums are fingerprints | A loose page was hashed twice as it arrived, and again by each scrub. |
 | A state that is all new is written past the cache | No later save reads it. The price is that a restore reads the disk. |
