@@ -30,7 +30,7 @@ from tests.checkpoint.copy_helpers import (
     write_at,
 )
 from tests.checkpoint.test_copy_properties import change, some_content
-from tidepool.checkpoint.capture import blocks, mappings, outlook, scan, tracker
+from tidepool.checkpoint.capture import blocks, head_start, mappings, outlook, scan, tracker
 from tidepool.checkpoint.capture.held import Limits
 from tidepool.checkpoint.capture.tracker import Tracker
 from tidepool.checkpoint.disk.pages import punch_hole
@@ -126,6 +126,7 @@ def test_whatever_a_job_does_every_holder_gets_exactly_its_files(work, tmp_path,
     rng = random.Random(seed)
     monkeypatch.setattr(tracker, "_LEAST_OVERFLOW_BYTES", -(2**62))
     monkeypatch.setattr(tracker, "_CAPTURES_WITHOUT", 0)
+    monkeypatch.setattr(head_start, "LEAST_ROWS", 1)
     monkeypatch.setattr(outlook, "SMALL_BYTES", rng.choice([0, 0, 2 * MIB, 2**40]))
     monkeypatch.setattr(mappings, "MIN_BYTES", rng.choice([BLOCK, BLOCK, 2**40]))
     monkeypatch.setattr(scan, "_NAMES_AT_ONCE", rng.choice([2, 2048]))
@@ -308,6 +309,25 @@ def test_unsaved_pages_move_to_the_disk_while_they_are_sent(runner, holder, work
         assert os.fstat(follower.held.pool.file).st_size == follower.held.file_bytes == 0
 
 
+@pytest.mark.parametrize("replace", ["link", "link to its folder", "pipe", "folder", "nothing"])
+def test_a_head_start_reads_only_files_of_the_directory(runner, work, tmp_path, replace, monkeypatch):
+    monkeypatch.setattr(tracker, "_LEAST_OVERFLOW_BYTES", MIB)
+    for seed, folder in enumerate((work / "in", outside := tmp_path / "outside")):
+        folder.mkdir()
+        (folder / "state").write_bytes(noise(SIZE, seed))
+    lend(runner, work, 1, None, Limits(SIZE))
+    (state := work / "in/state").unlink()
+    {
+        "link": lambda: state.symlink_to(outside / "state"),
+        "link to its folder": lambda: (state.parent.rmdir(), state.parent.symlink_to(outside)),
+        "pipe": lambda: os.mkfifo(state),
+        "folder": state.mkdir,
+        "nothing": lambda: None,
+    }[replace]()
+    (follower := tracker_of(runner, work)).start_ahead(Limits(0))
+    assert (follower.head_start.slots.any(), follower.head_start.prints.any()) == (False, False)
+
+
 def test_a_head_start_leaves_the_pause_only_what_has_changed_since(
     runner, holder, work, tmp_path, base, monkeypatch
 ):
@@ -326,8 +346,8 @@ def test_a_head_start_leaves_the_pause_only_what_has_changed_since(
         runner.drop(JOB, base)
         del sealed
         follower.shrink()
-    # The file is not mapped at first, and a head start that was in vain is not tried again at once.
-    assert used == [(0, SIZE - MIB), (SIZE, 0), (SIZE, SIZE - MIB), (0, SIZE - MIB)]
+    # A head start that was in vain is not tried again at once.
+    assert used == [(SIZE, 0), (SIZE, 0), (SIZE, SIZE - MIB), (0, SIZE - MIB)]
 
 
 @pytest.mark.parametrize(("spares_pause", "held"), [(True, SIZE), (False, SIZE // 16)])

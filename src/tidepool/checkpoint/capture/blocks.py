@@ -166,7 +166,6 @@ class Readers:
         task.rows, task.prints, task.slots = map(address, (blocks.rows, self._prints, blocks.slots))
         if files.mapping:
             task.mapped, task.mapped_blocks = files.mapping.address, files.mapping.blocks
-            blocks.rows["mapping"] = files.mapping.number
         if is_tight := self._pass.hold != native.HOLD_NONE and self._is_tight():
             if not hasattr(self._own, "scratch"):
                 self._own.scratch = self._held.scratch(next(self._numbers))

@@ -7,17 +7,22 @@ such a copy only if that has the same fingerprint. See journal/memory-budget.md.
 from __future__ import annotations
 
 import ctypes
+import errno
+import os
+import stat
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Generator
+from contextlib import ExitStack, closing, suppress
+from pathlib import Path
 
 from tidepool.checkpoint.capture import native
 from tidepool.checkpoint.capture.held import SCRATCH_PAGES, HeldPages, Holding, Limits
 from tidepool.checkpoint.capture.imprint import Imprint
-from tidepool.checkpoint.capture.mappings import Mapping
 from tidepool.checkpoint.capture.native import address
 from tidepool.checkpoint.tables.arrays import BLOCK, BLOCK_PAGES, Array, np
 
 LONGEST_SECONDS = 30.0
+LEAST_ROWS = 16  # of a file that is worth opening
 _ROWS_AT_ONCE = SCRATCH_PAGES // BLOCK_PAGES
 
 
@@ -25,24 +30,19 @@ class HeadStart:
     """For each row of the last capture, the fingerprints and slots of the pages that have been copied."""
 
     def __init__(self, base: Imprint, held: HeldPages, key: native.Key) -> None:
-        self.base, self._held, self._key = base, held, key
+        self.base, self._held = base, held
         self.prints = np.zeros_like(base.prints)
         self.slots = np.zeros((len(base.spans), BLOCK_PAGES), np.uint32)
+        formers = address(base.prints), address(base.spans)
+        self._pass = native.Pass(address(key.bytes), *formers, ctypes.addressof(held.pool), native.HOLD_PAGES)
         self._holding: Holding | None = None
 
-    def run(self, files: list[tuple[Mapping, Array]], disk: int, must_stop: Callable[[], bool]) -> None:
-        """Copies what has changed in those rows of those files. It gives up at any trouble."""
+    def run(self, directory: Path, disk: int, must_stop: Callable[[], bool]) -> None:
+        """Whatever the job does to its files meanwhile only makes the guess worse."""
         held, deadline = self._held, time.monotonic() + LONGEST_SECONDS
-        work = (
-            (file, rows[at : at + _ROWS_AT_ONCE])
-            for file, rows in files
-            for at in range(0, len(rows), _ROWS_AT_ONCE)
-        )
-        with held.filling(Limits(0, disk)):
-            for mapping, rows in work:
-                if must_stop() or time.monotonic() > deadline:
-                    break
-                if self._copy(mapping, rows):
+        with held.filling(Limits(0, disk)), closing(self._parts(directory)) as parts:
+            for file, rows in parts:
+                if must_stop() or time.monotonic() > deadline or self._copy(file, rows):
                     break
                 held.write_behind()
             self._holding = Holding(held, self.slots)
@@ -51,24 +51,39 @@ class HeadStart:
         ours = self.slots[self.slots != 0]
         return float(np.isin(ours, holding.used, kind="table").mean()) if len(ours) else 0.0
 
-    def _copy(self, mapping: Mapping, formers: Array) -> int:
-        """Not through the mapping: a page must not change between its fingerprint and its copy."""
-        is_whole = self.base.spans[formers, 1] == BLOCK_PAGES
-        formers = formers[is_whole & (self.base.manifest.positions[formers] < mapping.blocks)]
-        rows = np.zeros(len(formers), native.ROW)
-        rows["size"], rows["former"] = mapping.blocks * BLOCK, formers
+    def _parts(self, directory: Path) -> Generator[tuple[int, Array], None, None]:
+        """The last capture's large files, open, with some of their whole blocks at a time."""
+        path, stop = list[bytes](), 0
+        for entry in self.base.manifest.entries:
+            path[entry.depth :], stop = [entry.name], stop + entry.rows
+            if entry.rows >= LEAST_ROWS:
+                rows = np.arange(stop - entry.rows, stop)
+                rows = rows[self.base.spans[rows, 1] == BLOCK_PAGES]
+                with suppress(OSError), ExitStack() as stack:
+                    file = _open(directory, path[1:], stack)
+                    yield from (
+                        (file, rows[at : at + _ROWS_AT_ONCE]) for at in range(0, len(rows), _ROWS_AT_ONCE)
+                    )
+
+    def _copy(self, file: int, formers: Array) -> int:
+        """Returns an errno. It reads, as a mapped page could change between its fingerprint and its copy."""
+        rows, slots = np.zeros(len(formers), native.ROW), self.slots[formers]
+        rows["former"], rows["prints"] = formers, self.base.spans[formers]
         rows["position"] = self.base.manifest.positions[formers]
-        rows["prints"], slots = self.base.spans[formers], self.slots[formers]
-        task = native.Task(b"", mapping.file, count=len(rows))
+        rows["size"] = (rows["position"].astype(np.uint64) + 1) * BLOCK
+        task = native.Task(b"", file, count=len(rows))
         task.rows, task.prints, task.slots = map(address, (rows, self.prints, slots))
-        whole = native.Pass(
-            address(self._key.bytes),
-            address(self.base.prints),
-            address(self.base.spans),
-            ctypes.addressof(self._held.pool),
-            native.HOLD_PAGES,
-        )
-        error = int(native.calls().scan(ctypes.byref(whole), ctypes.byref(task)))
-        done = slice(task.done)
-        self.slots[formers[done]] = slots[done]
-        return error
+        error = int(native.calls().scan(ctypes.byref(self._pass), ctypes.byref(task)))
+        self.slots[formers[: task.done]] = slots[: task.done]
+        return 0 if error == errno.ENODATA else error  # a file may have become shorter
+
+
+def _open(directory: Path, path: list[bytes], stack: ExitStack) -> int:
+    """It follows no link and opens nothing but a file. Unlike a capture, it changes no mode."""
+    stack.callback(os.close, handle := os.open(directory, os.O_PATH))
+    for name in path:
+        stack.callback(os.close, handle := os.open(name, os.O_PATH | os.O_NOFOLLOW, dir_fd=handle))
+    if not stat.S_ISREG(os.fstat(handle).st_mode):
+        raise OSError("It is no longer a file")
+    stack.callback(os.close, file := os.open(f"/proc/self/fd/{handle}", os.O_RDONLY | os.O_NONBLOCK))
+    return file

@@ -21,9 +21,7 @@ class Imprint:
         """`rows` are the manifest's, as `native.ROW`."""
         self.manifest = manifest
         self.prints = prints  # two words for each page
-        self.spans, self.anchors, self.mappings = (
-            rows[each].copy() for each in ("prints", "anchor", "mapping")
-        )
+        self.spans, self.anchors = rows["prints"].copy(), rows["anchor"].copy()
 
     def prints_of(self, rows: Array, flags: Array) -> Array:
         return prints_of(self.prints, self.spans[rows], flags)

@@ -12,7 +12,6 @@ import os
 import threading
 from collections.abc import Callable
 from contextlib import suppress
-from itertools import count
 from weakref import finalize
 
 from tidepool.checkpoint.capture.native import address
@@ -24,7 +23,6 @@ _MAX_BYTES = MAX_BLOCKS * BLOCK  # a few vast sparse files would use up the agen
 _MAX_MAPPINGS = 64  # each takes two descriptors
 _OUTGROWN = 1.25
 _IN_ATTRIB = 4  # which a change in the number of links raises
-_numbers = count(1)
 _libc = ctypes.CDLL(None)
 
 Identity = tuple[int, int]  # a device and an inode
@@ -36,7 +34,7 @@ class Mapping:
     def __init__(self, file: int, size: int, watch: int) -> None:
         self._bytes = np.frombuffer(mmap.mmap(file, size, prot=mmap.PROT_READ), np.uint8)
         self.address, self.blocks, self.watch = address(self._bytes), size // BLOCK, watch
-        self.file, self.number = os.dup(file), next(_numbers)
+        self.file = os.dup(file)
         finalize(self, os.close, self.file).atexit = False  # the watching thread may outlast that
 
 
@@ -58,10 +56,6 @@ class Mappings:
                 with suppress(OSError, ValueError):  # it is then read, which is only slower
                     self._map(identity, size, open_it())
             return self._kept.get(identity)
-
-    def kept(self) -> list[Mapping]:
-        with self._lock:
-            return list(self._kept.values())
 
     def turn(self) -> None:
         """Call after each capture. It lets go of the files that were not in it."""

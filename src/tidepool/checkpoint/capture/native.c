@@ -228,8 +228,8 @@ typedef struct {
     uint16_t present, changed; /* a bit for each page */
     int32_t folder;    /* the descriptor of its file's folder */
     uint32_t scratch;  /* if not 0, the slot from which all of its pages lie, for naming it in the pause */
-    uint32_t mapping;  /* the number of its file's mapping, or 0 */
     Span prints;       /* where its fingerprints go */
+    uint32_t unused;
 } Row;
 
 enum { HOLD_NONE, HOLD_PAGES, HOLD_CHANGED, HOLD_ALL }; /* changed pages alone; their blocks; every block */

@@ -19,7 +19,7 @@ KEY_BYTES = PAGE + 192 + 160  # before the fingerprint of zeros
 ROW = [
     *(("size", "u8"), ("anchor", "u8"), ("name", "u4"), ("position", "u4"), ("former", "i4")),
     *(("owner", "i4"), ("present", "u2"), ("changed", "u2"), ("folder", "i4")),
-    *(("scratch", "u4"), ("mapping", "u4"), ("prints", "u4", 2)),
+    *(("scratch", "u4"), ("prints", "u4", 2), ("unused", "u4")),
 ]
 STATUS = [
     *((field, "i8") for field in ("mode", "size", "allocated", "links", "seconds", "nanoseconds")),

@@ -114,13 +114,9 @@ class Tracker:
             if not latest or self.held.is_filling or changed * PAGE - limits.memory < _LEAST_OVERFLOW_BYTES:
                 return
             self.head_starts_barred -= 1
-            files = [
-                (each, np.flatnonzero(latest.imprint.mappings == each.number))
-                for each in self.mappings.kept()
-            ]
-            if self.head_starts_barred < 0 and any(len(rows) for _, rows in files):
+            if self.head_starts_barred < 0:
                 self.head_start = early = HeadStart(latest.imprint, self.held, self.key)
-                early.run(files, limits.disk // 2, lambda: self._is_due or self.held.is_closing)
+                early.run(self.directory, limits.disk // 2, lambda: self._is_due or self.held.is_closing)
 
     def capture(self, saved: Checkpoint | None, limits: Limits = UNLIMITED) -> Capture:
         """The part inside the pause. It holds what has changed since `saved`, or else everything.
