@@ -213,7 +213,7 @@ def test_recovery_reuses_nothing_even_if_a_recovery_was_lost_too(pool):
         assert all(new > old for new, old in zip(fresh, used, strict=True))
         used = fresh
         *ended, running = pool.core.reports.history("ada", job).instances
-        assert all(each.ended_at for each in ended) and "recovered" in ended[-1].ended and not running.ended
+        assert [(each.ended_at, "recovered" in each.ended) for each in ended] == [(running.started_at, True)]
     assert SIGNER.made_stamp(stamp)
 
 

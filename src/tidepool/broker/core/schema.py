@@ -117,7 +117,7 @@ class Doubt(Struct, frozen=True):
             missing += [f"{self.missing_hosts} more of its hosts"] * bool(self.missing_hosts)
             return (
                 "The ledger has just been read from disk, and takes no job or change to one until other "
-                "nodes confirm that it is the latest. "
+                "nodes confirm that it is the latest. A restarted controller needs a host for that. "
                 f"It waits for {' and '.join(missing) or 'a controller and a host'}. To go on without them, "
                 f"an administrator who knows that the disk is no old snapshot can {accept}."
             )
