@@ -1,9 +1,11 @@
 """Real brokers are killed, paused, wiped and put back from old copies. Nothing acknowledged may be lost."""
 
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from tidepool.broker.forwarding import FORWARDS_AT_ONCE
 from tidepool.broker.recovery import recover, start_without
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.spec import JobSpec
@@ -241,3 +243,21 @@ def test_a_dead_broker_is_not_waited_for_when_a_second_restarts(brokers):
     pool.pool.kill("broker2")
     pool.pool.start("broker2")
     pool.check_nothing_is_lost()
+
+
+def test_a_crowd_that_waits_through_a_follower_sees_each_end(brokers):
+    pool = brokers(3)
+    pool.submit(1)
+    job, follower = pool.acknowledged["job-0"], min(set(pool.names) - {pool.leader()})
+    answers = []
+    with pool.client(follower) as client, ThreadPoolExecutor(crowd := 2 * FORWARDS_AT_ONCE) as threads:
+
+        def wait():
+            for view in client.watch(job, refresh=30):
+                answers.append(view.state)
+
+        waits = [threads.submit(wait) for _ in range(crowd)]
+        pool.eventually(lambda: len(answers) >= 2 * crowd)
+        client.cancel(job)
+    assert not any(each.exception() for each in waits)
+    assert answers.count("cancelled") == crowd

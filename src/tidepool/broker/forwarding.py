@@ -17,6 +17,7 @@ from tidepool.net.identity import Role, tls_name
 FORWARDED = "Tidepool-Forwarded"
 FORWARD_SECONDS = 45.0  # beyond the longest poll
 FORWARDS_AT_ONCE = 48  # each needs a connection, and a new one costs the leader a handshake
+CROWD_WAIT_SECONDS = 1.0
 _ONE_HOP_HEADERS = frozenset(
     {"connection", "content-length", "date", "expect", "host", "keep-alive", "server", "transfer-encoding"}
     | {LINGER_HEADER.lower()}  # since the leader's signs of life would end here
@@ -46,21 +47,26 @@ class Forwarder:
         if FORWARDED in request.headers or self._leader in (None, self._me):
             raise self._no_leader()
         headers = {name: value for name, value in request.headers.items() if _travels(name)}
+        path, is_long = request.raw_path, _may_wait(request)
+        if is_long and LINGER_HEADER in request.headers and len(self._deadlines) >= FORWARDS_AT_ONCE:
+            # A crowd waits here, and then shares the connections. Each asks again, most likely of the leader.
+            await asyncio.sleep(CROWD_WAIT_SECONDS)
+            path, is_long = str(request.rel_url.update_query(wait="0")), False
         try:
             async with asyncio.timeout(FORWARD_SECONDS) as deadline:
                 self._deadlines.add(deadline)
                 try:
-                    async with nullcontext() if _may_wait(request) else self._turns:
-                        return await self._send(request, {**headers, FORWARDED: "1"}, body)
+                    async with nullcontext() if is_long else self._turns:
+                        return await self._send(request.method, path, {**headers, FORWARDED: "1"}, body)
                 finally:
                     self._deadlines.remove(deadline)
         except (OSError, aiohttp.ClientError):
             raise self._no_leader() from None
 
-    async def _send(self, request: web.Request, headers: dict[str, str], body: bytes) -> web.Response:
+    async def _send(self, method: str, path: str, headers: dict[str, str], body: bytes) -> web.Response:
         async with self._session.request(
-            request.method,
-            f"https://{self._leader}{request.raw_path}",
+            method,
+            f"https://{self._leader}{path}",
             headers=headers,
             data=body,
             server_hostname=tls_name(Role.BROKER),
