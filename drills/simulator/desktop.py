@@ -6,7 +6,7 @@ from typing import Any, Protocol
 
 from drills.simulator.accounts import Account, Part
 from drills.simulator.clock import Clock
-from drills.simulator.costs import Costs
+from drills.simulator.costs import Costs, touched
 from drills.simulator.hardware import Hardware
 from drills.simulator.runs import Run
 from drills.simulator.store import Store
@@ -319,6 +319,8 @@ class Desktop:
         base = None if state <= costs.always_whole_bytes else effect.base
         fresh = batch.delta(worked) if effect.base or self.store.holds_all(run.job) else float(state)
         pause, seal = costs.pause(float(state), fresh), costs.seal(float(state), fresh)
+        if touched(float(state), fresh) > LEAST_HELD_BYTES + max(self._spare_memory(run.job), 0):
+            pause, seal = pause + seal - costs.seal_floor, costs.seal_floor  # with no room to copy the blocks
         restart = batch.kind.start_time if batch.kind.exits else 0.0
         self.hardware.capture(run, costs.capture(float(state), fresh))
         self.hardware.watch(run, worked)

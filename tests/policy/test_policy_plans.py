@@ -64,8 +64,8 @@ def test_an_owners_interval_outranks_disks_but_not_links():
 
 def test_drafts_leave_the_lab_unless_its_link_is_what_binds():
     def losses(planner):
-        far = planner.drafts_to_holder(0.0, planner.link_pressure, 0.0, 0.15)
-        return far.loss, planner.drafts_to_neighbour(0.0, 0.0, 0.3).loss, planner.saves_only().loss
+        far = planner.drafts_to_holder(0.0, planner.link_pressure, 0.15)
+        return far.loss, planner.drafts_to_neighbour(0.0, 0.3).loss, planner.saves_only().loss
 
     far, near, none = losses(replace(FREE, disk_pressure=PRESSURE))
     assert far < near < none

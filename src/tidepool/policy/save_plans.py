@@ -40,21 +40,21 @@ class Planner:
             self.capture / interval + each_byte * self.growth.rate(interval) + self.hazard * age, interval
         )
 
-    def drafts_to_holder(self, taking: float, pressure: float, least: float, exposure: float) -> Plan:
+    def drafts_to_holder(self, taking: float, pressure: float, exposure: float) -> Plan:
         """A save then adds only its second hop, and the writing."""
         saving, crossing = self.keeping - taking, self._price(self.link_pressure) / 2
-        return self._with_drafts(taking, pressure, least, saving, crossing, exposure)
+        return self._with_drafts(taking, pressure, saving, crossing, exposure)
 
-    def drafts_to_neighbour(self, taking: float, least: float, exposure: float) -> Plan:
+    def drafts_to_neighbour(self, taking: float, exposure: float) -> Plan:
         saving, crossing = self.sending + self.keeping, self._price(self.link_pressure)
-        return self._with_drafts(taking, 0.0, least, saving, crossing, exposure)
+        return self._with_drafts(taking, 0.0, saving, crossing, exposure)
 
     def _with_drafts(
-        self, taking: float, pressure: float, least: float, saving: float, crossing: float, exposure: float
+        self, taking: float, pressure: float, saving: float, crossing: float, exposure: float
     ) -> Plan:
         growth, drafting = self.growth, self.sending + taking
         best = growth.best_interval(self.capture, drafting, self.hazard * (1 - exposure))
-        every = max(min(best, self.asked), growth.affordable_interval(pressure), least)
+        every = max(min(best, self.asked), growth.affordable_interval(pressure))
         interval = self._save_interval(0.0, saving, exposure)
         if interval <= every:
             return Plan(inf, interval)

@@ -16,6 +16,7 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     # The share of an agent's CPU time that its host's jobs lose: with no spare core, with one, and with more
     cpu_shares: tuple[float, float, float] = (1.0, 0.4, 0.03)
     cpu_seconds_a_save: float = 0.1  # on each host that it passes
+    scan_seconds_a_gigabyte: float = 0.25  # of the state, to hash the blocks that every capture finds changed
     send_seconds_a_gigabyte: float = 2.5  # to hash a delta and send it
     take_seconds_a_gigabyte: float = 1.6  # to receive it
     keep_seconds_a_gigabyte: float = 3.0  # to check it, write it and pass it on
@@ -27,12 +28,9 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     longest_interval_seconds: float = 1800.0  # unless the links demand more
     least_draft_gain: float = 0.0001  # of a job's time, which drafts must be expected to save
     new_peer_loss: float = 0.0002  # of its time, for the first copy that a neighbour needs
-    draft_link_share: float = 0.25  # of the runner's own link, at most
-    far_exposure: float = 0.15  # the share of runners' losses that take a draft in another lab too
-    near_exposure: float = 0.3  # and one in their own
+    far_exposure: float = 0.25  # the share of runners' losses that take a draft in another lab too
+    near_exposure: float = 0.4  # and one in their own
     earliest_save: float = 1.0  # of such a job's interval; sooner than that, every capture is a draft
-    save_delay_per_delta: float = 0.1  # of the interval more, for each delta's worth that a link owes others
-    longest_save_delay: float = 0.5  # of the interval
 
     # The hazard: how often a host stops being lent
     prior_hazard: float = 0.07 / 3600

@@ -124,19 +124,16 @@ class Pacer:
         self.route(job, runner)
 
     def may_stay_draft(self, job: Job, capture: Capture) -> bool:
-        """A save is put off while its links are busy, so that it does not grow old in their queue."""
-        pace, tuning = job.pace, self._state.tuning
-        if not (pace.draft_interval and pace.route):
-            return False
-        deltas_owed = max(link.owed_bytes for link in pace.route) / max(1, capture.proposal.delta_size)
-        delay = min(tuning.save_delay_per_delta * deltas_owed, tuning.longest_save_delay)
-        due = tuning.earliest_save + delay * (pace.slowed_by is not None)
-        return capture.at - job.save.safe_at + pace.draft_interval / 2 < due * pace.interval
+        """Unless it is the capture that comes nearest to the time of its next save."""
+        pace = job.pace
+        return pace.draft_interval > 0 and capture.at + pace.draft_interval / 2 < self._save_at(job)
 
     def save_due_at(self, job: Job) -> float:
         """When its latest draft is to be saved, if no newer capture has been."""
-        latest = self._state.tuning.earliest_save + self._state.tuning.longest_save_delay
-        return job.save.safe_at + latest * job.pace.interval + 2 * job.pace.draft_interval
+        return self._save_at(job) + 2 * job.pace.draft_interval
+
+    def _save_at(self, job: Job) -> float:
+        return job.save.safe_at + self._state.tuning.earliest_save * job.pace.interval
 
     def _planner(self, job: Job, runner: Host, cost: float) -> Planner:
         pace, tuning, holders = job.pace, self._state.tuning, job.save.holders
@@ -146,6 +143,7 @@ class Pacer:
         keeping = on_holders * (tuning.take_seconds_a_gigabyte + tuning.keep_seconds_a_gigabyte)
         keeping += tuning.wear_seconds_a_gigabyte * _expansion(job) * len(holders)
         cost += tuning.save_cost_seconds + tuning.cpu_seconds_a_save * (self._cpu_share(runner) + on_holders)
+        cost += self._cpu_share(runner) * tuning.scan_seconds_a_gigabyte * job.size / GB
         is_excused = asked < inf and is_modest(pace.growth.rate(asked), pace.route)
         return Planner(
             pace.growth,
@@ -165,12 +163,11 @@ class Pacer:
         """A change of peer must gain something, as the new one is first sent all that it lacks."""
         pace, tuning, saved = job.pace, self._state.tuning, job.record.checkpoint
         growth, neighbour = pace.growth, job.save.neighbour
-        least = growth.limit / (tuning.draft_link_share * runner.links[0].outward.budget) - growth.lag
         best, peer = Plan(inf, 0.0), None
         for host in job.save.holders:
             if host.takes_more and not host.is_limited and job.is_followed_by(host, saved):
                 pressure = self._pressure(path(runner, host))
-                plan = planner.drafts_to_holder(self._taking(host), pressure, least, tuning.far_exposure)
+                plan = planner.drafts_to_holder(self._taking(host), pressure, tuning.far_exposure)
                 loss = plan.loss + tuning.new_peer_loss / 2 * (host is not pace.drafts_to)
                 if loss < best.loss and self._has_memory(job, host, growth.after(plan.interval)):
                     best, peer = plan._replace(loss=loss), host
@@ -180,7 +177,7 @@ class Pacer:
             neighbour or not pace.holds_delta or self._has_memory(job, runner, job.size)
         ):
             taking = self._taking(neighbour) if neighbour else 0.0
-            plan = planner.drafts_to_neighbour(taking, least, tuning.near_exposure)
+            plan = planner.drafts_to_neighbour(taking, tuning.near_exposure)
             if (loss := plan.loss + tuning.new_peer_loss * (neighbour is None)) < best.loss:
                 best, peer = plan._replace(loss=loss), None
         return best, peer
