@@ -16,7 +16,6 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     # The share of an agent's CPU time that its host's jobs lose: with no spare core, with one, and with more
     cpu_shares: tuple[float, float, float] = (1.0, 0.4, 0.03)
     cpu_seconds_a_save: float = 0.1  # on each host that it passes
-    scan_seconds_a_gigabyte: float = 0.25  # of the state, to hash the blocks that every capture finds changed
     send_seconds_a_gigabyte: float = 2.5  # to hash a delta and send it
     take_seconds_a_gigabyte: float = 1.6  # to receive it
     keep_seconds_a_gigabyte: float = 3.0  # to check it, write it and pass it on

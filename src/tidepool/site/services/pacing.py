@@ -143,7 +143,6 @@ class Pacer:
         keeping = on_holders * (tuning.take_seconds_a_gigabyte + tuning.keep_seconds_a_gigabyte)
         keeping += tuning.wear_seconds_a_gigabyte * _expansion(job) * len(holders)
         cost += tuning.save_cost_seconds + tuning.cpu_seconds_a_save * (self._cpu_share(runner) + on_holders)
-        cost += self._cpu_share(runner) * tuning.scan_seconds_a_gigabyte * job.size / GB
         is_excused = asked < inf and is_modest(pace.growth.rate(asked), pace.route)
         return Planner(
             pace.growth,
