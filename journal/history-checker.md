@@ -400,6 +400,19 @@ and 12b6cce. The round at 620226c was cut short for the next commit, and at f636
 
 Upgrades from 4dd07d3 passed twice at 97700cb, and at d512c8f and 12b6cce. In the second at 97700cb, finding 27's slow saves came again: two jobs waited 16 s, after the same coincidence.
 
+### Other ways of saving
+
+Until 0.4 every checked job offered plain safe points. `savers` and `vms` print the same chain from a program that keeps its state in memory, so the old checks apply.
+A guest's clock falls behind, so its work at risk is checked only against the time of the commit. On two cores, with emulated guests:
+
+| Scenario | Seed | Product | Restores | Result |
+|---|---|---|---|---|
+| `savers` | 477933 | Rebased while it ran | 23 | P1 to P4 held. Two agents loaded a newer `native.c` than their Python, and stopped three instances with EFAULT. |
+| `savers` | 477933, 530397 | Fixed copies of the tree | 26, 33 | All held |
+| `vms` | 944134, 917862 | The same | 9, 9 | All held |
+| `savers` | 476979 | Made to commit the output of the capture before | | P2 and P3 broken, in 12 jobs of all three kinds |
+| `vms` | 361347 | The same | 9 | P2 and P3 broken, in both jobs |
+
 ## Findings
 
 1. After a leader went silent, two or three jobs in ten saved 2 to 3 s later than the rest, once at 5.04 s. A host that a follower
