@@ -35,6 +35,28 @@ The changes were measured together. The first table has each one's own step, fro
 `promises-frozen` asks for 40 saves a second. On four shared cores its jobs saved every 3 to 5 s with no fault at all, and it failed with 7.6 s after the pause of a controller that **served no campus**.
 That is the CPU that a small save takes on three hosts, and no timeout bears on it. On two cores `promises-machines` could not even start a broker again in 4 s, and lost its quorum.
 
+A save of 16 KB took 140 ms of CPU on its three hosts. Keeping an agent's threads on one core changed nothing. A sixth was TLS handshakes, and those were in P-384, which the machine's
+OpenSSL prefers. Diallers now ask for P-256, the curve of the pool's keys: a handshake takes 3.4 ms in place of 10.4, both ends together. The rest is spread thinly over a new connection and a
+new thread for every hop, and was left.
+
+So 273 agents on eight shared cores took 8.5 s after their controller was killed, and 9.9 s after the servers' pause, when all 380 jobs fell due at once. That is about the CPU of those saves. Real hosts bring
+their own. Their controller took 12% of a core, and 32% at most. With 1,400 imitated hosts and 80 saves a second it took 47%, 73% for five seconds when 280 fell silent, and 98% for five after a pause.
+Two thirds of that is reading and writing sockets. Sleeping 5 ms in each turn of its loop, to gather more at once, took it from 43% to 37%, within the noise.
+
+## A silent host
+
+Simulated: 248 hosts three quarters full, with the hour's jobs and links, and about 235 power-offs. The target is 5 s at p99.
+
+| Seconds until running again | Median | p95 | p99 | Had to fetch |
+|---|--:|--:|--:|--:|
+| As it is | 3.0 | 4.9 | 6.2 | 38% |
+| Twice as many jobs count on each free slot, down to a twentieth of slots free | 3.1 | 5.6 | 6.5 | 41% |
+| That, also behind busy links | 3.0 | 4.9 | 6.1 | 30% |
+| No draft or save in flight is rescued first | 3.0 | 5.2 | 6.5 | 42% |
+
+**None reaches it,** so none was kept. Noticing takes up to 3.2 s, and a host's link needs 1.3 s for a copy. The free slots are in the few large labs, whose links cannot carry a copy of every job.
+A host that goes while the servers are paused, or its campus is cut off, waits for that to end, since nothing starts without the ledger. No design gives 12 s there.
+
 ## Options not taken
 
 | Option | Why not |

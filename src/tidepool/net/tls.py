@@ -77,4 +77,8 @@ def _context(protocol: int) -> ssl.SSLContext:
     context = ssl.SSLContext(protocol)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.hostname_checks_common_name = False
+    if protocol == ssl.PROTOCOL_TLS_CLIENT and ssl.OPENSSL_VERSION_INFO < (3, 5):
+        # The curve of the pool's own keys. Some systems prefer P-384, which triples a handshake's cost.
+        # Later versions are left to choose, or this would turn off their post-quantum exchange.
+        context.set_ecdh_curve("prime256v1")
     return context
