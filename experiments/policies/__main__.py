@@ -3,9 +3,10 @@
 import sys
 
 from drills.simulator.__main__ import main
-from experiments.policies import switches
+from experiments.policies import growing_deltas, switches
 
 DESIGNS = {
+    "growing-deltas": growing_deltas.growing_deltas,
     "no-trials": switches.no_trials,
     "spare-slots": switches.spare_slots,
     "whole-route": switches.whole_route,

@@ -21,7 +21,7 @@ _ON_CAMPUS: Sweep = {
     "fill": [0.7, 1.0, 1.4],
     "queue_seconds": [20, 35, 60, 120],
     "headroom": [0.15, 0.35],
-    "cpu_weight": [0.0, 0.1, 0.3],
+    "cpu_weight": [0.0, 0.1, 0.4, 0.7],
 }
 SWEEPS: dict[str, Sweep] = {
     "classic": {**_FOR_ALL, "interval": [0, 900, 3600], "queue_seconds": [20, 200, 600, 1e9]},

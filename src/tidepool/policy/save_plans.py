@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from math import inf
 from typing import NamedTuple
 
-from tidepool.policy.cadence import Growth
+from tidepool.policy.cadence import Delta
 
 
 class Plan(NamedTuple):
@@ -20,7 +20,7 @@ class Plan(NamedTuple):
 
 @dataclass(slots=True)
 class Planner:
-    growth: Growth
+    delta: Delta
     hazard: float
     capture: float  # seconds for each, whatever its delta
     sending: float  # seconds a byte, on the runner
@@ -35,9 +35,9 @@ class Planner:
         each_byte = self.sending + self.keeping
         interval = self._save_interval(self.capture, each_byte, 1.0)
         each_byte += self._price(self.link_pressure) + self._price(self.disk_pressure)
-        age = interval / 2 + self.growth.after(interval) / self.rate
+        age = interval / 2 + self.delta.size / self.rate
         return Plan(
-            self.capture / interval + each_byte * self.growth.rate(interval) + self.hazard * age, interval
+            self.capture / interval + each_byte * self.delta.rate(interval) + self.hazard * age, interval
         )
 
     def drafts_to_holder(self, taking: float, pressure: float, exposure: float) -> Plan:
@@ -52,24 +52,24 @@ class Planner:
     def _with_drafts(
         self, taking: float, pressure: float, saving: float, crossing: float, exposure: float
     ) -> Plan:
-        growth, drafting = self.growth, self.sending + taking
-        best = growth.best_interval(self.capture, drafting, self.hazard * (1 - exposure))
-        every = max(min(best, self.asked), growth.affordable_interval(pressure))
+        delta, drafting = self.delta, self.sending + taking
+        best = delta.best_interval(self.capture, drafting, self.hazard * (1 - exposure))
+        every = max(min(best, self.asked), delta.affordable_interval(pressure))
         interval = self._save_interval(0.0, saving, exposure)
         if interval <= every:
             return Plan(inf, interval)
-        loss = self.capture / every + (drafting + self._price(pressure)) * growth.rate(every)
-        loss += (saving + crossing + self._price(self.disk_pressure)) * growth.rate(interval)
-        rescue = growth.after(interval / 2) / self.rate
+        loss = self.capture / every + (drafting + self._price(pressure)) * delta.rate(every)
+        loss += (saving + crossing + self._price(self.disk_pressure)) * delta.rate(interval)
+        rescue = delta.size / self.rate
         loss += self.hazard * ((1 - exposure) * every / 2 + exposure * interval / 2 + rescue)
         return Plan(loss, interval, every, exposure)
 
     def _save_interval(self, each: float, each_byte: float, exposure: float) -> float:
-        growth = self.growth
-        best = min(growth.best_interval(each, each_byte, self.hazard * exposure), self.longest)
-        sparing = growth.affordable_interval(self.disk_pressure, exposure)
+        delta = self.delta
+        best = min(delta.best_interval(each, each_byte, self.hazard * exposure), self.longest)
+        sparing = delta.affordable_interval(self.disk_pressure, exposure)
         return max(
-            min(max(best, sparing), self.asked), growth.affordable_interval(self.link_pressure, exposure)
+            min(max(best, sparing), self.asked), delta.affordable_interval(self.link_pressure, exposure)
         )
 
     def _price(self, pressure: float) -> float:

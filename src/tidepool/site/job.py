@@ -13,7 +13,7 @@ from tidepool.model.host_messages import InstanceReport
 from tidepool.model.ids import CampusName, Ticket
 from tidepool.model.job import Checkpoint, JobRecord, Placement, Proposal
 from tidepool.model.spec import JobSpec
-from tidepool.policy.cadence import Growth
+from tidepool.policy.cadence import Delta
 from tidepool.policy.links import Link
 from tidepool.site.fleet import Host
 
@@ -154,7 +154,7 @@ class Pace:
         self.cost_seconds: float | None = None  # of a checkpoint, as its hosts measured it
         self.delta_size = 0
         self.changed_size = 0  # what a holder writes for that delta
-        self.growth = Growth()
+        self.delta = Delta()
         self.holds_delta = False  # its runner keeps only what has changed, unless it is asked for everything
         self.captured_at = -inf
         self.interval = 0.0

@@ -53,9 +53,7 @@ class Pacer:
         # It falls at once and rises slowly, since an instance's second pause is several times the later ones.
         pace.cost_seconds = min(cost.seconds, ((pace.cost_seconds or cost.seconds) + cost.seconds) / 2)
         pace.holds_delta = proposal.base is not None
-        is_its_own = saved.checkpoint.epoch == proposal.checkpoint.epoch
-        age = proposal.ran_seconds - saved.ran_seconds * is_its_own
-        pace.growth.observe(age, proposal.delta_size, proposal.size)
+        pace.delta.size = proposal.delta_size
         if not (is_draft and pace.delta_size):
             pace.delta_size, pace.changed_size = proposal.delta_size, proposal.changed or proposal.delta_size
 
@@ -67,19 +65,16 @@ class Pacer:
         chain = _chain(runner, holders, pace.drafts_to)
         hops = [path(sender, holder) for sender, holder in pairwise(chain)]
         route = [host.wear for host in holders if host.wear] + [link for hop in hops for link in hop]
-        pressure, disks = (
-            self._pressure(route),
-            [disk for host in holders for disk in (host.disk, host.lab.disks)],
-        )
+        disks = [disk for host in holders for disk in (host.disk, host.lab.disks)]
         if job.record.saved and pace.interval:
-            pace.weight = pace.growth.weight(pace.interval, pressure, pace.exposure)
-            on_disks = pace.growth.weight(pace.interval, self._disk_pressure(job), pace.exposure)
+            pace.weight = pace.delta.weight(pace.interval, self._pressure(route), pace.exposure)
+            on_disks = pace.delta.weight(pace.interval, self._disk_pressure(job), pace.exposure)
             on_disks *= _expansion(job)
         else:  # a first copy that weighed nothing would make its holders' labs look idle, and draw all others
             pace.weight, on_disks = weight_of(job.size), 0.0
         loads = [(link, pace.weight) for link in route] + [(disk, on_disks) for disk in disks]
         if pace.drafts_to and hops:
-            drafts = pace.growth.weight(pace.draft_interval, self._pressure(hops[0]))
+            drafts = pace.delta.weight(pace.draft_interval, self._pressure(hops[0]))
             loads = [(link, max(drafts, load) if link in hops[0] else load) for link, load in loads]
         for link, load in pace.loads:
             link.weight, link.savers = max(0.0, link.weight - load), link.savers - 1
@@ -113,11 +108,11 @@ class Pacer:
         if (cost := self._measured_cost(job)) is not None:
             planner = self._planner(job, runner, cost)
             best = planner.saves_only()
-            if may_draft and pace.route and self._has_memory(job, runner, pace.growth.after(best.interval)):
+            if may_draft and pace.route and self._has_memory(job, runner, pace.delta.size):
                 drafts, host = self._best_drafts(job, runner, planner)
                 if drafts.draft_interval and best.loss - drafts.loss > tuning.least_draft_gain:
                     best, peer = drafts, host
-            if best.interval <= pace.growth.affordable_interval(planner.link_pressure, best.exposure):
+            if best.interval <= pace.delta.affordable_interval(planner.link_pressure, best.exposure):
                 pace.slowed_by = max(pace.route, key=lambda link: link.pressure)
         _, pace.interval, pace.draft_interval, pace.exposure = best
         pace.drafts_to = peer
@@ -143,9 +138,9 @@ class Pacer:
         keeping = on_holders * (tuning.take_seconds_a_gigabyte + tuning.keep_seconds_a_gigabyte)
         keeping += tuning.wear_seconds_a_gigabyte * _expansion(job) * len(holders)
         cost += tuning.save_cost_seconds + tuning.cpu_seconds_a_save * (self._cpu_share(runner) + on_holders)
-        is_excused = asked < inf and is_modest(pace.growth.rate(asked), pace.route)
+        is_excused = asked < inf and is_modest(pace.delta.rate(asked), pace.route)
         return Planner(
-            pace.growth,
+            pace.delta,
             # An owner who asks for more saves than would pay takes the hazard to be that much greater.
             hazard=max(hazard, 2 * cost / min(asked, longest) ** 2),
             capture=cost,
@@ -161,14 +156,14 @@ class Pacer:
     def _best_drafts(self, job: Job, runner: Host, planner: Planner) -> tuple[Plan, Host | None]:
         """A change of peer must gain something, as the new one is first sent all that it lacks."""
         pace, tuning, saved = job.pace, self._state.tuning, job.record.checkpoint
-        growth, neighbour = pace.growth, job.save.neighbour
+        neighbour = job.save.neighbour
         best, peer = Plan(inf, 0.0), None
         for host in job.save.holders:
             if host.takes_more and not host.is_limited and job.is_followed_by(host, saved):
                 pressure = self._pressure(path(runner, host))
                 plan = planner.drafts_to_holder(self._taking(host), pressure, tuning.far_exposure)
                 loss = plan.loss + tuning.new_peer_loss / 2 * (host is not pace.drafts_to)
-                if loss < best.loss and self._has_memory(job, host, growth.after(plan.interval)):
+                if loss < best.loss and self._has_memory(job, host, pace.delta.size):
                     best, peer = plan._replace(loss=loss), host
         if neighbour and not (neighbour.lab is runner.lab and job.is_followed_by(neighbour, saved)):
             neighbour = None
@@ -205,14 +200,10 @@ class Pacer:
         pace = job.pace
         for host, size in pace.held:
             host.held -= size
-        pace.held = []
-        if runner and job.save.holders and pace.draft_interval:
-            size = int(pace.growth.after(pace.interval) * _expansion(job))
-            pace.held.append((runner, size))
-            if pace.drafts_to:
-                pace.held.append((pace.drafts_to, size))
-            elif pace.draft_interval and job.save.neighbour:
-                pace.held.append((job.save.neighbour, int(pace.growth.limit * _expansion(job))))
+        keepers = (
+            (runner, pace.drafts_to or job.save.neighbour) if job.save.holders and pace.draft_interval else ()
+        )
+        pace.held = [(host, int(pace.delta.size * _expansion(job))) for host in keepers if host]
         for host, size in pace.held:
             host.held += size
 
