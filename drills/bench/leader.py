@@ -1,9 +1,10 @@
 """Measures three real brokers' leader and ledger alone, which takes few cores.
 
-    python -m drills.bench.leader [--jobs 2000] [--saves 400] [--ends 40] [--polls 400] [load] [month]
+    python -m drills.bench.leader [--jobs 2000] [--saves 400] [--ends 40] [--polls 400] [TRIAL...]
 
 One imitated controller makes every change, with receipts that it signs itself, so the vault is idle.
 `load` runs at those rates. `month` finishes `--month` jobs with lifelike records, and reads them back.
+`takeover` kills the leader.
 """
 
 import argparse
@@ -84,6 +85,7 @@ SINGLES_SHARE = 0.1  # of a month's jobs; the rest are in arrays
 ARRAY_JOBS = 200
 SETTLE_SECONDS = 150.0  # etcd keeps old revisions for up to two minutes
 LOG_ENTRIES = 16_000
+TAKEOVERS, REST_SECONDS = 3, 8.0
 READ_BACK = 500
 
 
@@ -148,6 +150,7 @@ class Controller:
                 self._generation, self._seen = message.generation, 0  # type: ignore[union-attr]
                 self._outgoing = [site.Directory(tuple(lines))]
                 self.running.clear()
+                self._sent_at.clear()
                 for news in item.jobs:
                     self._learn(news)
             elif isinstance(item, site.JobNews):
@@ -224,10 +227,10 @@ class Bench:
             time.sleep(start - time.time())
             controller.waits.clear()
             processes = self._processes()
-            before = uvloop.run(self._revision())
+            before = asyncio.run(self._revision())
             used = cores_used(list(processes.values()), options.seconds)
             show(
-                "Writes to etcd", f"{(uvloop.run(self._revision()) - before) / options.seconds:.0f} a second"
+                "Writes to etcd", f"{(asyncio.run(self._revision()) - before) / options.seconds:.0f} a second"
             )
             waits, polls = list(controller.waits), polling.result().get("status")
         controller.rates.update(dict.fromkeys(controller.rates, 0.0))
@@ -241,6 +244,28 @@ class Bench:
         controller.rates[controller.end] = 10_000
         self._client.wait(array)
         controller.rates[controller.end] = 0
+
+    def takeover(self) -> None:
+        """With `--jobs` running, each of them saved."""
+        count, controller = self._options.jobs, self._controller
+        controller.wanted = count
+        self._client.submit(msgspec.structs.replace(SPEC, array=count))
+        wait_until("every start", lambda: len(controller.running) == count, every=1)
+        controller.waits.clear()
+        controller.rates[controller.save] = 3000
+        wait_until("every save", lambda: len(controller.waits) >= count, every=1)
+        controller.rates[controller.save], gaps = self._options.saves, []
+        for _ in range(TAKEOVERS):
+            time.sleep(REST_SECONDS)
+            self._pool.kill(leader := leader_of(self._pool).name)
+            began = time.monotonic()
+            time.sleep(0.3)
+            controller.waits.clear()
+            wait_until("a save", lambda: controller.waits)
+            gaps.append(time.monotonic() - began)
+            self._pool.start(leader)
+            wait_for_brokers(self._pool)
+        show("Leader killed, to a save", ", ".join(f"{each:.1f}" for each in gaps) + " s")
 
     def month(self) -> None:
         """In thirds. The first also fills caches and logs that have a fixed size."""
@@ -269,7 +294,7 @@ class Bench:
     def _age(self) -> None:
         """Days of small writes would pass. Without them, etcd's log would hold the rush's large ones."""
         until = time.monotonic() + self._options.settle
-        uvloop.run(self._write_nothing())
+        asyncio.run(self._write_nothing())
         time.sleep(max(0.0, until - time.monotonic()))
 
     async def _write_nothing(self) -> None:
@@ -292,7 +317,7 @@ class Bench:
     def _show_sizes(self, title: str) -> None:
         processes, ledger = self._processes(), self._pool.folder(leader_of(self._pool)) / "data/ledger"
         memory = ", ".join(f"{name} {resident_mib(pid, 'RssAnon'):.0f}" for name, pid in processes.items())
-        records, size = uvloop.run(self._count_records())
+        records, size = asyncio.run(self._count_records())
         on_disk = (ledger / "etcd/member/snap/db").stat().st_size / 2**20
         show(
             title,
@@ -330,7 +355,7 @@ def main() -> None:
     parser.add_argument(
         "--settle", type=float, default=SETTLE_SECONDS, help="seconds, before sizes are taken"
     )
-    options = parse_trials(parser, (Bench.load, Bench.month))
+    options = parse_trials(parser, (Bench.load, Bench.month, Bench.takeover))
     with local_pool(empty_fleet({CAMPUS: dict.fromkeys(LABS, 0)}), brokers=3) as pool:
         bench = Bench(pool, options)
         for trial in options.trials:
