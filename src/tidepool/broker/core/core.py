@@ -31,6 +31,7 @@ from tidepool.model.job import Stamp
 from tidepool.model.views import Role
 from tidepool.policy.fair_share import FairQueue
 
+_STILL_TABLES = frozenset({Table.INPUTS, Table.MEMBER, Table.OFFER})
 _JOBS_TABLES = frozenset({Table.SUBMISSION, Table.JOB, Table.HISTORY, Table.VOLUME})
 
 
@@ -127,11 +128,11 @@ class BrokerCore:
         return self._outbox.has_recovered and not self._assignments.has_had_a_controller()
 
     def is_dormant(self, key: str) -> bool:
-        """Whether that record of the ledger is likely to stay as it is until a user removes something."""
+        """Whether that record of the ledger is likely to stay as it is for weeks."""
         table, _, name = key.partition("/")
         if table == Table.USAGE:
             return name[:7] < month_of(self._clock.wall)
-        return table == Table.INPUTS or (table in _JOBS_TABLES and self._jobs.is_over(name))
+        return table in _STILL_TABLES or (table in _JOBS_TABLES and self._jobs.is_over(name))
 
     def has_let_go_of_file(self, name: str) -> bool:
         """Of a cold file. A ledger in doubt may be an old one, that knows nothing of it."""

@@ -14,6 +14,7 @@ import secrets
 import time
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from itertools import pairwise
 from math import inf
 from typing import Any, NoReturn
 
@@ -47,6 +48,9 @@ POLL_SECONDS = 0.1
 STEADY_SECONDS = 0.7  # of prompt answers in a row, so that the leader had a working ledger to beat in
 PROMPT_SECONDS = 0.5
 
+# A new leader reads these side by side, since etcd gives one core to a request. Each has one large table.
+_RANGES = (b"", b"i", b"k", b"n", b"p", b"t", b"")
+
 _SUPERSEDED = "another term has begun"
 
 
@@ -57,8 +61,10 @@ def record_steps(writes: Writes) -> list[Body]:
     ]
 
 
-async def record_pages(gateway: Gateway, revision: int = 0) -> AsyncIterator[list[Record]]:
-    async for page in gateway.pages(RECORDS, revision):
+async def record_pages(
+    gateway: Gateway, revision: int = 0, between: tuple[bytes, bytes] = (b"", b"")
+) -> AsyncIterator[list[Record]]:
+    async for page in gateway.pages(RECORDS, revision, between):
         yield [(decode_key(pair.key.removeprefix(RECORDS)), pair.value) for pair in page]
 
 
@@ -194,8 +200,15 @@ class EtcdTerm:
             yield page
 
     async def _read_through(self, gateway: Gateway) -> list[list[Record]]:
-        with _lost_if_unanswered():
-            pages = [page async for page in record_pages(gateway)]
+        async def read_range(between: tuple[bytes, bytes]) -> list[list[Record]]:
+            return [page async for page in record_pages(gateway, between=between)]
+
+        ranges = [asyncio.create_task(read_range(each)) for each in pairwise(_RANGES)]
+        try:
+            with _lost_if_unanswered():
+                pages = [page for each in await asyncio.gather(*ranges) for page in each]
+        finally:
+            await cancel_all(ranges)
         await self._confirm_through(gateway)
         read = next((value for page in pages for key, value in page if key == checksum.KEY), None)
         await self._require_a_second_opinion(gateway, [self._mark(), *filter(None, [read])])

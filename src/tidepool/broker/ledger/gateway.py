@@ -92,12 +92,15 @@ class Gateway:
         """It may be applied more than once, and late, so `guards` must make that harmless."""
         return await self.ask("kv/txn", {"compare": guards, "success": then, "failure": otherwise}, Outcome)
 
-    async def pages(self, prefix: bytes, revision: int = 0) -> AsyncIterator[list[Pair]]:
+    async def pages(
+        self, prefix: bytes, revision: int = 0, between: tuple[bytes, bytes] = (b"", b"")
+    ) -> AsyncIterator[list[Pair]]:
         """Without a revision, each page is a linearizable read of its own. With one, it needs no quorum.
 
-        etcd limits only a page's count, so that is adjusted.
+        etcd limits only a page's count, so that is adjusted. `between` bounds what follows the prefix.
         """
-        start, end = prefix, prefix[:-1] + bytes([prefix[-1] + 1])
+        start = prefix + between[0]
+        end = prefix + between[1] if between[1] else prefix[:-1] + bytes([prefix[-1] + 1])
         limit = FEWEST_PAIRS
         while True:
             body = {"key": start, "range_end": end, "limit": limit, "revision": revision}
