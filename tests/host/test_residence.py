@@ -7,7 +7,7 @@ from tests.host.test_host_core import FIRST, SECOND, Script, saved
 from tidepool.host.core import events
 from tidepool.host.core.instance import SETTLED_SECONDS
 from tidepool.model.host_messages import News, Prepare
-from tidepool.model.job import Stamp
+from tidepool.model.job import Cause, Output, Proposal, Stamp
 from tidepool.model.spec import GIB, VM, JobSpec, Resources
 
 
@@ -46,3 +46,20 @@ def test_what_a_job_does_not_use_serves_saving_only_while_it_runs_and_is_offered
     assert (least < GIB, host.core.draft_bytes, host.vitals.room) == (True, GIB, room)
     host.tell(News("7", None, Stamp(1, "term", "seal")))
     assert host.core.draft_bytes == 2 * GIB
+
+
+def test_copies_get_the_disk_that_a_directory_in_memory_leaves_but_its_owner_never_lends_more():
+    host = Script(disk=2 * GIB, needs=Resources(GIB // 2, GIB * 3 // 2))
+    host.core._shared_memory = 100 * GIB
+    host.run()
+    for checkpoint, changed, free in ((FIRST, GIB, GIB // 2), (SECOND, GIB // 8, GIB * 5 // 4)):
+        assert host.step(events.SafePoint) == "Capture"
+        proposal = Proposal(checkpoint, Output(), (), GIB, 1, 0.0, 0.0, changed=changed)
+        host.step(events.Captured, proposal, events.Copy(checkpoint, 0, 0, in_memory=True))
+        host.news(saved=saved(checkpoint))
+        host.wait(SETTLED_SECONDS)
+        assert (host.vitals.room.free.disk, host.core.spare_disk) == (free, (2 * GIB - free, free))
+    host.receive(FIRST, job="8")
+    assert host.step(events.DiskUsed, GIB * 7 // 8) == ""
+    assert "Remove" in host.step(events.DiskUsed, GIB * 5 // 4)
+    assert host.instance.ending.outcome.cause is Cause.LOST

@@ -207,9 +207,10 @@ class Agent:
 
     def _divide_disk(self) -> None:
         lent, store = self._core.offer.total.disk, self.adapter.store
-        store.set_limit(
-            max(self._core.store_bytes - self._exports.disk_bytes - self.adapter.memory.overflow_bytes, 0)
-        )
+        (set_aside, spare), exported = self._core.spare_disk, self._exports.disk_bytes
+        beyond = self.adapter.memory.overflow_bytes - set_aside
+        store.set_limit(max(self._core.store_bytes - exported - max(beyond, 0), 0))
+        self.adapter.overflow_room = max(spare - exported, 0) - beyond  # dead space gives way
         self.adapter.is_crowded = self._core.is_crowded
         self.adapter.memory.divide(self._core.draft_bytes)
         self._inputs.trim(lent // INPUTS_SHARE_OF_DISK, store.room() // 2, self._core.has_any_of)

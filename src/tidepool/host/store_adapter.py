@@ -35,7 +35,9 @@ async def verify_what_is_left(store: CopyStore) -> list[tuple[JobId, Copy]]:
 class StoreAdapter:
     def __init__(self, store: CopyStore, spawn: Spawn, tell: Tell, is_held: Callable[[JobId], bool]) -> None:
         self.store = store
-        self.is_crowded = False  # as the core last said
+        # As the core last said:
+        self.is_crowded = False
+        self.overflow_room = store.room()  # for more held pages, on the disk
         self._spawn = spawn
         self.memory = MemoryBudget(store, spawn, tell, self.keep_to_limits)
         self._tell = tell

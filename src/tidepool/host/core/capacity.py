@@ -51,6 +51,16 @@ class Capacity:
     def unused_memory(self) -> int:
         return sum(each.unused_memory for each in self.instances.values() if each.has_slot)
 
+    @property
+    def overflow_bytes(self) -> int:
+        """What is set aside for directories that are in memory, and so can take their captures."""
+        in_memory = (each for each in self.instances.values() if each.memory_room and each.has_directory)
+        return sum(max(each.needs.disk - each.unused_disk - each.used_disk, 0) for each in in_memory)
+
+    @property
+    def is_overdrawn(self) -> bool:
+        return self._kept_bytes + self.instance_bytes > self._offer.total.disk
+
     def count(self, share: Share) -> None:
         """Bring the totals up to date with one job's part of them."""
         before, after = share.disk, share.copies.disk()

@@ -60,6 +60,12 @@ class MemoryUnused(InstanceEvent, frozen=True):
     size: int
 
 
+class DiskUsed(InstanceEvent, frozen=True):
+    """Its directory is in memory, and its other files take so much of the disk."""
+
+    size: int
+
+
 class Captured(InstanceEvent, frozen=True):
     """The checkpoint is in the store and its output is in the vault."""
 
@@ -154,6 +160,7 @@ Progress: TypeAlias = (
     | OutputPiledUp
     | RewritesMuch
     | MemoryUnused
+    | DiskUsed
     | Captured
     | CaptureFailed
     | Stopped

@@ -102,6 +102,11 @@ class HostCore:
         return self._capacity.store_bytes
 
     @property
+    def spare_disk(self) -> tuple[int, int]:
+        """What is set aside for captures that overflow, and what is for nothing yet."""
+        return self._capacity.overflow_bytes, max(self._capacity.spare_bytes, 0)
+
+    @property
     def draft_bytes(self) -> int:
         """The memory that drafts and captures may take: what is lent, and that no instance uses."""
         spare = self._capacity.room().free.memory + self._capacity.unused_memory
@@ -248,6 +253,10 @@ class HostCore:
                 self._move_if_room_has_come(instance, record, now)
             case events.MemoryUnused():
                 instance.unused_memory = event.size
+            case events.DiskUsed():
+                unused, instance.used_disk = instance.unused_disk, event.size
+                if instance.unused_disk < unused and self._capacity.is_overdrawn:  # no copy may go (rule 5)
+                    instance.abandon(Outcome(Cause.LOST, detail="the host's lent disk is full"), now)
             case events.CaptureFailed():
                 instance.capture_failed(event.reason, now)
             case events.Prepared():
@@ -289,7 +298,10 @@ class HostCore:
                 instance.move_into_memory(footprint)
 
     def _memory_room(self, instance: Instance, footprint: int, free: int) -> int:
-        taken = sum(each.disk_bytes for each in self._capacity.instances.values() if each.memory_room)
+        in_memory = (
+            each for each in self._capacity.instances.values() if each.memory_room and each.has_directory
+        )
+        taken = sum(each.disk_bytes + each.unused_disk for each in in_memory)
         fits = taken + instance.disk_bytes <= self._shared_memory  # or it might be refused a write
         return memory_room(instance.needs, footprint, self.offer, free) if fits else 0
 

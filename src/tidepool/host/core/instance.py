@@ -67,7 +67,8 @@ class Instance:
         self.epoch = 0
         self.is_runner = False
         self.has_directory = True
-        self.memory_room = self.unused_memory = 0
+        self.memory_room = self.unused_memory = self.used_disk = 0
+        self._steady_bytes = 0  # of its state, which its next capture is unlikely to hold
         self._move: Outcome | None = None  # how it is to end, once its next checkpoint is safe
         self._may_move = False
         self.proposal: Proposal | None = None
@@ -112,7 +113,12 @@ class Instance:
     def disk_bytes(self) -> int:
         """While its inputs are being unpacked, they are on the disk twice."""
         unpacking = self._inputs_bytes if self.phase is Phase.PREPARING else 0
-        return self.needs.disk + self._extra_bytes + unpacking if self.has_directory else 0
+        return self.needs.disk + self._extra_bytes + unpacking - self.unused_disk if self.has_directory else 0
+
+    @property
+    def unused_disk(self) -> int:
+        """What copies may have of its `disk`: its directory is in memory, and that part seldom overflows."""
+        return max(min(self._steady_bytes, self.needs.disk - self.used_disk), 0) if self.memory_room else 0
 
     @property
     def memory_bytes(self) -> int:
@@ -189,6 +195,7 @@ class Instance:
 
     def captured(self, proposal: Proposal) -> None:
         self._capturing = False
+        self._steady_bytes = proposal.size - 2 * proposal.changed
         self.trouble, self._retry_seconds = "", CAPTURE_RETRY_SECONDS
         if self.phase is not Phase.ENDED:
             self.proposal = proposal

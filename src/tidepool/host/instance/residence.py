@@ -8,6 +8,7 @@ from tidepool.host.core.residence import footprint_of
 from tidepool.host.instance.cost import CostMeter
 from tidepool.host.instance.workplace import Workplace
 from tidepool.host.runtime.host_memory import OUT_OF_MEMORY
+from tidepool.host.runtime.interface import Launch
 from tidepool.model.job import Cause, Outcome
 
 # A job that writes more than both, beyond what it keeps, rewrites much. The rate is 86 GB a day.
@@ -15,6 +16,7 @@ LEAST_REWRITTEN_BYTES = 256 << 20
 LEAST_REWRITE_RATE = 1e6
 LOOK_SECONDS = (1.0, 60.0)  # least and most
 LOOK_SHARE_OF_AGE = 1 / 8
+DISK_LOOK_SECONDS, DISK_STEPS = 10.0, 32
 OUTGROWN = "its files outgrew the memory that its host had for them"
 
 
@@ -29,6 +31,15 @@ async def watch_writes(place: Workplace, meter: CostMeter) -> None:
             footprint = use.memory + max(use.directory, min(use.mapped, 2 * use.directory))
             place.services.tell(events.RewritesMuch(place.job, place.ticket, footprint))
         await asyncio.sleep(min(max(least, LOOK_SHARE_OF_AGE * age), most))
+
+
+async def watch_disk(place: Workplace, launch: Launch) -> None:
+    """Copies may have been given the disk that a directory in memory does not take. /tmp could."""
+    told, step = 0, launch.limits.disk // DISK_STEPS + 1
+    while place.memory_room:
+        await asyncio.sleep(DISK_LOOK_SECONDS)
+        if (used := max(launch.disk_used.bytes - launch.use.directory, 0) // step * step) != told:
+            place.services.tell(events.DiskUsed(place.job, place.ticket, told := used))
 
 
 def unless_outgrown(place: Workplace, outcome: Outcome) -> Outcome:

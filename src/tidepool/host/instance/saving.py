@@ -57,9 +57,8 @@ async def get_ready(place: Workplace, tracker: Tracker) -> None:
 
 
 def _limits(place: Workplace, memory: int) -> Limits:
-    unused = place.order.record.needs.disk if place.memory_room else 0  # which is set aside all the same
     adapter, cores = place.services.adapter, place.order.record.needs.cores
-    return Limits(memory, adapter.store.room() + unused, spares_pause=cores > 1 or not adapter.is_crowded)
+    return Limits(memory, max(adapter.overflow_room, 0), spares_pause=cores > 1 or not adapter.is_crowded)
 
 
 async def end_tracking(place: Workplace, tracker: Tracker) -> None:

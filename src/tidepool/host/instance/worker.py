@@ -17,7 +17,7 @@ from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.core import effects, events
 from tidepool.host.instance.cost import CostMeter
 from tidepool.host.instance.ending import upload_end
-from tidepool.host.instance.residence import unless_outgrown, watch_writes
+from tidepool.host.instance.residence import unless_outgrown, watch_disk, watch_writes
 from tidepool.host.instance.saving import SaveAttempt, begin_tracking, end_tracking, get_ready, restore
 from tidepool.host.instance.workplace import Workplace
 from tidepool.host.runtime.interface import SafePoint, Sandbox
@@ -224,6 +224,8 @@ class Worker:
             self._services.adapter.memory.borrowing_from(self.place.ticket, launch)
         )
         self._sandbox = sandbox = await self._services.runtime.start(launch)
+        if not self._killed:
+            self._begin(lambda: watch_disk(self.place, launch))
         sandbox.set_wanted(True)  # the core judges each one, by how rarely they come
         self._time_start()
         if self._due:
