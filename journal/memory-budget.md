@@ -50,6 +50,13 @@ A job that answers late would waste it, so one that was less than a third right 
 Copying whole blocks and hashing them after the pause spares the job only if a core is idle. On one thread, for 30 and 200 MiB of 2,000, that took 0.32 and 0.82 CPU s, and hashing in the pause 0.36 and 0.82.
 The first needs 0.4 and 1.6 GB more. So a one-core job on a host with no idle core hashes in its pause, and leaves that memory to drafts. Our guess that this would also save CPU was wrong, and on two threads it cost a quarter more.
 
+## The disk
+On hosts that lent 11 GB, five of eight jobs were never saved. Their directories were in memory, but each kept its whole `disk`, and an overflow was taken from the copies' room as well. The controller did not know of the second, and ordered the same copies again and again.
+An overflow now counts against its own job, and copies get the size of the state less twice the last change. A copy cannot be given back (rule 5), so a job that then fills `/tmp` on a full host is lost there.
+
+We did not start every job in memory whose `disk` alone would fit. That would spare a job like these one restart, of 9 to 20 s, but a job with no safe points that outgrew the room would lose all of its work.
+A first capture has no head start, so on those hosts its pause was 5 to 21 s, once for each job.
+
 ## Also
 - A job that had to start on the disk moves into memory at a save, once its host has the room and it has run for ten minutes.
 - `status` left out what saving costs such a job most. It now adds the time for which the job's threads waited for a core, as far as the agent's own CPU explains it.

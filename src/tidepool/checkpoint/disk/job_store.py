@@ -163,7 +163,7 @@ class JobStore:
             if version and version.held:
                 draft.reserve(int(reader.heaps.memory.claimed_pages(reader.claim).sum()) * PAGE)
                 self.commit(draft, reader.manifest, Table.join([reader.table]), alarms, version.delta)
-        self._sweep_if_worth_it()
+        self.sweep_if_worth_it()
 
     def verify(self, checkpoint: Checkpoint) -> bool:
         """Reads a version whole, from the disk itself."""
@@ -226,7 +226,7 @@ class JobStore:
                 self._record_path(checkpoint).unlink(missing_ok=True)
                 durable.sync_directory(self.directory)
             heaps.release(version.claim)
-        self._sweep_if_worth_it()
+        self.sweep_if_worth_it()
 
     def compact(self) -> None:
         """Moves the newest version's pages out of zones that are mostly dead, if there are many of those."""
@@ -343,9 +343,9 @@ class JobStore:
                 if self.versions.get(checkpoint) is version and version.standing is Standing.VERIFIED:
                     moved = Version(Standing.VERIFIED, added=version.added, delta=version.delta)
                     self._list(moved, draft, reader.manifest, reader.table)
-        self._sweep_if_worth_it()
+        self.sweep_if_worth_it()
 
-    def _sweep_if_worth_it(self) -> None:
+    def sweep_if_worth_it(self) -> None:
         if heaps := self._heaps:
             for heap in (heaps.disk, heaps.memory):
                 if compaction.is_worth_sweeping(heap.stored_bytes(), heap.claimed_pages()):

@@ -189,3 +189,5 @@ class Arrivals:
             self._all = [arrival for arrival in self._all if arrival not in closing]
         for arrival in closing:
             arrival.draft.close()
+            if not arrival.draft.is_listed:  # it may have been the last to rest on a dropped version
+                arrival.job_store.sweep_if_worth_it()
