@@ -17,6 +17,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [trusting-the-ledger](trusting-the-ledger.md) | Damaged, copied and restored ledgers, full disks, and usage across a failover |
 | | [cost-of-a-call](cost-of-a-call.md) | Fewer calls to etcd, quicker takeovers and commands, and why the seal stays |
 | | [vault](vault.md), [vault-process](vault-process.md) | Inputs, output and results; their own process, and packs |
+| | [vault-batches](vault-batches.md) | Four times the saves and ends: batches, one sync, cheap pings and one core |
 | | [uplinks](uplinks.md) | How the vaults share the uplinks with checkpoints |
 | | [link-scheduler](link-scheduler.md) | Which transfer goes first, and what each rule gains |
 | | [failover](failover.md) | Where the five seconds after a machine's death go |
