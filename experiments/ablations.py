@@ -37,6 +37,7 @@ RULES = {
     "strained labs": ("strained_link=1e9",),
     "lab may be off": ("power_off_loss_seconds=0.0",),
     "worn disks": ("wear_weight=0.0",),
+    "spares": ("spare_from_seconds=1e9",),
     "noise": ("noise=0.0",),
     "waiting on trial": ("longest_trial_seconds=0.0",),
     "thin moves": ("thin_interval_seconds=1e9",),
@@ -61,6 +62,7 @@ PLACEMENT = (
     "strained labs",
     "lab may be off",
     "worn disks",
+    "spares",
     "noise",
 )
 QUEUE = ("exchange", "replicas", "queue for an uplink", "short jobs first")
@@ -125,8 +127,12 @@ def run(name: str, rule: str, seed: int) -> dict[str, Any]:
 def main(cases: tuple[str, ...], seeds: tuple[int, ...], cores: int, machines: int, machine: int) -> None:
     runs = [(name, rule, seed) for name in cases for rule in ("as-is", *CASES[name].rules) for seed in seeds]
     with ProcessPoolExecutor(cores, get_context("spawn")) as workers:
-        for done in as_completed([workers.submit(run, *each) for each in runs[machine::machines]]):
-            click.echo(json.dumps(done.result()))
+        begun = {workers.submit(run, *each): each for each in runs[machine::machines]}
+        for done in as_completed(begun):
+            if error := done.exception():
+                click.echo(f"{begun[done]} failed: {error!r}", err=True)
+            else:
+                click.echo(json.dumps(done.result()))
 
 
 if __name__ == "__main__":

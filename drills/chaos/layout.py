@@ -76,6 +76,7 @@ def random_layout(random: Random, *, may_move_jobs: bool) -> Layout:
         # These small pools would otherwise seldom make drafts.
         least_draft_gain=random.choice((-inf, 0.0002)),
         earliest_save=3.0,
+        spare_from_seconds=1.0,
     )
     settings = Settings(max_queued=random.choice((3, 1000, 1000)), volume_jobs=random.choice((2, 1000)))
     return Layout(tuple(desktops), tuple(plans), random.choice((1, 3)), tuning, settings)

@@ -1,6 +1,7 @@
 """The slowest saves and restores: what they must not wait for."""
 
 import dataclasses
+import itertools
 from collections import Counter
 
 import pytest
@@ -10,6 +11,8 @@ from drills.chaos.layout import MIB, grid
 from drills.chaos.program import Program
 from tests.chaos.scripted import LONG, Pool
 from tidepool.model.fleet import CampusPlan, LabPlan
+from tidepool.site.reconcile.copies import MOST_HOLDERS
+from tidepool.site.reconcile.holders import Holders
 
 TINY = replace(LONG, size=256_000, delta_size=16_000)
 HEAVY = replace(LONG, size=32 * MIB, delta_size=32 * MIB)
@@ -117,3 +120,40 @@ def test_a_transfer_for_which_no_link_is_booked_any_more_is_stopped(mishap):
             machine.resume()
     pool.until(lambda: first not in moving(), 5)
     pool.until_saved(job, 600)
+
+
+@pytest.mark.parametrize(("least", "is_quick"), [(5.0, True), (1e9, False)])
+def test_a_large_job_that_changes_little_replaces_a_lost_holder_with_a_delta(least, is_quick):
+    plans = (CampusPlan("north", host_link=4 * MIB),)
+    pool = Pool(grid("north", 5, 1), plans, spare_from_seconds=least, save_cost_seconds=10.0)
+    job = pool.saved_job(replace(LONG, size=64 * MIB, delta_size=MIB), checkpoint_every=60.0)
+    for _ in range(4):
+        pool.until_saved(job)
+    lost = pool.holders(job)[0]
+    lost.kill()
+    pool.run(5)
+    assert (len(set(pool.holders(job)) - {lost}) == 2) == is_quick
+    lost.start()
+    pool.finish(job)
+    pool.until_clean()
+
+
+def test_the_holders_on_record_settle_though_more_have_the_copy_than_fit(monkeypatch):
+    pool = Pool(grid("north", 9, 1))
+    saved = pool.saved_job(replace(LONG, safe_every=1000), seconds=2000, checkpoint_every=1000.0)
+    [campus] = pool.controllers["north-site"].core._campuses.values()
+    job, runner = campus.state.jobs[saved], pool.runner(saved).node
+    first, *others = (host for host in campus.state.fleet.hosts.values() if host.name != runner)
+    turns = itertools.cycle(others)
+    monkeypatch.setattr(Holders, "choose", lambda *_: None)
+    for host in itertools.islice(turns, len(others)):
+        job.save.holders = [first, host]
+        campus.state.mark(job)
+        pool.run(5)
+    assert len(campus.state.holders(job, job.record.checkpoint)) > MOST_HOLDERS
+    before, flapping = job.record.version, [host for host in others if host.name not in job.record.holders]
+    for holders in [[first, flapping[0]], [first]] * 5:
+        job.save.holders = holders
+        campus.state.mark(job)
+        pool.run(5)
+    assert job.record.version == before + 1

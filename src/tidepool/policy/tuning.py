@@ -86,6 +86,7 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     jobs_a_free_slot: int = 4  # that may count on it for their restores
     strained_link: float = 1.2  # times the usual load of a campus's lab links
     standby_free_share: float = 0.2  # of a campus's slots; with fewer free, a busy holder is not replaced
+    spare_from_seconds: float = 5.0  # a job whose whole copy takes longer keeps an old one in a third lab
     wear_weight: float = 0.1  # of the time by which a shared disk delays saves, as drafts make up the rest
     draws: int = 12  # hosts of a lab that are compared
     noise: float = 0.15
@@ -104,9 +105,7 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
 
     # Replicas on other campuses
     replica_share: float = 0.5  # of an uplink's budget, for keeping them current
-    exchange_loss_seconds: float = (
-        240.0  # the most that a job may lose by moving so that a restore gets its slot
-    )
+    exchange_loss_seconds: float = 240.0  # at most, to a job that moves so that a restore gets its slot
 
     # Moving
     evacuate_seconds: float = 1800.0  # jobs and copies leave a lab over this long before it closes

@@ -96,7 +96,8 @@ class Copies:
         sources = holders + self._transfers.relays(job, checkpoint)
         for target in job.save.holders:
             if target.in_touch and target not in holders:
-                shipping = Shipping(checkpoint, job.size, job.save.safe_at, priority)
+                delta = job.pace.delta_size if target.has_base(job.id) else 0
+                shipping = Shipping(checkpoint, min(job.size, delta or job.size), job.save.safe_at, priority)
                 if self._ship(job, shipping, sources, target) and _is_first_hop(sources, runner):
                     break
         if not job.changing:
@@ -183,7 +184,8 @@ class Copies:
             holders += [h for h in listed if h not in holders and not h.is_known_to_lack(job.id, checkpoint)]
         if not _span_two_labs(holders):
             holders += [host for host in found if host not in holders]
-        holders.sort(key=lambda host: host not in job.save.holders)
+        # Those already named stay, or with more than fit the list could change for ever.
+        holders.sort(key=lambda host: (host not in job.save.holders, host.name not in record.holders))
         names = tuple(host.name for host in holders[:MOST_HOLDERS])
         if set(names) != set(record.holders) or record.reason_code == Reason.ALL_COPIES_GONE:
             self._state.change(job, SetHolders(checkpoint, names))

@@ -2,12 +2,13 @@
 
 from tidepool.model.fleet import HostState
 from tidepool.model.job import Proposal
+from tidepool.policy.bandwidth import Priority
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
 from tidepool.site.links.transfers import Transfers
 from tidepool.site.reconcile.moves import leave_at
 from tidepool.site.services.pacing import Pacer
-from tidepool.site.services.placement import Place, Placement
+from tidepool.site.services.placement import Place, Placement, wants_spare
 from tidepool.site.state import CampusState
 
 HOLDERS = 2
@@ -51,6 +52,9 @@ class Holders:
         self._set(job, [], None)
 
     def _next_holder(self, job: Job, runner: Host | None, kept: list[Host]) -> Host | None:
+        is_large = runner is not None and wants_spare(job, runner, self._state.tuning)
+        if is_large and (spare := self._placement.spare(job, runner, kept)):
+            return spare
         wants_slot = len(kept) == HOLDERS - 1 and self._lacks_free_slot(job, kept)
         free = self._placement.holder_with_slot(job, runner, kept) if wants_slot else None
         return free or self._placement.holder(job, runner, kept)
@@ -77,7 +81,9 @@ class Holders:
         state, shipments = self._state, self._transfers.of(job)
         for index, host in enumerate(kept if state.tuning.rebinds_holders else ()):
             shipment = shipments.get(host)
-            if shipment and not (shipment.rate or host.has_base(job.id) or job.is_prepared_on(host)):
+            if not shipment or shipment.legs[0].flow.priority is Priority.SPARE:
+                continue  # nothing waits for it, and `_improve` would choose that host again
+            if not (shipment.rate or host.has_base(job.id) or job.is_prepared_on(host)):
                 state.clock.again_in(state.tuning.retry_seconds)
                 others = kept[:index] + kept[index + 1 :]
                 kept[index] = self._placement.holder_sooner(job, runner, others, host) or host

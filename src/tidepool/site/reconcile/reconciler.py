@@ -5,7 +5,7 @@ from math import inf
 from tidepool.model.host_messages import Ask
 from tidepool.model.job import FINAL_STATES, JobState
 from tidepool.site.fleet import Host
-from tidepool.site.job import Job, RunPhase
+from tidepool.site.job import Job, RunPhase, SavePhase
 from tidepool.site.links.exports import Exports
 from tidepool.site.links.inputs import Inputs
 from tidepool.site.links.prefetch import Prefetch
@@ -19,6 +19,7 @@ from tidepool.site.reconcile.replicas import Replicas
 from tidepool.site.reconcile.restoring import Restoring
 from tidepool.site.reconcile.running import Running
 from tidepool.site.reconcile.saving import Saving
+from tidepool.site.reconcile.spares import Spares
 from tidepool.site.services.pacing import Pacer
 from tidepool.site.services.placement import Placement
 from tidepool.site.state import CampusState
@@ -34,6 +35,7 @@ class Reconciler:
         self.prefetch = Prefetch(state, inputs)
         self._results = Results(state)
         self.replicas = Replicas(state, placement, transfers)
+        self._spares = Spares(state, placement, transfers)
         self._holders = Holders(state, placement, pacer, transfers)
         self._copies = Copies(state, self._holders, transfers)
         self._candidates = Candidates(state, placement, transfers, inputs)
@@ -74,9 +76,12 @@ class Reconciler:
             self._restoring.enter(job, RunPhase.IDLE)
         else:
             self._restoring.step(job, None, is_dead=True)
-        if record.saved and not job.save.capture:
+        # A draft may wait long for a busy link, and does nothing for the saved checkpoint.
+        is_drafting = job.save.phase is SavePhase.DRAFTING and not job.changing
+        if record.saved and (is_drafting or not job.save.capture):
             self._copies.repair(job, record.saved.checkpoint, self._next_runner(job, runner))
-            if job.run.phase is RunPhase.RUNNING:
+            if runner and job.run.phase is RunPhase.RUNNING and not job.save.capture:
+                self._spares.tend(job, runner)
                 self.replicas.refresh(job)
         self.prefetch.tend(job, runner)
         self._ask_remote_hosts(job)

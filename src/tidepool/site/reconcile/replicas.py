@@ -83,7 +83,11 @@ class Replicas:
         }
         left = min(left, sum(room.values()))
         bases = {job: self._base_of(job) for job in state.jobs.values() if self._is_saved_at_home(job)}
-        costs = {job: (job.pace.delta_size or job.size) / job.pace.interval for job in bases}
+        # The last save may have followed a far shorter interval, which a later draft would show.
+        costs = {
+            job: (max(job.pace.delta_size, job.pace.delta.size) or job.size) / job.pace.interval
+            for job in bases
+        }
         refreshes = 0.0
         self.current, self._unseeded = {}, {}
         for job in sorted(bases, key=lambda job: costs[job] * (INCUMBENT if bases[job] else 1)):

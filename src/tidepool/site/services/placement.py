@@ -14,6 +14,7 @@ from tidepool.model.fleet import least_room
 from tidepool.policy.cadence import affordable_interval, weight_of
 from tidepool.policy.links import Link
 from tidepool.policy.timetable import DAY
+from tidepool.policy.tuning import Tuning
 from tidepool.site.fleet import Campus, Host, Lab
 from tidepool.site.job import Job
 from tidepool.site.state import CampusState
@@ -160,6 +161,16 @@ class Placement:
         """A host for one more copy, in a lab that has none of the others."""
         tiers = self._tiers(job, runner, {host.lab for host in beside}, better_than)
         return self._best_holder(job, runner, beside, tiers, lambda host: self._takes_copy(job, host, runner))
+
+    def spare(self, job: Job, runner: Host | None, beside: Sequence[Host]) -> Host | None:
+        """A host in another lab of this campus that has an old copy, and could become a holder."""
+        for host in self._state.present.get(job.id, ()):
+            is_apart = self.place(host.lab, runner) is Place.HOME and all(
+                host.lab is not h.lab for h in beside
+            )
+            if is_apart and host.has_base(job.id) and self._takes_copy(job, host, runner):
+                return host
+        return None
 
     def holder_with_slot(self, job: Job, runner: Host | None, beside: Sequence[Host]) -> Host | None:
         """One on this campus, on which the job could be restored at once."""
@@ -361,6 +372,12 @@ class Placement:
 
     def _noisy(self, value: float) -> float:
         return value * (1 + self._state.tuning.noise * self._state.random.random())
+
+
+def wants_spare(job: Job, runner: Host, tuning: Tuning) -> bool:
+    """Whether a whole copy takes long, and a delta is a small part of it."""
+    is_slow = job.size / runner.links[0].outward.budget > tuning.spare_from_seconds
+    return is_slow and 0 < job.pace.delta.size < job.size / 3
 
 
 def _rivals(host: Host, runner: Host | None) -> int:
