@@ -25,6 +25,7 @@ from tidepool.local.plan import Node
 from tidepool.model.views import Role
 
 _TICK_SECONDS = 0.1
+_CRASHES_SECONDS = 2.0  # between looks for them, which at every tick took a twentieth of a core
 _TAKES_EFFECT_SECONDS = 2.0  # after which a node that was stopped has surely written its last
 _USAGE_EVERY = 5  # seconds
 _SURVEY_SECONDS = 10.0  # between one running host's disk and the next
@@ -55,9 +56,12 @@ class Player:
     def play(self) -> None:
         with ThreadPoolExecutor(4) as threads:
             chores = [threads.submit(self._measure), threads.submit(self._survey_in_turn)]
+            look_at = 0.0
             try:
                 while time.time() < self._end and not any(chore.done() for chore in chores):
-                    self._note_crashes()
+                    if time.time() >= look_at or self._is_edge_due():
+                        look_at = time.time() + _CRASHES_SECONDS
+                        self._note_crashes()
                     self._advance()
                     self._settle(threads)
                     due = self._start + self._edges[-1][0] if self._edges else math.inf
@@ -67,8 +71,11 @@ class Player:
             for chore in chores:
                 chore.result()
 
+    def _is_edge_due(self) -> bool:
+        return bool(self._edges) and self._start + self._edges[-1][0] <= time.time()
+
     def _advance(self) -> None:
-        while self._edges and self._start + self._edges[-1][0] <= time.time():
+        while self._is_edge_due():
             at, begins, outage = self._edges.pop()
             if outage.action is Action.CUT_OFF:
                 continue

@@ -18,6 +18,7 @@ from tidepool.local.processes import Process
 from tidepool.model.errors import Code, TidepoolError
 
 LOG_FILE = "node.log"
+MANY_NODES = 16
 
 
 def launch(lock: Path, folders: Sequence[Path]) -> None:
@@ -46,6 +47,8 @@ def _main() -> None:
 
     folders = [Folder.load(Path(path)) for path in msgspec.json.decode(sys.stdin.buffer.read())]
     entries = {role: entry_of(role) for role in {folder.identity.role for folder in folders}}
+    if len(folders) >= MANY_NODES:
+        import numpy  # noqa: F401  each busy agent would import its own
     gc.freeze()  # or a node's first collection would copy every shared page
     lock = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT)
     fcntl.flock(lock, fcntl.LOCK_EX)
