@@ -76,7 +76,7 @@ def _blows(run: Evidence) -> Iterator[tuple[list[Outage], Outage]]:
 
 
 def on_servers(run: Evidence) -> list[Outage]:
-    return [each for each in run.outages if any(run.nodes[node].role != "host" for node in each.nodes)]
+    return list(run.server_outages)
 
 
 def service_returns_in_time(run: Evidence) -> Iterator[str]:

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
-from typing import Protocol, TypeAlias, TypeVar
+from typing import Any, Protocol, TypeAlias, TypeVar
 
 from drills.history.testimony import Decay, Heads, Survey, Testimony, read_testimony
 from drills.real.researcher import OVER
@@ -42,7 +42,7 @@ class Outage:
         return self.begins <= until and since <= self.ends
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, slots=True)
 class Line:
     """Of the standard job's committed output."""
 
@@ -51,7 +51,7 @@ class Line:
     text: str  # all but the link
     link: str
 
-    @cached_property
+    @property
     def facts(self) -> dict[str, str]:
         return dict(fact.partition("=")[::2] for fact in f"kind={self.text}".split())
 
@@ -61,6 +61,7 @@ class Evidence:
         """`outputs` has the whole stdout of each job that ended, as it was read afterwards."""
         self.entries = sorted(entries, key=lambda entry: entry.at)
         self.outputs = outputs
+        self._by_kind: dict[type, list[Any]] = {}
         (self.begin,) = self.every(Begin)
         self.nodes = {node.name: node for node in self.begin.nodes}
         self.statuses = grouped(self.every(Status), lambda status: status.job)
@@ -79,7 +80,9 @@ class Evidence:
         return cls([*read_record(folder), *read_testimony(folder)], outputs)
 
     def every(self, kind: type[E]) -> list[E]:
-        return [entry for entry in self.entries if isinstance(entry, kind)]
+        if kind not in self._by_kind:
+            self._by_kind[kind] = [entry for entry in self.entries if isinstance(entry, kind)]
+        return list(self._by_kind[kind])
 
     def wipes_of(self, host: str) -> list[Outage]:
         return [each for each in self.outages_of(host) if each.action in (Action.WIPE, Action.OLD_DISK)]
@@ -136,6 +139,16 @@ class Evidence:
         }
 
     @cached_property
+    def server_outages(self) -> list[Outage]:
+        return [each for each in self.outages if any(self.nodes[node].role != "host" for node in each.nodes)]
+
+    @cached_property
+    def has_harm(self) -> bool:
+        """Whether any fault destroyed or damaged what a host had stored."""
+        harms = (Action.WIPE, Action.OLD_DISK, Action.FLIP_BITS)
+        return bool(self._decays) or any(each.action in harms for each in self.outages)
+
+    @cached_property
     def sentinels(self) -> list[str]:
         """The jobs by which stalls are timed."""
         return list(self.statuses) if self.begin.sentinels is None else self.jobs_of(self.begin.sentinels)
@@ -162,8 +175,8 @@ class Evidence:
 
     def steps(self, job: str) -> dict[int, float]:
         """When the job did each step, by its place in the output."""
-        lines = self.lines.get(job, ())
-        return {line.offset: float(line.facts["time"]) for line in lines if line.facts["kind"] == "step"}
+        facts = ((line.offset, line.facts) for line in self.lines.get(job, ()))
+        return {offset: float(each["time"]) for offset, each in facts if each["kind"] == "step"}
 
     def when(self, moment: float) -> str:
         return f"{moment - self.begin.at:.2f} s"

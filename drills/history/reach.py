@@ -1,10 +1,11 @@
 """A scenario that never meets the feature that it is for would pass on nothing."""
 
+from bisect import bisect_left, bisect_right
 from collections.abc import Iterator
 from itertools import pairwise
 
 from drills.history.disruption import KEPT_SECONDS, STALL_SECONDS
-from drills.history.evidence import DEATHS, Evidence, heads_of
+from drills.history.evidence import DEATHS, Evidence, heads_of, holders_of
 from drills.history.testimony import (
     Backup,
     Certificates,
@@ -108,13 +109,16 @@ def _held_up(run: Evidence) -> Iterator[bool]:
 
 
 def _holders_at(run: Evidence, job: str, moment: float) -> set[str]:
-    views = [each.view for each in run.statuses.get(job, ()) if each.at <= moment]
-    return {holder["host"] for holder in views[-1]["holders"]} if views else set()
+    statuses = run.statuses.get(job, [])
+    seen = bisect_right(statuses, moment, key=lambda status: status.at)
+    return holders_of(statuses[seen - 1]) if seen else set()
 
 
 def _past_a_holders_death(run: Evidence) -> Iterator[bool]:
+    every = [each for each in run.outages if each.action in DEATHS]  # in order
+    times = [each.begins for each in every]
     for job, taken, committed in _saves(run):
-        deaths = (each for each in run.outages if each.action in DEATHS and taken < each.begins < committed)
+        deaths = every[bisect_right(times, taken) : bisect_left(times, committed)]
         yield any(_holders_at(run, job, each.begins).intersection(each.nodes) for each in deaths)
 
 

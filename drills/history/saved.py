@@ -97,6 +97,8 @@ def _harmed(run: Evidence, host: str, save: Status, until: float) -> bool:
 
     It vouched at some time after the save before, and might be wiped before its vouch is committed.
     """
+    if not run.has_harm:
+        return False
     earlier = [each for number, each in run.saves[save.job].items() if number < _number(save)]
     vouched = earlier[-1].view["saved_at"] if earlier else run.begin.at
     is_wiped = any(wipe.overlaps(vouched, until) for wipe in run.wipes_of(host))
