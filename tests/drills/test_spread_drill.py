@@ -100,7 +100,7 @@ def test_the_hour_has_the_reference_pool_and_room_for_two_waves_of_jobs():
         read_scenario(ROOT / f"drills/scenarios/{name}.toml") for name in ("hour", "reference")
     )
     assert hour.nodes() == reference.nodes()
-    assert sum(len(batch.tasks) for batch in trace.Arrivals(hour, 1).due(0, 0)) >= 2000
+    assert sum(len(batch.tasks) for batch in trace.Arrivals(hour, 1).due(hour.load.ramp, 0)) >= 6000
 
 
 def test_two_machines_and_a_client_make_one_record_that_keeps_the_promises(scenario, tmp_path):
