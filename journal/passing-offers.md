@@ -11,7 +11,7 @@ After 5 ms of work the agent's thread is cold and its core asleep, and the job w
 | `TIDEPOOL_FD` | 724 µs | 15 µs | Answers are sent in advance, 64 at a time, and taken back when an offer is wanted |
 | `TIDEPOOL_SAFE_POINT` | 2,373 µs | 26 µs | The path names an empty file in place of a FIFO |
 
-One run each, on a shared 32-core VM at a load of about 50, which inflates the first column. The floor is one to three system calls with cold caches.
+One run each, on a shared 32-core VM at a load of about 50, which inflates the first column. Two later runs gave 18 to 42 µs, and one on a quiet VM of 8 cores 5, 11 and 11. The floor is one to three system calls with cold caches.
 The core now also says for how long no offer can count as rare, a quarter of the interval, and the agent hears of none in that time.
 
 ## What made it hard
@@ -30,3 +30,4 @@ loop, and asyncio refuses such a socket. So only a job that was seen waiting in 
 
 It rewrites its state file at every epoch. ext4 flushes a truncated file when it is closed, and the next truncation waits for that. In the sandbox the write took 0.9 to 1.0 ms at the median on
 ext4, and 1.3 to 7 ms on average, against 0.36 ms in memory. Its offer took 0.03 ms, where it had taken 0.6.
+Its whole lost time could not be measured on that machine: other work took its cores, and it lost 14% before and 16% after.

@@ -12,7 +12,9 @@ after exit 85 pays for those programs too. All figures are from a shared 32-core
 
 The changes were not timed one by one. Together they took the sandbox from 110 to 118 ms of CPU to 72, and its start to exit from 142 ms to 103 (`drills.bench.sandbox`).
 With the vault's changes, and in turn with the old code, a job took 200, 147 and 125 ms against 198, 174 and 208. The first new run had 90 ms more in the agent's children, which no later
-one had, and whose cause was not found. Four more gave 99 to 126.
+one had, and whose cause was not found. Seven more gave 99 to 126.
+
+**The aim is missed.** On a quiet VM of 8 cores a job took 104 ms: broker 9, controller 4, agent 51 and its programs 40. Why the agent took more there than the 31 to 39 of the shared VM was not found.
 
 ## The floor, and what was not built
 

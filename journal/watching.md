@@ -36,7 +36,7 @@ Timing each task and thread of an agent with one sleeping job showed that the jo
 | With the trigger by CPU | 0.073% | 0.254% | 0.181% | 0.042% |
 | Now | 0.041% | 0.155% | 0.114% | 0.032% |
 
-One run each. So a lone job still misses 0.1%, and half of what it costs is the heartbeat. Process 1 and the job's four threads in the agent do not wake at all.
+One run each. Another gave 0.099% more for a lone job, and one on a quiet VM of 8 cores 0.146%, both with 0.030% for each of 20. So a lone job still misses 0.1%, and half of what it costs is the heartbeat. Process 1 and the job's four threads in the agent do not wake at all.
 An agent with 60 jobs that each print and offer every second, and are saved every minute, took 10% of a core.
 
 A desktop also watches for its owner, and ran `loginctl` twice a second. It now does so only while a person has a session, or when the sessions have changed. That was not

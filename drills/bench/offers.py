@@ -1,10 +1,9 @@
-"""What an offer that is not wanted costs a job and its agent, in each style.
+"""What an offer that is not wanted costs a job, in each style.
 
 python -m drills.bench.offers
 """
 
 import asyncio
-import time
 
 from drills.bench.sandbox import running
 from tidepool.host.runtime.interface import SafePoint
@@ -38,12 +37,8 @@ async def main() -> None:
                 await asyncio.sleep(0.01)
                 sandbox.set_wanted(turn < 2)
                 await sandbox.resume()
-            await asyncio.sleep(1)
-            before = time.process_time()
-            await asyncio.sleep(1)
-            share = time.process_time() - before
             await sandbox.next_event()
-            print(f"{style}: {float(stdout.read_text()) * 1e6:.0f} µs; the agent takes {share:.2%} of a core")
+            print(f"{style}: {float(stdout.read_text()) * 1e6:.0f} µs")
 
 
 if __name__ == "__main__":
