@@ -17,7 +17,7 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     # A capture, on the runner
     pause_floor: float = 0.012
     scan_per_gb: float = 0.095  # of the whole state
-    copy_per_gb: float = 0.09  # of the blocks that have a changed page
+    copy_per_gb: float = 0.3  # of the blocks that have a changed page
     new_memory_per_gb: float = 1.75  # if it holds everything
     hash_per_gb: float = 0.47  # of those blocks, after the pause
     capture_threads: int = 4
@@ -27,10 +27,10 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     # A transfer, and a holder's work
     handshake_seconds: float = 0.03
     talk_per_end: float = 0.07  # a connection, and the reports around it
-    wire_per_gb: float = 1.1  # at each end
-    fetch_per_gb: float = 0.5  # more at the sending end, to read and encode the pages
-    check_per_gb: float = 0.9  # to rebuild and hash the blocks that have a changed page; not for a draft
-    take_per_gb: float = 0.5  # of what arrives
+    wire_per_gb: float = 2.0  # at each end
+    fetch_per_gb: float = 0.8  # more at the sending end, to read and encode the pages
+    check_per_gb: float = 2.0  # to rebuild and hash the blocks that have a changed page; not for a draft
+    take_per_gb: float = 4.0  # of what arrives, most of it for new memory
     tables_per_gb: float = 0.015  # of the whole state
     write_per_gb: float = 0.23
     written_per_byte_changed: float = 1.25  # compaction included

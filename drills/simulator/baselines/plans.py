@@ -46,10 +46,20 @@ PLANS = {
     "classic": Plan("any peers", "memory", interval=900, queue_seconds=600),
     "campus": Plan("campus peers", "memory", fill=1.0, queue_seconds=35, headroom=0.3, roommate=True),
     "server": Plan("server", fill=1.4),
-    "server_deltas": Plan("server", "delta", queue_seconds=60, headroom=0.35, local_copy=False),
+    "server_deltas": Plan("server", "delta", queue_seconds=35, headroom=0.35, local_copy=False),
 }
 # Where a variant is better served by other settings.
 RETUNED: dict[tuple[str, str], dict[str, float]] = {
+    **{
+        ("server_deltas", variant): {
+            "cpu_weight": 0.4,
+            "headroom": 0.15,
+            "fill": 0.7,
+            "queue_seconds": 20,
+            "movers": 0,
+        }
+        for variant in ("whole", "small-whole", "small-whole-14")
+    },
     ("server_deltas", "reboot"): {"local_copy": True},
     ("campus", "thin"): {"queue_seconds": 120, "fill": 1.4},
     ("server", "thin"): {"queue_seconds": 80},

@@ -16,9 +16,9 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     # The share of an agent's CPU time that its host's jobs lose: with no spare core, with one, and with more
     cpu_shares: tuple[float, float, float] = (1.0, 0.4, 0.03)
     cpu_seconds_a_save: float = 0.1  # on each host that it passes
-    send_seconds_a_gigabyte: float = 2.5  # to hash a delta and send it
-    take_seconds_a_gigabyte: float = 1.6  # to receive it
-    keep_seconds_a_gigabyte: float = 3.0  # to check it, write it and pass it on
+    send_seconds_a_gigabyte: float = 3.3  # to hash a delta and send it
+    take_seconds_a_gigabyte: float = 5.5  # to receive it
+    keep_seconds_a_gigabyte: float = 5.0  # to check it, write it and pass it on
     wear_seconds_a_gigabyte: float = 0.2  # of a job's time, that it is worth to spare an owner's disk
     daily_write_bytes: float = 330e9  # to each host's disk, for whatever reason
     daily_save_bytes: float = 230e9  # of changes. Its log's upkeep adds a quarter, and first copies more.
