@@ -161,6 +161,20 @@ def test_an_exchange_survives_the_loss_of_any_party(victim, delay):
     pool.until_clean(700)
 
 
+def test_a_restore_that_is_crossing_an_uplink_takes_a_slot_at_home_before_a_new_job_does():
+    pool = Pool((*grid("north", 4, 1), *SOUTH), plans(MIB), replica_share=0.0)
+    lost, ended, *_ = start_on_north(pool, *[replace(LONG, size=48 * MIB)] * 4, checkpoint_every=60.0)
+    pool.runner(lost).power_off()
+    pool.until(lambda: "south" in pool.status(lost).reason, 400)
+    backlog = pool.submit(array=12)
+    pool.run(10)
+    queued = pool.status(backlog).counts["queued"]
+    cancel(pool, ended)
+    pool.until_state(lost, "running", 10)
+    assert pool.status(lost).campus == "north"
+    pool.until(lambda: pool.status(backlog).counts["queued"] == queued - 1, 30)  # the slot that it gave up
+
+
 def test_a_first_copy_that_takes_longer_than_the_interval_still_arrives():
     pool = Pool((*NORTH, *SOUTH), plans(MIB), longest_interval_seconds=20.0)
     [job] = start_on_north(pool, replace(LONG, size=16 * MIB, delta_size=1000), checkpoint_every=None)

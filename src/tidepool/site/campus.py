@@ -221,7 +221,9 @@ class CampusCore:
     def _offer_slots(self) -> None:
         """Before any other job is looked at."""
         state = self.state
-        for job in [job for job in state.dirty if job.run.leaves_for] + self._reconciler.queue.in_order():
+        leaving = [job for job in state.dirty if job.run.leaves_for]
+        crossing = [state.jobs[job] for each in state.fleet.other_campuses.values() for job in each.expects]
+        for job in [*leaving, *self._reconciler.queue.in_order(), *reversed(crossing)]:
             if not any(lab.free for lab in state.fleet.labs.values()):
                 return
             state.wake(job, self._reconciler.reconcile(job))

@@ -12,7 +12,7 @@ from tidepool.model.site_messages import Hold
 from tidepool.model.units import counted
 from tidepool.policy.bandwidth import Priority
 from tidepool.site.fleet import Host
-from tidepool.site.job import Candidate, Job
+from tidepool.site.job import Candidate, Job, RunPhase
 from tidepool.site.links.inputs import Inputs
 from tidepool.site.links.transfers import Shipping, Transfers
 from tidepool.site.services.detector import Verdict
@@ -35,20 +35,8 @@ class Candidates:
         self, job: Job, holders: list[Host], patience: float, no_better: Callable[[Host], bool] | None = None
     ) -> bool:
         """Pick a host and book its slot. On another campus, the copy must get there within `patience`."""
-        state, record, runner = self._state, job.record, self._state.runner_of(job)
-        barred = [runner] if runner and job.instance_on(runner) else []
-        if record.faults and state.health.bars_faults(job):
-            barred += state.named(record.faults)
-        host = self._placement.runner(
-            job, holders, patience, lambda host: host in barred or (no_better is not None and no_better(host))
-        )
-        if host:
-            job.run.candidate = Candidate(host, record.checkpoint)
-            room = min(least_room(record.footprint), host.unbooked.free.memory)
-            state.book(host, job.id, replace(record.needs, memory=max(record.needs.memory, room)))
-            state.watch(job, host)
-            if holders and not host.local and all(each.lab.campus != host.lab.campus for each in holders):
-                state.fleet.other_campuses[host.lab.campus].expects[job.id] = job.size
+        if host := self._pick(job, holders, patience, no_better):
+            self._book(job, host, holders)
         return host is not None
 
     def advance(self, job: Job, holders: list[Host]) -> tuple[Host, InstanceReport] | None:
@@ -107,6 +95,40 @@ class Candidates:
             health.blame(job)
             self._state.change(job, Hold(reason, Reason.CANNOT_SET_UP))
 
+    def _pick(
+        self, job: Job, holders: list[Host], patience: float, no_better: Callable[[Host], bool] | None = None
+    ) -> Host | None:
+        state, record, runner = self._state, job.record, self._state.runner_of(job)
+        barred = [runner] if runner and job.instance_on(runner) else []
+        if record.faults and state.health.bars_faults(job):
+            barred += state.named(record.faults)
+        return self._placement.runner(
+            job, holders, patience, lambda host: host in barred or (no_better is not None and no_better(host))
+        )
+
+    def _book(self, job: Job, host: Host, holders: list[Host]) -> None:
+        state, record = self._state, job.record
+        job.run.candidate = Candidate(host, record.checkpoint)
+        room = min(least_room(record.footprint), host.unbooked.free.memory)
+        state.book(host, job.id, replace(record.needs, memory=max(record.needs.memory, room)))
+        state.watch(job, host)
+        if holders and not host.local and all(each.lab.campus != host.lab.campus for each in holders):
+            state.fleet.other_campuses[host.lab.campus].expects[job.id] = job.size
+
+    def _sooner_at_home(self, job: Job, far: Host, holders: list[Host]) -> Host | None:
+        """A slot that has come free here, while a restore's copy has yet long to go across an uplink."""
+        state, campus = self._state, self._state.fleet.other_campuses.get(far.lab.campus)
+        is_crossing = campus is not None and job.id in campus.expects and job.run.phase is RunPhase.PREPARING
+        if not is_crossing or state.health.last_failure(job) or not any(h.local for h in holders):
+            return None
+        shipment, now = self._transfers.of(job).get(far), state.clock.now
+        legs = shipment.legs if shipment else ()
+        left = job.size - sum(leg.sent + leg.paced[0] * (now - leg.paced[1]) for leg in legs)
+        at_home = state.tuning.quick_move_seconds + 2 * job.size / holders[0].links[0].outward.budget
+        is_far_off = left > at_home * min(state.fleet.uplink.outward.budget, far.lab.uplink.inward.budget)
+        has_slot = is_far_off and any(lab.free for lab in state.fleet.home_labs)
+        return self._pick(job, holders, 0.0, lambda host: not host.local) if has_slot else None
+
     def _another_may_run(self, job: Job, failed: InstanceReport) -> bool:
         placement, runner = job.record.runner, self._state.runner_of(job)
         if placement is None or runner is None or placement.ticket == failed.ticket:
@@ -119,6 +141,9 @@ class Candidates:
         state, host, now = self._state, candidate.host, self._state.clock.now
         if state.health.avoids(job, host):
             self.abandon(job)
+        elif host not in holders and (near := self._sooner_at_home(job, host, holders)):
+            self.abandon(job)
+            self._book(job, near, holders)
         elif candidate.origin and host not in holders:
             if not self._transfers.ship(
                 job, Shipping(candidate.origin, job.size, now, Priority.RESTORE), holders, host
