@@ -36,8 +36,20 @@ was put down to the witness. That run failed the 5 s too: one sentinel took 6.7 
 | Holders' disks | 62 MB a job, and growing | 370 GB | 190 GB |
 | CPU | 1.4% of a core in agents and 0.4% in the job | 110 cores | 85 |
 
-Forty computing jobs need 48 cores with their spare slots, and the servers and the client 26. That leaves 166 cores with 710 GB, in 51 machines that are not evenly loaded. So the mix's states were halved,
-which still makes half as many bytes again as before. Starting 6,000 jobs at once would take every core for half a minute, which no real pool would feel, so the pool fills over four minutes.
+Forty computing jobs need 48 cores with their spare slots, and the servers and the client 26. That leaves 166 cores with 710 GB, in 51 machines that are not evenly loaded. So the mix's states were halved.
+
+**That estimate was wrong, and the first twin collapsed:** 56% lost, and 1,225 restores with no fault. Its lab machines were 85 to 100% busy from the start, and full at 160 MB a host within three minutes.
+Then the kernel killed jobs and agents. The estimate had come from four minutes with no storm, in which jobs saved once a minute, and had left out drafts and the captures that pile up on a machine that is behind.
+The twin was also harsher than the hour: its 18 sentinels alone took 2.5 of its 17 cores. In the lab machines' logs, all 593 jobs that ran to their end exited with 0, so none met a damaged state.
+
+| 48 agents and 72 jobs on two cores, once all have saved | Cores | Memory | Disk |
+|---|--:|--:|--:|
+| 16 MB, saved every 30 s | 1.3 | 5.9 GB | 2.5 GB |
+| 4 MB, likewise, with numpy imported before the agents are forked | 0.7 | 3.0 GB | 0.8 GB |
+| **The hour's jobs now:** 4 MB, at the product's own intervals for the hour's hazard, with a storm | 0.9 | 3.3 GB | 0.3 GB |
+
+A save takes 0.14 s of CPU on its three hosts whatever its size, so smaller states would gain little more. Links were scaled with the bytes, or restores would have been falsely quick.
+Starting 6,000 jobs at once would take every core for half a minute, which no real pool would feel, so the pool fills over four minutes.
 `hour-short`, below, gave way to `hour-twin`, which has a tenth of everything.
 
 A computing job is `drills/computing/job.c`, run by the standard job as its only step. So its output is a hash chain like the rest, and the checker needs no exception.
