@@ -26,7 +26,7 @@ class Wire:
         self._past = deque([(-WINDOW_SECONDS, 0.0), (0.0, 0.0)]) if metered else None
 
     def change(self, by: float, now: float) -> None:
-        if self._past is not None and now > self._changed_at and (self.rate or by):
+        if self._past is not None and now > self._changed_at:
             self.carried += self.rate * (now - self._changed_at)
             self._changed_at = now
             self._slide(self._past, now)

@@ -32,7 +32,10 @@ class Spares:
             return
         host = self._placement.holder(job, runner, holders, better_than=Place.RUNNERS_POWER)
         link = host.lab.link.inward if host else None
-        if host and link and (link.owed_bytes + job.size) / link.budget < job.pace.interval / 2:
+        soon = (
+            min(job.pace.interval, state.tuning.bearable_save_seconds) / 2
+        )  # thin links are better left to saves
+        if host and link and (link.owed_bytes + job.size) / link.budget < soon:
             shipping = Shipping(saved.checkpoint, job.size, job.save.safe_at, Priority.SAVE)
             self._transfers.ship(job, shipping, state.holders(job, saved.checkpoint), host)
             self._sending[job] = host
