@@ -117,6 +117,11 @@ sorting flows that had only a trickle to give. It now looks only at those with m
 
 We first took that controller's full links for this collapse. They were mostly the imitated hosts' fault: a receiver never heard of a rise in its rate.
 
+## A small lab behind a fast link
+
+Placement compares labs by their links, and then hosts within one. A lab of one host behind the default 5 Gbit/s looked the emptiest however much it was sent, so it held a copy of every job. With hosts' links
+of 13 Mbit/s, 82 jobs queued for that one host, and a fifth of them were never saved. A lab's budget is now no more than its hosts' links together. It was found by accident, in sizing the hour.
+
 ## A far source that sped up too soon
 
 On *Full*, an uplink reached 104 to 171% of its budget in four runs of five. We suspected the staging of restores, wrongly: with it off, `six-full` still reached 124%.

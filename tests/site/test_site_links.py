@@ -147,3 +147,13 @@ def test_of_a_crowds_first_saves_the_smaller_go_first():
     pool.run(2)
     array = pool.submit(replace(LARGE, size=18 * MIB), array=3)
     pool.until(lambda: all(pool.status(f"{array}.{task}").saved_checkpoint for task in range(3)), 30)
+
+
+def test_a_lone_host_behind_a_fast_link_does_not_get_every_copy():
+    labs = tuple(LabPlan(f"north-{lab}", 16 * MIB) for lab in "abc")
+    lone = replace_desktop(grid("north", 4, 1)[-1], slots=0)
+    pool = Pool((*grid("north", 3, 6), lone), (CampusPlan("north", host_link=2 * MIB, labs=labs),))
+    array = pool.submit(replace(LONG, size=8 * MIB), array=12)
+    jobs = [f"{array}.{task}" for task in range(12)]
+    pool.until(lambda: all(pool.status(job).saved_checkpoint for job in jobs))
+    assert sum(pool.machines[lone.name] in pool.holders(job) for job in jobs) <= 4

@@ -206,6 +206,7 @@ class Fleet:
             link = Duplex(info.name, self.plans.campus(info.campus).host_link)
             host = self.hosts[info.name] = Host(info.name, lab, link, info.campus == self.campus)
             lab.hosts.append(host)
+            self._set_lab_budget(lab)
             host.drained = self._is_drained(host)
         return host
 
@@ -229,7 +230,7 @@ class Fleet:
         for campus, uplink in self._uplinks.items():
             uplink.set_budget(plans.uplink_budget(campus))
         for lab in self.labs.values():
-            lab.link.set_budget(plans.lab_budget(lab.campus, lab.name))
+            self._set_lab_budget(lab)
             lab.power = plans.lab(lab.name).power
             for host in lab.hosts:
                 self._set_budgets(host)
@@ -258,6 +259,11 @@ class Fleet:
 
     def _is_drained(self, host: Host) -> bool:
         return self.plans.campus(host.lab.campus).drains(host.info)
+
+    def _set_lab_budget(self, lab: Lab) -> None:
+        """A few hosts cannot fill a fast link, which would otherwise draw every job's copies to them."""
+        hosts = len(lab.hosts) * self.plans.campus(lab.campus).host_link
+        lab.link.set_budget(min(self.plans.lab_budget(lab.campus, lab.name), hosts))
 
     def _set_budgets(self, host: Host) -> None:
         offer, link = host.offer, self.plans.campus(host.lab.campus).host_link
