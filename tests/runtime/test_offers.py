@@ -236,3 +236,24 @@ async def test_a_job_that_has_taken_answers_that_it_had_not_asked_for_is_not_sav
     await job.reach_safe_point()
     with pytest.raises(Declined, match="had not asked for"):
         await job.sandbox.freeze()
+
+
+async def test_a_worker_that_has_taken_anothers_answer_is_waited_for(start):
+    """The descriptor is shared, so the quick one runs past its offer with the slow one's answer."""
+    source = STEPS.format(WAYS["descriptor"]) + (
+        "import select\n"
+        "def after(name):\n"
+        "    while not os.path.exists(name): time.sleep(0.01)\n"
+        "if not os.fork():\n"
+        "    os.write(7, b'x'); after('taken'); os.read(7, 1); work('slow')\n"
+        "if not os.fork():\n"
+        "    select.select([7], [], []); offer(); open('taken', 'w'); work('quick', 0.5)\n"
+        "os.wait()"
+    )
+    job = await start(python(source))
+    await job.reach_safe_point()
+    await job.sandbox.resume()
+    await job.reach_safe_point()
+    await until((job.work / "quick").exists)
+    assert await job.sandbox.freeze()
+    assert (job.work / "quick").read_text().startswith("whole")

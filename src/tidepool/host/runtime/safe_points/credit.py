@@ -4,12 +4,11 @@ A reader with a buffer would take many answers at once, and later run past a saf
 So only a job that has been seen to read one byte at a time is given any.
 """
 
-import os
 import select
 import socket
 from contextlib import suppress
 
-from tidepool.host.runtime.freezer import calls
+from tidepool.host.runtime.safe_points.processes import read_in_progress
 
 BATCH = b"\n" * 64  # well below the number of unread offers that a socket holds
 MOST_BATCHES = 4
@@ -28,12 +27,8 @@ class Credit:
 
     def observe(self, pid: int) -> None:
         """While that process waits for an answer."""
-        name, arguments = calls.current(pid, pid)
-        with suppress(OSError):
-            if name == "read" and os.path.samestat(
-                os.stat(f"/proc/{pid}/fd/{arguments[0]}"), os.fstat(self._theirs.fileno())
-            ):
-                self._is_earned = arguments[2] == 1
+        if call := read_in_progress(pid, self._theirs.fileno()):
+            self._is_earned = call.name == "read" and call.arguments[2] == 1
 
     def give(self) -> None:
         self.is_given = self._is_earned and not self.is_overdrawn and self._ours.fileno() >= 0

@@ -51,9 +51,7 @@ class Offers:
         self._lock = threading.Lock()
         self._unanswered: dict[socket.socket, int] = {}
         self._senders: dict[socket.socket, set[int]] = {}  # of the unanswered bytes
-        self._writers: dict[
-            int, str
-        ] = {}  # of the FIFOs whose readers wait, with the name of each one's path
+        self._writers: dict[int, str] = {}  # of the FIFOs whose readers wait, with each one's path
         self._others: list[tuple[int, Callable[[], object]]] = []
         self._paths: dict[str, OfferPath] = {}
         self._connections: dict[int, socket.socket] = {}
@@ -109,11 +107,15 @@ class Offers:
     def waiting(self) -> set[int]:
         """The processes whose offers are held, without any that has given up waiting."""
         with self._lock:
-            senders = {pid for pids in self._senders.values() for pid in pids} | {
-                pid for pid, _ in self._others
-            }
+            sharers = set(self._senders.get(self._inherited, ()))
+            others = {pid for end, pids in self._senders.items() if end != self._inherited for pid in pids}
+            others |= {pid for pid, _ in self._others}
             fifos = [os.fstat(writer) for writer in self._writers]
-        return senders | (processes.holders_of(fifos, self._pids()) if fifos else set())
+            earlier = self.history.themselves - sharers - others
+        if sharers and earlier and (robbed := self._awaiting_answers(earlier & set(self._pids()))):
+            # Answers on the shared descriptor go to whoever reads first, who may so have run past its offer.
+            sharers = robbed | self._awaiting_answers(sharers)
+        return sharers | others | (processes.holders_of(fifos, self._pids()) if fifos else set())
 
     def is_quiet(self) -> bool:
         """Whether a stopped job has no offer on its way, unanswered, or with an answer still to be read."""
@@ -140,6 +142,9 @@ class Offers:
     @property
     def _is_holding(self) -> bool:
         return bool(self._unanswered or self._writers or self._others)
+
+    def _awaiting_answers(self, pids: set[int]) -> set[int]:
+        return {pid for pid in pids if processes.read_in_progress(pid, self.job_end)}
 
     def _answer(self) -> None:
         for connection, count in self._unanswered.items():

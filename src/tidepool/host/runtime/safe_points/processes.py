@@ -157,6 +157,16 @@ def reads_from(thread: Thread, descriptors: Iterable[int]) -> bool:
     return thread.call.name in calls.READS and thread.call.arguments[0] in descriptors
 
 
+def read_in_progress(pid: int, file: int) -> Call | None:
+    """The call in which a thread of that process waits to read the same file as our descriptor."""
+    for thread in threads_of(pid):
+        with suppress(OSError):
+            link = thread.call.name in calls.READS and f"/proc/{pid}/fd/{thread.call.arguments[0]}"
+            if link and os.path.samestat(os.stat(link), os.fstat(file)):
+                return thread.call
+    return None
+
+
 def polls(thread: Thread) -> bool:
     return thread.call.name in calls.POLLS
 

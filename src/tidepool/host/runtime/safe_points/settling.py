@@ -28,9 +28,7 @@ FIRST_PATIENCE_SECONDS = 2.0  # for any progress. It doubles whenever it runs ou
 LONGEST_PATIENCE_SECONDS = 300.0
 WAITING_SHARE = 0.02  # of the job's time, which waits that end in vain may take
 SHORT_PATIENCE_SECONDS = 0.1  # once they have taken that
-LONE_SECONDS = (
-    3.0  # a process that has made repeated offers for so long has waited for any that would join it
-)
+LONE_SECONDS = 3.0  # of repeated offers, after which a process has waited for any that would join it
 BRIEF_SECONDS = 1.0
 LONGEST_GAP_SECONDS = 0.05
 
@@ -84,7 +82,7 @@ class Settling:
             is_early = time.monotonic() - began < min(BRIEF_SECONDS, patience / 2)
             wary = Wariness(of_programs=is_early or not is_provisional, of_shells=is_early)
             obstacle, stillness = _look(job := Job(alive), offerers, history, drain, wary)
-            if not obstacle and (not stillness or stillness == earlier):
+            if not obstacle and (not stillness or stillness == earlier) and offerers <= waiting():
                 return self._lost_log(offerers | job.ancestors(offerers & job.keys()) | stillness.keys())
             if obstacle and obstacle.is_lasting:
                 return obstacle.reason
