@@ -7,7 +7,7 @@ import errno
 import mmap
 import os
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
@@ -74,6 +74,10 @@ def verified(held: HeldPages, key: native.Key, read: Callable[[], Array], prints
     raise BadCopy(fault)
 
 
+def _give_number(own: threading.local, numbers: Iterator[int]) -> None:
+    own.number = next(numbers)
+
+
 class Readers:
     """The threads of one capture. The job's own cores are idle meanwhile."""
 
@@ -100,9 +104,10 @@ class Readers:
         if early:
             self._pass.early_prints, self._pass.early_slots = address(early.prints), address(early.slots)
         self._early = early  # which must outlast the threads
-        self._threads = ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), MAX_THREADS), "capture")
+        self._own = threading.local()
+        number = partial(_give_number, self._own, count(1))
+        self._threads = ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), MAX_THREADS), "capture", number)
         self._pages = 0
-        self._numbers, self._own = count(), threading.local()
         self._naming = threading.Lock()  # threads that hash at once mostly hand the interpreter to and fro
         native.calls().catch_bus_errors()
 
@@ -167,9 +172,7 @@ class Readers:
         if files.mapping:
             task.mapped, task.mapped_blocks = files.mapping.address, files.mapping.blocks
         if is_tight := self._pass.hold != native.HOLD_NONE and self._is_tight():
-            if not hasattr(self._own, "scratch"):
-                self._own.scratch = self._held.scratch(next(self._numbers))
-            task.scratch = self._own.scratch
+            task.scratch = self._held.scratch(getattr(self._own, "number", 0))
         while (error := self._scan(task)) == errno.EACCES:
             self._read_by_force(task, blocks.rows, files)
         native.check(error)
