@@ -9,6 +9,7 @@ from tests.checkpoint.copy_helpers import JOB, MIB, describe, new_store, noise, 
 from tidepool.checkpoint.capture import outlook
 from tidepool.checkpoint.capture.held import Limits
 from tidepool.checkpoint.capture.tracker import Tracker
+from tidepool.checkpoint.exchange import keep
 from tidepool.host import memory_budget
 from tidepool.host.runtime import host_memory
 from tidepool.host.runtime.interface import Use
@@ -130,3 +131,32 @@ async def test_jobs_are_not_measured_for_a_capture_that_borrows_nothing(host):
     host.budget.divide(2 * STATE)
     await host.capture(host.tracker("work"))
     assert not host.measures
+
+
+@pytest.mark.parametrize("has_overlay", [False, True])
+async def test_a_capture_that_waits_to_be_sealed_is_counted_and_gives_its_memory_back(
+    host, tmp_path, has_overlay
+):
+    """It may wait for minutes, for the vault or for a background save."""
+    tracker, other = host.tracker("work"), host.tracker("other")
+    await host.budget.make_room(tracker, STATE, STATE)
+    with host.budget.granting(tracker) as memory:
+        capture = tracker.capture(None, Limits(memory))
+    with host.budget.granting(other) as left:
+        assert left == 10 * MIB
+    host.used = PROMISED
+    await until(lambda: tracker.held.memory_bytes == MIB)
+    if has_overlay:
+        (tmp_path / "other/state").rename(tmp_path / "other/more")
+        capture.overlay(tmp_path / "other")
+    snapshot, sealed = capture.seal(1, 1)
+    assert tracker.held.memory_bytes == MIB
+    keep(holder := new_store(tmp_path / "holder"), JOB, snapshot)
+    found = [path.read_bytes() for path in restored(holder, sealed.checkpoint, tmp_path).iterdir()]
+    assert found == [noise(STATE)] * (1 + has_overlay)
+
+
+async def test_a_background_saves_files_take_only_the_memory_that_is_left_by_then(host, tmp_path):
+    capture = (tracker := host.tracker("work")).capture(None, Limits(2 * STATE))
+    capture.overlay(host.tracker("other").directory, STATE + MIB)
+    assert tracker.held.memory_bytes == STATE + MIB

@@ -40,7 +40,7 @@ class HeadStart:
     def run(self, directory: Path, disk: int, must_stop: Callable[[], bool]) -> None:
         """Whatever the job does to its files meanwhile only makes the guess worse."""
         held, deadline = self._held, time.monotonic() + LONGEST_SECONDS
-        with held.filling(Limits(0, disk)), closing(self._parts(directory)) as parts:
+        with held.working(), held.filling(Limits(0, disk)), closing(self._parts(directory)) as parts:
             for file, rows in parts:
                 if must_stop() or time.monotonic() > deadline or self._copy(file, rows):
                     break

@@ -24,7 +24,7 @@ from tidepool.checkpoint.tables.arrays import PAGE, Array, in_parallel, np
 
 SCRATCH_PAGES = 2048  # for each thread
 MAX_THREADS = 8
-_SCRATCH_SPACES = MAX_THREADS + 1  # their caller reads too
+_SCRATCH_SPACES = MAX_THREADS + 1  # the first is their caller's, which reads too
 _FIRST_SLOT = 1 + _SCRATCH_SPACES * SCRATCH_PAGES  # after a page of zeros, and those
 MAP_NORESERVE, _MADV_WIPEONFORK, _MADV_POPULATE_WRITE = 0x4000, 18, 23
 _FREED_AT_ONCE = 8192
@@ -65,7 +65,8 @@ class HeldPages:
         self._holdings: WeakSet[Holding] = WeakSet()
         self._touched = np.zeros(0, bool)  # for each chunk from the first slot on
         self._moved = np.zeros(0, np.int64)  # the chunks whose pages are now in the file; replaced whole
-        self._captures = self._file_pages = 0
+        self._captures = self._steps = self._file_pages = self._resident = 0
+        self._listed = np.zeros(0, np.uint32)  # the free slots in memory, as a capture found them
         self._is_revoked = self._has_helpers = False
 
     @property
@@ -97,24 +98,41 @@ class HeldPages:
             assert not self._captures
             self._captures += 1
         in_memory, in_file = self._in_use()
-        resident = np.count_nonzero(~np.isin(np.flatnonzero(in_memory) // _CHUNK, self._moved))
+        self._resident = int(np.count_nonzero(~np.isin(np.flatnonzero(in_memory) // _CHUNK, self._moved)))
         moved = (self._moved[:, None] * _CHUNK + np.arange(_CHUNK)).reshape(-1)
         in_memory = _flags(np.concatenate([np.flatnonzero(in_memory), moved])) if len(moved) else in_memory
-        listed = [np.flatnonzero(~in_memory).astype(np.uint32), np.flatnonzero(~in_file).astype(np.uint32)]
-        free = max(min(limits.memory // PAGE, self._most - len(moved)) - int(resident), 0)
-        listed[0] += _FIRST_SLOT
-        supply = native.Supply(address(listed[0]), len(listed[0]), _FIRST_SLOT + len(in_memory), free)
-        self.pool.in_memory = supply
-        more = min(len(listed[1]) + limits.disk // PAGE, IN_FILE // 2)
-        self.pool.in_file = native.Supply(address(listed[1]), len(listed[1]), len(in_file), more)
+        listed = self._listed = (np.flatnonzero(~in_memory) + _FIRST_SLOT).astype(np.uint32)
+        free = max(min(limits.memory // PAGE, self._most - len(moved)) - self._resident, 0)
+        self.pool.in_memory = native.Supply(address(listed), len(listed), _FIRST_SLOT + len(in_memory), free)
+        gaps = np.flatnonzero(~in_file).astype(np.uint32)
+        more = min(len(gaps) + limits.disk // PAGE, IN_FILE // 2)
+        self.pool.in_file = native.Supply(address(gaps), len(gaps), len(in_file), more)
         try:
             yield
         finally:
             with self._lock:
                 self._captures -= 1
-                self._note_touched(listed[0], len(in_memory), min(self.pool.in_memory.taken, free))
+                self._note_touched()
                 self._file_pages += self.pool.in_file.taken
                 self.trim()
+
+    @contextmanager
+    def working(self) -> Iterator[None]:
+        """For each step of a capture. Between them it may wait long, so its pages count and can be moved."""
+        with self._lock:
+            self._steps += 1
+        try:
+            yield
+        finally:
+            with self._lock:
+                self._steps -= 1
+                if self._captures and not self._steps:
+                    self._note_touched()
+
+    def restrict(self, memory: int) -> None:
+        """Lowers the limit of a capture, between its reads."""
+        supply = self.pool.in_memory
+        supply.limit = min(supply.limit, max(memory // PAGE - self._resident, supply.taken))
 
     def prefault(self, free_pages: int, memory: int) -> None:
         """Has the kernel find memory for so many free slots now, and not during the pause."""
@@ -127,21 +145,18 @@ class HeldPages:
                 if chunk == len(self._touched):
                     self._touched = np.append(self._touched, False)
                 if not (self._touched[chunk] or chunk in self._moved):
-                    self._touched[chunk], start = (
-                        True,
-                        self.pool.memory + (_FIRST_SLOT + chunk * _CHUNK) * PAGE,
-                    )
-                    native.calls().madvise(
-                        start, _CHUNK * PAGE, _MADV_POPULATE_WRITE
-                    )  # it changes no content
+                    self._touched[chunk] = True
+                    start = self.pool.memory + (_FIRST_SLOT + chunk * _CHUNK) * PAGE
+                    native.calls().madvise(start, _CHUNK * PAGE, _MADV_POPULATE_WRITE)  # content is kept
 
     def move_out(self, memory: float) -> None:
         """Moves pages to the file, until no more than that is in memory. Readers may go on meanwhile."""
         with suppress(OSError):  # then they stay until they have been saved
             while self.memory_bytes > memory:
                 with self._lock:
-                    if self.is_closing or self._captures or not self._touched.any():
+                    if self.is_closing or self._steps or not self._touched.any():
                         return
+                    self.restrict(0)  # a capture that waits must not fill a chunk that has been moved
                     chunk = int(np.flatnonzero(self._touched)[-1])
                     first = _FIRST_SLOT + chunk * _CHUNK
                     content = self._memory[first * PAGE : (first + _CHUNK) * PAGE]
@@ -238,11 +253,14 @@ class HeldPages:
         is_in_file = slots >= IN_FILE
         return _flags(slots[~is_in_file] - _FIRST_SLOT), _flags(slots[is_in_file] - np.uint32(IN_FILE))
 
-    def _note_touched(self, listed: Array, fresh: int, taken: int) -> None:
+    def _note_touched(self) -> None:
+        supply, listed = self.pool.in_memory, self._listed
+        fresh, taken = supply.fresh - _FIRST_SLOT, min(supply.taken, supply.limit)
         stop = -(-(fresh + max(taken - len(listed), 0)) // _CHUNK)
         touched = np.concatenate([self._touched, np.zeros(max(stop - len(self._touched), 0), bool)])
         touched[(listed[:taken] - _FIRST_SLOT) // _CHUNK] = True
         touched[fresh // _CHUNK : stop] = True
+        touched[self._moved] = False
         self._touched = touched
 
 

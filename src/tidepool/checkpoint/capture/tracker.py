@@ -213,9 +213,10 @@ class Capture(ExitStack):
     def prints(self) -> Array:
         return self._readers.prints
 
-    def overlay(self, folder: Path) -> None:
+    def overlay(self, folder: Path, memory: int = UNLIMITED.memory) -> None:
         """Adds a still folder's files, in place of any at the same paths. Raises OSError if it cannot."""
         with self._step():
+            self._tracker.held.restrict(memory)
             upper = Scan(self._readers, self._latest.formers if self._latest else None, None)
             upper.run(folder)
             trees = self._merged or self._scan.finish(), upper.finish()
@@ -341,7 +342,7 @@ class Capture(ExitStack):
             if not self._is_open:
                 raise NoCopy("The capture has been given up.")
             on_failure.callback(self.close)
-            with self._watch.explaining():
+            with self._tracker.held.working(), self._watch.explaining():
                 yield
             on_failure.pop_all()
 

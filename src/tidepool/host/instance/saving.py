@@ -9,7 +9,7 @@ from pathlib import Path
 import msgspec
 
 from tidepool.checkpoint.capture.held import Limits
-from tidepool.checkpoint.capture.tracker import Capture, Tracker
+from tidepool.checkpoint.capture.tracker import UNLIMITED, Capture, Tracker
 from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom
 from tidepool.checkpoint.tables.manifest import Manifest
 from tidepool.checkpoint.tree import remove_tree
@@ -74,10 +74,10 @@ def _withdraw(place: Workplace, tracker: Tracker) -> None:
             adapter.store.take_back(place.job, checkpoint)
 
 
-def lay_over(capture: Capture, folder: Path) -> None:
+def lay_over(capture: Capture, folder: Path, memory: int = UNLIMITED.memory) -> None:
     """Adds the files of a background save, and removes its folder."""
     try:
-        capture.overlay(folder)
+        capture.overlay(folder, memory)
     except OSError as error:
         raise Declined(f"The files of its background save do not fit into its directory: {error}.") from None
     finally:
@@ -154,7 +154,8 @@ class SaveAttempt(ExitStack):
             try:
                 async with place.spool.turn:  # the job may end before its background save does
                     if folder := await asyncio.wrap_future(self._sequel) if self._sequel else None:
-                        await in_thread(lay_over, capture, folder)
+                        with self._adapter.memory.granting(self._tracker) as memory:
+                            await in_thread(lay_over, capture, folder, memory)
                     output, receipts = await place.spool.upload(order.epoch, positions, order.committed)
                 # Whatever the store comes to list, the core must hear of, or nobody would delete it.
                 return await uninterrupted(self._seal(capture, output, receipts, cost))
