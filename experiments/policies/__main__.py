@@ -3,12 +3,15 @@
 import sys
 
 from drills.simulator.__main__ import main
-from experiments.policies import growing_deltas, switches
+from experiments.policies import growing_deltas, queues, switches
 
 DESIGNS = {
+    "current-spares": queues.current_spares,
+    "fill-thin-campus": queues.fill_thin_campus,
     "growing-deltas": growing_deltas.growing_deltas,
     "no-trials": switches.no_trials,
     "spare-slots": switches.spare_slots,
+    "staging": queues.staging,
     "whole-route": switches.whole_route,
 }
 

@@ -123,7 +123,9 @@ class Candidates:
             return None
         shipment, now = self._transfers.of(job).get(far), state.clock.now
         legs = shipment.legs if shipment else ()
-        left = job.size - sum(leg.sent + leg.paced[0] * (now - leg.paced[1]) for leg in legs)
+        left = float(job.size)
+        for leg in legs:
+            left -= leg.sent + leg.paced[0] * (now - leg.paced[1])
         at_home = state.tuning.quick_move_seconds + 2 * job.size / holders[0].links[0].outward.budget
         is_far_off = left > at_home * min(state.fleet.uplink.outward.budget, far.lab.uplink.inward.budget)
         has_slot = is_far_off and any(lab.free for lab in state.fleet.home_labs)
