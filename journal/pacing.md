@@ -16,8 +16,8 @@ and 0.90% against 1.71% on *Thin*. The worst host wrote 496 GB a day. Every figu
 | *Thin* | 0.45 | 0.47 | 0.41 |
 | *Whole* | 0.8 | 1.31 | 0.98 |
 
-So three of the four targets are below their floors. The reference pool's is set by the pause, which reads all 3 GB. With a ninth of the scan and a tenth of the
-copy it would be 0.24%. The server is given the same pause, so half of its figure is out of reach too. What Tidepool can win is the server's fetch at each restore,
+So three of the four targets are below their floors. The reference pool's is set by the pause, which reads all 3 GB. With no scan and no copy at all it
+would be 0.24%. The server is given the same pause, so half of its figure is out of reach too. What Tidepool can win is the server's fetch at each restore,
 and the long intervals that the server's one link forces on heavy jobs.
 
 ## Where the time went
