@@ -26,7 +26,8 @@ class Wire:
         self._past = deque([(-WINDOW_SECONDS, 0.0), (0.0, 0.0)]) if metered else None
 
     def change(self, by: float, now: float) -> None:
-        if self._past is not None and now > self._changed_at:
+        is_used = by or self.rate or self._changed_at  # a baseline sets its wires' readings itself
+        if self._past is not None and now > self._changed_at and is_used:
             self.carried += self.rate * (now - self._changed_at)
             self._changed_at = now
             self._slide(self._past, now)
