@@ -46,7 +46,7 @@ The twin was also harsher than the hour: its 18 sentinels alone took 2.5 of its 
 |---|--:|--:|--:|
 | 16 MB, saved every 30 s | 1.3 | 5.9 GB | 2.5 GB |
 | 4 MB, likewise, with numpy imported before the agents are forked | 0.7 | 3.0 GB | 0.8 GB |
-| **The hour's jobs now:** 4 MB, at the product's own intervals for the hour's hazard, with a storm | 0.9 | 3.3 GB | 0.3 GB |
+| **The hour's jobs now:** 4 MB, at the product's own intervals for the hour's hazard, with a storm | 0.9 | 3.5 GB | 0.9 GB |
 
 A save takes 0.14 s of CPU on its three hosts whatever its size, so smaller states would gain little more. Links were scaled with the bytes, or restores would have been falsely quick.
 Starting 6,000 jobs at once would take every core for half a minute, which no real pool would feel, so the pool fills over four minutes.
