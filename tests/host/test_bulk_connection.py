@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from tests.checkpoint.copy_helpers import JOB, MIB, describe, flip, lend, new_store, noise, restored, save
 from tests.net.test_net_channel import Pool
-from tidepool.checkpoint import exchange
+from tidepool.checkpoint import exchange, transfer
 from tidepool.checkpoint.errors import BadCopy
 from tidepool.checkpoint.wire.bulk import read_frames
 from tidepool.host import bulk, peers
@@ -126,6 +126,21 @@ async def test_it_keeps_to_every_rate(hosts, work, limit):
     assert time.monotonic() - began > 0.75 * SIZE / rate
 
 
+async def test_it_goes_on_at_a_trickle_and_does_not_fall_silent(hosts, work, monkeypatch):
+    a, b, _ = hosts
+    pieces = []
+    monkeypatch.setattr(a.throttle.up, "book", lambda size, now: pieces.append(size))
+    begin(a, b, lend(a.store, work, 1).checkpoint, rate=SIZE // 2)
+    async with asyncio.timeout(20):
+        while not pieces:
+            await asyncio.sleep(0.01)
+        a.peers.set_rate(JOB, "t", 8192)
+        while pieces.count(transfer.MIN_PIECE_BYTES) < 2:
+            await asyncio.sleep(0.01)
+    a.peers.set_rate(JOB, "t", 10**10)
+    assert (await a.fault(), await b.fault()) == (None, None)
+
+
 async def test_both_ends_name_a_fault_that_one_meets_midway(hosts, work, tmp_path):
     a, b, _ = hosts
     checkpoint = save(a.store, work, 1)
@@ -160,8 +175,8 @@ async def test_cancelling_either_end_ends_both_and_leaves_nothing_open(hosts, wo
 async def test_only_the_host_that_the_order_names_is_let_in_and_only_that_host_is_dialled(hosts):
     a, b, c = hosts
     with b.connections.expecting("a", "7 t") as caller:
-        for dialler, transfer in ((c, "7 t"), (a, "7 other")):
-            async with dialler.connections.dial(b.address, "b", transfer) as connection:
+        for dialler, name in ((c, "7 t"), (a, "7 other")):
+            async with dialler.connections.dial(b.address, "b", name) as connection:
                 with pytest.raises(ConnectionError):
                     await connection.complete(connection.tls.read)
         with pytest.raises(OSError, match="Hostname mismatch"):

@@ -128,6 +128,14 @@ async def test_the_pacer_takes_up_a_higher_rate_at_once(pacers_clock):
     assert pacers_clock.now < 0.03
 
 
+async def test_a_transfer_that_makes_way_does_not_fall_silent_to_pay_for_its_last_piece(pacers_clock):
+    pacer = Pacer(30_000_000)
+    await pacer.admit(3_000_000)
+    pacer.grant(8192)
+    await pacer.admit(100)
+    assert pacers_clock.now == pytest.approx(0.1, abs=0.02)
+
+
 class VanishedPeer:
     """Sends one message, and then neither reads nor writes."""
 

@@ -77,10 +77,10 @@ class Connection:
         self._pacer.charge(len(head))
         start = 0
         while self._outgoing.pending or start < len(content):
-            most = int(min(max(self._pacer.rate * PIECE_SECONDS, MIN_PIECE_BYTES), _PIECE_BYTES))
-            piece, start = content[start : start + most], start + most
-            while seconds := self._pacer.try_admit(len(piece)):
+            # It is cut anew after each wait, in which the rate may have fallen.
+            while seconds := self._pacer.try_admit(len(piece := content[start:][: self._piece_bytes()])):
                 self._sleep(seconds)
+            start += len(piece)
             self._pass(self._throttle.up, len(piece))
             with self._using():
                 for at in range(0, len(piece), _CHUNK_BYTES):
@@ -119,6 +119,9 @@ class Connection:
                 yield
             except OSError as error:  # TLS's errors and timeouts too
                 raise ConnectionError(f"the connection for frames has failed: {error}") from error
+
+    def _piece_bytes(self) -> int:
+        return int(min(max(self._pacer.rate * PIECE_SECONDS, MIN_PIECE_BYTES), _PIECE_BYTES))
 
     def _pass(self, lane: Lane, size: int) -> None:
         if seconds := lane.book(size, time.monotonic()):

@@ -93,7 +93,7 @@ class HostPeers:
 
     def set_rate(self, job: JobId, transfer_id: str, rate: int) -> None:
         if session := self._sessions.get((job, transfer_id)):
-            session.pacer.rate = rate
+            session.pacer.grant(rate)  # a large piece would take minutes at a trickle
 
     def cancel(self, job: JobId, transfer_id: str) -> None:
         if session := self._sessions.pop((job, transfer_id), None):
@@ -187,9 +187,7 @@ class HostPeers:
         elif current and fault is None and not session.sending:  # it came, and is already being deleted
             self._tell(TransferEnded(order.job, order.id, TransferFault.BROKEN))
         elif current and fault is TransferFault.BAD_SOURCE and session.is_relay:
-            self._tell(
-                TransferEnded(order.job, order.id, TransferFault.BROKEN)
-            )  # it never had a copy to blame
+            self._tell(TransferEnded(order.job, order.id, TransferFault.BROKEN))  # it had no copy to blame
         elif current:
             self._tell(TransferEnded(order.job, order.id, fault, needs=session.needs))
 

@@ -17,6 +17,11 @@ class Pacer:
         self._owed_bytes = 0.0
         self._paid_at = time.monotonic()
 
+    def grant(self, rate: int) -> None:
+        """A new rate, at which what has been admitted takes no longer than it would have."""
+        self._owed_bytes *= min(rate / max(self.rate, 1), 1)
+        self.rate = rate
+
     def charge(self, size: int) -> None:
         """Makes the next to come wait as if that much more had been admitted."""
         self._owed_bytes += size
