@@ -169,6 +169,15 @@ def test_drafts_keep_to_their_memory_and_give_it_back(saves, runner, holder, wor
         holder.persist(JOB, draft)
 
 
+def test_a_broken_save_that_built_on_a_draft_does_not_keep_its_memory(saves, runner, holder, work):
+    draft = saves(0, in_memory=True)
+    write_at(work / "state", 0, noise(SIZE // 2, 1))
+    assert attempt(runner, holder, save(runner, work, 2, draft), budget=MIB)[2] is TransferFault.BROKEN
+    holder.set_memory_limit(0)
+    holder.trim()
+    assert holder.memory_used() == 0
+
+
 def test_a_copy_of_format_1_opens_and_is_built_on(saves, runner, work, tmp_path):
     first = saves(0)
     (record,) = (tmp_path / "holder").glob("jobs/*/*.version")

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import threading
+from contextlib import contextmanager
 
 import pytest
 from msgspec.structs import replace
@@ -105,6 +106,37 @@ async def test_a_reclaim_takes_back_the_memory_of_drafts(pool, monkeypatch):  # 
     await peer.says(Holding, lambda held: held.in_memory)
     await asyncio.to_thread(owner.reclaim, pool.path / "b")
     await peer.says(Holding, lambda held: not held.in_memory)
+
+
+async def test_a_reclaim_does_not_wait_for_a_slow_transfer_of_a_draft(pool, monkeypatch):  # noqa: F811
+    monkeypatch.setattr("tidepool.host.core.host.SMALL_DRAFTS_BYTES", SIZE // 2)
+    stores, opened, open_source = [], threading.Event(), CopyStore.source
+    site = await pool.controller()
+    runner, peer, far = [await pool.start(name, site) for name in "abc"]
+    await runner.run(QUEUED, SPEC)
+    checkpoint = (await proposed(runner, 1)).checkpoint
+    for end in (runner, peer):
+        end.channel.send(
+            Transfer("7", "t", checkpoint, runner.peer, peer.peer, SIZE, GIB, GIB, in_memory=True)
+        )
+    await peer.says(Holding, lambda held: held.in_memory)
+
+    @contextmanager
+    def source(store, *more):
+        with open_source(store, *more) as found:
+            stores.append(store)
+            opened.set()
+            yield found
+
+    monkeypatch.setattr(CopyStore, "source", source)
+    for end in (peer, far):
+        end.channel.send(Transfer("7", "slow", checkpoint, peer.peer, far.peer, SIZE, 8192, GIB))
+    assert await asyncio.to_thread(opened.wait, 30) and stores[0].memory_used() >= SIZE
+    await asyncio.to_thread(owner.reclaim, pool.path / "b")
+    async with asyncio.timeout(20):
+        while stores[0].memory_used():
+            await asyncio.sleep(0.01)
+    assert (await peer.says(TransferFailed)).id == "slow"
 
 
 async def test_a_copy_that_arrives_as_its_capture_is_dropped_is_not_vouched_for(pool, monkeypatch):  # noqa: F811

@@ -100,9 +100,9 @@ class CopyStore:
         """A limit below what is used refuses new copies and deletes nothing."""
         self._room.limit = limit
 
-    def memory_used(self) -> int:
+    def memory_used(self, job: JobId | None = None) -> int:
         """By drafts."""
-        return self._memory.used()
+        return self._memory.used(job)
 
     def set_memory_limit(self, limit: int) -> None:
         """At first 0. A limit below what is used refuses new drafts, and `trim` then gives some up."""

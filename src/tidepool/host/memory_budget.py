@@ -74,6 +74,11 @@ class MemoryBudget:
         """The disk that held pages take."""
         return sum(each.held.file_bytes for each in self._granted)
 
+    @property
+    def drafts_overdraw(self) -> bool:
+        """Whether they alone take more than there is."""
+        return self._store.memory_used() > self._spare
+
     def divide(self, spare: int) -> None:
         """Between runners' held pages, which come first, and drafts."""
         self._spare = spare

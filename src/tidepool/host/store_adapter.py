@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 
 from tidepool.checkpoint.store import CopyStore
-from tidepool.host.core.events import Copy, CopyDamaged, Persisted
+from tidepool.host.core.events import Copy, CopyDamaged, MemoryPinned, Persisted
 from tidepool.host.memory_budget import LEAST_HELD_BYTES as LEAST_HELD_BYTES
 from tidepool.host.memory_budget import MemoryBudget
 from tidepool.host.tasks import Spawn, Tell, in_thread
@@ -117,6 +117,9 @@ class StoreAdapter:
                     for job in self.store.jobs():
                         noticing.enter_context(self.noticing_damage(job))
                     await in_thread(self.store.trim)
+                if self.memory.drafts_overdraw:
+                    for job in filter(self.store.memory_used, self.store.jobs()):
+                        self._tell(MemoryPinned(job))
                 await asyncio.sleep(TRIM_AGAIN_SECONDS)
         except (TidepoolError, OSError) as error:
             log.warning("Cannot give back the store's space: %s", error)

@@ -39,7 +39,7 @@ _RECORD = re.compile(r"([0-9]+)-([0-9]+)-([0-9a-f]{64})\.version")
 
 class Standing(Enum):
     VERIFIED = "verified"
-    IN_MEMORY = "in memory"  # verified too
+    IN_MEMORY = "in memory"  # a draft, whose new pages are verified only when it is saved or restored
     UNVERIFIED = "unverified"
     SET_ASIDE = "set aside"
 

@@ -78,6 +78,11 @@ class Arrival:
                 raise NoCopy("The copy has failed in another transfer.")
 
     @property
+    def takes_memory(self) -> bool:
+        """One for the disk does too, if it builds on a draft."""
+        return self.draft.in_memory or bool(self.draft.heaps.memory.claimed_pages(self.draft.claim).any())
+
+    @property
     def is_sound(self) -> bool:
         job_store = self.job_store
         return (
@@ -173,7 +178,7 @@ class Arrivals:
         )
 
     def discard_all(self, in_memory: bool = False) -> None:
-        self._close_idle(lambda kept: kept.draft.in_memory or not in_memory)
+        self._close_idle(lambda kept: kept.takes_memory or not in_memory)
 
     def _of(self, job: JobId, checkpoint: Checkpoint) -> list[Arrival]:
         return [

@@ -47,7 +47,7 @@ class Stored:
 
 
 class Relayed:
-    """Each block is passed on once it has been verified here, and so before it has been synced."""
+    """Each block is passed on as it arrives, and so before it has been synced."""
 
     def __init__(
         self, arrival: Arrival, arrivals: Arrivals, stop: threading.Event, open_base: OpenBase

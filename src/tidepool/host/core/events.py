@@ -116,6 +116,12 @@ class CopyDamaged(Struct, frozen=True):
     checkpoint: Checkpoint
 
 
+class MemoryPinned(Struct, frozen=True):
+    """The job's transfers keep drafts' pages in memory that the host no longer has to spare."""
+
+    job: JobId
+
+
 class Damaged(Struct, frozen=True):
     """For the administrator. Whoever found it has already dealt with it."""
 
@@ -167,5 +173,5 @@ Progress: TypeAlias = (
     | EndUploaded
     | ResultsRefused
 )
-JobEvent: TypeAlias = Order | Progress | TransferEnded | CopyDamaged | Persisted
+JobEvent: TypeAlias = Order | Progress | TransferEnded | CopyDamaged | MemoryPinned | Persisted
 Event: TypeAlias = JobEvent | Damaged | Lending | DiskMeasured | Written | Probed | Shutdown | Revoked | Wake

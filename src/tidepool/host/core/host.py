@@ -229,6 +229,9 @@ class HostCore:
                     self._keep(share, event.copy, now)
             case events.CopyDamaged():
                 self._lose_copy(share, event.checkpoint, now)
+            case events.MemoryPinned():
+                share.refuse_arrivals(only_drafts=True)
+                share.break_transfers()
             case _:
                 assert_never(event)
 

@@ -54,8 +54,15 @@ class Share:
     def refuse_arrivals(self, only_drafts: bool = False) -> None:
         for order in list(self.copies.transfers.values()):
             if order.target.name == self._host and order.in_memory >= only_drafts:
-                self.copies.cancel(order.id)
-                self._effects.append(TransferFailed(self.job, order.id, TransferFault.FULL))
+                self._fail(order.id, TransferFault.FULL)
+
+    def break_transfers(self) -> None:
+        for transfer_id in list(self.copies.transfers):
+            self._fail(transfer_id, TransferFault.BROKEN)
+
+    def _fail(self, transfer_id: str, fault: TransferFault) -> None:
+        self.copies.cancel(transfer_id)
+        self._effects.append(TransferFailed(self.job, transfer_id, fault))
 
     def advance(self, now: float) -> None:
         record, state = self.record, None
