@@ -6,10 +6,12 @@ import signal
 import subprocess
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
 from tidepool import process_tree
+from tidepool.host.runtime.init import seccomp
 from tidepool.model.job import Cause, Outcome
 
 SUCCESS = Outcome(Cause.EXITED, 0)
@@ -190,9 +192,24 @@ UNTRACED = {
     "a debugger": "if not (child := os.fork()): libc.ptrace(0, 0, 0, 0); os.execlp('true', 'true')\n"
     "print(os.WIFSTOPPED(os.waitpid(child, 0)[1]))",
     "io_uring": "print(libc.syscall(425, 4, ctypes.create_string_buffer(120)) > 0)",
+    # Each call that the filter handed to another process would put the job to sleep.
+    "ordinary calls": "import mmap, resource; file = os.memfd_create('')\n"
+    "for _ in range(2000):\n"
+    "    os.pwrite(file, b'x', 0); os.pread(file, 1, 0); os.ftruncate(file, 4096); os.fsync(file)\n"
+    "    os.stat('/'); os.close(os.open('/dev/null', 0)); mmap.mmap(file, 4096).close(); os.getpid()\n"
+    "print(resource.getrusage(resource.RUSAGE_SELF).ru_nvcsw < 2000)",
     # A seccomp filter turns these defences on in some kernels, unless it asks otherwise. They slow all code.
     "speculation": "print([line for line in open('/proc/self/status') if line.startswith('Speculation')])",
 }
+
+
+def test_the_filter_asks_for_no_defences_against_speculation(monkeypatch):
+    """Since Linux 5.16 it gets none by default, so there the test below cannot tell."""
+    calls = []
+    monkeypatch.setattr(seccomp, "libc", SimpleNamespace(syscall=lambda *call: calls.append(call) or -1))
+    with pytest.raises(OSError, match="seccomp is refused"):
+        seccomp.install([])
+    assert calls and all(flags & 4 for _, _, flags, _ in calls)  # SECCOMP_FILTER_FLAG_SPEC_ALLOW
 
 
 @pytest.mark.parametrize("what", UNTRACED)

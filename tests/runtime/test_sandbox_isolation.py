@@ -40,7 +40,14 @@ async def test_the_hosts_java_finds_its_settings(start):
     assert await job.finish() == SUCCESS, job.stdout + job.launch.stderr.read_text()
 
 
-@pytest.mark.parametrize("path", ["/usr/x", "/etc/x", "/x", "/dev/x", "$TIDEPOOL_DUE"])
+async def test_the_pools_own_files_are_only_its_helpers(start):
+    job = await start(f"find {bubblewrap.OWN_FILES} ! -type d -printf '%f '")
+    assert (await job.finish(), sorted(job.stdout.split())) == (SUCCESS, ["__init__.py", "guest.py", "tee"])
+
+
+@pytest.mark.parametrize(
+    "path", ["/usr/x", "/etc/x", "/x", "/dev/x", "$TIDEPOOL_DUE", f"{bubblewrap.OWN_FILES}/bin/tee"]
+)
 async def test_everything_but_its_own_folders_is_read_only(start, path):
     job = await start(f"touch {path}")
     assert (await job.finish()).exit_code == 1
