@@ -115,6 +115,19 @@ def test_nothing_is_acknowledged_if_the_log_cannot_be_synced(power):
     assert has(power.cut(), before + after)
 
 
+def test_a_new_file_of_the_log_that_could_not_be_synced_is_not_built_on(power, monkeypatch):
+    def fail(_):
+        raise OSError(errno.EIO, "I/O error")
+
+    disk = Disk(power.path, reserve=0)
+    with monkeypatch.context() as failing, pytest.raises(OSError, match="I/O error"):
+        failing.setattr(os, "fdatasync", fail)
+        disk.put_many([write(1, b"never"), write(2, b"never")])
+    assert not any(disk.put_many([write(1, b"a"), write(2, b"a")]))
+    [file] = log_of(power)
+    assert b"never" not in file.read_bytes()
+
+
 def test_a_pack_that_cannot_be_synced_stays_in_the_log_and_holds_no_other_there(power):
     disk, (bad, good) = Disk(power.path, reserve=0), (write(1, b"bad"), write(2, b"good" * 999))
     disk.put_many([bad, good])

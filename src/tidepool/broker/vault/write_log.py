@@ -39,15 +39,14 @@ class WriteLog:
             content = b"".join(records.framed(msgspec.msgpack.encode(entry)) for entry in entries)
             if is_new := not self.open_bytes:
                 self._directory.mkdir(exist_ok=True)
-            with open(self._directory / self._name, "ab", 0, opener=records.private) as file:
+            with open(path := self._directory / self._name, "ab", 0, opener=records.private) as file:
                 try:
                     records.write_all(file, content)
                     os.fdatasync(file.fileno())
                 except OSError:
-                    if (
-                        not is_new
-                    ):  # after a failed sync, the file's last block may not be what the cache shows
-                        self._begin_another()
+                    self._begin_another()  # its last block may not be what the cache shows
+                    if is_new:
+                        path.unlink()
                     raise
             for directory in (self._directory, self._directory.parent) if is_new else ():
                 durable.sync_directory(directory)
