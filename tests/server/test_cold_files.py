@@ -10,7 +10,7 @@ import pytest
 from tidepool.broker.backup.take import _read_ledger
 from tidepool.broker.core.schema import Snapshot
 from tidepool.broker.ledger import cold
-from tidepool.broker.ledger.interface import LedgerDamaged, TermLost, read_all
+from tidepool.broker.ledger.interface import TermLost, read_all
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.spec import JobSpec
 
@@ -28,7 +28,7 @@ class World:
         self.most_files = 0
 
     async def pages(self):
-        yield list(self.records.items())
+        yield sorted(self.records.items())
 
     async def stage(self, writes):
         self.records = {key: value for key, value in (self.records | writes).items() if value is not None}
@@ -72,7 +72,7 @@ class World:
 
     async def lead(self):
         self.term, term = None, cold.ColdTerm(self, self)
-        assert sorted(await read_all(term)) == sorted(self.model.items())
+        assert await read_all(term) == sorted(self.model.items())
         self.term = term
 
 
@@ -107,8 +107,14 @@ async def test_a_part_of_the_ledger_is_never_taken_for_all_of_it(small_files):
     with pytest.raises(TidepoolError, match="format is version 2"):  # as 0.3.0 says, too
         Snapshot(world.records.items())
     world.read = lost
-    with pytest.raises(LedgerDamaged):
+    with pytest.raises(cold.FileUnreadable):
         await world.lead()
+
+
+async def test_a_new_leader_too_keeps_a_file_that_a_backup_may_be_about_to_read():
+    world = World(0)
+    await world.lead()
+    assert not world.term.has_let_go(f"1-{'0' * 64}", sequence=2)
 
 
 def test_cold_jobs_outlast_failovers_wiped_disks_and_backups_and_can_be_removed(brokers, tidepool, tmp_path):
@@ -151,3 +157,28 @@ def test_cold_jobs_outlast_failovers_wiped_disks_and_backups_and_can_be_removed(
     pool.pool.start("broker1")
     pool.wait_until_ready("broker1")
     check("broker1")
+
+
+def test_a_pool_that_has_lost_a_cold_file_says_so_and_goes_on_once_it_is_back(brokers, tmp_path):
+    def files_of(name):
+        return pool.folder(name).data / "vault/users/tidepool"
+
+    pool = brokers(3)
+    with pool.client() as client:
+        for number in range(64):
+            spec = JobSpec(("true",), name=f"cold-{number}", env={"NOISE": secrets.token_hex(20_000)})
+            pool.acknowledged[spec.name] = job = client.submit(spec)
+            client.cancel(job)
+    pool.eventually(
+        lambda: "cold/" in str([key for key, _ in asyncio.run(_read_ledger(pool.folder("broker1")))])
+    )
+    pool.pool.kill(*pool.names)
+    for name in pool.names:
+        files_of(name).rename(tmp_path / name)
+    pool.pool.start(*pool.names)
+    pool.eventually(
+        lambda: any("No broker has an intact" in pool.status(name)["state"] for name in pool.names)
+    )
+    (tmp_path / "broker2").rename(files_of("broker2"))
+    pool.wait_until_ready()
+    pool.check_nothing_is_lost()

@@ -19,6 +19,7 @@ from tidepool.broker.core import BrokerCore, Settings
 from tidepool.broker.enrolment import enrolment_routes, renew_own, seed_new_pool
 from tidepool.broker.forwarding import Forwarder
 from tidepool.broker.leadership import Leadership
+from tidepool.broker.ledger.cold import FileUnreadable
 from tidepool.broker.ledger.etcd import SILENCE_SECONDS, EtcdLedger
 from tidepool.broker.ledger.gateway import Gateway, open_gateway
 from tidepool.broker.ledger.interface import LedgerDamaged, Record
@@ -82,6 +83,7 @@ class Broker:
         self._forwarder = Forwarder(folder.address, session, self._excuse)
         self._vault = vault
         self._is_lone = True  # it leads from SQLite, if at all
+        self._why_not_leading = ""  # until some broker does
         self._local_core = LocalCore(self._leadership.call_when_leading, self._voters)
 
     async def run(self, tls: NodeTls) -> None:
@@ -119,7 +121,7 @@ class Broker:
 
     async def _status(self, _: web.Request) -> web.Response:
         leading, standing = self._leadership.leading, self._peers.standing
-        led = leading or any(report.leading for report in self._peers.reports.values())
+        led = self._is_led()
         in_place = standing.voting if self._peers.roster.replicated else bool(self._peers.roster.brokers)
         problem = self._leadership.halted or self._peers.wrong_address or self._excuse()
         doubt, is_trusted = self._leadership.doubt, not leading or self._leadership.commit_loop().is_trusted
@@ -130,11 +132,15 @@ class Broker:
             warnings += ("The pool takes no jobs yet. The leader's state in `tidepool brokers` says why.",)
         return json_response(BrokerHealth(self._folder.name, leading, ready, state, lagging, warnings))
 
+    def _is_led(self) -> bool:
+        return self._leadership.leading or any(report.leading for report in self._peers.reports.values())
+
     def _excuse(self) -> str:
         """If the ledger waits while another broker's disk is full, that is most likely why."""
         waiting = self._peers.standing.waiting
         others = (report.standing.waiting for report in self._peers.reports.values())
-        return self._peers.full_disk or (waiting and next(filter(is_lack_of_room, others), waiting))
+        waiting = waiting and next(filter(is_lack_of_room, others), waiting)
+        return self._peers.full_disk or waiting or self._why_not_leading
 
     def _broker_health(self) -> metrics.Brokers:
         heard = {self._folder.address, *self._peers.reports}
@@ -162,6 +168,8 @@ class Broker:
         """The leader tells the others who the brokers are, and they learn from it who leads."""
         while True:
             self._peers.leading = self._leadership.leading
+            if self._is_led():
+                self._why_not_leading = ""
             if self._leadership.leading:
                 self._forwarder.follow(self._folder.address)
                 with suppress(TidepoolError):
@@ -237,8 +245,12 @@ class Broker:
             try:
                 await first_of(self._leadership.run(ledger), until(lambda: not may_lead()))
             except LedgerDamaged as damage:
-                log.error("Not leading, since a member of the ledger may be damaged: %s", damage)
-                keeper.alarm.set()
+                if isinstance(damage, FileUnreadable):
+                    self._why_not_leading = str(damage)
+                    log.error("Not leading. %s", damage)
+                else:
+                    log.error("Not leading, since a member of the ledger may be damaged: %s", damage)
+                    keeper.alarm.set()
                 await asyncio.sleep(SILENCE_SECONDS + RETRY_SECONDS)  # so that another broker tries next
 
     def _endpoints(self) -> list[Address]:

@@ -13,6 +13,7 @@ from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from functools import partial
 from math import inf
+from operator import itemgetter
 from typing import NoReturn, Protocol, TypeAlias
 
 import msgspec
@@ -36,6 +37,10 @@ Read: TypeAlias = Callable[[str], Awaitable[bytes]]  # a file's blob, by the fil
 _decode = msgspec.msgpack.Decoder(list[Record]).decode
 
 log = logging.getLogger(__name__)
+
+
+class FileUnreadable(LedgerDamaged):
+    """The fault is the vault's, and not etcd's."""
 
 
 class Store(Protocol):
@@ -92,6 +97,7 @@ class ColdTerm:
         self._sizes: Counter[str] = Counter()  # of each file, in records
         self._void: set[str] = set()
         self._kept_until: dict[str, float] = {}  # files with no pointer, on their way in or out
+        self._others_kept_until = time.monotonic() + KEPT_SECONDS  # the last term may just have let them go
         self._step: Callable[[], Writes] | None = None  # for the next write to take along
         self._thawed_at = -inf
 
@@ -100,9 +106,7 @@ class ColdTerm:
         try:
             files = await _read_files(records, self._store.read)
         except TidepoolError as error:
-            raise LedgerDamaged(
-                f"some finished jobs' records cannot be read from the vault: {error}"
-            ) from None
+            raise FileUnreadable(f"Part of the ledger cannot be read from the vault. {error}") from None
         self._hot = dict(without_files(records)) if self._is_wanted else {}
         self._void = set(_named(records, _VOID))
         self._file_of = {key: name for name, file in files.items() for key, _ in file}
@@ -120,8 +124,8 @@ class ColdTerm:
 
     def has_let_go(self, name: str, sequence: int) -> bool:
         """Once true it stays true. A file from after `sequence` may be of a newer ledger than this."""
-        is_kept = name in self._sizes or time.monotonic() < self._kept_until.get(name, -inf)
-        return not is_kept and int(name.partition("-")[0]) < sequence
+        kept_until = inf if name in self._sizes else self._kept_until.get(name, self._others_kept_until)
+        return time.monotonic() >= kept_until and int(name.partition("-")[0]) < sequence
 
     async def keep_tending(self, leader: Leader) -> NoReturn:
         while True:
@@ -150,7 +154,8 @@ class ColdTerm:
 
     async def _full_files(self, leader: Leader) -> AsyncIterator[list[Record]]:
         records, size = list[Record](), 0
-        for count, key in enumerate(list(self._hot) if self._store.is_ready() else (), start=1):
+        keys = list(self._hot) if self._is_wanted and self._store.is_ready() else []
+        for count, key in enumerate(keys, start=1):
             if count % KEYS_A_TURN == 0:
                 await asyncio.sleep(TURN_SECONDS)
             if key in self._hot and key not in self._file_of and leader.is_dormant(key):
@@ -211,7 +216,8 @@ def _named(records: list[Record], prefix: str) -> list[str]:
 
 def _merged(records: list[Record], files: dict[str, list[Record]]) -> list[Record]:
     void = set(_named(records, _VOID))
-    return without_files(records) + [each for file in files.values() for each in file if each[0] not in void]
+    cold = [each for file in files.values() for each in file if each[0] not in void]
+    return sorted(without_files(records) + cold, key=itemgetter(0))
 
 
 async def _read_files(records: list[Record], read: Read) -> dict[str, list[Record]]:

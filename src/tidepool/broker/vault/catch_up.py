@@ -134,7 +134,8 @@ def _listings(disk: Disk, owed: _Owed) -> Iterator[tuple[Listing, set[Namespace]
     """Each comes with the namespaces that have been listed in full by its end."""
     listing: Listing = []
     count, listed = 0, set[Namespace]()
-    for namespace in sorted(owed, key=owed.__getitem__):
+    # No broker can lead without the ledger's files, and the rest may take hours.
+    for namespace in sorted(owed, key=lambda each: (owed[each], each.section is not Section.LEDGER)):
         digests, is_all = disk.in_sight(namespace)
         for start in range(0, len(digests), DIGESTS_IN_A_LISTING):
             if count >= DIGESTS_IN_A_LISTING:

@@ -87,8 +87,9 @@ class Replicas:
         except OSError as error:
             raise disk_failure(error) from error
 
-    async def write(self, write: Write, brokers: Brokers) -> None:
+    async def write(self, write: Write, brokers: Brokers, *, to_all: bool = False) -> None:
         """Returns once a majority of `brokers` has synced its blobs. The other copies go on meanwhile."""
+        needed = len(brokers) if to_all else majority(brokers)
         if write.size > LARGEST_BLOB_BYTES:  # a line of output goes in for as long as there is any room
             try:
                 await self.off_loop(self.disk.require_room, write.namespace, write.size)
@@ -100,8 +101,8 @@ class Replicas:
             for digest in write.blobs if write.size > LARGE_BLOB_BYTES else ():
                 self._note_delivery((peer.name, write.namespace, digest), copies[peer.name])
         pending, synced, troubles = {copies[name] for name in brokers}, 0, list[str]()
-        while synced < majority(brokers):
-            if synced + len(pending) < majority(brokers):
+        while synced < needed:
+            if synced + len(pending) < needed:
                 raise _no_majority(troubles)
             done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
             for copy in done:

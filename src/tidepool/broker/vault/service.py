@@ -124,8 +124,7 @@ class Vault:
 
     async def write_ledger_file(self, namespace: Namespace, blob: bytes, brokers: Brokers) -> None:
         """To every one of `brokers`, since no leader can do without it."""
-        for name, address in brokers.items():
-            await self.replicas.write(Write(namespace, {namespace.upload[0]: blob}), {name: address})
+        await self.replicas.write(Write(namespace, {namespace.upload[0]: blob}), brokers, to_all=True)
 
     async def output_part(self, user: UserName, job: JobId, head: Head, offset: int) -> bytes:
         """The first megabyte or so of `read_output`."""
