@@ -41,6 +41,7 @@ Forty computing jobs need 48 cores with their spare slots, and the servers and t
 **That estimate was wrong, and the first twin collapsed:** 56% lost, and 1,225 restores with no fault. Its lab machines were 85 to 100% busy from the start, and full at 160 MB a host within three minutes.
 Then the kernel killed jobs and agents. The estimate had come from four minutes with no storm, in which jobs saved once a minute, and had left out drafts and the captures that pile up on a machine that is behind.
 The twin was also harsher than the hour: its 18 sentinels alone took 2.5 of its 17 cores. In the lab machines' logs, all 593 jobs that ran to their end exited with 0, so none met a damaged state.
+But the machines were given back before the checker had finished, so **P1 to P4 are unconfirmed for that run.** It was quadratic in a sentinel's saves and in the faults, and is no longer.
 
 | 48 agents and 72 jobs on two cores, once all have saved | Cores | Memory | Disk |
 |---|--:|--:|--:|
@@ -48,7 +49,7 @@ The twin was also harsher than the hour: its 18 sentinels alone took 2.5 of its 
 | 4 MB, likewise, with numpy imported before the agents are forked | 0.7 | 3.0 GB | 0.8 GB |
 | **The hour's jobs now:** 4 MB, at the product's own intervals for the hour's hazard, with a storm | 0.9 | 3.5 GB | 0.9 GB |
 
-A save takes 0.14 s of CPU on its three hosts whatever its size, so smaller states would gain little more. Links were scaled with the bytes, or restores would have been falsely quick.
+A save takes 0.14 s of CPU on its three hosts whatever its size, so smaller states would gain little more. **4 MB is a departure from the last hour's 32,** so its 0.97% is no baseline for the next. Links were scaled with the bytes, or restores would have been falsely quick.
 Starting 6,000 jobs at once would take every core for half a minute, which no real pool would feel, so the pool fills over four minutes.
 `hour-short`, below, gave way to `hour-twin`, which has a tenth of everything.
 
