@@ -9,6 +9,7 @@ import subprocess
 import sys
 import threading
 from ctypes import byref
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -101,3 +102,17 @@ def test_any_other_bus_error_still_ends_the_process():
         "memory = mmap.mmap(file, 0); os.ftruncate(file, 0); memory[0]"
     )
     assert subprocess.run([sys.executable, "-c", program]).returncode == -signal.SIGBUS
+
+
+def test_a_host_whose_addresses_are_limited_still_saves(tmp_path):
+    program = (
+        "import os, pathlib, resource, sys; from tests.checkpoint.copy_helpers import *\n"
+        "from tidepool.checkpoint.capture import held\n"
+        "held._LIMITED_PAGES, sysconf, top = 256, os.sysconf, pathlib.Path(sys.argv[1])\n"
+        "os.sysconf = lambda name: 2**28 if name == 'SC_PHYS_PAGES' else sysconf(name)\n"
+        "resource.setrlimit(resource.RLIMIT_AS, (2**36, 2**36))\n"
+        "(work := top / 'work').mkdir(); (work / 'state').write_bytes(noise(4 * MIB))\n"
+        "saved = save(store := new_store(top / 'store'), work, 1)\n"
+        "assert describe(restored(store, saved, top)) == describe(work)"
+    )
+    subprocess.run([sys.executable, "-c", program, tmp_path], check=True, cwd=Path(__file__).parents[2])

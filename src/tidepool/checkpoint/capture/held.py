@@ -9,6 +9,7 @@ from __future__ import annotations
 import ctypes
 import mmap
 import os
+import resource
 import tempfile
 import threading
 from collections.abc import Iterator
@@ -30,6 +31,7 @@ MAP_NORESERVE, _MADV_WIPEONFORK, _MADV_POPULATE_WRITE = 0x4000, 18, 23
 _FREED_AT_ONCE = 8192
 _MOVED = IN_FILE + IN_FILE // 2  # added to a slot, for the place in the file that it is moved to
 _WRITE_BEHIND = 3  # SYNC_FILE_RANGE_WAIT_BEFORE, and SYNC_FILE_RANGE_WRITE
+_LIMITED_PAGES = 2**15
 _CHUNK = 256  # pages that are given back together
 
 
@@ -53,7 +55,7 @@ class HeldPages:
         self.kept = 0  # so many slots stay in memory though they are free, for the next capture
         self.is_damaged = False  # so the next capture must not build on what is held
         self.is_closing = False
-        self._most = os.sysconf("SC_PHYS_PAGES")
+        self._most = _most_pages()
         flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | MAP_NORESERVE
         self._memory = mmap.mmap(-1, (_FIRST_SLOT + self._most) * PAGE, flags)
         self._memory.madvise(_MADV_WIPEONFORK)  # or starting a sandbox would make every page fault again
@@ -262,6 +264,13 @@ class HeldPages:
         touched[fresh // _CHUNK : stop] = True
         touched[self._moved] = False
         self._touched = touched
+
+
+def _most_pages() -> int:
+    """Addresses that are never used cost nothing, unless they are limited or the kernel must back each."""
+    is_strict = Path("/proc/sys/vm/overcommit_memory").read_text().strip() == "2"
+    is_limited = resource.getrlimit(resource.RLIMIT_AS)[0] != resource.RLIM_INFINITY
+    return _LIMITED_PAGES if is_strict or is_limited else os.sysconf("SC_PHYS_PAGES")
 
 
 def _flags(indices: Array) -> Array:
