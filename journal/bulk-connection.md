@@ -49,6 +49,7 @@ Our kernel has no kernel TLS, so that was not tried.
 - *[Longer messages made a second connection needless.](page-log.md#the-wire)* That compared it with a blocking socket that still copied as much.
 - *numpy can sort short runs out.* Reading the gaps too and then `take` made a second copy, which cost twice the read.
 - *Small saves have one large fixed cost.* Handshakes are 9% of a save of 7 MiB, and nothing else stands out. So connections are not kept.
+- *A piece of a tenth of a second is always short.* It was cut at the old rate, and paid for at the new. A transfer that made way then fell silent for up to 256 s, and its receiver gives up after 120.
 
 ## What is left
 - A changed page still has its whole block hashed on three hosts. BLAKE3's tree would allow less, but its Python library does not give out the inner values, and we write no cryptography.

@@ -57,6 +57,11 @@ An overflow now counts against its own job, and copies get the size of the state
 We did not start every job in memory whose `disk` alone would fit. That would spare a job like these one restart, of 9 to 20 s, but a job with no safe points that outgrew the room would lose all of its work.
 A first capture has no head start, so on those hosts its pause was 5 to 21 s, once for each job.
 
+## What a second reader found
+- *A capture counted only once it was sealed.* Until then it may wait minutes, for the vault or a background save. Its pages could be granted to another runner, and could not leave borrowed memory. Now they count after each step, and can move between steps.
+- *Dropping a draft does not free pages that a transfer has claimed.* A send at a trickle outlasted a reclaim, and a broken save that built on a draft kept it for as long as the agent ran. Such transfers are now broken off, but only if drafts alone take more than is spare, so that no save ends for a capture's convenience. A draft that is being written to the disk still keeps its memory until that is done.
+- *Reserved addresses are not free everywhere.* With `ulimit -v` or strict overcommit, a runner could not reserve the machine's size, and lost every job. It now holds 128 MiB there, and the rest overflows.
+
 ## Also
 - A job that had to start on the disk moves into memory at a save, once its host has the room and it has run for ten minutes.
 - `status` left out what saving costs such a job most. It now adds the time for which the job's threads waited for a core, as far as the agent's own CPU explains it.

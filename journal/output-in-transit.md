@@ -69,3 +69,9 @@ since its file then holds just what `logs` shows. One in the middle of the filte
 
 A test of `check` that failed once under load showed a race. During `printf x >&7` a shell keeps its stdout under descriptor 10 or above, and
 the host could look just then. It missed both `>log` and a `$(...)` around the shell, and saved. A shell's other descriptors now count too.
+
+## Workers that share the descriptor
+
+An answer on `TIDEPOOL_FD` goes to whichever worker reads first. So a quick one could take a slow one's answer and run past its own offer, while
+the slow one looked idle, and a test captured it in mid-step. A worker that waits for an answer with no offer held shows that this has happened.
+Then only those that are seen to wait count as having offered.

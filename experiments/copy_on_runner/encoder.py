@@ -10,9 +10,10 @@ from experiments.copy_on_runner.shifts import ShiftFinder
 from tidepool.checkpoint.disk.version import Reader
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tables.arrays import Array, batches, np, to_masks
-from tidepool.checkpoint.wire.codec import FRAME_PAGES, INCOMPRESSIBLE, SAMPLE_STRIDE, compress, transform
+from tidepool.checkpoint.wire.codec import INCOMPRESSIBLE, SAMPLE_STRIDE, compress, transform
 from tidepool.checkpoint.wire.messages import MAX_FRAME_ROWS, Encoding, Frame, Outline
 
+FRAME_PAGES = 256
 _PATCH_TABLE_BITS = 18
 _THREADS = 2
 _FRAMES_AT_ONCE = 8

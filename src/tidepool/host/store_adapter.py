@@ -7,7 +7,6 @@ from contextlib import ExitStack, contextmanager
 
 from tidepool.checkpoint.store import CopyStore
 from tidepool.host.core.events import Copy, CopyDamaged, MemoryPinned, Persisted
-from tidepool.host.memory_budget import LEAST_HELD_BYTES as LEAST_HELD_BYTES
 from tidepool.host.memory_budget import MemoryBudget
 from tidepool.host.tasks import Spawn, Tell, in_thread
 from tidepool.model.errors import TidepoolError

@@ -17,7 +17,6 @@ from tidepool.checkpoint.tables.manifest import Manifest
 from tidepool.checkpoint.wire import messages
 from tidepool.checkpoint.wire.messages import MAX_FRAME_ROWS, Encoding, Frame, Offer, encode
 
-FRAME_PAGES = 256
 SAMPLE_STRIDE = 17  # shares no factor with the strides that arrays tend to have
 _WORD = 8
 INCOMPRESSIBLE = 0.98  # a sample that keeps this much of its size
