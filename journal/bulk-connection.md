@@ -22,9 +22,9 @@ So the second connection gains 28% where everything changes. The rest, which is 
 | Short runs of slots are read by a loop in C | A block may lie in ten runs, and Python made a buffer for each. |
 | The allocator keeps buffers of 4 MiB and a page | A frame's 64 blocks were just over its limit, and so were new memory each time. |
 | Read-back sums are fingerprints | A loose page was hashed twice as it arrived, and again by each scrub. |
-| A state that is all new is written past the cache | No later save reads it. The price is that a restore reads the disk. |
+| A state that is all new is written past the cache | No later save reads it. But a restore then reads the disk, and took 10 s in place of 3. So since the runs above, only a host whose jobs have every core does it. |
 | A draft's blocks are hashed only when it is saved | That was already done again then. Its receiver now pays for the wire alone. |
-| The search for moved data skips a block that has moved whole, and gives up sooner | It looked at every byte. Pushing 2,000 MiB of shifted data went from 34 CPU s to 21, in runs on different machines. |
+| The search for moved data skips a block that has moved whole, and gives up sooner | It looked at every byte. Pushing 2,000 MiB of shifted data went from 39 CPU s to 19, side by side. |
 
 ## A holder that had missed the drafts
 A holder could pass a delta on only as it had come. After a draft, that was against a base which the second holder never had. So it sent whole blocks: up to 2 GB for 350 MB that had changed.

@@ -3,6 +3,7 @@
 import fcntl
 import os
 import random
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -193,7 +194,10 @@ def test_a_copy_of_format_1_opens_and_is_built_on(saves, runner, work, tmp_path)
     assert (tmp_path / "holder/format").read_text() == "2\n"
 
 
-def test_a_state_that_is_all_new_is_written_past_the_cache(saves, holder, work, tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_crowded", [False, True])
+def test_a_crowded_host_writes_a_state_that_is_all_new_past_the_cache(
+    saves, holder, work, tmp_path, monkeypatch, is_crowded
+):
     try:
         os.close(os.open(tmp_path / "holder/format", os.O_DIRECT))
     except OSError:
@@ -206,13 +210,14 @@ def test_a_state_that_is_all_new_is_written_past_the_cache(saves, holder, work, 
 
     monkeypatch.setattr(os, "pwrite", noted)
     monkeypatch.setattr("tidepool.checkpoint.exchange.SMALL_COPY_BYTES", MIB)
+    monkeypatch.setattr("tests.checkpoint.copy_helpers.Bounds", partial(Bounds, is_crowded=is_crowded))
     names = [saves(0), saves(900)]
     assert not sum(direct)
     for pages in (1024, 1020, 30, 1024):  # the zones are used again, in and out of the cache
         holder.drop(JOB, names[-2])
         names.append(saves(pages))
         assert describe(restored(holder, names[-1], tmp_path)) == describe(work)
-    assert sum(direct) > 2.5 * SIZE
+    assert sum(direct) > 2.5 * SIZE if is_crowded else not sum(direct)
 
 
 def test_a_draft_with_a_wrong_page_is_never_saved_or_restored(saves, runner, holder, work, tmp_path):

@@ -39,6 +39,7 @@ class Bounds(NamedTuple):
     wire_bytes: float = inf  # as it was ordered
     state_bytes: float = inf  # of the checkpoint's pages
     in_memory: bool = False  # it is a draft
+    is_crowded: bool = False  # jobs have every core, so CPU counts for more than a quick restore
 
 
 class Sender:
@@ -186,7 +187,8 @@ class Receiver:
             self._adopt_known_blocks(arrival)
             size = min(arrival.missing_bytes(), offer.disk_bytes if self._base else inf)
             arrival.draft.reserve(int(size) + (0 if in_memory else record_bytes(manifest)))
-            if self._base and size > max(_ALL_NEW * manifest.page_bytes, SMALL_COPY_BYTES):
+            is_all_new = self._base and size > max(_ALL_NEW * manifest.page_bytes, SMALL_COPY_BYTES)
+            if is_all_new and self._bounds.is_crowded:
                 arrival.draft.file.write_past_cache()
             if arrival.delta is None or (arrival.receivers == 1 and arrival.delta.offer.base != offer.base):
                 arrival.delta = Delta(offer)

@@ -153,7 +153,7 @@ class HostPeers:
     ) -> TransferFault | None:
         order, store = session.order, self._adapter.store
         bounds = Bounds(order.size, order.limit) if order.limit else transfer.UNBOUNDED
-        bounds = bounds._replace(in_memory=order.in_memory)
+        bounds = bounds._replace(in_memory=order.in_memory, is_crowded=self._adapter.is_crowded)
         try:
             with self._adapter.noticing_damage(order.job):
                 if session.sending:
