@@ -157,9 +157,16 @@ class Servers:
 
 
 def _early_plans(scenario: Scenario) -> list[CampusPlan]:
-    """Replicas, and a thin campus's jobs under a backlog, take many hours of the uplinks to build up."""
-    return [
-        replace(plan, uplink=plan.uplink * EARLY_SPEED)
-        for plan in scenario.fleet.plans
-        if scenario.load.backlog or len(plan.labs) >= LABS_TO_SAVE_AT_HOME
-    ]
+    """Replicas, and a thin campus's jobs under a backlog, take many hours of the uplinks to build up.
+
+    First copies take hours of thin lab links too, so the pool may use all of those at first.
+    """
+    plans = []
+    for plan in scenario.fleet.plans:
+        if scenario.load.backlog or len(plan.labs) >= LABS_TO_SAVE_AT_HOME:
+            plan = replace(plan, uplink=plan.uplink * EARLY_SPEED)
+        if scenario.lab_link:
+            labs = tuple(replace(lab, link=int(lab.link / plan.share)) for lab in plan.labs)
+            plan = replace(plan, labs=labs)
+        plans.append(plan)
+    return plans
