@@ -69,6 +69,9 @@ Runs that should be alike differ by up to 0.01. These had the cheaper costs.
 Adding a term for hashing a large state gave 0.806 on two cores, and was taken back. Trusting drafts less (a quarter of losses take a holder's too, and not 15%) left the sum at 0.324 and made saves
 younger, which is what survives a reboot of every host. So that stayed, though class changes alone would put it at 2%.
 
+Planning to fill 80% of a link left heavy jobs on thin links in a queue for 57% of the time, in which they make no drafts. With 65% it was 27%, and the sum fell by 0.02 on each of two seeds.
+With 55% it rose again. So it is 70%, as before.
+
 ## Wrong guesses
 
 - *A delta that grows in proportion to its age is free to send often, so the controller should learn its curve.* We fitted `limit x age / (age + lag)` to two deltas, which gives closed forms
@@ -81,8 +84,8 @@ younger, which is what survives a reboot of every host. So that stayed, though c
 ## The budget for writes
 
 Saves were planned at 230 GB a day but came at 0.7 of their interval, and nothing counted first copies, replicas or neighbours. Saves now come on time. A host's share falls to a fifth as what it has really written
-in 24 hours goes from 264 to 330 GB, and past that it is chosen last. Labs are also compared by the load on their disks: they had been balanced by their links alone, so a lab of 24 got as many copies as one of 100.
-Over 25 hours of the small pool, hosts wrote 109 GB a day and the worst 298.
+in 24 hours goes from 248 to 298 GB, and past 310 it is chosen last. Labs are also compared by the load on their disks: they had been balanced by their links alone, so a lab of 24 got as many copies as one of 100.
+Over 25 hours of the small pool, hosts wrote 109 GB a day and the worst 298. Another seed gave 127 and 331, so those marks were lowered by 20 GB to where they are.
 
 ## *Whole* is still lost
 

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from math import inf
 from typing import Any, Protocol
 
+from drills.scenario import JobClass
 from drills.simulator.accounts import Account, Part
 from drills.simulator.clock import Clock
 from drills.simulator.costs import Costs, touched
@@ -296,7 +297,7 @@ class Desktop:
 
     def _reach_safe_point(self, run: Run) -> None:
         point = events.SafePoint(run.job, run.ticket)
-        if own := run.account.batch.kind.save_time:
+        if own := _own_seconds(run.account.batch.kind):
             run.hold_up(Part.OWN, own, self._clock.now)
             self.later(own, self.handle, point)
         else:
@@ -326,7 +327,9 @@ class Desktop:
         self.hardware.watch(run, worked)
         run.hold_up(Part.PAUSES, pause + costs.unseen_pause, now)
         run.hold_up(Part.OWN, restart + worked / batch.kind.step * costs.unwanted_safe_point, now)
+        forked = batch.kind.save_time - _own_seconds(batch.kind)
         self.hardware.compute(seal)
+        self.hardware.share_cores(forked)
         checkpoint = Checkpoint(effect.epoch, effect.number, repr(work))
         run.captured_at, run.captured_work = now, work
         proposal = Proposal(
@@ -338,11 +341,11 @@ class Desktop:
             pause,
             effect.ran_seconds,
             effect.end,
-            cost=SaveCost(pause, batch.kind.save_time, restart),
+            cost=SaveCost(pause, _own_seconds(batch.kind), restart),
             base=base,
             changed=changed,
         )
-        self.later(pause + seal, self._captured, run, proposal, int(fresh))
+        self.later(pause + forked + seal, self._captured, run, proposal, int(fresh))
 
     def _captured(self, run: Run, proposal: Proposal, fresh: int) -> None:
         if run.ticket not in self.runs:
@@ -399,6 +402,11 @@ class Desktop:
         ):
             self.store.drop(job, copy.checkpoint)
             self.handle(events.CopyDamaged(job, copy.checkpoint))
+
+
+def _own_seconds(kind: JobClass) -> float:
+    """For which it stands still to write its state. A background save leaves that to a child."""
+    return 0.0 if kind.saves == "background" else kind.save_time
 
 
 def _unused(run: Run) -> int:

@@ -20,7 +20,10 @@ class Hardware:
     def compute(self, seconds: float) -> None:
         """The agent comes before its jobs, so those that fill every core lose what it takes."""
         self.computed += seconds
-        if self.runs:
+        self.share_cores(seconds)
+
+    def share_cores(self, seconds: float) -> None:
+        if self.runs and seconds:
             working = self._working()
             lost = seconds * self._costs.cpu_share(self._cores - len(working))
             for run in working:

@@ -11,7 +11,7 @@ LEDGER_SHARE = 0.4  # of the thinnest uplink that has a broker, while one of the
 
 class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     # Pacing
-    link_fill: float = 0.8  # of a link's budget that saves are planned to use; the rest is for repair
+    link_fill: float = 0.7  # of a link's budget that saves are planned to use; the rest is for repair
     save_cost_seconds: float = 0.01  # what a save is taken to cost beyond what its host measures
     # The share of an agent's CPU time that its host's jobs lose: with no spare core, with one, and with more
     cpu_shares: tuple[float, float, float] = (1.0, 0.4, 0.03)
@@ -20,7 +20,7 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     take_seconds_a_gigabyte: float = 5.5  # to receive it
     keep_seconds_a_gigabyte: float = 5.0  # to check it, write it and pass it on
     wear_seconds_a_gigabyte: float = 0.2  # of a job's time, that it is worth to spare an owner's disk
-    daily_write_bytes: float = 330e9  # to each host's disk, for whatever reason
+    daily_write_bytes: float = 310e9  # to each host's disk, for any reason. Repairs can pass it by a little.
     daily_save_bytes: float = 230e9  # of changes. Its log's upkeep adds a quarter, and first copies more.
     write_margin: float = 0.2  # of the day's bytes; over that last part its saves are slowed to that share
     first_save_seconds: float = 20.0
