@@ -19,23 +19,24 @@ PLANS = (CampusPlan("north", uplink=8 * MIB), CampusPlan("south", uplink=8 * MIB
 
 
 class Campuses:
-    """North's job has its only copy in the south, and north fetches another."""
+    """North's job has its only copy on one campus, and north has another sent to the other."""
 
-    def __init__(self):
+    def __init__(self, source=SOURCE):
+        self.source = source
         self.now, self.rate = 0.0, 0  # as the source was last told
         desktops = (*grid("north", 1, 1), *grid("south", 1, 1))
         lines = tuple(HostInfo(each.name, each.campus, each.lab, HostState.AWAY) for each in desktops)
         self.cores = {each.campus: CampusCore(each.campus, Tuning(), Random(0), 0.0) for each in desktops}
         holding = Holding("1", "run", 1, copies=(CHECKPOINT,))
         for each in desktops:
-            core, holdings = self.cores[each.campus], (holding,) if each.name == SOURCE else ()
+            core, holdings = self.cores[each.campus], (holding,) if each.name == source else ()
             core.from_broker((Assign(PLANS, lines, ()),), STAMP, 0.0)
             hello = Hello("run", 1, each.offer, Vitals(0, Room(1, each.offer.total)), holdings, 0, None)
             core.host_joined(core.host(each.name), hello, each.name, 0.0)
         self.run(10)
         saved = Saved(CHECKPOINT, 640 * MIB, 0.0)
-        record = JobRecord("1", "ada", 1, JobState.HELD, SLOT, campus="north", saved=saved, holders=(SOURCE,))
-        news = (JobNews(record, Program().spec()), Heard(SOURCE, holding))
+        record = JobRecord("1", "ada", 1, JobState.HELD, SLOT, campus="north", saved=saved, holders=(source,))
+        news = (JobNews(record, Program().spec()), Heard(source, holding))
         self.cores["north"].from_broker(news, STAMP, self.now)
         self.run(1)
         self.way_in = self.cores["north"].state.fleet.uplink.inward
@@ -47,7 +48,7 @@ class Campuses:
             for name, other in (("north", "south"), ("south", "north")):
                 orders, said = self.cores[name].drain(self.now, self.now)
                 for host, order in orders:
-                    if host == SOURCE and isinstance(order, Transfer):
+                    if host == self.source and isinstance(order, Transfer):
                         self.rate = order.rate
                 passed = [each for each in said if isinstance(each, Tell | Heard | Directory)]
                 self.cores[other].from_broker(passed, STAMP, self.now)
@@ -85,3 +86,22 @@ def test_a_far_source_speeds_up_at_once_if_its_own_campus_was_all_that_slowed_it
     assert both.rate < full / 5
     both.give_back("south", in_the_south)
     assert both.rate == full
+
+
+def test_a_far_target_hears_that_a_source_is_back_at_the_rate_that_it_had_allowed():
+    both = Campuses(source="north-a1")
+    north, south = (both.cores[name].state for name in ("north", "south"))
+    half = Flow([south.fleet.uplink.inward], 1, Priority.RESTORE, 0.0)
+    half.is_small, half.ceiling = False, south.fleet.uplink.inward.budget / 2
+    south.links.request(half)
+    both.run()
+    allowed = both.rate
+    brief = Flow([north.fleet.uplink.outward], 1, Priority.RESTORE, 0.0)
+    brief.is_small = False
+    said = []
+    for step in (north.links.request, north.links.close):  # before the south has answered the first
+        step(brief)
+        said += both.cores["north"].drain(both.now, both.now).to_broker
+    both.cores["south"].from_broker([each for each in said if isinstance(each, Tell)], STAMP, both.now)
+    assert allowed > 0
+    assert south.fleet.uplink.inward.granted == half.rate + allowed

@@ -270,7 +270,8 @@ class Transfers:
             leg.ordered_at = state.clock.now
         for end in (shipment.target, leg.source):
             campus, is_news = end.lab.campus, end is leg.source
-            if not end.local and leg.allowed.get(campus) != flow.rate:
+            is_at_its_limit = leg.allowed.get(campus) == flow.rate <= leg.asked.get(campus, 0)
+            if not end.local and not is_at_its_limit:
                 leg.asked[campus], is_news = flow.rate, True
             if both_ends or is_news:
                 state.order(end, _as_order(shipment, leg, leg.asked.get(campus, 0), state.clock.now))

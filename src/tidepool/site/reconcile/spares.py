@@ -8,7 +8,7 @@ from tidepool.policy.bandwidth import Priority
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
 from tidepool.site.links.transfers import Shipping, Transfers
-from tidepool.site.services.placement import Place, Placement, wants_spare
+from tidepool.site.services.placement import Placement, wants_spare
 from tidepool.site.state import CampusState
 
 
@@ -30,7 +30,7 @@ class Spares:
         self._sending = {each: to for each, to in self._sending.items() if to in self._transfers.of(each)}
         if 2 * len(self._sending) >= len(state.fleet.home_labs):
             return
-        host = self._placement.holder(job, runner, holders, better_than=Place.RUNNERS_POWER)
+        host = self._placement.host_for_spare(job, runner, holders)
         link = host.lab.link.inward if host else None
         soon = (
             min(job.pace.interval, state.tuning.bearable_save_seconds) / 2

@@ -172,6 +172,16 @@ class Placement:
                 return host
         return None
 
+    def host_for_spare(self, job: Job, runner: Host, beside: Sequence[Host]) -> Host | None:
+        """A busy one if possible, since a free one's page cache is for the copies that restores read."""
+
+        def is_busy(host: Host) -> bool:
+            return host not in host.lab.free and self._takes_copy(job, host, runner)
+
+        tiers = self._tiers(job, runner, {host.lab for host in beside}, Place.RUNNERS_POWER)
+        busy = self._best_holder(job, runner, beside, tiers, is_busy)
+        return busy or self.holder(job, runner, beside, better_than=Place.RUNNERS_POWER)
+
     def holder_with_slot(self, job: Job, runner: Host | None, beside: Sequence[Host]) -> Host | None:
         """One on this campus, on which the job could be restored at once."""
         taken = {host.lab for host in beside}
