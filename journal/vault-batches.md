@@ -11,7 +11,7 @@ because they alone serve readers. After the pause the vaults are done in 3 s, bu
 `drills.bench.traffic` now reads each ended job as the hour's client does: it follows the output, reads it again, and fetches over a new connection.
 Three things were changed that lighten it, for old and new alike. New jobs share their inputs in arrays of 20, as in the hour (`--array 1` gives the old load).
 Copies of checkpoints take milliseconds, or the links' budgets set the rate of saves. And a job's past 65 segments are written straight into the packs, since uploading them took minutes.
-Asked for 400 saves a second it makes about 365, as a job's interval begins after its last save, and a quarter of the jobs are being replaced.
+Asked for 400 saves a second it makes about 365, probably because a job's interval begins after its last save, and a quarter of the jobs are being replaced.
 
 `experiments.vault_alone` has the same load on three vaults and nothing else, and can put back each design that lost.
 
@@ -66,6 +66,19 @@ With batches alone, a starved run spent 37% of the vaults' CPU in libcrypto.
 
 We had thought that cheap pings would be enough. But brokers that wake together do not answer together, so hosts left for whichever was first, with a handshake each.
 What remains is not the vault's: on waking, the biggest controller is at 72 to 90% of a core.
+
+## With real agents
+
+Twelve real agents on four shared cores, one run each, with 48 jobs that print and save as often as they can and 60 short ones. Every output and result was right. The cores held the load far below the target.
+
+| | Saves; ends a second | Vaults |
+|---|---|--:|
+| 0.3.0 | 20; 2.4 | 13 to 17% |
+| Now | 26; 2.4 | 8 to 10% |
+
+At 2f1968f the history checker passed `promises-vaults` (seed 84738), `-servers` (147270) and `-rot` (954411). The log has met a power cut only in its own tests, which drop whatever was not synced.
+`drills.upgrade --old 21a54f8 --brokers 3` passed twice. With `--hosts-first`, which the manual forbids, it **failed** its one run, at 4c6b66d: a job on an upgraded host
+captured a checkpoint, with its output already in the vault, and made no save in the next 220 s. That was not traced.
 
 ## Not built, or dropped
 
