@@ -13,6 +13,8 @@ from functools import partial
 import pytest
 
 from tests.server.test_broker_faults import assert_refuses
+from tidepool.broker.backup.folder import BackupFolder
+from tidepool.broker.backup.take import take_backup
 from tidepool.broker.ledger.etcd import HOLDER, WRITTEN
 from tidepool.broker.ledger.gateway import Range, open_gateway
 from tidepool.broker.recovery import recover
@@ -389,4 +391,20 @@ def test_brokers_on_a_full_disk_say_so_and_carry_on(small_disk, brokers, count):
             pool.eventually(lambda name=name: fill() and "is full" in pool.status(name)["state"])
     pool.wait_until_ready()
     pool.submit(5)
+    pool.check_nothing_is_lost()
+
+
+def test_a_backup_from_a_brokers_last_moment_needs_no_word_from_the_administrator(
+    brokers, tidepool, tmp_path
+):
+    pool = brokers(1)
+    pool.submit(1)
+    (target := BackupFolder(tmp_path / "backup")).prepare()
+    asyncio.run(take_backup(pool.folder("broker1"), target))
+    pool.pool.kill("broker1")
+    shutil.rmtree(folder := pool.folder("broker1").path)
+    tidepool("backup", "restore", tmp_path / "backup", folder)
+    pool.pool.start("broker1")
+    pool.eventually(lambda: (now := pool.status("broker1"))["ready"] or "No controller knows" in now["state"])
+    assert pool.status("broker1")["ready"]
     pool.check_nothing_is_lost()

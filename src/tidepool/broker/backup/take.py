@@ -4,6 +4,7 @@ The ledger is read first, at one moment. Files never change, so whatever it refe
 unless a user removes it meanwhile. Then the ledger is read again, and only what is new is fetched.
 """
 
+import asyncio
 import sqlite3
 import tempfile
 import time
@@ -25,11 +26,13 @@ from tidepool.broker.peers import read_roster
 from tidepool.broker.replication.process import client_endpoint, make_credentials
 from tidepool.broker.replication.storage import Storage
 from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.site_messages import SITE_BEAT_SECONDS
 from tidepool.net.http import client_session
 from tidepool.net.tls import client_context
 from tidepool.node.folder import Folder, Layout
 
 MOST_PASSES = 20
+STAMP_SECONDS = 4 * SITE_BEAT_SECONDS
 
 
 async def take_backup(broker: Folder, target: BackupFolder) -> Summary:
@@ -45,6 +48,7 @@ async def take_backup(broker: Folder, target: BackupFolder) -> Summary:
         missed_before: set[object] = set()
         for _ in range(MOST_PASSES):
             taken_at, records = time.time(), await _read_ledger(broker)
+            read_at = time.monotonic()
             if records != cold.without_files(records):
                 records = with_checksum(await cold.whole(records, reader.read_ledger_file))
             _require_progress(Snapshot(records), earlier, target.path)
@@ -62,6 +66,8 @@ async def take_backup(broker: Folder, target: BackupFolder) -> Summary:
             raise TidepoolError(
                 Code.UNAVAILABLE, "Jobs were removed faster than they were copied. Try again."
             )
+    # A restore believes only a controller that has seen the backup's last write, and beats carry the stamps.
+    await asyncio.sleep(read_at + STAMP_SECONDS - time.monotonic())
     texts = (path.read_text() for path in (Layout(broker.path).settings, files.key, files.certificate))
     settings, key, certificate = texts
     backup = Backup(taken_at, records, broker.identity, settings, key, certificate, keys)
