@@ -106,3 +106,14 @@ One setting at a time, on 18 hours of seed 101. Settings that should not matter 
 
 No change gained more than 3.3%, so the settings stayed, but for two from a round with the lower costs. The server's runners keep no copy on their own disks, except on *Reboot*,
 and on *Thin* its intervals fill whole links. The two that send whole copies to a server or to any peer are far behind, and were not tuned again.
+
+## And again, with the save path's new costs
+One setting at a time, on 18 hours of seed 101, with the costs from one machine. The dearer ones from separate machines came after, and intervals follow those by themselves.
+
+| Lost time, % | As it was | The best | Change |
+|---|--:|--:|---|
+| Server with deltas, reference | 0.531 | 0.520 | 35 s of backlog, which it now has |
+| *Thin* | 0.979 | 0.974 | None |
+| *Programs* | 1.089 | 1.082 | None |
+| *Whole*, on 200 hosts with 14 GB | 2.617 | 2.333 | Five at once: intervals count 40% of the CPU and fill 70%, 20 s of backlog, 15% filled last, and no movers |
+| Classic on campus, reference | 0.777 | 0.772 | None |

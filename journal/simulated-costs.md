@@ -29,6 +29,21 @@ the floor of the reference pool above 0.3%.
   a medium one loses 17% (15%), and a heavy one 97.5% (97%). It is that kernel's, and one with small pages would be far kinder.
 - **Trials for the baselines** are a favour: a job on a host that is off starts elsewhere at once, and one on a paused host waits, as if the scheduler could tell them apart.
 
+## Measured again, on separate machines
+
+Saving then became cheaper, and we first charged a fit to three hosts on one machine. On three machines of four cores, the agents used twice that CPU and large jobs paused twice as long.
+The right column is read from those agents' CPU at each draft and save, in one run. It makes every figure worse, and is what is charged.
+
+| CPU s a GiB | Before | One machine | Separate machines |
+|---|--:|--:|--:|
+| The pass over the state | 0.18 | 0.095 | 0.095 |
+| Copying changed blocks | 0.105 | 0.09 | 0.3 |
+| Sending; receiving | 1.5; 7.0 | 1.6; 1.6 | 2.8; 6.0 |
+| Checking changed blocks, which a draft no longer needs | 1.65 | 0.9 | 2.0 |
+
+Traces of the scheduler on those machines gave the rest. A job loses all of its agent's CPU with no core to spare, 40% with one, and 3% with three; we take two to be like three.
+Each end of a transfer costs 0.07 s whatever its size, and watching a job 0.2% of a core. A look at `TIDEPOOL_DUE` costs the job 15 µs, which is 0.15% for one that looks every 10 ms.
+
 ## What it found in the product
 
 | Finding | Change | By itself |

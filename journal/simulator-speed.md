@@ -70,3 +70,15 @@ A lab of 300 runs only about 40 to 50 of the reference pool's jobs, because jobs
 With 3,000 jobs the two big labs had 79 and 90. With 3,300 they had 93 and 153, and the rest of their campuses had 14 and 0 free slots,
 which is *Full* again. So `surprise-building` leaves the pool and its load alone, and takes three labs of 100 at once. Its first power-off
 hit 116 jobs. It is harsher than one lab, since a job's runner and both holders can go together.
+
+## Again, for 0.4.0
+An hour of the reference pool takes 110 to 130 s, one of *Thin* about 200 s and one of *Full* about 280 s, beside 60 busy processes. A week of nine variants on three seeds would take about 170 core hours.
+The aim was 60, and it is missed.
+
+| Tried | Effect |
+|---|---|
+| Compiling the library's files side by side | The build, from 285 s to 66 s on a busy machine. `--leave` keeps a module editable, so most trials need no build. |
+| Debian's Python, which is built with profiles, in place of one that is not | 10.6 s against 12.0 s, in one pair of runs. Uncompiled, that run takes 29 s. |
+| Huge pages | 12.5 s against 12.0 s this time. They follow the machine's load. |
+| Looking for a hot spot | None. A capture is 4,600 to 8,500 calls, and no function has 2% of the time by itself. Half is the controller, a fifth the hosts' cores. |
+| Twice the lab links for the first 55 minutes of *Thin* | Two hours of warm-up then gave 0.60 and 0.69, where four gave 0.57 and 0.61. One hour without it gave three times the redone work. |
