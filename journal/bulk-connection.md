@@ -1,7 +1,7 @@
 # Less CPU for each byte moved
 
 ## The problem
-On a host that lends every core, each CPU second of saving is a job's second. A save of 2,000 MiB that had all changed cost its three agents 30 s, against [a roofline](save-roofline.md) of 12.
+On a host that lends every core, each CPU second of saving is a job's second. A save of 2,000 MiB that had all changed cost its three agents 30 s, against [a roofline](save-roofline.md) of 12, or 7.4 with the wire at its least.
 A profile of a real pool showed that encryption was only 12% of that. New pages were 18%, copies 14%, the interpreter 13%, and waking threads 5%.
 
 ## What each change gains
@@ -29,6 +29,29 @@ So the second connection gains 28% where everything changes. The rest, which is 
 ## A holder that had missed the drafts
 A holder could pass a delta on only as it had come. After a draft, that was against a base which the second holder never had. So it sent whole blocks: up to 2 GB for 350 MB that had changed.
 That outgrew the order, which is how we noticed it. It now compares the two versions' tables, which reads no content, and tries XOR as a runner does. In the test, 16 MiB became 3 MiB, or under 0.16 where XOR helps.
+
+## Every pattern
+Before and now, side by side on four cores at a load of 55 to 70, one run each. Bytes sent and written were the same in every pattern.
+
+`python -m drills.bench.saves --saves 3`. The roofline is `seconds` in `experiments/full_hosts.py`, for a quiet machine.
+
+| MiB changed, of 2,000 | 7 of 32 | 5 | 70 | 450 | All |
+|---|--:|--:|--:|--:|--:|
+| CPU s on three agents, before | 0.48 | 1.09 | 5.6 | 15.5 | 30.3 |
+| Now | 0.37 | 0.77 | 4.0 | 10.3 | 21.2 |
+| Times the roofline | 7 | 3.7 | 3.0 | 3.0 | 2.9 |
+
+`python -m drills.bench.datapath`, which has no TLS. CPU seconds for the pause, the seal and one push.
+
+| | a | b | c | d | e | f | g | 50,000 files, two runs |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 64 MiB, before | 0.16 | 0.28 | 0.96 | 0.40 | 1.30 | 0.60 | 0.12 | 2.2, 2.1 |
+| Now | 0.14 | 0.21 | 0.75 | 0.32 | 0.77 | 0.51 | 0.11 | 1.5, 2.1 |
+| 2,000 MiB, before | 3.0 | 7.0 | 15.3 | 9.7 | 41.5 | 10.0 | 3.1 | |
+| Now | 2.3 | 6.2 | 14.5 | 8.8 | 21.3 | 7.3 | 2.4 | |
+
+At 1 MiB nothing changed. The pause for 50,000 files may be a tenth longer: 0.34 to 0.42 s against 0.30 to 0.36, in three alternate runs. Pattern c is mostly zstd.
+An emulated VM on a host of 2 GB now has the memory for XOR, but its gain is so near the 1% that is asked that it is dropped again. Its median delta was 8.3 MB, where it was 9.3, and its median pause 0.12 s.
 
 ## Ways through TLS
 `python -m experiments.tls_paths`. CPU seconds for 1 GiB on loopback, in two runs at a load of 55.

@@ -16,7 +16,7 @@ Cells are the lost time in %, and the best interval in seconds.
 | With a pause that lasts until it has been sent | 0.93 at 150 | 2.00 at 850 | 3.20 at 1,540 | 1.82 |
 | The roofline, if the wire were free | 0.69 at 130 | 1.12 at 460 | 1.13 at 520 | 0.93 |
 
-Lost time goes with the square root of a save's cost. So 1.5% allows about 1.5 times the roofline's CPU, and no waiting for the disk.
+Lost time goes with the square root of a save's cost. So 1.5% allows about 1.5 times the roofline's CPU, and no waiting for the disk. A save [now takes](bulk-connection.md#every-pattern) 3 times that on a busy machine.
 **Sending from the frozen state loses** wherever the disk is quicker than the link, and to a head start everywhere, so it was not built.
 Four jobs of 3 GB in 12 GB leave nothing to borrow. Their floor is the third row, and the 0.8% asked of that pool is below it.
 
