@@ -4,13 +4,17 @@ import asyncio
 import random
 import secrets
 import shutil
+from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from tidepool.broker.backup.take import _read_ledger
+from tidepool.broker.cold_files import VaultStore
 from tidepool.broker.core.schema import Snapshot
 from tidepool.broker.ledger import cold
 from tidepool.broker.ledger.interface import TermLost, read_all
+from tidepool.broker.peers import BrokerPeers, Report, Roster
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.spec import JobSpec
 
@@ -115,6 +119,26 @@ async def test_a_new_leader_too_keeps_a_file_that_a_backup_may_be_about_to_read(
     world = World(0)
     await world.lead()
     assert not world.term.has_let_go(f"1-{'0' * 64}", sequence=2)
+
+
+@pytest.mark.parametrize("third", ["is new", "runs 0.3.0", "is silent"])
+def test_files_are_made_only_while_every_broker_can_read_them(tmp_path, third):
+    peers = BrokerPeers(SimpleNamespace(path=tmp_path, address="a:1", brokers=(), name="a"), None)
+    peers.roster = Roster(1, {name: f"{name}:1" for name in "abc"}, replicated=True)
+    new = peers._report()
+    old = {key: value for key, value in msgspec.to_builtins(new).items() if key != "reads_cold_files"}
+    of_third = {"is new": new, "runs 0.3.0": msgspec.convert(old, Report)}.get(third)
+    peers.reports = {"b:1": new} | ({"c:1": of_third} if of_third else {})
+    assert VaultStore(None, peers).is_ready() == (third == "is new")
+
+
+async def test_no_file_is_made_until_the_brokers_are_ready(small_files):
+    world = World(0)
+    world.is_ready = lambda: False
+    await world.lead()
+    await world.term.stage(dict.fromkeys(KEYS, b"over"))
+    await world.term.tend(world)
+    assert not world.files and world.records["format"] == b"1"
 
 
 def test_cold_jobs_outlast_failovers_wiped_disks_and_backups_and_can_be_removed(brokers, tidepool, tmp_path):

@@ -42,3 +42,16 @@ async def test_a_wiped_broker_is_given_them_first(three):
     puts = note_puts(three)
     await three.catch_up_once("b1")
     assert f"/vault/peer/blobs/{FILE}/{DIGEST}" in puts[:PUSHES_AT_ONCE]
+
+
+async def test_a_file_is_collected_only_by_a_ledger_that_is_believed(one):
+    vault = one.running["b1"]
+    await vault.write_ledger_file(FILE, BLOB, one.members)
+    await vault.collector.round()
+    one.core.file_is_unused = lambda *_: True
+    one.core.trust.begin(copied=True)
+    await vault.collector.round()
+    assert DIGEST in one.blobs("b1")
+    one.core.trust.accept()
+    await vault.collector.round()
+    assert not one.blobs("b1")
