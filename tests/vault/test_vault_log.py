@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from tidepool.broker.vault import records
 from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.namespace import Namespace, Write
 from tidepool.files import blobs
@@ -148,6 +149,24 @@ def test_a_failure_that_another_sync_was_told_of_is_mended_from_the_log(power):
     pack.write_bytes(bytes(pack.stat().st_size))  # as the disk has it
     list(disk.packer.empty_log())
     assert not log_of(power)
+    assert has(power.cut(), writes)
+
+
+def test_what_a_full_disk_kept_from_being_replayed_is_never_called_lost(power, monkeypatch):
+    def no_room(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    writes = [write(1, b"a"), write(2, b"b")]
+    Disk(power.path, reserve=0).put_many(writes)
+    with monkeypatch.context() as full:
+        full.setattr(records, "write_all", no_room)
+        disk = power.cut()
+        with pytest.raises(OSError, match="No space"):
+            list(disk.packer.empty_log())
+        with pytest.raises(OSError, match="No space"):
+            disk.get(writes[0].namespace, *writes[0].blobs)
+    assert disk.get(writes[0].namespace, *writes[0].blobs) in writes[0].blobs.values()
+    list(disk.packer.empty_log())
     assert has(power.cut(), writes)
 
 

@@ -49,7 +49,8 @@ class Disk:
 
     def get(self, namespace: Namespace, digest: Digest) -> bytes:
         """The verified blob. A damaged one is not found, and counts as lacking from then on."""
-        packed = self._packed(namespace, [digest])
+        if not (packed := self._packed(namespace, [digest])) and self.packer.replay(namespace):
+            packed = self._packed(namespace, [digest])  # the disk may have been full at the start
         return packed[digest][0] if packed else self._folder(namespace).get(digest)
 
     def contents(self, namespace: Namespace, digests: Collection[Digest]) -> list[bytes]:

@@ -28,9 +28,17 @@ class Packer:
         self._mark_version = functools.cache(functools.partial(durable.mark_version, directory, Format.VAULT))
         self._suspect: dict[Namespace, OSError] = {}  # their packs may lack what the log has
         self.log = WriteLog(directory / "log")
-        for namespace, blobs in blobs_in(self.log.close_files()).items():
+        self._unreplayed = blobs_in(self.log.close_files())
+        for namespace in list(self._unreplayed):
             with suppress(OSError):
-                self._append(namespace, blobs, sync=False)
+                self.replay(namespace)
+
+    def replay(self, namespace: Namespace) -> bool:
+        """Adds to its pack what a crash left in the log, unless that is done. False if it left nothing."""
+        if blobs := self._unreplayed.get(namespace):
+            self._append(namespace, blobs, sync=False)
+            self._unreplayed[namespace] = []  # a reader that has just missed them must still look again
+        return blobs is not None
 
     def put(self, blobs: Mapping[Namespace, list[bytes]]) -> dict[Namespace, OSError]:
         """Returns those that failed. The others would survive a power cut."""
