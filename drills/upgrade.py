@@ -1,6 +1,6 @@
 """Upgrades a real pool from one commit to another, node by node and under load, and checks every answer.
 
-    python -m drills.upgrade --old e820cf2 [--new HEAD] [--brokers 3] [--hosts-first]
+    python -m drills.upgrade --old e820cf2 [--new HEAD] [--brokers 3]
 
 Users keep the old client throughout. Long jobs run across the whole upgrade, and short ones keep arriving.
 """
@@ -72,7 +72,7 @@ class Drill:
         self._long: dict[str, dict[str, Any]] = {}  # each long job's latest status
         self._right: list[str] = []
 
-    def run(self, length: float, hosts_first: bool) -> None:
+    def run(self, length: float) -> None:
         with ThreadPoolExecutor(LONG_JOBS + STREAMS_OF_SHORT_JOBS) as users:
             jobs = [self._submit(f"long-{number}", length) for number in range(LONG_JOBS)]
             work = [users.submit(self._see_through, job, length) for job in jobs]
@@ -81,8 +81,8 @@ class Drill:
                 self._long = {job: {"saved_checkpoint": 0} for job in jobs}
                 self._await_saves()
                 self.new("backup", "take", self._nodes("broker")[0]["dir"], self._folder / "backup")
-                for step in (self._upgrade_servers, self._upgrade_hosts)[:: -1 if hosts_first else 1]:
-                    step(hosts_first)
+                self._upgrade_servers()
+                self._upgrade_hosts()
             except BaseException:
                 for job in jobs:  # or their followers would keep the drill waiting
                     self.old("cancel", job)
@@ -93,7 +93,7 @@ class Drill:
                 each.result()
         self._check_the_end(jobs)
 
-    def _upgrade_servers(self, _: bool) -> None:
+    def _upgrade_servers(self) -> None:
         epochs = {job: view["epoch"] for job, view in self._long.items()}
         for node in sorted(self._nodes("broker"), key=lambda node: node["leader"]) + self._nodes("site"):
             self.new("brokers", "--timeout", "5m")
@@ -101,11 +101,11 @@ class Drill:
         if interrupted := [job for job, view in self._long.items() if view["epoch"] != epochs[job]]:
             raise WrongAnswer(f"upgrading the servers interrupted {interrupted}")
 
-    def _upgrade_hosts(self, servers_are_old: bool) -> None:
-        """Every other lab is drained first, if the servers know how."""
+    def _upgrade_hosts(self) -> None:
+        """Every other lab is drained first."""
         hosts = self._nodes("host")
         for number, lab in enumerate(sorted({host["lab"] for host in hosts})):
-            drains = not servers_are_old and number % 2 == 0
+            drains = number % 2 == 0
             if drains:
                 self.new("drain", lab, "--timeout", "1m")
             self._restart([host for host in hosts if host["lab"] == lab])
@@ -197,7 +197,6 @@ def main() -> None:
     parser.add_argument("--old", required=True, metavar="COMMIT")
     parser.add_argument("--new", default="HEAD", metavar="COMMIT")
     parser.add_argument("--brokers", type=int, choices=(1, 3), default=3)
-    parser.add_argument("--hosts-first", action="store_true", help="the reverse of the manual's order")
     parser.add_argument("--length", type=float, default=240, help="of a long job, in seconds")
     parser.add_argument("--folder", type=Path, help="a new one, for the pool and its logs")
     options = parser.parse_args()
@@ -206,7 +205,7 @@ def main() -> None:
     drill = Drill(folder.absolute(), options.old, options.new)
     drill.old("local", "up", drill.pool, "--campuses", 2, "--labs", 3, "--brokers", options.brokers)
     try:
-        drill.run(options.length, options.hosts_first)
+        drill.run(options.length)
     except WrongAnswer as error:
         sys.exit(f"FAILED: {error}. The logs are in {drill.pool}.")
     finally:
