@@ -77,8 +77,11 @@ Twelve real agents on four shared cores, one run each, with 48 jobs that print a
 | Now | 26; 2.4 | 8 to 10% |
 
 At 2f1968f the history checker passed `promises-vaults` (seed 84738), `-servers` (147270) and `-rot` (954411). The log has met a power cut only in its own tests, which drop whatever was not synced.
-`drills.upgrade --old 21a54f8 --brokers 3` passed twice. With `--hosts-first`, which the manual forbids, it **failed** its one run, at 4c6b66d: a job on an upgraded host
+`drills.upgrade --old 21a54f8 --brokers 3` passed twice. With the hosts first, an order that the manual forbids and the drill no longer offers, it **failed** its one run, at 4c6b66d: a job on an upgraded host
 captured a checkpoint, with its output already in the vault, and made no save in the next 220 s. That was not traced.
+
+A host first chose the single request by size alone, while the vault also counts parts. A long sparse file has a part of its own, so a job with one among small results
+was held as `too_large`, every time. It looked like a hang under load, since its test waited for the job's end. Both sides now ask `fits_one_request`.
 
 ## Not built, or dropped
 

@@ -103,6 +103,20 @@ async def test_small_results_take_one_request(three, tmp_path, monkeypatch, brok
     assert (tmp_path / "out/answer").read_bytes() == (tmp_path / "job/answer").read_bytes()
 
 
+@pytest.mark.parametrize("count", [0, 1, 2, 40])
+async def test_small_results_are_kept_though_each_sparse_file_has_its_own_part(one, tmp_path, count):
+    results(tmp_path, 100)
+    for number in range(count):
+        with (tmp_path / f"job/sparse{number}").open("wb") as file:
+            file.seek(blobs.PART_BYTES)
+            file.write(b"%d" % number)
+    job, packed = one.run_job(), pack_results(tmp_path / "job").packed
+    one.end(job, results=await one.host().upload_results(job, 1, packed))
+    await one.as_user(fetch_results, job, packed.bundle, tmp_path / "out")
+    for path in (tmp_path / "job").iterdir():
+        assert (tmp_path / "out" / path.name).read_bytes() == path.read_bytes()
+
+
 @pytest.mark.parametrize("fault", ["short", "extra", "damaged", "large", "not a map"])
 async def test_small_results_get_a_receipt_only_if_they_are_whole(one, tmp_path, fault):
     job, packed = one.run_job(), results(tmp_path, 300_000 if fault == "large" else 100)

@@ -5,6 +5,7 @@ from typing import TypeVar
 import msgspec
 from msgspec import Struct
 
+from tidepool.files.bundle import BundleManifest
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Digest
 from tidepool.model.job import ResultsReceipt
@@ -13,6 +14,7 @@ PARTS_IN_FLIGHT = 4
 UNPACED_BYTES = 8 << 10  # a blob this small, such as most saves' output, is no more than talk
 LARGE_BLOB_BYTES = 256 << 10  # smaller ones never queue behind larger
 SMALL_BUNDLE_BYTES = 256 << 10  # results up to this size travel in one request or answer
+SMALL_BUNDLE_PARTS = 2  # its index and its data. A long sparse file has a part of its own, however small.
 MAX_OFFERS = 10  # of one manifest, before its sender gives up
 
 _MALFORMED = (msgspec.DecodeError, UnicodeError, RecursionError)
@@ -25,6 +27,10 @@ class Wanted(Struct, frozen=True):
 
     parts: tuple[Digest, ...]
     receipt: ResultsReceipt | None = None  # for whole results
+
+
+def fits_one_request(manifest: BundleManifest) -> bool:
+    return manifest.size <= SMALL_BUNDLE_BYTES and len(manifest.index + manifest.data) <= SMALL_BUNDLE_PARTS
 
 
 def parse(body: bytes, expected: type[T]) -> T:

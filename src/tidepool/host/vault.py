@@ -78,7 +78,7 @@ class VaultClient:
         """Send the parts that the vault lacks. `uploaded` is the job's whole output, which counts too."""
         digest = packed.bundle.digest
         query = f"?epoch={epoch}&output={uploaded.stdout.length + uploaded.stderr.length}"
-        if packed.bundle.size <= wire.SMALL_BUNDLE_BYTES:
+        if wire.fits_one_request(packed.manifest):
             message = await asyncio.to_thread(_whole, packed)
             if pacer:
                 await pacer.admit(len(message))

@@ -36,7 +36,6 @@ from tidepool.model.job import Gap, Head, ResultsReceipt, SegmentReceipt, Stream
 from tidepool.model.spec import Bundle
 from tidepool.net.calls import Reach
 
-SMALL_BUNDLE_PARTS = 2  # its index and its data
 OUTPUT_PART_BYTES = 1 << 20  # reading stops at the first segment that reaches this
 OUTPUT_READS = 128  # at once. In a longer queue, readers would give up before their turn, and come again.
 QUICK_CHECK_BYTES = 64 << 10  # verified in less time than it takes to wake a thread
@@ -270,7 +269,7 @@ def _bundle_of(grant: Grant) -> Bundle:
 
 def _check_small_bundle(digest: Digest, given: dict[Digest, bytes]) -> Bundle:
     manifest = parse_manifest(digest, given.get(digest, b""))
-    if manifest.size > SMALL_BUNDLE_BYTES or len(manifest.index + manifest.data) > SMALL_BUNDLE_PARTS:
+    if not wire.fits_one_request(manifest):
         raise TidepoolError(Code.TOO_LARGE, "Results of this size must be offered, and sent part by part.")
     if given.keys() != {digest, *manifest.parts}:
         raise TidepoolError(Code.INVALID, "The blobs are not the ones that their manifest names.")
