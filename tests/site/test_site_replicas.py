@@ -1,16 +1,21 @@
 """A third copy on another campus."""
 
+from dataclasses import replace as replace_desktop
+
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import force_setattr, replace
 
 from drills.chaos.layout import MIB, grid
 from tests.chaos.scripted import LONG, Pool
 from tidepool.model.fleet import CampusPlan
 from tidepool.model.host_messages import TransferFailed, TransferFault
+from tidepool.site.links.inputs import Inputs
 from tidepool.site.links.remote import RemoteBookings
 
 NORTH = grid("north", 3, 2)
 SOUTH = grid("south", 3, 2)
+LIGHT = replace(LONG, size=MIB, delta_size=1000)
+HEAVY = replace(LONG, size=200 * MIB, delta_size=64 * MIB)
 
 
 def plans(uplink):
@@ -91,11 +96,7 @@ def test_displaced_jobs_get_another_campus_s_slots_before_new_jobs():
 
 def full_pool_with_a_large_job_waiting(**tuning):
     pool = Pool((*grid("north", 4, 1), *SOUTH), plans(MIB), **tuning)
-    light, heavy = (
-        replace(LONG, size=MIB, delta_size=1000),
-        replace(LONG, size=200 * MIB, delta_size=64 * MIB),
-    )
-    *movers, large = start_on_north(pool, light, light, light, heavy, checkpoint_every=20.0)
+    *movers, large = start_on_north(pool, LIGHT, LIGHT, LIGHT, HEAVY, checkpoint_every=20.0)
     on_south = [pool.saved_job(checkpoint_every=60.0) for _ in SOUTH]
     pool.until(lambda: all(has_replica(pool, job) for job in movers))
     backlog = pool.submit(array=3)
@@ -130,6 +131,83 @@ def test_one_waiting_job_moves_one_job_however_many_slots_come_free():
     pool.run(60)
     assert pool.status(large).state == "running"
     assert [pool.status(job).campus for job in movers].count("south") == 1
+
+
+def moved(pool, jobs):
+    return sum(pool.status(job).campus == "south" for job in jobs)
+
+
+def pool_with_replicas(north, *others):
+    """It is full, and three light jobs in the north have replicas. `others` are programs with options."""
+    pool = Pool((*north, *SOUTH), plans(MIB))
+    jobs = [start_on_north(pool, program, checkpoint_every=20.0, **options)[0] for program, options in others]
+    movers = start_on_north(pool, LIGHT, LIGHT, LIGHT, checkpoint_every=20.0)
+    on_south = [pool.saved_job(checkpoint_every=60.0) for _ in SOUTH]
+    pool.until(lambda: all(has_replica(pool, job) for job in movers))
+    pool.submit(array=6)
+    return pool, movers, jobs, on_south
+
+
+def test_no_job_moves_for_a_restore_that_could_not_use_its_slot():
+    special = [replace_desktop(each, labels=("gpu",)) for each in grid("north", 6, 1)[4:]]
+    needs_gpu = (HEAVY, {"labels": ("gpu",)})
+    pool, movers, (picky, _, plain), on_south = pool_with_replicas(
+        (*grid("north", 4, 1), *special), needs_gpu, needs_gpu, (HEAVY, {})
+    )
+    for job in (picky, plain):
+        pool.runner(job).power_off()
+    pool.run(120)
+    cancel(pool, *on_south)
+    pool.run(60)
+    assert [pool.status(job).state for job in (picky, plain)] == ["restoring", "running"]
+    assert moved(pool, movers) == 1
+
+
+def test_no_job_moves_off_a_host_that_has_no_disk_for_the_restore():
+    roomy = [replace_desktop(each, labels=("roomy",)) for each in grid("north", 6, 1)[3:]]
+    small = [replace_desktop(each, spare_disk=60 * MIB) for each in grid("north", 3, 1)]
+    stays = (replace(LONG, safe_every=3, size=MIB), {"labels": ("roomy",)})
+    pool, movers, (large, *_), on_south = pool_with_replicas((*small, *roomy), (HEAVY, {}), stays, stays)
+    assert pool.runner(large).desktop in roomy
+    pool.runner(large).power_off()
+    pool.run(120)
+    for job in on_south[:3]:
+        cancel(pool, job)
+        pool.run(20)
+    assert moved(pool, movers) == 0
+
+
+def test_no_job_moves_for_a_restore_that_takes_a_slot_elsewhere_itself():
+    pool, movers, (lost,), on_south = pool_with_replicas(grid("north", 4, 1), (LIGHT, {}))
+    pool.until(lambda: has_replica(pool, lost))
+    pool.runner(lost).power_off()
+    pool.run(120)
+    cancel(pool, *on_south)
+    pool.run(30)
+    assert (moved(pool, [lost]), moved(pool, movers)) == (1, 0)
+
+
+def test_a_new_controller_does_not_take_an_old_save_for_a_fresh_one():
+    pool, movers, (large,), on_south = pool_with_replicas(grid("north", 4, 1), (HEAVY, {}))
+    for job in movers:
+        force_setattr(pool.starts(job)[0].program, "safe_every", 0)
+    pool.runner(large).power_off()
+    pool.run(1000)
+    pool.controllers["north-site"].process.kill()
+    pool.controllers["north-site"].start()
+    pool.run(20)
+    cancel(pool, on_south[0])
+    pool.run(60)
+    assert moved(pool, movers) == 0
+
+
+def test_a_move_that_stalls_is_given_up_and_the_job_is_saved_again(monkeypatch):
+    pool, movers, _, on_south, _ = full_pool_with_a_large_job_waiting(exchange_loss_seconds=60.0)
+    monkeypatch.setattr(Inputs, "prepare", lambda *_: None)  # as when its software queues for an uplink
+    cancel(pool, on_south[0])
+    for _ in range(60):
+        pool.run(5)
+        assert max(pool.status(job).at_risk_seconds for job in movers) < 70
 
 
 @pytest.mark.parametrize("delay", [0.0, 0.4])

@@ -5,6 +5,7 @@ import pytest
 from drills.chaos.layout import grid
 from drills.chaos.watchdog import watchdog
 from tests.chaos.scripted import Pool
+from tidepool.model.fleet import CampusPlan, LabPlan
 from tidepool.model.views import ReleaseRequest
 from tidepool.site.reconcile.reconciler import Reconciler
 
@@ -46,3 +47,13 @@ def test_a_job_that_never_settles_does_not_stop_the_others(monkeypatch):
     with watchdog(20):
         pool.until_saved(other, 10)
     assert campus_of(pool).overruns
+
+
+def test_deadlines_do_not_pile_up_until_a_lab_closes(monkeypatch):
+    monkeypatch.setattr("tidepool.site.state.STALE_DEADLINES", 20, raising=False)
+    labs = tuple(LabPlan(f"north-{lab}", closes_at=20 * 3600) for lab in "abc")
+    pool = Pool(grid("north", 3, 1), (CampusPlan("north", labs=labs),))
+    job = pool.saved_job(checkpoint_every=45.0)
+    for _ in range(50):
+        pool.until_saved(job)
+    assert len(campus_of(pool).state._deadlines) < 25

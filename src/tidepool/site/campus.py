@@ -206,6 +206,7 @@ class CampusCore:
             if state.has_free_slot:
                 state.has_free_slot = False
                 self._offer_slots()
+            self._exchange.call_off_needless()
             dirty, state.dirty = state.dirty, {}
             for job in sorted(dirty, key=_is_new) if len(dirty) > 1 else dirty:
                 if state.jobs.get(job.id) is job:
@@ -221,7 +222,7 @@ class CampusCore:
     def _offer_slots(self) -> None:
         """Before any other job is looked at."""
         state = self.state
-        leaving = [job for job in state.dirty if job.run.leaves_for]
+        leaving = [job for job in state.dirty if job.run.leaves_for and state.jobs.get(job.id) is job]
         crossing = [state.jobs[job] for each in state.fleet.other_campuses.values() for job in each.expects]
         for job in [*leaving, *self._reconciler.queue.in_order(), *reversed(crossing)]:
             if not any(lab.free for lab in state.fleet.labs.values()):

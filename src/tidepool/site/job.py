@@ -197,6 +197,14 @@ class Job:
             return capture.proposal.size
         return self.record.saved.size if self.record.saved else 0
 
+    @property
+    def unsaved_since(self) -> float:
+        """Of a running job. If another controller saw its save, `safe_at` is only when this one met it."""
+        saved, started_at = self.record.saved, self.run.started_at
+        if saved and started_at is not None and saved.checkpoint.epoch == self.record.epoch:
+            return min(self.save.safe_at, started_at + saved.ran_seconds)
+        return self.save.safe_at
+
     def instance_on(self, host: Host) -> InstanceReport | None:
         holding = host.holdings.get(self.id)
         return holding.instance if holding else None

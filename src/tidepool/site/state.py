@@ -19,6 +19,8 @@ from tidepool.site.job import Job
 from tidepool.site.services.detector import FailureDetector
 from tidepool.site.services.health import Health
 
+STALE_DEADLINES = 1000
+
 
 class CampusState:
     def __init__(self, campus: CampusName, tuning: Tuning, random: Random, now: float) -> None:
@@ -135,6 +137,9 @@ class CampusState:
         if at < job.deadline:
             job.deadline = at
             heapq.heappush(self._deadlines, (at, job.id))
+            # A deadline that was overtaken stays in the heap until its time, which may be a day away.
+            if len(self._deadlines) > STALE_DEADLINES + 2 * len(self.jobs):
+                self._deadlines = sorted((j.deadline, j.id) for j in self.jobs.values() if j.deadline < inf)
 
     @property
     def next_deadline(self) -> float:

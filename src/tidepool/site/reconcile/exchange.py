@@ -3,75 +3,117 @@
 When a slot comes free on another campus while restores wait here, a running job whose replica is there moves
 into it, and a restore gets the slot that it leaves. Neither copy crosses an uplink. The job's former holders
 then serve as its replica, so it can come back as cheaply.
+
+A job leaves only for as long as there is a restore of its own that could use its slot (rule 13).
 """
 
 from collections.abc import Iterable
+from dataclasses import dataclass
 
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job, RunPhase
 from tidepool.site.reconcile.queue import SlotQueue
+from tidepool.site.services.placement import can_fetch
 from tidepool.site.state import CampusState
+
+
+@dataclass(slots=True)
+class _Departure:
+    runner: Host
+    free_slots: int  # that the runner had reported before
+    seen_at: float  # when the job was last seen on its way
 
 
 class Exchange:
     def __init__(self, state: CampusState, queue: SlotQueue) -> None:
         self._state = state
         self._queue = queue
-        self._leaving: dict[Job, float] = {}  # when each was last seen on its way
+        self._departures: dict[Job, _Departure] = {}
 
     def make_room(self, replicated: Iterable[Job]) -> None:
-        """Call it every few seconds. No more jobs leave than restores wait, so none moves for new work."""
-        state = self._state
-        waiting = [job for job in self._queue.claims() if job.is_restore]
-        wanted = len(waiting) - self._count_leaving()
-        for job in [job for job in reversed(self._leaving) if job.run.leaves_for][: max(0, -wanted)]:
-            job.run.leaves_for = None
-            state.mark(job)
-        if wanted > 0 and not state.detector.is_in_grace():
-            self._choose(replicated, waiting, wanted)
+        """Call it every few seconds."""
+        unserved = self._match()
+        if unserved and not self._state.detector.is_in_grace():
+            self._choose(replicated, unserved)
 
-    def _count_leaving(self) -> int:
-        """One that has gone counts a little longer, until its host has reported the slot."""
-        state, now = self._state, self._state.clock.now
-        for job, seen_at in list(self._leaving.items()):
-            if job.id in state.jobs and job.run.leaves_for:
-                self._leaving[job] = now
-            elif job.id in state.jobs or now > seen_at + state.tuning.quick_move_seconds:
-                del self._leaving[job]
-        return len(self._leaving)
+    def call_off_needless(self) -> None:
+        """Call it whenever a restore may have stopped waiting."""
+        if any(map(self._is_leaving, self._departures)):
+            self._match()
 
-    def _choose(self, replicated: Iterable[Job], waiting: list[Job], wanted: int) -> None:
+    def _is_leaving(self, job: Job) -> bool:
+        return job.run.leaves_for is not None and self._state.jobs.get(job.id) is job
+
+    def _match(self) -> list[Job]:
+        """Gives each departure a restore, and calls off the others. Returns the restores that have none."""
+        self._expire()
+        unserved = [job for job in self._queue.claims() if job.is_restore]
+        # Those that can no longer be called off come first.
+        for job in sorted(self._departures, key=lambda job: self._is_leaving(job) and not job.changing):
+            if restore := self._successor(job, self._departures[job].runner, unserved):
+                unserved.remove(restore)
+            elif self._is_leaving(job) and not job.changing:
+                self._call_off(job)
+        return unserved
+
+    def _expire(self) -> None:
+        """A job that has gone counts a little longer, until its host has reported the slot."""
+        state, now, tuning = self._state, self._state.clock.now, self._state.tuning
+        for job, departure in list(self._departures.items()):
+            if self._is_leaving(job):
+                departure.seen_at = now
+                if now - job.unsaved_since > tuning.exchange_loss_seconds and not job.changing:
+                    job.run.stay_until = now + tuning.stay_seconds  # it is not saved while it moves
+                    self._call_off(job)
+            elif (
+                job.id in state.jobs
+                or departure.runner.room.slots > departure.free_slots
+                or now > departure.seen_at + tuning.quick_move_seconds
+            ):
+                del self._departures[job]
+
+    def _call_off(self, job: Job) -> None:
+        job.run.leaves_for = job.run.move_after = None
+        del self._departures[job]
+        self._state.mark(job)
+
+    def _choose(self, replicated: Iterable[Job], unserved: list[Job]) -> None:
         """A move loses the work since the job's last save, so those that have just saved go."""
-        state = self._state
+        state, now = self._state, self._state.clock.now
         room = {name: each.free_slots for name, each in state.fleet.other_campuses.items()}
-        for job in waiting:
+        for job in unserved:
             if replica := _current_replica(job):
                 room[replica.lab.campus] -= 1  # it takes that slot itself
         if all(free <= 0 for free in room.values()):
             return
-        for job in sorted(replicated, key=lambda job: -job.save.safe_at):
-            replica = _current_replica(job)
-            if wanted and replica and room[replica.lab.campus] > 0 and self._frees_a_slot(job, waiting):
-                loss = state.clock.now - job.save.safe_at + 2 * job.size / replica.links[0].inward.budget
-                if loss < min(self._queue.wait_of_last(wanted) / 2, state.tuning.exchange_loss_seconds):
-                    job.run.leaves_for, self._leaving[job] = replica.lab.campus, state.clock.now
-                    room[replica.lab.campus] -= 1
-                    wanted -= 1
-                    state.mark(job)
+        for job in sorted(replicated, key=lambda job: -job.unsaved_since):
+            replica, runner = _current_replica(job), state.runner_of(job)
+            if not (unserved and runner and replica and room[replica.lab.campus] > 0 and self._may_go(job)):
+                continue
+            loss = now - job.unsaved_since + 2 * job.size / replica.links[0].inward.budget
+            pays = loss < min(self._queue.wait_of_last(len(unserved)) / 2, state.tuning.exchange_loss_seconds)
+            if pays and (restore := self._successor(job, runner, unserved)):
+                unserved.remove(restore)
+                room[replica.lab.campus] -= 1
+                job.run.leaves_for = replica.lab.campus
+                self._departures[job] = _Departure(runner, runner.room.slots, now)
+                state.mark(job)
 
-    def _frees_a_slot(self, job: Job, waiting: list[Job]) -> bool:
-        """Whether it can leave now, and one of those could run in its place."""
-        state, run, runner = self._state, job.run, self._state.runner_of(job)
+    def _may_go(self, job: Job) -> bool:
+        run = job.run
         is_idle = job.save.capture is None and not job.changing and run.leaves_for is None
-        if not (is_idle and run.phase is RunPhase.RUNNING and state.clock.now >= run.stay_until):
-            return False
-        return runner is not None and any(
-            each.record.needs.within(job.record.needs)
-            and runner.could_run(each.spec, each.record.needs)
-            and runner.takes_more
-            and not state.health.avoids(each, runner)
-            for each in waiting
-        )
+        return is_idle and run.phase is RunPhase.RUNNING and self._state.clock.now >= run.stay_until
+
+    def _successor(self, job: Job, runner: Host, restores: list[Job]) -> Job | None:
+        """One of those that could run in the job's place."""
+        state, freed = self._state, job.record.needs
+        for each in restores if runner.takes_more else ():
+            needs, saved = each.record.needs, each.record.checkpoint
+            if needs.within(freed) and runner.could_run(each.spec, needs):
+                holders = state.holders(each, saved) if saved else []
+                if can_fetch(each, runner, holders, freed.disk) and not state.health.avoids(each, runner):
+                    return each
+        return None
 
 
 def _current_replica(job: Job) -> Host | None:

@@ -49,10 +49,7 @@ class Placement:
         def will_do(host: Host) -> bool:
             if not host.has_slot_for(job.spec, needs) or barred(host) or state.health.avoids(job, host):
                 return False
-            if not holders or host in holders:
-                return True
-            in_reach = host.address is not None or any(holder.address for holder in holders)
-            return in_reach and (host.has_base(job.id) or host.unbooked.free.disk >= needs.disk + job.size)
+            return can_fetch(job, host, holders)
 
         def loss_on(host: Host) -> float:
             others = len(host.holder_of) - (job.id in host.holder_of)  # each loses a place to be restored
@@ -382,6 +379,15 @@ class Placement:
 
     def _noisy(self, value: float) -> float:
         return value * (1 + self._state.tuning.noise * self._state.random.random())
+
+
+def can_fetch(job: Job, host: Host, holders: Sequence[Host], freed_disk: int = 0) -> bool:
+    """Whether the host has the job's checkpoint, or can get it and still has the disk to run the job."""
+    if not holders or host in holders:
+        return True
+    in_reach = host.address is not None or any(holder.address for holder in holders)
+    has_room = host.unbooked.free.disk + freed_disk >= job.record.needs.disk + job.size
+    return in_reach and (has_room or host.has_base(job.id))
 
 
 def wants_spare(job: Job, runner: Host, tuning: Tuning) -> bool:
