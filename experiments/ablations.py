@@ -40,7 +40,6 @@ RULES = {
     "spares": ("spare_from_seconds=1e9",),
     "noise": ("noise=0.0",),
     "waiting on trial": ("longest_trial_seconds=0.0",),
-    "thin moves": ("thin_interval_seconds=1e9",),
 }
 # Saves are rare and cross idle links, so that the whole pool runs three times as fast.
 QUICK = ("save_cost_seconds=1.5", "daily_save_bytes=1e13", "least_draft_gain=1.0")
@@ -70,7 +69,7 @@ CASES = {  # the longest first
     "full-real": Case("full", (), (15, 16.5, 19), ()),
     "full": Case("full", (), (15, 16.5, 19), QUEUE, lab_link=100 * GBIT, tuning=QUICK),
     "blackout": Case("blackout", (), (1.5, 3, 3.25), ("replicas",), off=("beacon",)),
-    "ferry": Case("full", ("estuary", "ferry"), (7, 9, 15), ("thin moves",)),
+    "ferry": Case("full", ("estuary", "ferry"), (7, 9, 15), ()),
     "thin": Case("thin", ("beacon",), (7, 9.5, 11.5), PLACEMENT),
     "classes": Case("reference", ("beacon",), (8, 9.5, 13.5), (*PLACEMENT, "waiting on trial")),
     "reboot": Case("reboot", ("cove",), (3, 4.5, 5.5), ()),

@@ -35,6 +35,8 @@ show the noise: medians of 13 to 24 s on `peak-displaced`. **That drill shows no
 
 ## One queue for restores: built, and a miss
 
+This design has since been [replaced](one-queue.md).
+
 Waiting jobs' copies are sent to other campuses before a slot is free there. On *Full*, from 17:00 to 21:00, a job displaced at 18:00 still waited a median of 54 to 58 minutes,
 against about 55 in 0.3.0's runs of a whole day and a floor of 17. The closing campus's uplink carries about 133 whole copies an hour, which alone puts the median above 40 minutes.
 Copies sent ahead were meant to turn those into deltas. They gained nothing, and we did not find out why, so they are off.

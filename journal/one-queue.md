@@ -21,13 +21,15 @@ them three times as quick and leaves the queues alone. Those hours hold two clas
 them takes it, and the restore gets the slot that it leaves. No copy crosses an uplink. The mover redoes a median of 30 s, and its old holders become its replica,
 so one first copy pays for any number of moves. Staging added nothing to it. It used the same uplink for copies that then waited on campuses with queues of their own.
 
-With the final code, 18 new jobs started in the 45 minutes for which the closing's restores waited, and the median was 22 minutes. So the queue is very nearly one.
+At 3404d1b, 16 new jobs started in the first 45 minutes after the closing, and the median wait was 22 minutes. So the queue is very nearly one.
+With saves and lab links as they really are, 39 started, and the median was 23.5 minutes. Both are seed 1, on which the design was chosen.
+Before the last mends to replicas, seeds 2 to 4 displaced about 280 jobs and not 220, and had medians of 29 to 34 minutes.
 The floor of 17 minutes assumes that the pool serves restores strictly in order. Here a campus serves its own first, and short jobs before long.
 
 **Not built.**
 
 - *Slots held back for a closing or for churn.* A job that is next in line while a slot stands free is losing time too. So a held slot costs what a waiting restore does, and the sum cannot fall.
-- *Stale copies of the closing lab's jobs, sent ahead.* That was tried and deleted. It can help only those jobs, and only at 18:00, when nine class changes a day cost seven times as much.
+- *Stale copies of the closing lab's jobs, sent ahead.* That was tried and deleted. It can help only those jobs, and only at 18:00. The day's nine class changes cost several times as much.
 
 ## What was not the scheduler's
 
@@ -64,7 +66,7 @@ Restores had been filling it by mistake. Its uplink refused their copies, a refu
 Replicas' own hosts are away 8% of the time, which leaves 92. When that campus went off, **81 of 478** jobs ran again within 5 minutes, and none without replicas (seed 11).
 Uplinks were 37% used. It takes over ten hours to get there, so a slice's uplinks are eight times as fast for its first 55 minutes.
 
-@@COST@@
+**The price.** Six hours of the small pool lost 0.497 and 0.364% with replicas, and 0.455 and 0.350% without (seeds 21 and 22, where noise is about 0.02). Each host wrote 5 GB a day more.
 
 ## Real runs
 
@@ -77,7 +79,7 @@ Uplinks were 37% used. It takes over ten hours to get there, so a slice's uplink
 | Jobs that moved to make room | | 2, 0, 1 |
 
 Every answer was right. With six displaced jobs a run, the waits show no gain. The 72 s was probably a restore that kept its place in the uplink's queue while a slot came free at home.
-Such a restore now changes over, which the last run had.
+Such a restore now changes over.
 
 ## An uplink over its budget
 

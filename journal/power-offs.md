@@ -1,6 +1,6 @@
 # Power-offs: three labs, a reboot, and class changes
 
-Each figure is one simulated campus of the reference pool, alone, which takes a minute. Three labs of 100 go off after 95 minutes. The campus of 1,000 is the hard one,
+Each figure is one simulated campus of the reference pool, alone and so without replicas, which takes a minute. Three labs of 100 go off after 95 minutes. The campus of 1,000 is the hard one,
 because most of its free slots are in one lab of 300, behind one link.
 
 ## Running again
@@ -29,10 +29,17 @@ About 310 jobs each need a copy of 3 GB, and the 12 links that are left carry 3.
 | A *spare* alone: one old copy in a third lab, for large jobs that change little | 464, 434 s |
 | **Both** | **329, 297 s** |
 
-A spare is sent once, so it costs 3 GB a job and no time that we could measure. Our first guess put spares on free hosts, as holders are. They pushed current copies out of the
+A spare is sent once, so it costs 3 GB a job. On five seeds of the small pool it changed lost time by -0.027 to +0.021 points, with a mean of +0.005. Our first guess put spares on free hosts, as holders are. They pushed current copies out of the
 page cache there, and the median restore went from 7 s to 10 to 13. On busy hosts it is 7 s again. With lab links of 1 Gbit/s they lost 1.56% against 1.18, so none is sent there.
 
-@@FINAL@@
+| At 20db5c4, on fresh seeds 31 and 32 | Running again: median; p99 | Two labs again, p95 | Stranded |
+|---|--:|--:|--:|
+| Campus of 1,400 | 10; 130, 13; 101 s | 205, 187 s | 0, 0 of 143 |
+| Of 1,000 | 34; 225, 31; 172 s | 341, 307 s | 1, 3 of about 150 |
+| Of 750 | 9; 134, 7; 90 s | 233, 222 s | 1, 4 of about 120 |
+| Of 1,000, with the shared power declared (seed 31) | 21; 164 s | 281 s | 0 of 150 |
+
+That is worse than the seeds that we tuned on. A median jumps from about 8 s to about 32 once over half of the jobs must fetch a copy, and the hard campus is near that edge.
 
 ## A reboot
 

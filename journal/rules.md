@@ -26,10 +26,10 @@ The first nine rows show a gain, and the next three a small one that is near the
 
 - **The queue for an uplink** is a limit that must have some value.
 - **Short jobs first** is for the worst 1%, which these hours are too few to show. [An earlier run](controller.md#what-each-rule-gains) had 33% against 55%.
-- **Moving off a thin uplink** never acts under a backlog, since it needs a free slot elsewhere. @@THIN@@
+- **Moving off a thin uplink** never acted under a backlog. With a tenth of the slots free it lost 2.31% against 2.29, and when a backlog ended it moved three jobs in five hours. It is deleted.
 
-**Deleted** for gaining nothing: staging, copies ahead of a closing, the place in the queue of a job that waits on two campuses, a replica's expected life, the margin for its first copy,
-and the thin campus's limit on intervals. Six figures went with them, and three came with new rules.
+**Also deleted** for gaining nothing: staging, copies ahead of a closing, the place in the queue of a job that waits on two campuses, a replica's expected life, the margin for its first copy,
+and the thin campus's limit on intervals. Seven figures went with them, and three came with new rules.
 
 **`Tuning` still has over 100 figures, against an aim of 25.** About 15 are the weights of placement that were tried here, and about 25 are pacing's costs. Most of the rest are
 timeouts and backoffs of the detector, the health record and the link scheduler. Those are for faults that the simulator does not have, so it cannot say which to drop.

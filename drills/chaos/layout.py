@@ -71,8 +71,8 @@ def random_layout(random: Random, *, may_move_jobs: bool) -> Layout:
         longest_interval_seconds=random.choice((4.0, 12.0, 1800.0)),
         cut_off_seconds=random.choice((20.0, 60.0, 300.0)),
         evacuate_seconds=random.choice((20.0, 60.0)),
-        thin_interval_seconds=random.choice((8.0, 600.0)) if may_move_jobs else 1e9,
-        exchange_loss_seconds=240.0 if may_move_jobs else 0.0,
+        # A draw with one outcome, so that each seed keeps the pool and the faults that it has always had
+        exchange_loss_seconds=random.choice((240.0, 240.0)) if may_move_jobs else 0.0,
         # These small pools would otherwise seldom make drafts.
         least_draft_gain=random.choice((-inf, 0.0002)),
         earliest_save=3.0,

@@ -109,7 +109,6 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
 
     # Moving
     evacuate_seconds: float = 1800.0  # jobs and copies leave a lab over this long before it closes
-    thin_interval_seconds: float = 600.0  # a job that its uplink saves less often than this moves away
     drain_patience_seconds: float = 120.0  # how long a drained job's copy may take to another campus
     stay_seconds: float = 60.0  # at least, after a move that found no better place
 

@@ -9,8 +9,6 @@ from tidepool.site.fleet import Host
 from tidepool.site.job import Job
 from tidepool.site.state import CampusState
 
-FRESH_SECONDS = 1.0
-
 
 class Move(NamedTuple):
     why: str
@@ -48,13 +46,7 @@ def wanted_move(job: Job, runner: Host, state: CampusState) -> Move | None:
             return Move(why, closes_too, since)
         at = _last_save_at(job, runner, state)  # it has nowhere to go, and so loses only the work after this
         return Move(why, closes_too, at) if job.save.safe_at < at and clock.reached(at) else None
-    if not (may_try and _is_better_remote(job, state)):
-        return None
-    # An extra save is what this uplink cannot afford, so the move follows one that was made anyway.
-    if run.move_after is None and clock.now - job.save.saved_at >= FRESH_SECONDS:
-        return None
-    why = "moved to a campus that can save it more often"
-    return Move(why, lambda host: host.local, min(since, job.save.safe_at))
+    return None
 
 
 def _last_save_at(job: Job, runner: Host, state: CampusState) -> float:
@@ -63,16 +55,3 @@ def _last_save_at(job: Job, runner: Host, state: CampusState) -> float:
     crowd = min((lab.slots - lab.free_slots) * delta / lab.link.outward.budget, state.tuning.evacuate_seconds)
     alone = 3 * delta / runner.links[0].outward.budget + state.tuning.stay_seconds / 2
     return lab.closes - alone - crowd * (0.3 + 0.7 * job.turn)
-
-
-def _is_better_remote(job: Job, state: CampusState) -> bool:
-    pace, candidate = job.pace, job.run.candidate
-    if (
-        pace.slowed_by is not state.fleet.uplink.outward
-        or pace.interval <= state.tuning.thin_interval_seconds
-    ):
-        return False
-    is_booked = candidate is not None and not candidate.host.local  # so that slot is no longer free
-    return is_booked or any(
-        h.has_slot_for(job.spec, job.record.needs) for h in job.save.holders if not h.local
-    )
