@@ -39,6 +39,7 @@ from drills.bench.gauges import (
 from drills.bench.imitation import BRIEF, WAITING, Sighting
 from drills.bench.trials import parse_trials, parser_of
 from tidepool.broker.leadership import TRIM_SECONDS
+from tidepool.local.launcher import LOG_FILE
 from tidepool.local.pool import LocalPool
 from tidepool.model.host_messages import DEPUTY_SPREAD_SECONDS
 from tidepool.model.ids import JobId
@@ -103,6 +104,12 @@ class Bench:
             "Steady",
             f"controllers {cost:.0f} µs/s a host, {saves:.0f} saves/s, busiest imitator {busiest:.0%}",
         )
+        logs = (self.pool.folder(node) / LOG_FILE for node in self.pool.with_role(Role.SITE))
+        losses, hellos = (
+            sum(log.read_text().count("Lost broker") for log in logs),
+            self.crowd.sightings("hello"),
+        )
+        show("So far", f"controllers lost the leader {losses} times, and hosts said {len(hellos):,} hellos")
 
     def answers(self) -> None:
         with connect(self.pool, self.users[0]) as client:
@@ -124,7 +131,9 @@ class Bench:
         hit = {view.id for view in self._running_jobs() if view.lab == DOOMED_LAB}
         with self.crowd.doomed_lab_silent():
             began = time.time()
-            waits = [self._first_start(job, began).at - began for job in sorted(hit)]
+            wait_until("their starts", lambda: hit <= self.crowd.jobs_with("start", began), every=1)
+            firsts = {each.job: each.at for each in reversed(self.crowd.sightings("start", began))}
+            waits = [firsts[job] - began for job in hit]
             time.sleep(SETTLE_SECONDS)
         show(f"{self.crowd.doomed_hosts} hosts silent to running again", spread(waits))
         self.crowd.wait_until_ready()
