@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from tidepool.broker.core import BrokerCore, Settings
+from tidepool.broker.core.dispatch import MOST_UNSEEN
 from tidepool.broker.signer import Signer
 from tidepool.model import site_messages as site
 from tidepool.model.errors import TidepoolError
@@ -159,7 +160,10 @@ class Pool:
         """Returns the jobs that are dispatched in answer."""
         self.mail.clear()
         self.say(campus, site.Load(openings, self.seen[campus], restores, link_use or {}))
-        return self.dispatched()
+        jobs = self.dispatched()
+        if len(jobs) == MOST_UNSEEN < openings:  # a controller reports again once it has seen them
+            jobs += self.open(campus, openings - len(jobs), restores, link_use)
+        return jobs
 
     def dispatched(self):
         return [news.record.id for _, news in self.take_mail(site.JobNews) if news.dispatched]

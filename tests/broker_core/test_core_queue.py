@@ -8,7 +8,8 @@ from msgspec.structs import replace
 from tests.broker_core.harness import OFFER, Pool, refused
 from tidepool.model import site_messages as site
 from tidepool.model.errors import Code
-from tidepool.model.fleet import HostState
+from tidepool.model.fleet import HostState, Offer
+from tidepool.model.site_messages import Load
 from tidepool.model.spec import GIB, Bundle, JobSpec, Resources
 from tidepool.model.views import SubmitRequest, UserRequest
 
@@ -207,3 +208,13 @@ def test_only_the_tasks_that_have_records_are_gone_through(pool):
     started = pool.open("north", 2)
     pool.core.control.cancel("ada", array)
     assert [record.id for record in pool.core.reports.recorded_tasks("ada", array)] == started
+
+
+def test_a_campus_is_sent_no_more_jobs_at_once_than_it_can_place_between_two_beats():
+    pool = Pool()
+    pool.report("north", "north-a1", offer=Offer(500, Resources(4000 * GIB, 9000 * GIB, 500), "x86_64"))
+    pool.submit(array=250)
+    for sent in (100, 100, 50):
+        pool.say("north", Load(400, pool.seen["north"], 0, {}))
+        pool.wait(1)
+        assert len(pool.dispatched()) == sent

@@ -17,6 +17,7 @@ from tidepool.model.site_messages import Load
 from tidepool.policy.fair_share import FairQueue
 
 MAX_DISPATCHES_PER_ROUND = 1_000  # keeps the event loop moving; the next drain carries on
+MOST_UNSEEN = 100  # a controller places all that it is sent in one turn, and is silent meanwhile
 SIBLINGS_PULL = 0.04  # of a campus's slots: an array's inputs then cross fewer uplinks
 LAST_RESORT = 3.0  # beyond any other pressure: a campus that cannot save its jobs well gets what fits nowhere
 EASY_LINK_USE = 0.7  # of a budget. Use beyond it counts against a campus as its busy slots do.
@@ -125,7 +126,8 @@ class Dispatcher:
             intake.ripening = intake.openings
 
     def _allowance(self, intake: Intake) -> int:
-        return intake.openings if self._ripens_at is None else intake.ripe
+        openings = intake.openings if self._ripens_at is None else intake.ripe
+        return min(openings, MOST_UNSEEN - len(intake.unseen))
 
     def _best_campus(self, demand: Demand, places: "_Places", number: int = 0) -> CampusName | None:
         candidates = sorted(
