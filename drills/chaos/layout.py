@@ -72,7 +72,7 @@ def random_layout(random: Random, *, may_move_jobs: bool) -> Layout:
         cut_off_seconds=random.choice((20.0, 60.0, 300.0)),
         evacuate_seconds=random.choice((20.0, 60.0)),
         # A draw with one outcome, so that each seed keeps the pool and the faults that it has always had
-        exchange_loss_seconds=random.choice((240.0, 240.0)) if may_move_jobs else 0.0,
+        exchange_loss_seconds=random.choice((240.0, 240.0)) if may_move_jobs else 240.0,
         # These small pools would otherwise seldom make drafts.
         least_draft_gain=random.choice((-inf, 0.0002)),
         earliest_save=3.0,

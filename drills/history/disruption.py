@@ -135,11 +135,11 @@ def _exchanges(run: Evidence) -> Iterator[Json]:
 
 
 def _was_served(run: Evidence, moved: Json, lost: Json, restored: Json) -> bool:
-    """It was waiting on that campus, and soon ran again. So the slot did not go to a new job instead."""
+    """It was waiting on that campus, and soon ran there. So the slot did not go to a new job instead."""
     ended, due = moved["ended_at"], moved["ended_at"] + _RESTORED_SECONDS
     hindrances = [*on_servers(run), *run.outages_of(moved["host"])]
     return bool(
-        lost["campus"] == moved["campus"]
+        lost["campus"] == moved["campus"] == restored["campus"]
         and (lost.get("stopped_at") or lost["ended_at"]) <= ended
         and restored["started_at"] >= ended - _AFTERMATH_SECONDS
         and (restored["started_at"] <= due or any(each.overlaps(ended, due) for each in hindrances))

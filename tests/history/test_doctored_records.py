@@ -205,6 +205,7 @@ def test_an_instance_that_was_granted_while_its_host_was_being_killed_dies_too(r
         ({"lost": {"host": "c1"}}, 2),  # which met no fault
         ({"restored": {"started_at": 15}}, 1),  # it had a slot already
         ({"restored": {"started_at": 52}}, 1),  # the slot went to another
+        ({"restored": {"campus": "south"}}, 1),  # likewise
         ({"twin": {}}, 1),
     ],
 )

@@ -9,6 +9,7 @@ from drills.chaos.layout import MIB, grid
 from tests.chaos.scripted import LONG, Pool
 from tidepool.model.fleet import CampusPlan
 from tidepool.model.host_messages import TransferFailed, TransferFault
+from tidepool.model.views import ReleaseRequest
 from tidepool.site.links.inputs import Inputs
 from tidepool.site.links.remote import RemoteBookings
 
@@ -185,6 +186,21 @@ def test_no_job_moves_for_a_restore_that_takes_a_slot_elsewhere_itself():
     cancel(pool, *on_south)
     pool.run(30)
     assert (moved(pool, [lost]), moved(pool, movers)) == (1, 0)
+
+
+@pytest.mark.parametrize("is_reclaimed", [True, False])
+def test_a_job_moves_for_one_whose_host_was_reclaimed_but_not_for_one_that_was_released(is_reclaimed):
+    pool, movers, (large,), on_south = pool_with_replicas(grid("north", 4, 1), (HEAVY, {}))
+    if is_reclaimed:
+        pool.runner(large).lend(False)
+    else:
+        pool.call(lambda core: core.control.hold("ada", large))
+        pool.run(20)  # a new job takes its slot
+        pool.call(lambda core: core.control.release("ada", large, ReleaseRequest()))
+    pool.run(120)
+    cancel(pool, on_south[0])
+    pool.run(60)
+    assert moved(pool, movers) == is_reclaimed
 
 
 def test_a_new_controller_does_not_take_an_old_save_for_a_fresh_one():

@@ -67,6 +67,7 @@ class Run:
         self.trial_failed = False  # trials that never last would keep a lost runner in place for ever
         self.move_after: float | None = None  # a move sets out from a capture no older than this
         self.leaves_for: CampusName | None = None  # so that a restore gets its slot
+        self.ended_by_host = False  # the closed epoch was, as against by a hold or the job's own failure
         self.stay_until = 0.0  # after a move that found no better place
         self._started_before: float | None = None  # `started_at`, before the latest burst of reports
         self._burst_at = -inf
@@ -189,6 +190,11 @@ class Job:
     @property
     def is_restore(self) -> bool:
         return self.record.epoch > 0
+
+    @property
+    def has_lost_its_host(self) -> bool:
+        """Of one that waits for a slot. A restore may also follow a retry or a release."""
+        return self.record.runner is not None or self.run.ended_by_host
 
     @property
     def size(self) -> int:

@@ -4,7 +4,7 @@ import logging
 from operator import attrgetter
 
 from tidepool.model.host_messages import Holding, News, Phase
-from tidepool.model.job import FINAL_STATES, JobRecord, JobState, Stamp
+from tidepool.model.job import FINAL_STATES, Cause, JobRecord, JobState, Stamp
 from tidepool.model.site_messages import JobNews
 from tidepool.site.fleet import Host, is_empty
 from tidepool.site.job import Job
@@ -16,6 +16,7 @@ from tidepool.site.state import CampusState
 REST_SECONDS = 1.0  # after a refusal that the record does not explain
 
 log = logging.getLogger(__name__)
+_OF_HOSTS = (Cause.LOST, Cause.NO_ROOM, Cause.HOST_FAULT)
 _for_hosts = attrgetter("saved", "runner", "trial", "campus")
 
 
@@ -110,6 +111,8 @@ class Records:
             run.runner_changed(started_at if record.runner else None)
             job.save.runner_changed(started_at)
             self._pacer.runner_changed(job)
+        if record.runner != old.runner or record.state is JobState.HELD:
+            run.ended_by_host = record.state is not JobState.HELD and record.reason_code in _OF_HOSTS
         if record.trial != old.trial:
             run.trial_started_at = now if record.trial else None
         if run.candidate and any(

@@ -4,7 +4,8 @@ When a slot comes free on another campus while restores wait here, a running job
 into it, and a restore gets the slot that it leaves. Neither copy crosses an uplink. The job's former holders
 then serve as its replica, so it can come back as cheaply.
 
-A job leaves only for as long as there is a restore of its own that could use its slot (rule 13).
+A job leaves only for as long as a job that has lost its host, and that no other move serves, could use
+its slot (rule 13).
 """
 
 from collections.abc import Iterable
@@ -47,7 +48,7 @@ class Exchange:
     def _match(self) -> list[Job]:
         """Gives each departure a restore, and calls off the others. Returns the restores that have none."""
         self._expire()
-        unserved = [job for job in self._queue.claims() if job.is_restore]
+        unserved = [job for job in self._queue.claims() if job.has_lost_its_host]
         # Those that can no longer be called off come first.
         for job in sorted(self._departures, key=lambda job: self._is_leaving(job) and not job.changing):
             if restore := self._successor(job, self._departures[job].runner, unserved):
