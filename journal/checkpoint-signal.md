@@ -44,8 +44,17 @@ that saves and exits with 0 does the same. So the same rule holds, with the same
 | The access time of the link that times a save | It is stamped by looks that find nothing too, so a look just before the request counts, and the meter resets it. It misses `/run/tidepool/due`. |
 | Make the file itself a link, through a second link that only a successful look follows | Chosen. The kernel stamps it before the job has its answer, so there is no race, and a job that never looks pays nothing. |
 
-A disk mounted `noatime` stamps nothing, so there the links are in `/dev/shm`. If that stamps nothing either, every job that could have seen the file is doubted.
-A tmpfs inside the sandbox would need no such case, but the job could fill it with empty files that no limit counts.
+The links were first in the instance's scratch folder. But `readlink` stamps a link too, so `cp -a`, `tar` or `ls -l` on a host's folder passed for a look, and a job that
+never looks went back at its end. The history checker found it, in `promises-cold` with seed 438332.
+
+| Where the links are | Verdict |
+|---|---|
+| Beside a decoy link, which only a copy would read | It shows that there was a copy, but not that the job did not look as well. |
+| Always in `/dev/shm`, as they were for a disk mounted `noatime` | Only a service has that to itself. Elsewhere root can walk it, and a logout cleans it, after which the job would never be asked again. |
+| On a tmpfs that only the sandbox has mounted | Chosen. The agent opens it before the job starts, and can read it after the end. It needs no case for `noatime`, and a killed agent leaves nothing. |
+
+We had rejected the last because a job could fill it with empty files that no limit counts. One `statvfs` at each check shows those, and the job is then held.
+If a kernel stamps nothing there, every job that could have seen the file is doubted.
 
 Unlike a signal, a look shows that the job is still in its loop. One that has offered and looked again is believed at once, so an ordinary `if due: save; offer` does not
 repeat its end. A look that is never answered is always doubted, since a later program of the same script may be the one that leaves. The delay counts from the last

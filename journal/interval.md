@@ -11,13 +11,13 @@ From falling due to the safe point is the wrong measure: a job with steps of a m
 
 | Option | Verdict |
 |---|---|
-| The least such time over all saves | It approaches the truth only as the step over the number of saves. With steps of 60 s the first estimate is 30 s, which gives an interval of half an hour. Kept for jobs that are signalled. On a disk mounted `noatime` the link is [elsewhere](checkpoint-signal.md#the-same-with-tidepool_due). |
+| The least such time over all saves | It approaches the truth only as the step over the number of saves. With steps of 60 s the first estimate is 30 s, which gives an interval of half an hour. Kept for jobs that are signalled. |
 | The job's first write after it fell due | A program computes what to write before it writes. |
 | inotify on `TIDEPOOL_DUE` | `access` and `stat` raise no event. |
 | The job tells us | Existing programs do not. |
 | **The access time of a link in the path** | Chosen. The kernel stamps a symbolic link when it is first followed, whatever the call and whether or not the target exists. |
 
-The link is a middle part of the path, so that `lstat` passes through it too. Its mount must be writable, as a read-only one keeps no access times.
+The link is a middle part of the path, so that `lstat` passes through it too. Its mount must be writable, as a read-only one keeps no access times, and [out of a backup's reach](checkpoint-signal.md#the-same-with-tidepool_due).
 The same stamp times a start after exit 85: the first look comes after start-up and one step, and the gap to the second look is that step.
 
 On separate machines, a program that was told to take 1.3 s and 5 s was measured at 1.59 s (with writing 32 MiB) and 5.29 s; one of 5 s at 5.1 s.

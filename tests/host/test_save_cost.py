@@ -9,7 +9,7 @@ import pytest
 
 from tidepool.host.instance.cost import CostMeter
 from tidepool.host.runtime.interface import Launch, SafePoint
-from tidepool.host.runtime.looks import Looks
+from tidepool.host.runtime.looks import LookFolder
 from tidepool.host.runtime.process import ProcessRuntime
 from tidepool.model.spec import JobSpec
 
@@ -28,14 +28,12 @@ async def ask(tmp_path):
         paths = (work, tmp_path / "scratch", tmp_path / "stdout", tmp_path / "stderr")
         launch = Launch("1", 0, 1, 0, spec, spec.needs, *paths)
         sandboxes.append(sandbox := await ProcessRuntime().start(launch))
-        meter = CostMeter(launch.scratch, spec)
+        meter = CostMeter(launch.looks, spec)
         timing = asyncio.create_task(meter.time_start())
         while not (work / "ready").exists():
             await asyncio.sleep(0.02)
         if (work / "looks").exists():
             await timing
-        if not (options or Looks(launch.scratch).are_stamped()):
-            pytest.skip("this file system keeps no access times")
         meter.falls_due()
         asked_at = time.monotonic()
         sandbox.set_due(True)
@@ -77,7 +75,7 @@ def test_a_wait_for_a_core_counts_only_as_far_as_the_agent_worked(tmp_path):
     os.sched_setaffinity(0, [min(cores)])
     jobs = [subprocess.Popen(["sh", "-c", "while :; do :; done"]) for _ in range(2)]
     try:
-        meter, pids = CostMeter(tmp_path, JobSpec(("true",))), [jobs[0].pid]
+        meter, pids = CostMeter(LookFolder(), JobSpec(("true",))), [jobs[0].pid]
         began = time.process_time()
         time.sleep(0.5)  # the two only keep each other waiting
         idle = meter.shared_cpu(pids)

@@ -6,7 +6,6 @@ import subprocess
 
 import pytest
 
-from tidepool.host.runtime import looks
 from tidepool.host.runtime.interface import SafePoint
 from tidepool.model.job import Cause, Outcome
 
@@ -99,6 +98,17 @@ async def test_so_does_one_whose_last_look_found_nothing(start):
     assert await job.finish() == SUCCESS
 
 
+@pytest.mark.parametrize("reader", ["cp -a {} {}.copy", "ls -lR {}", "tar -c {}", "ls -lLR {}"])
+async def test_a_backup_of_the_hosts_folder_is_no_look(start, reader):
+    job = await start("touch began; until [ -e go ]; do sleep 0.01; done")
+    job.sandbox.set_due(True)
+    while not (job.work / "began").exists():
+        await asyncio.sleep(0.01)
+    subprocess.run([word.format(job.work.parent) for word in reader.split()], capture_output=True)
+    (job.work / "go").touch()
+    assert await job.finish() == SUCCESS
+
+
 @pytest.mark.parametrize(
     ("delay", "script", "is_asked"), [(1000, "[ ! -e $TIDEPOOL_DUE ]", False), (0.3, UNTIL_DUE, True)]
 )
@@ -121,9 +131,11 @@ async def test_looks_are_seen_on_a_disk_that_keeps_no_access_times(noatime, star
     job = await start(UNTIL_DUE)
     job.sandbox.set_due(True)
     assert (await job.finish()).signal_after
-    spare = looks.folder_of(job.launch.scratch)
-    await job.sandbox.kill()
-    assert spare.is_relative_to(looks.SPARE_PLACE) and not spare.exists()
+
+
+async def test_a_job_cannot_keep_files_beside_the_links(start):
+    job = await start("cd /run/tidepool/looks; ! touch a && chmod 755 . && touch a && sleep 600")
+    assert (await job.finish()).cause is Cause.TOO_LARGE
 
 
 async def test_tee_goes_on_with_its_log_after_exit_85_and_leaves_nothing_else(start):

@@ -7,12 +7,11 @@ The work that a job goes on doing between a checkpoint's falling due and its not
 import asyncio
 import time
 from math import inf
-from pathlib import Path
 
 from msgspec.structs import replace
 
 from tidepool.host.runtime import usage
-from tidepool.host.runtime.looks import Looks
+from tidepool.host.runtime.looks import LookFolder, Looks
 from tidepool.model.job import SaveCost
 from tidepool.model.spec import JobSpec
 
@@ -23,11 +22,10 @@ KERNEL_FACTOR = 1.5  # the agent's CPU, with what the kernel does for it elsewhe
 
 
 class CostMeter:
-    def __init__(self, scratch: Path, spec: JobSpec, origin: SaveCost | None = None) -> None:
-        self._looks = Looks(scratch)
+    def __init__(self, looks: LookFolder, spec: JobSpec, origin: SaveCost | None = None) -> None:
+        self._looks = Looks(looks)
         self._is_signalled = spec.checkpoint_signal is not None
         self._due_at: float | None = None
-        self._shows_looks = True
         self._quickest_answer = inf
         self._offers_unasked = False
         self._start = origin.restart if origin else 0.0
@@ -39,7 +37,7 @@ class CostMeter:
 
     def falls_due(self) -> None:
         """Call just before the job is told."""
-        self._shows_looks = self._looks.are_stamped()
+        self._looks.forget()
         self._due_at = time.monotonic()
 
     def safe_point(self, exited: bool) -> None:
@@ -53,7 +51,7 @@ class CostMeter:
         restart = self._start if exited else 0.0
         if (looked_at := self._looks.first()) is not None:
             self._cost = SaveCost(own=now - looked_at, restart=restart)
-        elif (self._is_signalled or not self._shows_looks) and not self._offers_unasked:
+        elif (self._is_signalled or not self._looks.are_stamped) and not self._offers_unasked:
             self._cost = SaveCost(own=self._quickest_answer, restart=restart)  # it had the least work in it
         self._looks.forget()
 

@@ -50,7 +50,7 @@ class Worker:
         self._paused_at = self._unwanted_seconds = 0.0
         self._passing: asyncio.TimerHandle | None = None
         saved = place.order.record.saved
-        self._meter = CostMeter(place.scratch, place.order.spec, saved.cost if saved else None)
+        self._meter = CostMeter(place.looks, place.order.spec, saved.cost if saved else None)
         self._timing: asyncio.Task[None] | None = None
         self._point = SafePoint()
         self._saving: tuple[SaveAttempt, asyncio.Task[object]] | None = None

@@ -10,6 +10,7 @@ from tidepool.host import memory_folders
 from tidepool.host.inputs import Inputs, Mounts
 from tidepool.host.instance.output import Spool
 from tidepool.host.runtime.interface import Launch, Runtime, Use
+from tidepool.host.runtime.looks import LookFolder
 from tidepool.host.runtime.space import Space
 from tidepool.host.store_adapter import StoreAdapter
 from tidepool.host.tasks import Spawn, Tell, in_thread
@@ -43,6 +44,7 @@ class Workplace:
         self.memory_room = 0
         self._in_memory: memory_folders.MemoryFolder | None = None
         self.use = Use()
+        self.looks = LookFolder()
         self.scratch = self.folder / "scratch"
         self.spool = Spool(order.job, self.folder, order.record.output, services.vault, services.on_damage)
         # Whoever reads the directory may briefly change its modes, which another reader must not see.
@@ -84,6 +86,7 @@ class Workplace:
             software=self.mounts.software,
             data=self.mounts.data,
             use=self.use,
+            looks=self.looks,
             memory_room=self.memory_room,
             signal_after=record.signal_after,
         )

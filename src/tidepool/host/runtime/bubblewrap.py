@@ -97,7 +97,6 @@ def prepare(launch: Launch) -> None:
     if os.geteuid() == 0:
         for name, shown in zip(_staged_names(launch), _shown(launch).values(), strict=True):
             (launch.scratch / name).mkdir() if shown.is_dir() else (launch.scratch / name).touch()
-    give_to_jobs(looks.make(launch.scratch, CONTROL))
     for name in ("bin", "lib"):
         (control / name).symlink_to(f"{OWN_FILES}/{name}")
     for name, content in ({EMPTY_FILE: b""} | launch.control_files).items():  # TIDEPOOL_DUE leads to that
@@ -216,7 +215,7 @@ def _mounts(scratch: Path, shown: dict[str, Path], devices: tuple[Path, ...]) ->
     return [
         *words,
         *("--proc", "/proc", "--dev", "/dev", "--ro-bind", f"{scratch}/control", CONTROL),
-        *("--bind", f"{scratch}/{looks.FOLDER}", LOOKS),
+        *looks.mount_options(CONTROL),
         *("--bind", f"{scratch}/tmp", TMP, "--bind", f"{scratch}/shm", SHARED_MEMORY),
         *(word for device in map(str, devices) for word in ("--dev-bind", device, device)),
         *("--chdir", "/"),

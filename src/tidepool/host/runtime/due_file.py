@@ -14,8 +14,7 @@ class DueFile:
 
     def __init__(self, launch: Launch) -> None:
         self._launch = launch
-        self._found, self._again = (looks.Looks(launch.scratch, name) for name in (looks.FOUND, looks.AGAIN))
-        self._shows_looks = self._found.are_stamped()
+        self._found, self._again = (looks.Looks(launch.looks, name) for name in (looks.FOUND, looks.AGAIN))
         self._began_at = self._taken_at = time.monotonic()
         self._is_shown = self._was_shown = False  # the second, since its last safe point
         self._was_found = False  # before it was last shown or hidden
@@ -66,7 +65,7 @@ class DueFile:
         """A look that does not follow the last link, as by `lstat`, still passes the ones before it."""
         if self._was_found or (self._is_shown and self._again.first() is not None):
             return True
-        return self._was_shown and (not self._shows_looks or self._found.first() is not None)
+        return self._was_shown and (not self._found.are_stamped or self._found.first() is not None)
 
     def _has_gone_on(self) -> bool:
         return self._goes_on or (self._answered_at < inf and self._again.first() is not None)

@@ -21,6 +21,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Protocol
 
+from tidepool.host.runtime.looks import LookFolder
 from tidepool.model.ids import JobId
 from tidepool.model.job import Outcome
 from tidepool.model.spec import JobSpec, Resources
@@ -64,6 +65,7 @@ class Launch:
     devices: tuple[Path, ...] = ()  # likewise
     disk_used: Gauge = field(default_factory=Gauge)  # as last measured against its limit
     use: Use = field(default_factory=Use)
+    looks: LookFolder = field(default_factory=LookFolder)
     memory_room: int = 0  # if the directory is in memory, the most that it and the job may take together
     signal_after: float = 0.0  # as in the job's record
     gives_way: bool = True  # it runs at the lowest priority, as a guest on someone's machine must

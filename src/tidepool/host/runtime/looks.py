@@ -1,72 +1,90 @@
 """Tells when a job looks for TIDEPOOL_DUE, at no cost to the job.
 
 The path leads through symbolic links, and the kernel stamps a link's access time when it is first followed.
+Reading a link stamps it too, as a backup would. So they are on a tmpfs that only the sandbox has mounted.
 """
 
 import os
-import tempfile
 import time
 from contextlib import suppress
-from pathlib import Path
 
-from tidepool.checkpoint.tree import remove_tree
-
-FOLDER = "looks"  # in the scratch folder. Its mount is writable, or no access time would be kept.
+FOLDER = "looks"  # in the control folder. Its mount is writable, or no access time would be kept.
 LINK = "at"  # followed at every look, for the cost of a save
 AGAIN = "again"  # likewise, for `DueFile`, which forgets at other times
 FOUND = "found"  # followed only by a look that finds a checkpoint due
-SPARE_PLACE = "/dev/shm"
+_LINKS = (LINK, AGAIN, FOUND)
 
 
-def make(scratch: Path, control: str) -> Path:
-    """Returns the folder, which is elsewhere if the scratch folder's file system is mounted `noatime`."""
-    folder = scratch / FOLDER
-    folder.mkdir()
-    (folder / LINK).symlink_to(control)
-    is_stamped = Looks(scratch).are_stamped()
-    (folder / LINK).unlink()
-    if not is_stamped:
-        with suppress(OSError):
-            spare = tempfile.mkdtemp(prefix="tidepool-looks-", dir=SPARE_PLACE)
-            folder.rmdir()
-            folder.symlink_to(spare)
-    for name, target in {LINK: f"{control}/{FOLDER}/{AGAIN}", AGAIN: control, FOUND: "../empty"}.items():
-        (folder / name).symlink_to(target)
-        Looks(scratch, name).forget()
-    return folder_of(scratch)
+def mount_options(control: str) -> list[str]:
+    """For bubblewrap."""
+    folder = f"{control}/{FOLDER}"
+    words = ["--size", "4096", "--tmpfs", folder]
+    for name, target in {LINK: f"{folder}/{AGAIN}", AGAIN: control, FOUND: "../empty"}.items():
+        words += ["--symlink", target, f"{folder}/{name}"]
+    return [*words, "--chmod", "555", folder]
 
 
-def folder_of(scratch: Path) -> Path:
-    folder = scratch / FOLDER
-    return folder.readlink() if folder.is_symlink() else folder
+class LookFolder:
+    """The agent's hold on the links of the command's latest start. It outlasts that start's processes."""
 
+    def __init__(self) -> None:
+        self.keeps_stamps = True
+        self._descriptor: int | None = None
+        self._own_files = 0
 
-def remove(scratch: Path) -> None:
-    remove_tree(folder_of(scratch))
+    def open(self, path: str) -> None:
+        """Before the job starts."""
+        self.close()
+        self._descriptor = os.open(path, os.O_PATH | os.O_DIRECTORY)
+        self._own_files = self._files()
+        self.clear(LINK)
+        os.readlink(LINK, dir_fd=self._descriptor)  # which stamps it as following it does
+        self.keeps_stamps = bool(self.stamp(LINK))
+        for name in _LINKS:
+            self.clear(name)
+
+    def close(self) -> None:
+        descriptor, self._descriptor, self._own_files = self._descriptor, None, 0
+        if descriptor is not None:
+            os.close(descriptor)
+
+    def clear(self, name: str) -> None:
+        if self._descriptor is not None:
+            with suppress(OSError):  # the job has removed it
+                os.utime(name, (0, 1), dir_fd=self._descriptor, follow_symlinks=False)
+
+    def stamp(self, name: str) -> float:
+        if self._descriptor is not None:
+            with suppress(OSError):
+                return os.lstat(name, dir_fd=self._descriptor).st_atime
+        return 0.0
+
+    def has_strays(self) -> bool:
+        """Files there would be memory that no limit counts."""
+        return self._files() > self._own_files
+
+    def _files(self) -> int:
+        if self._descriptor is None:
+            return 0
+        status = os.statvfs(self._descriptor)
+        return status.f_files - status.f_ffree
 
 
 class Looks:
-    def __init__(self, scratch: Path, name: str = LINK) -> None:
-        self._link = scratch / FOLDER / name
+    def __init__(self, folder: LookFolder, name: str = LINK) -> None:
+        self._folder, self._name = folder, name
         self._since = time.monotonic()
+
+    @property
+    def are_stamped(self) -> bool:
+        return self._folder.keeps_stamps
 
     def forget(self) -> None:
         self._since = time.monotonic()
-        with suppress(OSError):  # the sandbox is not set up yet, or has gone
-            os.utime(self._link, (0, 1), follow_symlinks=False)
+        self._folder.clear(self._name)
 
     def first(self) -> float | None:
         """When the job first looked since `forget`, by the monotonic clock."""
-        with suppress(OSError):
-            if stamp := self._link.lstat().st_atime:
-                return max(self._since, time.monotonic() - max(0.0, time.time() - stamp))
+        if stamp := self._folder.stamp(self._name):
+            return max(self._since, time.monotonic() - max(0.0, time.time() - stamp))
         return None
-
-    def are_stamped(self) -> bool:
-        """False on a file system that is mounted with `noatime`. It also forgets."""
-        self.forget()
-        with suppress(OSError):
-            self._link.readlink()  # which stamps it as following it does, and no other link
-        stamped = self.first() is not None
-        self.forget()
-        return stamped

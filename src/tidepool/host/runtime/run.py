@@ -127,6 +127,7 @@ class Run:
         with suppress(IndexError, ProcessLookupError, FileNotFoundError):
             init = process_tree.children(self._process.pid)[0]
             self.init, self._init_handle = init, linux.pidfd_open(init)
+            self._launch.looks.open(f"/proc/{init}/root{bubblewrap.LOOKS}")
             await asyncio.to_thread(machine.choose_first_pid, init)
             if self._cgroup and not self._killed.is_set():
                 await asyncio.to_thread(self._cgroup.take, init)

@@ -5,7 +5,7 @@ import asyncio
 from msgspec.structs import replace
 
 from tidepool.checkpoint.tree import remove_tree
-from tidepool.host.runtime import bubblewrap, cgroups, looks, usage
+from tidepool.host.runtime import bubblewrap, cgroups, usage
 from tidepool.host.runtime.channels import Channels
 from tidepool.host.runtime.due_file import DueFile
 from tidepool.host.runtime.freezer import Freezer
@@ -141,7 +141,6 @@ class ProcessSandbox:
     def _clear_away(self) -> None:
         if self._cgroup:
             self._cgroup.remove()
-        looks.remove(self._launch.scratch)
         remove_tree(self._launch.scratch)
 
     def _init(self) -> int | None:
@@ -181,6 +180,8 @@ class ProcessSandbox:
                 await self._go_on.wait()
         except OSError as error:
             self._end(Outcome(Cause.HOST_FAULT, detail=f"the sandbox failed: {error}"))
+        finally:
+            self._launch.looks.close()
         assert self._verdict is not None
         return self._verdict
 
@@ -191,6 +192,7 @@ class ProcessSandbox:
             self._launch.stderr,
             on_error=lambda: loop.call_soon_threadsafe(self._end, _cannot_write(channels.error)),
         )
+        self._launch.looks.close()  # those of the last start
         due_file = self._due_file = DueFile(self._launch)
         delay = loop.call_later(due_file.delay() + 0.01, self._show_due)
         try:

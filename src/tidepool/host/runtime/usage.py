@@ -13,7 +13,6 @@ from pathlib import Path
 
 from tidepool import process_tree
 from tidepool.checkpoint import file_systems
-from tidepool.host.runtime import looks
 from tidepool.host.runtime.folders import walk
 from tidepool.host.runtime.interface import Gauge, Launch, Use
 from tidepool.model.job import Cause, Outcome
@@ -117,7 +116,7 @@ def _totals(pids: Iterable[int], file: str, names: tuple[str, ...]) -> list[int]
 
 
 def _roots(launch: Launch) -> list[Path]:
-    scratch = (launch.scratch / "tmp", launch.scratch / "shm", looks.folder_of(launch.scratch))
+    scratch = (launch.scratch / "tmp", launch.scratch / "shm")
     return [launch.directory, *scratch, launch.stdout, launch.stderr]
 
 

@@ -3,7 +3,7 @@
 import time
 from math import inf
 
-from tidepool.host.runtime import host_memory, usage
+from tidepool.host.runtime import bubblewrap, host_memory, usage
 from tidepool.host.runtime.cgroups import JobCgroup
 from tidepool.host.runtime.interface import Launch
 from tidepool.model.job import Cause, Outcome
@@ -45,6 +45,8 @@ class Watch:
     def check(self, pids: list[int]) -> Outcome | None:
         """The job's own limits come first, as passing them may be what exhausted the host."""
         launch = self._launch
+        if launch.looks.has_strays():
+            return Outcome(Cause.TOO_LARGE, detail=f"it made files in {bubblewrap.LOOKS}")
         if (verdict := usage.check_memory(pids, launch)) and launch.memory_room:
             self._next_disk_check = 0.0  # the excess may be a mapped file that has grown
             verdict = self._check_disk(pids) or usage.check_memory(pids, launch)

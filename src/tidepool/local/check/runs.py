@@ -168,7 +168,7 @@ class Runner:
         sandbox = HostDisk(run.folder, promises=False).guard(
             await self._subject.runtime.start(launch), launch
         )
-        self._meter = CostMeter(launch.scratch, launch.spec)
+        self._meter = CostMeter(launch.looks, launch.spec)
         timing = asyncio.create_task(self._meter.time_start())
         try:
             sandbox.set_wanted(True)  # so that every offer is counted
