@@ -1,4 +1,4 @@
-"""MACs (`mac` on the wire) that only brokers can make. The core can trust what hosts bring back."""
+"""MACs (`seal` on the wire) that only brokers can make. The core can trust what hosts bring back."""
 
 import hmac
 
