@@ -76,12 +76,34 @@ Twelve real agents on four shared cores, one run each, with 48 jobs that print a
 | 0.3.0 | 20; 2.4 | 13 to 17% |
 | Now | 26; 2.4 | 8 to 10% |
 
-At 2f1968f the history checker passed `promises-vaults` (seed 84738), `-servers` (147270) and `-rot` (954411). The log has met a power cut only in its own tests, which drop whatever was not synced.
+At 2f1968f the history checker passed `promises-vaults` (seed 84738), `-servers` (147270) and `-rot` (954411).
 `drills.upgrade --old 21a54f8 --brokers 3` passed twice. With the hosts first, an order that the manual forbids and the drill no longer offers, it **failed** its one run, at 4c6b66d: a job on an upgraded host
-captured a checkpoint, with its output already in the vault, and made no save in the next 220 s. That was not traced.
+captured a checkpoint, with its output already in the vault, and made no save in the next 220 s. That happens every time: a runner now reports its capture as `in_memory`,
+which a controller of 0.3.0 does not read. `status` warns that nothing is saved. In the manual's order no new host meets an old controller.
 
 A host first chose the single request by size alone, while the vault also counts parts. A long sparse file has a part of its own, so a job with one among small results
 was held as `too_large`, every time. It looked like a hang under load, since its test waited for the job's end. Both sides now ask `fits_one_request`.
+
+## Real power cuts, and a second reader
+
+`drills.power_cuts` shuts each broker's file system down without a flush, under 20 users whose jobs print and save every second. With the log's replay taken out,
+it lost acknowledged output at an early cut, so it can fail. The rows are its runs while it was being written, each with a last cut of all brokers.
+
+| Brokers | Faults | Finished jobs | Result |
+|---|---|--:|---|
+| One, ext4 | 6 cuts | 120 | Right |
+| Three, ext4 | 2 cuts of all, 3 of the leader, 2 wipes, 6 pauses | 311 | Right |
+| One, ext4 | 3 cuts, each with a start on a full disk | 63 | **Output was called lost** |
+| The same, once mended | 6 | 158 | Right |
+| Three, XFS | 3 cuts of all, 3 backups (2 with a cut of the leader), a wipe | 129 | Right |
+| Three, ext4 | One of each of the drill's four faults | 88 | Right |
+
+- **A full disk put off the replay** until the log was next emptied, up to a minute after there was room. Meanwhile a read said to restore a backup. A read that misses now
+  tries the replay itself, and fails as `unavailable` if it cannot.
+- **A new file of the log was appended to after its first sync had failed,** though the kernel takes such pages for written. It is now deleted. This was found by reading.
+- **The ledger's cold files were copied like any blob.** But without one no broker can lead, and a wiped broker votes long before its vault is full. They now go first.
+  Holding back its vote was considered. That copies them no sooner, and would let a full vault cost the quorum.
+  A pool that lacked one also said only that it had no leader, and had etcd checked. It now names the file.
 
 ## Not built, or dropped
 
