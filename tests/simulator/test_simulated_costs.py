@@ -79,6 +79,13 @@ def test_a_directory_that_no_memory_holds_stalls_a_job_that_rewrites_it():
     assert roomy["lost_percent"] < 15 and tight["lost_percent"] > 80
 
 
+def test_a_job_that_starts_again_in_memory_does_not_lose_its_slot_to_a_new_job():
+    full = read_scenario(Path(__file__).parents[2] / "drills/scenarios/peak-exchange.toml")
+    accounts, _ = simulate(replace(full, faults=(), duration=300.0), Tuning())
+    assert len(accounts.restores) > 10
+    assert max(each.down_seconds for each in accounts.restores) < 1.5
+
+
 def test_a_draft_that_finds_no_memory_is_not_offered_again_at_once(monkeypatch):
     monkeypatch.setattr(Host, "spare_memory", 1 << 40)  # or the controller would know not to offer it
     memory = 400 << 20  # so little that none is borrowed

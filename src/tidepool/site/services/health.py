@@ -172,6 +172,8 @@ class Health:
 
     def failed(self, job: Job, host: Host, instance: InstanceReport, outcome: Outcome) -> None:
         """A candidate or an instance came to nothing."""
+        if outcome.cause is Cause.LOST and outcome.footprint > job.record.footprint:
+            return  # it only starts again with more memory, and a new job would take its slot meanwhile
         kind, tuning = _kind_of(outcome, started=instance.epoch > 0), self._tuning
         if kind is None or (kind is Kind.NO_ROOM and instance.ran_seconds > tuning.cheap_rerun_seconds):
             self.back_off(job, host, tuning.backoff_seconds)
