@@ -30,6 +30,17 @@ so it loses little if the deputy is dead too.
 
 The changes were measured together. The first table has each one's own step, from those two runs' logs.
 
+Later, each once on a fresh seed, on four shared cores:
+
+| Drill | The slowest save, s | Verdict |
+|---|--:|---|
+| `promises-machines`, twice | 3.7; 3.8 | Held |
+| `promises-vaults` | 2.3 | Held |
+| `promises-large-campus` | 3.9 | Held |
+| `promises-frozen` | **6.3** and **5.1** after the leader's pauses | **Failed Progress.** The leader and the controllers were back after 2.0 s. The rest is below. |
+| `promises-cold` | | **Failed Progress.** A job that never looks at `TIDEPOOL_DUE` was started again as one that had, 8 s after the drill copied its host's folder. Reading a link stamps it as a look does. |
+| `peak-servers` | **5.6** | The campus was handed over after 4.0 s. That fits a late tick of the leader's, which gives the last controller 2 s more, but no log says so. On a quiet machine it took 2.5 to 3.7 s, nine times of nine. |
+
 ## What is not a failover
 
 `promises-frozen` asks for 40 saves a second. On four shared cores its jobs saved every 3 to 5 s with no fault at all, and it failed with 7.6 s after the pause of a controller that **served no campus**.
@@ -62,5 +73,6 @@ A host that goes while the servers are paused, or its campus is cut off, waits f
 | Option | Why not |
 |---|---|
 | Shorter silences | They are what a starved machine passes by accident. Nothing above shortens one, but for the wait for a controller that has had a second to dial. |
+| A late tick gives the last controller 1 s, and not 2 | The tests of a lagging leader then move a healthy campus. |
 | Every host pings its vault when its controller changes | A thousand handshakes on the two brokers that are left, while one of them loads the ledger |
 | The new leader knocks at the missing controller's port | It saves half a second after a power cut, and nothing after a pause. |
