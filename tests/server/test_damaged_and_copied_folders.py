@@ -17,6 +17,7 @@ from tidepool.broker.backup.folder import BackupFolder
 from tidepool.broker.backup.take import take_backup
 from tidepool.broker.ledger.etcd import HOLDER, WRITTEN
 from tidepool.broker.ledger.gateway import Range, open_gateway
+from tidepool.broker.ledger.hedge import Unanswered
 from tidepool.broker.recovery import recover
 from tidepool.broker.replication.process import client_endpoint
 from tidepool.client import Client
@@ -52,7 +53,7 @@ async def guards_of(pool, name):
             await gateway.ask("kv/range", {"key": key, "serializable": True}, Range)
             for key in (HOLDER, WRITTEN)
         ]
-    return [pair.value for each in own for pair in each.kvs]
+    return [pair for each in own for pair in each.kvs]
 
 
 def warnings_of(pool, name):
@@ -106,21 +107,40 @@ def test_a_damaged_follower_is_named_and_rebuilt_and_a_damaged_disk_founds_nothi
     pool.check_nothing_is_lost()
 
 
+def latest_term(pool):
+    lines = (line for name in pool.names for line in pool.log(name).splitlines())
+    return max(line for line in lines if "Leading in term " in line).rpartition(" ")[2][:16].encode()
+
+
+def damage_guard(pool, follower):
+    """Whether the member was named. The only other end is that a new term overwrote the damage unread."""
+    term = latest_term(pool)
+
+    def has_struck():
+        """Values that etcd has just replaced in its memory may be all that is in the file."""
+        flip(database_of(pool, follower), term + b" ", 3)
+        return not all(pair.value.startswith(term) for pair in asyncio.run(guards_of(pool, follower)))
+
+    def was_overwritten():
+        """A member that has refused even one write is a revision behind for good."""
+        with suppress(Unanswered):
+            if latest_term(pool) != term:
+                first, *others = (asyncio.run(guards_of(pool, name)) for name in pool.names)
+                return all(each == first for each in others)
+        return False
+
+    pool.eventually(has_struck)
+    pool.submit(5)
+    pool.eventually(lambda: "damaged" in warnings_of(pool, follower) or was_overwritten())
+    return "damaged" in warnings_of(pool, follower)
+
+
 def test_a_member_whose_guard_is_damaged_is_rebuilt(brokers):
     """It refuses every later write, and so is left with an old ledger that matches its checksum."""
     pool = brokers(3)
     leader = pool.leader()
     follower = min(set(pool.names) - {leader})
-    term = pool.log(leader).rpartition("Leading in term ")[2][:16].encode()
-
-    def has_struck():
-        """Values that etcd has just replaced in its memory may be all that is in the file."""
-        flip(database_of(pool, follower), term + b" ", 3)
-        return not all(value.startswith(term) for value in asyncio.run(guards_of(pool, follower)))
-
-    pool.eventually(has_struck)
-    pool.submit(5)
-    pool.eventually(lambda: "damaged" in warnings_of(pool, follower))
+    assert any(damage_guard(pool, follower) for _ in range(3))
     pool.wait_until_ready()
     pool.pool.kill(leader)
     pool.check_nothing_is_lost(follower)
