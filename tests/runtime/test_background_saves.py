@@ -70,6 +70,21 @@ async def test_the_job_goes_on_while_its_child_writes_what_it_had_at_the_call(st
     assert (folder / "state").read_text().split()[0] == later.split()[-1]
 
 
+@pytest.mark.parametrize("state", ["missing", "old", "fresh"])
+async def test_a_plain_safe_point_after_a_background_save_needs_the_state_in_the_directory(start, state):
+    renew = "open('state', 'w').write('1')"
+    step = f"if os.path.exists('/tmp/plain'): {renew if state == 'fresh' else 'pass'}; guest.safe_point()"
+    job = await start(program(f"{renew}; time.sleep(0.05)" if state == "old" else "", step=step))
+    await save(job)
+    (job.launch.scratch / "tmp/plain").touch()
+    await job.reach_safe_point()
+    if state == "fresh":
+        assert await job.sandbox.freeze()
+    else:
+        with pytest.raises(Declined, match="'state' in the background"):
+            await job.sandbox.freeze()
+
+
 THREAD = "threading.Thread(target={}, name='helper', daemon=True).start()"
 AT_WORK = THREAD.format("lambda: [time.sleep(0.01) for _ in iter(int, 1)]")
 FAILURES = {

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from tidepool import process_tree
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.runtime import bubblewrap, usage
+from tidepool.host.runtime.folders import walk
 from tidepool.host.runtime.interface import Launch
 from tidepool.host.runtime.safe_points import Declined, processes
 from tidepool.model.job import Cause, Outcome
@@ -27,6 +28,7 @@ MEMORY_LOOK_SHARE = 0.05  # of the time, as sharing out the pages of a large pro
 STUCK_SECONDS = 60.0
 UNSEEN_SECONDS = 5.0  # a saver has its memory before it opens the report, and after it has closed it
 MAX_REPORT_BYTES = 1 << 16
+_FILE_CLOCK = 5  # CLOCK_REALTIME_COARSE, which is never ahead of a file's times
 
 
 class Background:
@@ -45,6 +47,8 @@ class Background:
         self._saver_seen_at = -inf
         self._has_child = False
         self._failure = ""
+        self._began_at = 0
+        self._laid: tuple[list[str], int] = [], 0  # the names that the last good save wrote, and its start
 
     def begin(self, callers: set[int], pids: Callable[[], list[int]]) -> tuple[bytes, Future[Path | None]]:
         """While the job is frozen. What to answer each caller, and the folder once all have written to it."""
@@ -64,11 +68,25 @@ class Background:
         self._savers, self._failure = lambda: processes.holders_of([file], pids()), ""
         self._callers, self._has_child = callers, self._answer == FORK
         self._older, self._saver_seen_at = set(pids()), time.monotonic() if self._has_child else -inf
+        self._began_at = time.clock_gettime_ns(_FILE_CLOCK)
         done: Future[Path | None] = Future()
         arguments = (reports, len(callers), pids, done)
         self._thread = threading.Thread(target=self._run, args=arguments, name="job-background", daemon=True)
         self._thread.start()
         return self._answer, done
+
+    def objection(self, pids: list[int]) -> str:
+        """To a plain safe point, while the only fresh state of a running process is a background save's."""
+        names, since = self._laid
+        if not names or self._callers.isdisjoint(pids):
+            return ""
+        files = (file for name in names for _, file in walk(self._launch.directory / name))
+        if any(file.st_ctime_ns >= since for file in files):
+            return ""
+        return (
+            f"It saves {names[0][-60:]!r} in the background, so at a plain safe point that file is missing "
+            "or old. Write it to /work before such a safe point."
+        )
 
     def explain(self, verdict: Outcome) -> Outcome:
         """A cgroup can end the job before `check` looks."""
@@ -123,6 +141,7 @@ class Background:
             folder = self._shown.rename(self._launch.scratch / "background")  # out of the job's sight
             if not _is_folder(folder):
                 raise Declined("Its background save replaced its folder.")
+            self._laid = sorted(os.listdir(folder)), self._began_at
         except (Declined, OSError) as error:
             _end(self._savers() - self._callers)
             if done.set_running_or_notify_cancel():

@@ -49,6 +49,8 @@ class Gate:
             raise Declined(_OVERDRAWN, drain())
         try:
             reason = self._settling.settle(self._pids, offers.waiting, offers.history, drain, is_provisional)
+            if not reason and (stale := self._background.objection(self._pids())) and not offers.forkers():
+                reason = stale
         except OSError as error:
             reason = f"The host cannot tell whether it has output in transit: {error}."
         if reason:
