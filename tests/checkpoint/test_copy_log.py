@@ -144,6 +144,27 @@ def test_drafts_write_nothing_and_saving_the_last_writes_each_page_once(
     assert describe(restored(new_store(tmp_path / "holder"), drafts[-1], tmp_path)) == describe(work)
 
 
+def test_a_draft_that_is_given_up_while_it_is_written_frees_its_memory_at_once(
+    saves, holder, work, tmp_path, monkeypatch
+):
+    base, before = saves(0), describe(work)
+    draft, written, pwrite = saves(900, in_memory=True), [], os.pwrite
+
+    def reclaim(descriptor, content, offset):
+        holder.set_memory_limit(0)
+        holder.drop(JOB, draft)
+        written.append(len(content))
+        return pwrite(descriptor, content, offset)
+
+    monkeypatch.setattr(os, "pwrite", reclaim)
+    with pytest.raises(NoCopy):
+        holder.persist(JOB, draft)
+    monkeypatch.undo()
+    holder.trim()
+    assert (holder.versions(JOB), holder.memory_used()) == ((base,), 0) and sum(written) < 900 * PAGE
+    assert describe(restored(holder, base, tmp_path)) == before
+
+
 def test_a_save_that_builds_on_a_draft_is_wholly_on_the_disk(saves, holder, work, tmp_path):
     saves(0)
     saves(50, in_memory=True)

@@ -248,6 +248,29 @@ async def test_a_job_that_ends_while_its_capture_is_sealed_is_both_captured_and_
         await host.says(Holding, lambda held: held.in_memory)
 
 
+@pytest.mark.parametrize("step", ["__init__", "seal"])
+async def test_a_capture_that_is_refused_memory_costs_only_that_save(pool, monkeypatch, step):
+    def refuse(*_):
+        raise MemoryError
+
+    host = await pool.start("a", await pool.controller())
+    with monkeypatch.context() as patch:
+        patch.setattr(Capture, step, refuse)
+        await host.run(QUEUED, JobSpec(("sh", "-c", "while sleep 0.1; do cat $TIDEPOOL_SAFE_POINT; done")))
+        await host.says(Holding, lambda held: "no memory" in held.instance.trouble)
+    await host.says(Holding, lambda held: held.instance.proposal)
+
+
+async def test_a_start_that_is_refused_memory_costs_only_that_instance(pool, monkeypatch):
+    async def refuse(*_):
+        raise MemoryError
+
+    monkeypatch.setattr(ProcessRuntime, "lay_inputs", refuse)
+    host = await pool.start("a", await pool.controller())
+    host.channel.send(Prepare("7", QUEUED, SPEC))
+    assert (await host.reaches(Phase.ENDED)).ending.outcome.cause is Cause.LOST
+
+
 async def test_a_peer_is_let_in_only_for_an_order_that_names_it(pool, monkeypatch):
     monkeypatch.setattr(peers, "ORDER_WAIT_SECONDS", 0.2)
     site = await pool.controller()

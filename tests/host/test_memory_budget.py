@@ -89,6 +89,17 @@ async def test_a_capture_in_borrowed_memory_moves_to_the_disk_when_the_job_grows
     assert describe(restored(holder, checkpoint, tmp_path)) == describe(tmp_path / "work")
 
 
+async def test_pages_that_move_to_the_disk_keep_to_its_limit(host):
+    await host.capture(tracker := host.tracker("work"))
+    host.budget.limit_overflow(3 * MIB)
+    host.used = PROMISED
+    await until(lambda: tracker.held.file_bytes >= 3 * MIB)
+    await asyncio.sleep(3 * memory_budget.LOOK_SECONDS[0])
+    assert tracker.held.file_bytes == 3 * MIB
+    host.budget.limit_overflow(STATE)
+    await until(lambda: tracker.held.memory_bytes == MIB)
+
+
 async def test_what_a_job_once_took_is_not_borrowed_again(host):
     for host.used in (20 * MIB, MIB):
         await host.budget.expect(PROMISED)

@@ -211,6 +211,7 @@ class Agent:
         beyond = self.adapter.memory.overflow_bytes - set_aside
         store.set_limit(max(self._core.store_bytes - exported - max(beyond, 0), 0))
         self.adapter.overflow_room = max(spare - exported, 0) - beyond  # dead space gives way
+        self.adapter.memory.limit_overflow(self.adapter.overflow_room)
         self.adapter.is_crowded = self._core.is_crowded
         self.adapter.memory.divide(self._core.draft_bytes)
         self._inputs.trim(lent // INPUTS_SHARE_OF_DISK, store.room() // 2, self._core.has_any_of)

@@ -62,6 +62,7 @@ class MemoryBudget:
         """`trim` has the store get under its limits."""
         self._store, self._spawn, self._tell, self._trim = store, spawn, tell, trim
         self._spare = 0  # with what may be borrowed
+        self._most_overflow: float = inf
         self._granted: WeakKeyDictionary[Tracker, int] = WeakKeyDictionary()  # and perhaps not yet taken
         self._shrinking: asyncio.Task[None] | None = None
         self._lenders: dict[Ticket, _Lender] = {}
@@ -78,6 +79,10 @@ class MemoryBudget:
     def drafts_overdraw(self) -> bool:
         """Whether they alone take more than there is."""
         return self._store.memory_used() > self._spare
+
+    def limit_overflow(self, room: int) -> None:
+        """To so much more of the disk than held pages take now."""
+        self._most_overflow = self.overflow_bytes + room
 
     def divide(self, spare: int) -> None:
         """Between runners' held pages, which come first, and drafts."""
@@ -176,7 +181,8 @@ class MemoryBudget:
                 for tracker in self._largest_first():
                     if (excess := self._held(granted=False) - self._spare) > 0 and _beyond_least(tracker):
                         left = max(tracker.held.memory_bytes - excess, LEAST_HELD_BYTES)
-                        await in_thread(tracker.shrink, left if must_move else inf)
+                        room = self._most_overflow - self.overflow_bytes
+                        await in_thread(tracker.shrink, left if must_move else inf, room)
             if self._held(granted=False) > self._spare:  # a capture is under way, or the disk is full
                 await asyncio.sleep(LOOK_SECONDS[0])
         finally:

@@ -151,10 +151,10 @@ class HeldPages:
                     start = self.pool.memory + (_FIRST_SLOT + chunk * _CHUNK) * PAGE
                     native.calls().madvise(start, _CHUNK * PAGE, _MADV_POPULATE_WRITE)  # content is kept
 
-    def move_out(self, memory: float) -> None:
-        """Moves pages to the file, until no more than that is in memory. Readers may go on meanwhile."""
+    def move_out(self, memory: float, disk: float) -> None:
+        """Moves at most `disk` to the file, until only `memory` is left. Readers may go on meanwhile."""
         with suppress(OSError):  # then they stay until they have been saved
-            while self.memory_bytes > memory:
+            while self.memory_bytes > memory and (disk := disk - _CHUNK * PAGE) >= 0:
                 with self._lock:
                     if self.is_closing or self._steps or not self._touched.any():
                         return

@@ -142,7 +142,7 @@ class Tracker:
         wanted = (len(holding.used) + self.outlook.changed_pages) * PAGE
         return latest.imprint.manifest.page_bytes <= memory < wanted
 
-    def shrink(self, memory: float = inf) -> None:
+    def shrink(self, memory: float = inf, disk: float = inf) -> None:
         """Gives back the memory that only makes later saves cheaper, and any beyond that. At any time."""
         self.held.kept = 0
         if (latest := self.latest) and latest.imprint.manifest.page_bytes > outlook.SMALL_BYTES:
@@ -150,7 +150,7 @@ class Tracker:
             for ancestor in latest.ancestors:
                 ancestor.holding = None
         self.held.trim()
-        self.held.move_out(memory)
+        self.held.move_out(memory, disk)
 
     def checkpoints(self) -> list[Checkpoint]:
         """Those whose snapshots are still in use."""

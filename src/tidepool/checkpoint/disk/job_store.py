@@ -161,6 +161,7 @@ class JobStore:
         alarms, version = self.alarms, self.versions.get(checkpoint)
         with self.open(checkpoint) as reader, self.draft(reader.watch) as draft:
             if version and version.held:
+                draft.is_wanted = lambda: checkpoint in self.versions  # or its memory would outlast a reclaim
                 draft.reserve(int(reader.heaps.memory.claimed_pages(reader.claim).sum()) * PAGE)
                 self.commit(draft, reader.manifest, Table.join([reader.table]), alarms, version.delta)
         self.sweep_if_worth_it()

@@ -12,7 +12,7 @@ from tidepool.checkpoint.disk.heap import Heaps, SlotSet
 from tidepool.checkpoint.disk.pages import IN_MEMORY, PageFile, aligned_pages
 from tidepool.checkpoint.disk.record import Table
 from tidepool.checkpoint.disk.room import Reservation, Room
-from tidepool.checkpoint.errors import BadCopy
+from tidepool.checkpoint.errors import BadCopy, NoCopy
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tables.arrays import BLOCK_PAGES, Array, batches, block_pages, np
 from tidepool.checkpoint.tables.manifest import Manifest
@@ -111,6 +111,7 @@ class PendingVersion(Lease):
         super().__init__(heaps, closed, watch)
         self.in_memory = in_memory
         self.is_listed = False
+        self.is_wanted: Callable[[], bool] = lambda: True
         self.written_bytes = 0
         self._heap = heaps.memory if in_memory else heaps.disk
         self._room = room
@@ -153,6 +154,8 @@ class PendingVersion(Lease):
         for span in _spans(table):
             moving = (table.slots[span] != 0) & is_moving(table.slots[span])
             for rows in batches_of(manifest, np.flatnonzero(moving.any(axis=1)) + span.start):
+                if not self.is_wanted():
+                    raise NoCopy("The draft was given up while it was being written.")
                 part, pages = table.take(rows), self.read_rows(manifest, table, rows)
                 some = (flags := moving[rows - span.start])[manifest.present(rows)]
                 self.store(part, flags, pages if some.all() else pages[some])

@@ -25,6 +25,7 @@ log = logging.getLogger(__name__)
 
 FREEZE_ATTEMPTS = 3
 RECLAIMED_BYTES = 64 * 2**20  # more held memory than this does not outlast its instance
+_PASSING_FAULTS = (NoRoom, NoCopy, BadCopy, MemoryError)  # they cost one save, and the job goes on
 
 
 async def restore(place: Workplace, origin: Checkpoint) -> Manifest:
@@ -140,7 +141,7 @@ class SaveAttempt(ExitStack):
                         _withdraw(place, self._tracker)
                     self._taken = await in_thread(capture, _limits(place, memory)), positions
             place.require_intact()
-        except (NoRoom, NoCopy, BadCopy) as error:
+        except _PASSING_FAULTS as error:
             self._fail(error)
 
     def discard(self) -> None:
@@ -159,15 +160,15 @@ class SaveAttempt(ExitStack):
                     output, receipts = await place.spool.upload(order.epoch, positions, order.committed)
                 # Whatever the store comes to list, the core must hear of, or nobody would delete it.
                 return await uninterrupted(self._seal(capture, output, receipts, cost))
-            except (NoRoom, NoCopy, BadCopy) as error:
+            except _PASSING_FAULTS as error:
                 self._fail(error)
             except Declined as refusal:
                 self._trouble = str(refusal)
         return place.services.tell(events.CaptureFailed(place.job, place.ticket, self._trouble))
 
-    def _fail(self, error: TidepoolError) -> None:
-        log.warning("Job %s: checkpoint %d was not taken: %s", self._place.job, self._order.number, error)
-        self._trouble = error.message
+    def _fail(self, error: TidepoolError | MemoryError) -> None:
+        why = self._trouble = error.message if isinstance(error, TidepoolError) else "Its host had no memory."
+        log.warning("Job %s: checkpoint %d was not taken: %s", self._place.job, self._order.number, why)
 
     async def _seal(
         self, capture: Capture, output: Output, receipts: tuple[SegmentReceipt, ...], cost: SaveCost

@@ -99,6 +99,8 @@ class Worker:
     async def _guard(self, work: Callable[[], Awaitable[None]]) -> None:
         try:
             await work()
+        except MemoryError:
+            self._stop(Outcome(Cause.LOST, detail="the host's agent was refused memory"))
         except (TidepoolError, OSError) as error:
             if isinstance(error, OSError) and error.errno == errno.ENAMETOOLONG and not self._prepared:
                 self._stop(Outcome(Cause.NO_ROOM, detail=_TOO_LONG))
