@@ -17,6 +17,7 @@ asked for [already went back](checkpoint-signal.md). Only a parent learns an exi
 A signal can call a handover off. If its handler lacks `SA_RESTART`, the exit then returns, and glibc crashes on purpose. A listener that blocks in its
 `ioctl` still hears that something was called off, where one that polls does not. So that counts as an exit with 85, and a crash right after it is read as one.
 A test has a timer of 20 kHz. With `restart_files` the listener must poll, so such a crash is still a crash there, and is missed if the command hides that too.
+Behind `| cat`, 100 of 100 such jobs wrongly succeeded with the 20 kHz timer, and 0 of 100 with one of 100 Hz. Counting called-off calls there would fail sound jobs, since every open for writing is handed over too.
 
 ## What to do about it
 
@@ -49,3 +50,6 @@ The third row leaves a hole: a hidden exit that a signal calls off, within a sec
 
 The same hold shows where the job's output goes. If a file behind `>` or `2>` has something in it, an exit with 85 that the pool asked for is no safe point, and the job goes back.
 One that was not asked for still restarts, as it would under HTCondor. At other safe points `2>file` is now declined as `>file` was.
+
+A log that the program itself opens with `"w"` is emptied too, and `check` says so. Declining safe points for it was rejected: from outside it looks the same as a log that is opened
+with `"w"` at first and with `"a"` after a restore, or as a state file that is kept open, and those programs would never be saved.

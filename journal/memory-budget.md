@@ -59,7 +59,9 @@ A first capture has no head start, so on those hosts its pause was 5 to 21 s, on
 
 ## What a second reader found
 - *A capture counted only once it was sealed.* Until then it may wait minutes, for the vault or a background save. Its pages could be granted to another runner, and could not leave borrowed memory. Now they count after each step, and can move between steps.
-- *Dropping a draft does not free pages that a transfer has claimed.* A send at a trickle outlasted a reclaim, and a broken save that built on a draft kept it for as long as the agent ran. Such transfers are now broken off, but only if drafts alone take more than is spare, so that no save ends for a capture's convenience. A draft that is being written to the disk still keeps its memory until that is done.
+- *Dropping a draft does not free pages that a transfer has claimed.* A send at a trickle outlasted a reclaim, and a broken save that built on a draft kept it for as long as the agent ran. Such transfers are now broken off, but only if drafts alone take more than is spare, so that no save ends for a capture's convenience. A draft that is given up while it is being written to the disk stops within 2 MiB, unless only its sync is left.
+- *Pages that left borrowed memory ignored the disk's limit.* They now keep to it. When both are short, the rest stay in memory until they are saved, as on a full disk. Giving that checkpoint up would keep both limits, but was not built: a slow transfer would hold its pages anyway.
+- *A `MemoryError` stopped the agent, with all its jobs.* In a capture it now costs that save, and elsewhere in an instance's work that instance.
 - *Reserved addresses are not free everywhere.* With `ulimit -v` or strict overcommit, a runner could not reserve the machine's size, and lost every job. It now holds 128 MiB there, and the rest overflows.
 
 ## Also

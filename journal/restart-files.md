@@ -64,4 +64,8 @@ They use the same provisional capture. The protocol is three paths, so that a sh
 | Another thread is in mid-step, or holds a lock | The save fails unless each is waiting; a child that stands still is killed |
 | Changed pages count twice | The child is killed in place of the job, which then writes in the foreground |
 
+A plain safe point between background saves pairs new output with a state that is missing or old. Declining all of them would never save a program that also writes its state
+to `/work` at the end of an epoch, or a later stage of a script. So one is declined only while the process that saved still lives, and none of the files that it saved has been written since.
+Before a process's first background save the host does not know those files, so that gap remains.
+
 Writing in the foreground whenever there is a second thread was rejected: `tqdm` has one, and a thread at work tears a foreground save too.

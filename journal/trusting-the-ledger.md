@@ -17,6 +17,7 @@ A term of 0.3.0 leaves the sum stale, so checked terms have longer ids, and a le
 The sum is not enough, in three ways.
 - **A member judges each guard by its own disk.** With a bit flipped in the guard's key it refuses every later write, and keeps an old
   ledger that matches its sum. So members compare those keys, and a new leader needs a second member to confirm what it read.
+  A new term overwrites the guards, so damage that no write has met by then is gone without a warning. A leader paused for 4 s showed that in 4 runs of 4, with all three members alike afterwards.
 - **A damaged frame in SQLite's log drops every later commit,** leaving a consistent ledger. The broker notes its last stamp in a file, unsynced.
 - **A lone broker has nothing to mend from,** and restoring a backup for one bit loses more than the bit did. So its file holds each record twice.
 
