@@ -98,7 +98,8 @@ All three trade the last job's first save for everyone's age, since what is disc
 B added nothing to C. Committing only after a catch-up would improve the figure of age and nothing else, so it was not built.
 
 [Real runs](../docs/performance.md#faults-at-peak) at 20db5c4 gave first saves of 30 to 33; 91 to 99, and ages of 17 to 24; 44 to 47. **The target is half of 0.3.0's. The median age is 41 to 55% of it, the worst just misses at 52 to 61%, and first saves miss.**
-The last first save is a seventh later than 0.3.0's. `uplinks-faults` lost 57, 46 and 46% against 43, 48 and 45%, while 0.3.0 passed its budgets by 11 to 47%. The 57% is not traced.
+The last first save is a seventh later than 0.3.0's. `uplinks-faults` lost 57, 46 and 46% against 43, 48 and 45%, while 0.3.0 passed its budgets by 11 to 47%. That seed, run again, lost 54%, nearly all in uploading results. The campus with the thinnest uplink and the most slots got 48 of 104 jobs,
+whose results alone need 50 s of it. The broker does not know a job's results when it chooses a campus, and that was left.
 On `peak-thin` a job waits in the queue in place of running unsaved, which counts as lost time.
 
 **Repairs did not move.** On `peak-repair`, two labs again took 15; 29 s, and 15 to 16; 27 to 30 with the gate, B and C, a floor of 4%, a weight of 256, wider bands, or no patience with a silent holder.
