@@ -47,14 +47,14 @@ def fill_thin_campus():
 
 def current_spares():
     """A spare copy is brought up to date after each save, if that is cheap."""
-    tend = Spares.tend
+    step = Spares.step
 
-    def tend_and_refresh(self, job, runner):
-        tend(self, job, runner)
+    def step_and_refresh(self, job, runner):
+        step(self, job, runner)
         state, checkpoint, size = self._state, job.record.checkpoint, job.pace.delta_size
         spare = self._placement.spare(job, runner, job.save.holders)
         if spare and not spare.has_copy(job.id, checkpoint) and size < MOST_REFRESH_RATE * job.pace.interval:
             shipping = Shipping(checkpoint, size, state.clock.now, Priority.SAVE)
             self._transfers.ship(job, shipping, state.holders(job, checkpoint), spare)
 
-    Spares.tend = tend_and_refresh
+    Spares.step = step_and_refresh

@@ -1,5 +1,7 @@
 """Copies take disk that jobs could use, and are never deleted to make room."""
 
+from dataclasses import replace as replace_desktop
+
 from msgspec.structs import replace
 
 from drills.chaos.layout import MIB, Desktop, grid
@@ -27,3 +29,10 @@ def test_a_job_waits_for_a_surplus_copy_only_until_its_job_saves_again():
     assert pool.status(second).state == "queued"
     pool.until_state(second, "running", 700)
     assert pool.status(first).saved_checkpoint == saved + 1
+
+
+def test_a_job_that_no_disk_has_room_for_says_so():
+    small = (replace_desktop(each, slots=0, spare_disk=4 * MIB) for each in grid("north", 3, 1)[1:])
+    pool = Pool((*grid("north", 1, 1), *small))
+    job = pool.submit()
+    pool.until(lambda: "too little of their lent disk" in pool.status(job).reason)

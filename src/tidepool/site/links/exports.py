@@ -6,12 +6,13 @@ from math import inf
 
 from tidepool.model.fleet import HostState
 from tidepool.model.host_messages import Export, ExportEnded
-from tidepool.model.job import Checkpoint, JobRecord, WantedExport
+from tidepool.model.job import Checkpoint, WantedExport
 from tidepool.model.site_messages import Exported, Invite
 from tidepool.model.spec import RESUME
 from tidepool.policy.bandwidth import Flow, Priority
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
+from tidepool.site.services.health import doubled
 from tidepool.site.state import CampusState
 
 
@@ -37,7 +38,7 @@ class Exports:
         self._state = state
         self._efforts: dict[Job, _Effort] = {}
 
-    def tend(self, job: Job) -> None:
+    def step(self, job: Job) -> None:
         wanted, checkpoint = job.record.export, job.record.resumable
         if wanted is None or job.record.saved is None:
             self.forget(job)
@@ -55,8 +56,8 @@ class Exports:
         effort.ended = ended
         effort.failures += 1  # if it was none, the record will soon want no more
         tuning = self._state.tuning
-        rest = tuning.backoff_seconds * 2 ** min(effort.failures - 1, 20)
-        effort.rest_until = self._state.clock.now + min(rest, tuning.longest_export_backoff_seconds)
+        rest = doubled(tuning.backoff_seconds, effort.failures, tuning.longest_export_backoff_seconds)
+        effort.rest_until = self._state.clock.now + rest
 
     def forget(self, job: Job) -> None:
         if effort := self._efforts.pop(job, None):
@@ -93,7 +94,8 @@ class Exports:
     def _begin(self, job: Job, effort: _Effort, wanted: WantedExport, checkpoint: Checkpoint) -> None:
         state = self._state
         if able := self._able(job, checkpoint):
-            able.sort(key=lambda host: (not host.local, _is_needed(job, host), host.name))
+            runner = state.runner_of(job)  # which an export would slow
+            able.sort(key=lambda host: (not host.local, host is runner, host.name))
             host = able[effort.failures % len(able)]
             effort.upload = _Upload(host, self._request(job, host, wanted))  # the grant marks the job
             state.watch(job, host)
@@ -156,12 +158,3 @@ def _priority(wanted: WantedExport) -> Priority:
 
 def _can_go_on(upload: _Upload, wanted: WantedExport) -> bool:
     return upload.host.in_touch and (upload.order is None or upload.order.checkpoint.number >= wanted.number)
-
-
-def _is_needed(job: Job, host: Host) -> bool:
-    """An export would slow the runner."""
-    return _runs(job.record, host)
-
-
-def _runs(record: JobRecord, host: Host) -> bool:
-    return record.runner is not None and record.runner.host == host.name

@@ -31,7 +31,7 @@ class Prefetch:
         self._deliveries: dict[Job, _Delivery] = {}
         self._rest_until: dict[Job, float] = {}
 
-    def tend(self, job: Job, runner: Host | None) -> None:
+    def step(self, job: Job, runner: Host | None) -> None:
         delivery = self._deliveries.get(job)
         if delivery is None:
             if (

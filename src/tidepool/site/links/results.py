@@ -27,7 +27,7 @@ class Results:
         self._state = state
         self._uploads: dict[Job, _Upload] = {}
 
-    def tend(self, job: Job, runner: Host | None) -> None:
+    def step(self, job: Job, runner: Host | None) -> None:
         instance = job.instance_on(runner) if runner and runner.in_touch else None
         if runner and instance and instance.phase is Phase.FINISHING:
             self._pace(job, runner)

@@ -46,6 +46,9 @@ class Leg:
     asked: dict[CampusName, int] = field(default_factory=dict)  # of the other campuses that it crosses
     allowed: dict[CampusName, int] = field(default_factory=dict)  # by those that gave less
 
+    def sent_by(self, now: float) -> float:
+        return self.sent + self.paced[0] * (now - self.paced[1])
+
 
 @dataclass(slots=True, eq=False)
 class Shipment:
@@ -205,8 +208,7 @@ class Transfers:
         )
 
     def _has_got_far(self, leg: Leg) -> bool:
-        sent = leg.sent + leg.paced[0] * (self._state.clock.now - leg.paced[1])
-        return sent > self._state.tuning.discardable_share * leg.flow.size
+        return leg.sent_by(self._state.clock.now) > self._state.tuning.discardable_share * leg.flow.size
 
     def _choose(self, job: Job, shipping: Shipping, sources: list[Host], target: Host) -> list[Host]:
         """A restore asks two holders. The second starts only if the first leaves room on the way in."""
@@ -237,7 +239,7 @@ class Transfers:
 
     def _granted(self, shipment: Shipment, leg: Leg) -> None:
         state, is_start = self._state, leg.started_at == inf
-        leg.sent += leg.paced[0] * (state.clock.now - leg.paced[1])
+        leg.sent = leg.sent_by(state.clock.now)
         leg.paced = (leg.flow.rate, state.clock.now)
         if is_start:
             leg.started_at = state.clock.now

@@ -16,6 +16,7 @@ from tidepool.site.job import Candidate, Job, RunPhase
 from tidepool.site.links.inputs import Inputs
 from tidepool.site.links.transfers import Shipping, Transfers
 from tidepool.site.services.detector import Verdict
+from tidepool.site.services.health import doubled
 from tidepool.site.services.placement import Placement
 from tidepool.site.state import CampusState
 
@@ -125,7 +126,7 @@ class Candidates:
         legs = shipment.legs if shipment else ()
         left = float(job.size)
         for leg in legs:
-            left -= leg.sent + leg.paced[0] * (now - leg.paced[1])
+            left -= leg.sent_by(now)
         at_home = state.tuning.quick_move_seconds + 2 * job.size / holders[0].links[0].outward.budget
         is_far_off = left > at_home * min(state.fleet.uplink.outward.budget, far.lab.uplink.inward.budget)
         has_slot = is_far_off and any(lab.free for lab in state.fleet.home_labs)
@@ -164,4 +165,4 @@ class Candidates:
     def _answer_seconds(self, job: Job) -> float:
         """No restore waits on a silent host. But if host after host is late, we ourselves may be behind."""
         tuning = self._state.tuning
-        return min(tuning.answer_seconds * (1 << min(job.run.unanswered, 20)), tuning.longest_answer_seconds)
+        return doubled(tuning.answer_seconds, job.run.unanswered + 1, tuning.longest_answer_seconds)

@@ -43,10 +43,11 @@ def why_unsaved(job: Job, runner: Host, trouble: str, awaited: Link | None, stat
 def why_no_holders(job: Job, state: CampusState) -> Why:
     if unreachable := state.health.unreachable(job):
         return _firewalled(unreachable)
-    return (
-        Reason.NO_SECOND_LAB,
-        f"{_AT_RISK}: no two hosts in different labs, other than its own host, can hold a copy.",
-    )
+    why = f"{_AT_RISK}: no two hosts in different labs, other than its own host, can hold a copy."
+    others = (host for host in state.fleet.hosts.values() if host is not state.runner_of(job))
+    if any(h.takes_more and h.unbooked.free.disk < job.size and not h.has_base(job.id) for h in others):
+        why += " Some have too little of their lent disk left."
+    return Reason.NO_SECOND_LAB, why
 
 
 def why_no_slot(job: Job, state: CampusState) -> Why:

@@ -49,7 +49,7 @@ class Reconciler:
         clock.deadline = inf
         self._transfers.tidy(job)
         if not job.changing and clock.reached(job.rest_until):  # one change to the record at a time
-            self.exports.tend(job)
+            self.exports.step(job)
             if not job.changing:
                 self._step(job)
         return clock.deadline
@@ -69,7 +69,7 @@ class Reconciler:
     def _step(self, job: Job) -> None:
         record, runner = job.record, self._state.runner_of(job)
         self._candidates.discard_strays(job)
-        self._results.tend(job, runner)
+        self._results.step(job, runner)
         if record.runner and runner:
             self._running.step(job, record.runner, runner)
         elif record.state is JobState.HELD or record.state in FINAL_STATES:
@@ -81,9 +81,9 @@ class Reconciler:
         if record.saved and (is_drafting or not job.save.capture):
             self._copies.repair(job, record.saved.checkpoint, self._next_runner(job, runner))
             if runner and job.run.phase is RunPhase.RUNNING and not job.save.capture:
-                self._spares.tend(job, runner)
+                self._spares.step(job, runner)
                 self.replicas.refresh(job)
-        self.prefetch.tend(job, runner)
+        self.prefetch.step(job, runner)
         self._ask_remote_hosts(job)
 
     def _next_runner(self, job: Job, runner: Host | None) -> Host | None:

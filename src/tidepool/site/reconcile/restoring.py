@@ -117,7 +117,8 @@ class Restoring:
         instance = job.instance_of(trial, host)
         if run.trial_started_at is None:
             run.trial_started_at = state.clock.now
-        if not host.has_told_of(job.id) if host.in_touch else state.detector.is_in_grace():
+        is_unheard = not host.has_told_of(job.id) if host.in_touch else state.detector.is_in_grace()
+        if is_unheard:
             state.clock.again_in(state.tuning.retry_seconds)
         elif not host.in_touch or instance is None or instance.ending:
             if instance and instance.ending:

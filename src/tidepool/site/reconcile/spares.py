@@ -19,7 +19,7 @@ class Spares:
         self._transfers = transfers
         self._sending: dict[Job, Host] = {}
 
-    def tend(self, job: Job, runner: Host) -> None:
+    def step(self, job: Job, runner: Host) -> None:
         """For a running job with no save under way. One is sent just after a save, to arrive by the next."""
         state, saved, holders = self._state, job.record.saved, job.save.holders
         is_fresh = state.clock.now < job.save.saved_at + state.tuning.retry_seconds

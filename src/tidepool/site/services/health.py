@@ -340,9 +340,9 @@ class Health:
         first, longest = self._tuning.backoff_seconds, self._tuning.longest_backoff_seconds
         on_host = known.counts[host] = known.counts.get(host, 0) + 1
         in_lab = known.counts[host.lab] = known.counts.get(host.lab, 0) + 1
-        known.until[host] = self._clock.now + _doubled(first, on_host, longest)
+        known.until[host] = self._clock.now + doubled(first, on_host, longest)
         if in_lab >= REPEATED:
-            known.until[host.lab] = self._clock.now + _doubled(first, in_lab, longest)
+            known.until[host.lab] = self._clock.now + doubled(first, in_lab, longest)
 
     def _recorded(self, job: Job, kind: Kind | None) -> list[Host]:
         """A host for each failure of that kind in the ledger, which outlasts controllers and moves."""
@@ -410,14 +410,14 @@ class Health:
             self._changed[host] = None
 
     def _quarantine_seconds(self, strikes: int) -> float:
-        return _doubled(self._tuning.quarantine_seconds, strikes, self._tuning.longest_quarantine_seconds)
+        return doubled(self._tuning.quarantine_seconds, strikes, self._tuning.longest_quarantine_seconds)
 
     def _release(self, host: Host) -> None:
         if self._quarantined.pop(host, None):
             self._changed[host] = None
 
 
-def _doubled(first: float, times: int, longest: float) -> float:
+def doubled(first: float, times: int, longest: float) -> float:
     return min(first * (1 << min(times - 1, MOST_DOUBLINGS)), longest)
 
 
