@@ -81,6 +81,21 @@ Uplinks were 37% used. It takes over ten hours to get there, so a slice's uplink
 Every answer was right. With six displaced jobs a run, the waits show no gain. The 72 s was probably a restore that kept its place in the uplink's queue while a slot came free at home.
 Such a restore now changes over.
 
+## What a second reader found
+
+The exchange counted: no more jobs left than restores waited. But a count does not say that the slot will serve one of them. Each case below has a test that failed.
+
+| Fault | Remedy |
+|---|---|
+| Two jobs left for two restores, of which only one could run on such a host. Jobs left hosts with too little disk for the restore's copy, again and again. A job left though the restore had just taken a far slot itself. New jobs got all those slots. | Each move is matched with one restore, by placement's own test, and is called off as soon as it has none. |
+| A released or retried job passed for one that had lost its host. The fault simulation could not see it, as it had the exchange off wherever it forbids moves. | Only a job whose host ended its instance is served, and the simulation leaves the exchange on. A new controller cannot always tell, and then moves nobody for that job. |
+| A new controller takes every save for fresh, so a job with 17 minutes unsaved was moved. | The exchange goes by the instance's own clock. |
+| A move whose candidate never got ready kept the job from being saved, without end. | It is called off at the limit on work to redo. |
+| A job that started again to move its directory into memory backed off from its own host for a second, and a new job took the slot. It then waited, or a healthy job was moved for it. | That restart is no failure. On `peak-exchange` (simulated, seeds 9161 to 9165) its median fell from 1.3-2.1 s to 0.4 s. |
+
+The last was found by asking why the simulator showed ten moves for five displaced jobs. The changes to the exchange alone left four of those five runs as they were.
+In the fifth, lost time fell from 5.80 to 5.71%, and the longest wait rose from 47 to 66 s.
+
 ## An uplink over its budget
 
 Two of 108 runs passed a budget. One, at 112%, was the meter's: it entered a burst from the fast warm-up in the hour when that link was next used.
