@@ -23,6 +23,7 @@ so one first copy pays for any number of moves. Staging added nothing to it. It 
 
 At 3404d1b, 16 new jobs started in the first 45 minutes after the closing, and the median wait was 22 minutes. So the queue is very nearly one.
 With saves and lab links as they really are, 39 started, and the median was 23.5 minutes. Both are seed 1, on which the design was chosen.
+On a fresh seed, 41, at 2b5820e and with rare saves, 271 jobs were displaced and waited a median of 22 minutes, while 23 new jobs started in 45.
 Before the last mends to replicas, seeds 2 to 4 displaced about 280 jobs and not 220, and had medians of 29 to 34 minutes.
 The floor of 17 minutes assumes that the pool serves restores strictly in order. Here a campus serves its own first, and short jobs before long.
 
