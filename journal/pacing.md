@@ -79,6 +79,8 @@ With 55% it rose again. So it is 70%, as before.
   best interval, and light jobs were near theirs anyway. It runs as `python -m experiments.policies growing-deltas`.
 - *Drafts only need memory that no job was promised.* On a host whose one slot is promised everything, no job then had any. Hosts now report what can be borrowed.
 - *The controller knows what a host has.* A host drops outlived copies without a word. A neighbour that had missed one draft was sent deltas that it could not use, about 2.5 times a job a day, until it was blamed.
+- *A factor on the interval between saves means what it did.* The fault simulation triples that interval to get more drafts. Plans with drafts already had longer ones, and one seed in thousands
+  left a job unsaved for over ten minutes. The factor now applies, as it used to, to the interval without drafts.
 - *Every core to spare costs something.* Placement took any cost to mean a cramped host, and for ten minutes passed over free holders.
 
 ## The budget for writes

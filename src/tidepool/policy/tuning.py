@@ -29,7 +29,9 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     new_peer_loss: float = 0.0002  # of its time, for the first copy that a neighbour needs
     far_exposure: float = 0.25  # the share of runners' losses that take a draft in another lab too
     near_exposure: float = 0.4  # and one in their own
-    earliest_save: float = 1.0  # of such a job's interval; sooner than that, every capture is a draft
+    # A job with drafts is saved no sooner than this many of the intervals that it would have without them.
+    # It gains nothing, so it is off. The fault simulation sets it to get more drafts. See journal/pacing.md.
+    earliest_save: float = 0.0
 
     # The hazard: how often a host stops being lent
     prior_hazard: float = 0.07 / 3600

@@ -160,6 +160,7 @@ class Pace:
         self.captured_at = -inf
         self.interval = 0.0
         self.draft_interval = 0.0  # 0 unless its saves are rare enough for drafts to pay
+        self.earliest_save = 0.0  # seconds after the last, while it has drafts
         self.drafts_to: Host | None = None  # a holder; or else they go to a neighbour
         self.exposure = 1.0  # the share of its losses after which it would go back to its last save
         self.planned: tuple[Host, int, bool] | None = None  # the runner and capture that all those are for

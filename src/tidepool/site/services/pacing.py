@@ -108,6 +108,7 @@ class Pacer:
         if (cost := self._measured_cost(job)) is not None:
             planner = self._planner(job, runner, cost)
             best = planner.saves_only()
+            pace.earliest_save = tuning.earliest_save * best.interval
             if may_draft and pace.route and self._has_memory(job, runner, pace.delta.size):
                 drafts, host = self._best_drafts(job, runner, planner)
                 if drafts.draft_interval and best.loss - drafts.loss > tuning.least_draft_gain:
@@ -128,7 +129,7 @@ class Pacer:
         return self._save_at(job) + 2 * job.pace.draft_interval
 
     def _save_at(self, job: Job) -> float:
-        return job.save.safe_at + self._state.tuning.earliest_save * job.pace.interval
+        return job.save.safe_at + max(job.pace.interval, job.pace.earliest_save)
 
     def _planner(self, job: Job, runner: Host, cost: float) -> Planner:
         pace, tuning, holders = job.pace, self._state.tuning, job.save.holders
