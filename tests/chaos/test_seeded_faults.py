@@ -35,7 +35,7 @@ def test_a_backward_range_is_refused():
     assert done.returncode == 2 and "rising range" in done.stderr
 
 
-@pytest.mark.parametrize("seed", [*range(1, 4), 922372, 930929, 986112])
+@pytest.mark.parametrize("seed", [*range(1, 4), 922372, 930929, 986112, 9701588])
 def test_nor_is_one_broken_among_drains_and_class_changes(seed):
     result = run_seed(seed, upkeep=True)
     assert not result.promise, result.how
@@ -50,6 +50,11 @@ def test_nor_with_a_broken_lab_full_disks_rot_and_cold_starts(seed):
 @pytest.mark.parametrize("seed", range(12))
 def test_nor_with_captures_and_drafts_in_memory(seed):
     result = run_seed(seed, upkeep=seed % 4 == 1, damage=seed % 4 == 2, streams=True)
+    assert not result.promise, result.how
+
+
+def test_a_transfer_between_campuses_that_both_controllers_have_forgotten_is_stopped():
+    result = run_seed(9720173, streams=True)
     assert not result.promise, result.how
 
 

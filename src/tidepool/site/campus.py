@@ -124,6 +124,9 @@ class CampusCore:
             self._pacer.repeat_order(job)
         self._membership.joined(host, hello, address)
         self._stop_leftovers(host, [Abort(*each) for each in hello.transfers if each[0] in self.state.jobs])
+        for each in hello.transfers:
+            if each[0] not in self.state.jobs:
+                self._remote.expect(host, Abort(*each))
         for holding in hello.holdings:
             self._report(host, holding, greeting=True)
 

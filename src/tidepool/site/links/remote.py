@@ -34,6 +34,11 @@ class RemoteBookings:
     def __init__(self, state: CampusState) -> None:
         self._state = state
         self._bookings: dict[str, _Booking] = {}  # by a transfer's id, or for inputs by the job's
+        self._unclaimed: dict[tuple[Host, Abort], float] = {}  # until when each may go on without a booking
+
+    def expect(self, host: Host, transfer: Abort) -> None:
+        """The host has it under way for another campus's job, whose controller may have forgotten it."""
+        self._unclaimed[host, transfer] = self._state.clock.now + self._state.tuning.lease_seconds
 
     def admit(self, order: Transfer, host: Host, sender: CampusName | None) -> None:
         """Pass the order on to that end, at the rate that there is room for."""
@@ -95,6 +100,10 @@ class RemoteBookings:
         now = self._state.clock.now
         for key in [key for key, booking in self._bookings.items() if booking.lapses_at < now]:
             self._stop(key)
+        for host, transfer in [key for key, until in self._unclaimed.items() if until < now]:
+            del self._unclaimed[host, transfer]
+            if transfer.id not in self._bookings:
+                self._state.order(host, transfer)
 
     def _stop(self, key: str) -> None:
         order = self._bookings[key].order
