@@ -329,7 +329,7 @@ class Desktop:
         run.hold_up(Part.OWN, restart + worked / batch.kind.step * costs.unwanted_safe_point, now)
         forked = batch.kind.save_time - _own_seconds(batch.kind)
         self.hardware.compute(seal)
-        self.hardware.share_cores(forked)
+        self.hardware.fork(run, forked)
         checkpoint = Checkpoint(effect.epoch, effect.number, repr(work))
         run.captured_at, run.captured_work = now, work
         proposal = Proposal(

@@ -20,14 +20,16 @@ class Hardware:
     def compute(self, seconds: float) -> None:
         """The agent comes before its jobs, so those that fill every core lose what it takes."""
         self.computed += seconds
-        self.share_cores(seconds)
-
-    def share_cores(self, seconds: float) -> None:
-        if self.runs and seconds:
+        if self.runs:
             working = self._working()
             lost = seconds * self._costs.cpu_share(self._cores - len(working))
             for run in working:
                 run.hold_up(Part.CPU, lost / len(working), self._clock.now)
+
+    def fork(self, run: Run, seconds: float) -> None:
+        """A child that only computes raises no interrupts, so any spare core will do for it."""
+        if seconds and len(self._working()) >= self._cores:
+            run.hold_up(Part.CPU, seconds, self._clock.now)
 
     def capture(self, paused: Run, seconds: float) -> None:
         """Its threads take the paused job's core first, then the idle ones, and then other jobs'."""
