@@ -75,12 +75,63 @@ A job lost all of that on one core, about 40% of it on two, and about 3% of a bu
 **The rest was the machines.** Their neighbours stole 0.0 to 0.65% of a core, differently from minute to minute. On the quiet ones the same commit that had given 1.4, 1.6 and 3.4 gave
 0.51 for the mapped job, 0.96 for the one that takes 1.3 s to save, and 0.63 on one core. The drill now measures steal in both runs, and prints the figure without it beside the plain one.
 
+## The first full table, at 22fa25f
+
+The two versions ran on different VMs, with runs outside of 45 to 100 s, and steal was not measured.
+
+| Program | Host | 0.3.0 | Now | Target | Age s | GB a day, 0.3.0 | Now |
+|---|---|---|---|--:|--:|--:|--:|
+| 32 MiB, mapped | Two cores | 2.4 (2.0 to 2.5) | 1.3 and 1.5 ¹ | 0.3 | 31 | 42 | 7 |
+| The same, nine runs | One core | 4.1 (3.2 to 9.0) | 3.4 (2.2 to 7.8) | 0.6 | 27 | 43 | 16 |
+| 32 MiB, 1.3 s to save itself | Two cores | 3.4 (3.3 to 4.4) | 1.6 (1.6 to 2.0) | 1.0 | 208 | 74 | 6 |
+| 5 s to save itself | Two cores | 8.8 (8.8 to 17.3) | 2.3 (1.7 to 2.5) | 1.8 | 356 | 74 | 16 |
+| That, in the background | Two cores | | 1.5 (1.4 to 1.6) | 0.4 | 31 | | 10 |
+| Exit 85: 1.3 s to save, 5 s to start | Two cores | 10.6 (10.1 to 11.5) | 2.3 (2.3 to 2.9) | 2.0 | 414 | 75 | 12 |
+| 32 MiB, mapped ³ | Four cores | | 0.57 (0.44 to 0.89) | 0.3 | 29 | | 11 |
+| 1.3 s to save itself ³ | Four cores | | 1.2 (0.86 to 1.8) | 1.0 | 177 | | 15 |
+| 5 s, in the background ³ | Four cores | | 0.36 (0.25 to 0.78) | 0.4 | 33 | | 46 |
+| 2,000 MiB, mapped: light | One slot on four cores | 2.9 (2.6 to 4.4) | 1.8 (1.4 to 2.8) | 0.4 | 65 | 2,800 | 560 |
+| Medium | The same | 3.7 (3.5 to 4.5) | 0.71 (0.52 to 0.76) | 0.4 | 77 | 13,600 | 220 |
+| Heavy | The same | 97, and never saved | 1.5 (0.53 to 2.0) | 0.8 | 106 | 18,100 | 97 |
+| Four light, two medium and two heavy ² | Two to a host of two cores | 30 (20 to 47) | 10.5 (7.7 to 16) | 1.5 | 254 | 4,100 | 410 |
+| GROMACS, with `restart_files` | Two cores | | 1.5 (1.1 to 1.5) | | 47 | | 2 |
+| LAMMPS, likewise | Two cores | | 1.1 (0.87 to 1.4) | | 46 | | 3 |
+| PyTorch Lightning, likewise | Two cores | | 1.7 (1.6 to 1.7) | | 33 | | 3 |
+| `examples/training`, which offers after every short epoch | Two cores | | 4.6 (4.5 to 5.1) | | 23 | | 1 |
+
+¹ The third gave -1.6, as its run outside was disturbed and lost 10%.
+² Measured before agents found a capture's memory ahead of the pause.
+³ Measured for 10 minutes, after 1 of warming up.
+
+## The second, at 20db5c4
+
+[The manual](../docs/lost-time.md) has it. Between the two came [priced plans](interval.md), [a connection for bulk](bulk-connection.md), [borrowed memory](memory-budget.md) and [offers that pass](passing-offers.md).
+Those entries say what each gained alone. The machines were quieter too: 0.3.0's mapped job lost 1.4 where it had lost 2.4. So the ratio to 0.3.0 is the fairer measure.
+
+| Against 0.3.0 | Mapped | On one core | 1.3 s | 5 s | Exit 85 | Light | Medium | Every core lent |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| At 22fa25f | 0.58 | 0.83 | 0.47 | 0.26 | 0.22 | 0.62 | 0.19 | 0.35 |
+| At 20db5c4 | 0.50 | 0.43 | 0.44 | 0.26 | 0.21 | 0.34 | 0.13 | 0.48 |
+
+The numpy loop went from 4.6 to 0.79, and the light job's host from 560 to 310 GB a day. Slow savers gained nothing, as they were near their floors.
+
+**The mix did not gain,** though each of its saves takes less CPU. Its hosts' agents took 15 to 28 s a minute until the first and second saves were over, in the fifth to ninth minute, and about 3 s a minute after that.
+A heavy job there waits over 15 minutes for its next save, so a run of this length sees neither a steady state nor a whole cycle. The jobs lost 8 to 17 points, of which the agent's own CPU explains 3 to 5, and steal 1 to 2.5.
+A trace of a like host showed the VM's network tunnel taking as much CPU as the agent or more. A run of an hour on machines with a real network card is what would settle it.
+
+Three designs were built for that row: a copy on the runner (27 to 30), fingerprints with hashing in the pause (10.5), and borrowed memory with a head start and priced plans (13). Sending while frozen was worked out, and its floor is higher.
+
+An earlier run of the mix, at ce1c415, lent the default 11 GB of disk, and **five of eight jobs never saved.** Overflow was counted twice, and disk that was promised to directories in memory lay unused. Both were mended.
+
+A job's reported cost now includes its wait for a core while its host saves. For the mapped job that is 0.9 s a checkpoint, beside a pause of 0.02 s, and is close to what it lost. Large jobs still lose 1.5 to 4 times what is reported.
+
 ## Wrong guesses
 
 - *The run outside can be on any like machine.* On the servers it lost 0.03 to 0.9%, as they were busy with the drill's own polling. And a VM of one core
   loses 2% to its platform's daemons and to stolen time, with no pool at all. That made the same job on such a host seem to lose 4 to 6%. The run outside is now made on each host, before it is lent.
 - *One spare core is enough.* On two cores the mapped job lost 1.3 and 1.5, and the background save 1.4 to 1.6, with pauses worth 0.03. On four they lost 0.44 to 0.89 and 0.25 to 0.78, in three runs each.
   A job outside the pool loses 1% on two cores and almost nothing on four, so whatever wakes seems to land on the job's core. [It was not the agent](#where-a-spare-cores-loss-goes).
+- *Idle VMs are alike, however many there are.* The platform's own daemons woke 33 times a second in a network of 9 machines, and 133 in one of 39. With caps between sites they took 5% of a core.
 - *Offers that are not due are free.* A numpy loop that offers after each short epoch lost 6%, as each went through the agent's core. Frequent ones are now answered by the runtime alone.
 - *A hot job can wait for its first save before it moves into memory.* On crowded hosts that took 80 to 300 s, during which it flooded the disk. A young job that maps a large file now starts again at once, and lost 16 s.
 - *The pause is the pass over the state.* On these VMs new memory costs 1.5 s a GiB, and an instance's second capture needed 2 GB of it: 3 s, against 0.1 to 0.2 s for the pass. That pause then set an
