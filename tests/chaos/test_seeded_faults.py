@@ -53,6 +53,11 @@ def test_nor_with_captures_and_drafts_in_memory(seed):
     assert not result.promise, result.how
 
 
+def test_a_controller_that_reaches_a_new_leader_last_hears_of_its_copies_elsewhere():
+    result = run_seed(9705457, streams=True)
+    assert not result.promise, result.how
+
+
 def test_a_transfer_between_campuses_that_both_controllers_have_forgotten_is_stopped():
     result = run_seed(9720173, streams=True)
     assert not result.promise, result.how

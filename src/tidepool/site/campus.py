@@ -107,7 +107,10 @@ class CampusCore:
         """Another campus's controller is gone, and will never give back what it booked here."""
         self.state.clock.now = now
         self._remote.dismiss_all_of(campus)
-        self._resync_at = -inf  # its successor must learn of the replicas here
+
+    def roster_changed(self) -> None:
+        """A controller that has just reached the leader does not know what our hosts hold for it."""
+        self._resync_at = -inf
 
     def reserve_for_ledger(self, rates: tuple[int, int]) -> None:
         self._gauge.reserve(rates)

@@ -268,6 +268,8 @@ class ControllerCore:
         replaced -= {(p.campus, p.generation) for p in roster.postings}
         for (other, _), campus in product(sorted(replaced), self._campuses.values()):
             campus.controller_replaced(other, now)
+        for campus in self._campuses.values():
+            campus.roster_changed()
         self._roster, self._orphaned_at = roster, None
         ours = {posting.campus for posting in roster.postings if posting.yours}
         for name in [name for name in self._campuses if name not in ours]:
