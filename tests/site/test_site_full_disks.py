@@ -2,6 +2,7 @@
 
 from dataclasses import replace as replace_desktop
 
+import pytest
 from msgspec.structs import replace
 
 from drills.chaos.layout import MIB, Desktop, grid
@@ -36,3 +37,20 @@ def test_a_job_that_no_disk_has_room_for_says_so():
     pool = Pool((*grid("north", 1, 1), *small))
     job = pool.submit()
     pool.until(lambda: "too little of their lent disk" in pool.status(job).reason)
+
+
+@pytest.mark.parametrize(("copies_a_disk", "labs", "winners"), [(1, 6, 3), (2, 3, 3), (1, 5, 2)])
+def test_some_jobs_get_their_first_save_when_there_is_no_room_for_all(copies_a_disk, labs, winners):
+    program = replace(LONG, size=16 * MIB)
+    runners = (replace_desktop(each, dialable=False) for each in grid("north", 1, 6))
+    disk = copies_a_disk * program.size + 4 * MIB
+    stores = (replace_desktop(each, slots=0, spare_disk=disk) for each in grid("north", labs + 1, 1)[1:])
+    pool = Pool((*runners, *stores))
+    array = pool.submit(program, array=6, checkpoint_every=600.0)
+    jobs = [f"{array}.{task}" for task in range(6)]
+    pool.until(lambda: sum(pool.status(job).saved_checkpoint > 0 for job in jobs) >= winners, 300)
+    pool.run(30)
+    losers = {job for job in jobs if not pool.status(job).saved_checkpoint}
+    assert all("too little of their lent disk" in pool.status(job).reason for job in losers)
+    kept = {job for each in pool.machines.values() if not each.desktop.slots for job, _ in each.disk.synced}
+    assert kept == set(jobs) - losers

@@ -8,7 +8,7 @@ from tidepool.site.job import Job
 from tidepool.site.links.transfers import Transfers
 from tidepool.site.reconcile.moves import leave_at
 from tidepool.site.services.pacing import Pacer
-from tidepool.site.services.placement import Place, Placement, wants_spare
+from tidepool.site.services.placement import Place, Placement, is_short_of_disk, wants_spare
 from tidepool.site.state import CampusState
 
 HOLDERS = 2
@@ -33,6 +33,8 @@ class Holders:
             kept.append(chosen)
         if len(kept) < HOLDERS:
             state.clock.again_in(state.tuning.retry_seconds)
+            if kept and self._would_waste_disk(job, kept[0]):
+                kept = []
         elif save.capture is None and not self._transfers.of(job):
             self._improve(job, runner, kept)
         elif state.detector.is_regathering():
@@ -50,6 +52,11 @@ class Holders:
 
     def forget(self, job: Job) -> None:
         self._set(job, [], None)
+
+    def _would_waste_disk(self, job: Job, only: Host) -> bool:
+        """One copy is no save, and jobs that each had one could wait for ever for each other's room."""
+        is_first = job.record.saved is None and not only.has_base(job.id)
+        return is_first and only not in self._transfers.of(job) and is_short_of_disk(job, self._state)
 
     def _next_holder(self, job: Job, runner: Host | None, kept: list[Host]) -> Host | None:
         is_large = runner is not None and wants_spare(job, runner, self._state.tuning)

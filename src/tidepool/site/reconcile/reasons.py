@@ -11,6 +11,7 @@ from tidepool.model.units import counted
 from tidepool.policy.links import Link
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
+from tidepool.site.services.placement import is_short_of_disk
 from tidepool.site.state import CampusState
 
 Why: TypeAlias = tuple[str, str]
@@ -44,8 +45,7 @@ def why_no_holders(job: Job, state: CampusState) -> Why:
     if unreachable := state.health.unreachable(job):
         return _firewalled(unreachable)
     why = f"{_AT_RISK}: no two hosts in different labs, other than its own host, can hold a copy."
-    others = (host for host in state.fleet.hosts.values() if host is not state.runner_of(job))
-    if any(h.takes_more and h.unbooked.free.disk < job.size and not h.has_base(job.id) for h in others):
+    if is_short_of_disk(job, state):
         why += " Some have too little of their lent disk left."
     return Reason.NO_SECOND_LAB, why
 

@@ -343,7 +343,7 @@ class Placement:
             host.takes_more
             and host.address is not None
             and host is not runner
-            and (host.has_base(job.id) or min(host.unbooked.free.disk, host.writes_left) >= job.size)
+            and (host.has_base(job.id) or min(disk_for(job, host, self._state), host.writes_left) >= job.size)
             and not self._state.health.avoids(job, host)
         )
 
@@ -353,7 +353,7 @@ class Placement:
             host in host.lab.free
             and len(host.holder_of) < self._state.tuning.jobs_a_free_slot * host.unbooked.slots
             and host.has_slot_for(job.spec, job.record.needs)
-            and host.unbooked.free.disk >= job.record.needs.disk + job.size
+            and disk_for(job, host, self._state) >= job.record.needs.disk + job.size
             and _rivals(host, runner) < host.unbooked.slots
         )
 
@@ -379,6 +379,19 @@ class Placement:
 
     def _noisy(self, value: float) -> float:
         return value * (1 + self._state.tuning.noise * self._state.random.random())
+
+
+def disk_for(job: Job, host: Host, state: CampusState) -> int:
+    """Its free disk, less the first copies of the other jobs that have chosen it."""
+    awaited = (each for each in host.holder_of if each != job.id and not host.has_base(each))
+    return host.unbooked.free.disk - sum(state.jobs[each].size for each in awaited)
+
+
+def is_short_of_disk(job: Job, state: CampusState) -> bool:
+    """Whether some host has no room for its copy."""
+    runner = state.runner_of(job)
+    others = (host for host in state.fleet.hosts.values() if host.takes_more and host is not runner)
+    return any(not host.has_base(job.id) and disk_for(job, host, state) < job.size for host in others)
 
 
 def can_fetch(job: Job, host: Host, holders: Sequence[Host], freed_disk: int = 0) -> bool:
