@@ -2,6 +2,7 @@
 
 import dataclasses
 
+import pytest
 from msgspec.structs import replace
 
 from drills.chaos import worker
@@ -101,3 +102,17 @@ def test_a_drained_host_is_not_named_again_when_another_holder_takes_the_job_ove
     pool.run_until(lambda: named.extend(pool.holders(job)), 5, step=0.002)
     assert pool.runner(job) is not lost
     assert drained not in named
+
+
+@pytest.mark.parametrize(("prepare_seconds", "arrives"), [(1e6, False), (400.0, True)])
+def test_a_move_that_takes_long_gives_way_to_saves(prepare_seconds, arrives, monkeypatch):
+    pool = Pool(grid("north", 4, 1))
+    job = pool.saved_job(checkpoint_every=30.0)
+    runner = pool.runner(job)
+    monkeypatch.setattr(worker, "PREPARE_SECONDS", (prepare_seconds,))
+    drain(pool, runner.node)
+    pool.run(20)
+    pool.until_saved(job, 260)
+    pool.run(600)
+    assert (pool.runner(job) is not runner) == arrives
+    pool.until_saved(job, 1000)

@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from drills.chaos import worker
 from drills.chaos.disk import Disk
 from drills.chaos.layout import MIB, grid
 from drills.chaos.machine import Machine
@@ -52,3 +53,16 @@ def test_a_job_that_was_given_up_resumes_when_a_copy_turns_up():
     clone.scrap()
     kept.start()
     pool.finish(job)
+
+
+def test_a_job_whose_move_from_a_closing_lab_stalls_is_still_saved(monkeypatch):
+    plans = (CampusPlan("north", labs=(LabPlan("north-a", closes_at=3000),)),)
+    pool = Pool(grid("north", 3, 1), plans, evacuate_seconds=2000.0)
+    array = pool.submit(array=3, checkpoint_every=30.0)
+    pool.run(100)
+    jobs = sorted((f"{array}.{task}" for task in range(3)), key=lambda job: pool.status(job).lab)
+    monkeypatch.setattr(worker, "PREPARE_SECONDS", (1e6,))
+    pool.call(lambda core: core.control.cancel("ada", jobs[1]))
+    pool.run(2999 - pool.clock.now)
+    assert pool.status(jobs[0]).lab == "north-a"
+    assert pool.status(jobs[0]).at_risk_seconds < 60

@@ -112,6 +112,8 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     # Moving
     evacuate_seconds: float = 1800.0  # jobs and copies leave a lab over this long before it closes
     drain_patience_seconds: float = 120.0  # how long a drained job's copy may take to another campus
+    move_seconds: float = 240.0  # beyond its copy's time, for which a move may at first put off saves
+    longest_move_seconds: float = 960.0  # that doubles each time that it runs out
     stay_seconds: float = 60.0  # at least, after a move that found no better place
 
     # Health

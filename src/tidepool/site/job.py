@@ -68,13 +68,14 @@ class Run:
         self.move_after: float | None = None  # a move sets out from a capture no older than this
         self.leaves_for: CampusName | None = None  # so that a restore gets its slot
         self.ended_by_host = False  # the closed epoch was, as against by a hold or the job's own failure
-        self.stay_until = 0.0  # after a move that found no better place
+        self.stay_until = 0.0  # after a move that found no better place, or took too long
+        self.late_moves = 0  # that were called off, since it came to this runner
         self._started_before: float | None = None  # `started_at`, before the latest burst of reports
         self._burst_at = -inf
 
     def runner_changed(self, started_at: float | None) -> None:
         self.started_at = self._started_before = started_at
-        self.move_after, self.leaves_for, self.trial_failed = None, None, False
+        self.move_after, self.leaves_for, self.trial_failed, self.late_moves = None, None, False, 0
 
     def follow_clock(self, ran_seconds: float, now: float) -> None:
         """A pause of the host stops the instance's clock, and not ours."""

@@ -7,6 +7,7 @@ from typing import NamedTuple
 from tidepool.model.reasons import GAVE_ITS_SLOT
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
+from tidepool.site.services.health import doubled
 from tidepool.site.state import CampusState
 
 
@@ -47,6 +48,16 @@ def wanted_move(job: Job, runner: Host, state: CampusState) -> Move | None:
         at = _last_save_at(job, runner, state)  # it has nowhere to go, and so loses only the work after this
         return Move(why, closes_too, at) if job.save.safe_at < at and clock.reached(at) else None
     return None
+
+
+def give_up_at(job: Job, runner: Host, move: Move, state: CampusState) -> float:
+    """A job is not saved while it moves. Each try gets longer, so that a slow move still arrives."""
+    tuning, ends = state.tuning, [runner, *([job.run.candidate.host] if job.run.candidate else [])]
+    copy_seconds = 2 * job.size / min(host.links[0].inward.budget for host in ends)
+    allowed = doubled(tuning.move_seconds, job.run.late_moves + 1, tuning.longest_move_seconds)
+    began, last_save_at = max(job.save.saved_at, move.saved_after), _last_save_at(job, runner, state)
+    is_doubtful = job.run.late_moves > 0 and began < last_save_at  # so it must not cost the last save
+    return min(began + copy_seconds + allowed, last_save_at if is_doubtful else inf)
 
 
 def _last_save_at(job: Job, runner: Host, state: CampusState) -> float:

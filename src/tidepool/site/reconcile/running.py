@@ -7,7 +7,7 @@ from tidepool.site.fleet import Host
 from tidepool.site.job import Job, RunPhase
 from tidepool.site.reconcile import reasons
 from tidepool.site.reconcile.candidates import Candidates
-from tidepool.site.reconcile.moves import wanted_move
+from tidepool.site.reconcile.moves import give_up_at, wanted_move
 from tidepool.site.reconcile.replicas import Replicas
 from tidepool.site.reconcile.restoring import Restoring
 from tidepool.site.reconcile.saving import Saving
@@ -97,7 +97,9 @@ class Running:
         move = wanted_move(job, runner, state) if saved else None
         run.move_after = move.saved_after if move else None
         if move and saved and job.save.safe_at >= move.saved_after:
-            if self._restoring.move(job, saved.checkpoint, runner, move):
+            if state.clock.reached(give_up_at(job, runner, move, state)):
+                run.late_moves += 1
+            elif self._restoring.move(job, saved.checkpoint, runner, move):
                 return
             run.move_after = run.leaves_for = None
             run.stay_until = state.clock.now + max(job.pace.interval, state.tuning.stay_seconds)
