@@ -73,3 +73,8 @@ def test_a_controller_that_loops_within_one_instant_fails_its_seed(monkeypatch):
     result = run_seed(1)
     assert (result.seed, result.promise) == (1, "hang")
     assert "loop_for_ever" in result.how
+
+
+def test_a_job_whose_save_was_given_back_to_a_ledger_that_never_saw_it_run_waits_as_a_restore():
+    result = run_seed(9743679, streams=True)
+    assert not result.promise, result.how

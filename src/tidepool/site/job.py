@@ -191,7 +191,8 @@ class Job:
 
     @property
     def is_restore(self) -> bool:
-        return self.record.epoch > 0
+        """A recovered ledger may have a job's save, and no word of its ever having run."""
+        return self.record.epoch > 0 or self.record.saved is not None
 
     @property
     def has_lost_its_host(self) -> bool:
