@@ -60,6 +60,8 @@ None broke P1 to P4. Seeds are those of the code at the time.
 | 14 | 2583 | A job that had ended in time failed, because its paused agent heard the time limit before the exit. | A late alarm waits a moment. |
 | 15 | 99 | After a recovery a host was asked for ever for a copy that it had rightly deleted. | It answers with its holding. |
 | 16 | 25 | A job that waited for shared inputs was given its own host as their source, which crashed the controller. | What a host lacks is worked out again after the wait. |
+| 17 | 9705457 `--streams` | A job was held as having lost every copy, while another campus had one that the record did not name. That campus reached a new leader first, and the broker dropped its report, since no controller served the job's campus yet. | Every roster, and one precedes each assignment, makes all campuses report such copies again. |
+| 18 | scripted | The same hold, after a job had changed campus while its replica was on a third. Only the campus that it left knew of the replica. | That campus asks the replica's host to report again, and the answer goes to the job's new campus. |
 
 Five failures were the simulation's own. A candidate made during a shutdown was not marked as struck by it. A user's repeated
 request lowered a quota after the faults. Copies that had been set aside counted as copies. The imitated store had no limit, which

@@ -3,7 +3,7 @@
 import logging
 from operator import attrgetter
 
-from tidepool.model.host_messages import Holding, News, Phase
+from tidepool.model.host_messages import Ask, Holding, News, Phase
 from tidepool.model.job import FINAL_STATES, Cause, JobRecord, JobState, Stamp
 from tidepool.model.site_messages import JobNews
 from tidepool.site.fleet import Host, is_empty
@@ -143,6 +143,9 @@ class Records:
         for host in list(state.present.get(job.id, ())):
             holding = host.holdings[job.id]
             empty = is_empty(holding)
+            is_on_third_campus = not host.local and job.record.campus not in (None, host.lab.campus)
+            if is_on_third_campus and not (empty or job.record.is_settled):
+                state.order(host, Ask(job.id))  # the job's next campus gets the answer, and has no other word
             if not host.local or empty or (job.record.is_settled and host.in_touch):
                 self._membership.forget_holding(host, job.id)
             elif job.record.campus != state.fleet.campus and host.in_touch:
