@@ -102,3 +102,15 @@ Over 25 hours of the small pool, hosts wrote 109 GB a day and the worst 298. Ano
 
 Three jobs a host need three times the first copies: 152 GB a day, and young jobs' write-back adds 62. That leaves 116 GB for saves, so a heavy job is saved every 100 minutes. Drafts cannot fill the gap,
 as a host with four such jobs has no memory for their changed pages, and class changes leave half of the hosts so. We kept the budget, since it protects owners' disks. Such a pool needs more memory, or a server.
+
+## Four failed seeds of the fault simulation
+Each was mended in the product, and its seed is now a test. A fix also changes what its seed goes on to do, so each cause was read from the failing trace.
+
+| Seed | What happened | Fix |
+|---|---|---|
+| 9701588, `--upkeep` | A job that made drafts went unsaved for ten minutes. | The factor on its interval applies as it used to. |
+| 9720173, `--streams` | A transfer between campuses went on at a trickle after both controllers had forgotten it. | A controller stops one that a host lists and nobody books within a lease. |
+| 9705457, `--streams` | A campus reported another's copies to a new leader 16 ms before that other had reconnected. The job was held as if its last copy were gone. | They are reported again whenever the roster changes. |
+| 9743679, `--streams` | A recovered ledger took a save back for a job in epoch 0. Its controller took it for a new job, and tried for ever to hand it back. | A job with a saved checkpoint is a restore. |
+
+After the last of these, 2,800 fresh seeds passed, 700 of each kind.
