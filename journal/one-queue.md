@@ -27,6 +27,17 @@ On a fresh seed, 41, at 2b5820e and with rare saves, 271 jobs were displaced and
 Before the last mends to replicas, seeds 2 to 4 displaced about 280 jobs and not 220, and had medians of 29 to 34 minutes.
 The floor of 17 minutes assumes that the pool serves restores strictly in order. Here a campus serves its own first, and short jobs before long.
 
+**What deleting staging cost.** Where the uplink is idle and no running job has a replica, a displaced job now waits longer. In the scripted pool of
+`test_displaced_jobs_get_another_campus_s_slots_before_new_jobs`, two jobs of 48 MiB lose their lab, and later two slots come free on another campus. One run each:
+
+| Running again, after the slots come free | 0.3.0 | With staging | Without | `experiments.policies staging`, since |
+|---|---|---|---|---|
+| They had waited 120 s | 28 s; a new job took the other slot | 4 s; 13 s | **33 s; 66 s** | 1 s; 4 s |
+| They had waited 30 s | New jobs took both | 2 s; 38 s | **47 s; a new job took the other** | 49 s; a new job took the other |
+
+That test's limit went from 15 s to 70 s with the deletion. The test was right, so its 15 s stays in it as a known failure.
+Staging is still left out because the whole pool waited longer with it. But the last two designs of the first table differ in two things, on one seed.
+
 **Not built.**
 
 - *Slots held back for a closing or for churn.* A job that is next in line while a slot stands free is losing time too. So a held slot costs what a waiting restore does, and the sum cannot fall.

@@ -97,7 +97,8 @@ def scenario_of(variant: str, hours: int) -> Scenario:
 @click.option(
     "--hours", type=click.IntRange(1), help="Of each seed. By default a week, or a day of Full and Whole."
 )
-@click.option("--warm-up", type=click.IntRange(0), help="Hours before each slice. By default 1 to 9.")
+# With none, a slice's first 55 minutes of fast uplinks would be counted.
+@click.option("--warm-up", type=click.IntRange(1), help="Hours before each slice. By default 1 to 9.")
 @click.option(
     "--at-outages", is_flag=True, help="Of Three labs and Blackout, run only the hours of power-offs."
 )

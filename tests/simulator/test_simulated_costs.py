@@ -13,6 +13,7 @@ from drills.simulator.baselines.plans import PLANS
 from drills.simulator.clock import Clock
 from drills.simulator.costs import Costs
 from drills.simulator.figures import play
+from drills.simulator.servers import EARLY_SECONDS
 from drills.simulator.slices import Slice, new_pool, play_slice
 from drills.simulator.streams import Load as Bytes
 from drills.simulator.streams import Stream
@@ -146,7 +147,7 @@ def test_a_slice_begins_with_the_faults_that_are_in_force(policy):
 def test_the_machines_of_a_sweep_cover_each_hour_once(tmp_path, monkeypatch):
     monkeypatch.setattr(sweep, "scenario_of", lambda variant, hours: replace(CALM, duration=5 * 3600.0))
     monkeypatch.setattr(sweep.os, "environ", dict(sweep.os.environ))
-    options = "--variant small --policy tidepool --policy server --hours 2 --warm-up 0 --cores 1 --machines 3"
+    options = "--variant small --policy tidepool --policy server --hours 2 --warm-up 1 --cores 1 --machines 3"
     for machine in "012":
         result = CliRunner().invoke(
             sweep.main, [str(tmp_path / machine), *options.split(), "--machine", machine]
@@ -155,6 +156,12 @@ def test_the_machines_of_a_sweep_cover_each_hour_once(tmp_path, monkeypatch):
     assert len(list(tmp_path.glob("*/*.books"))) == 3
     rows = [[cell.strip() for cell in line.split("|")] for line in tables.of([tmp_path]).splitlines()[2:4]]
     assert {(row[2], row[3]) for row in rows} == {("tidepool", "2"), ("server", "2")}
+
+
+def test_a_sweep_counts_none_of_the_time_in_which_uplinks_are_fast(tmp_path):
+    result = CliRunner().invoke(sweep.main, [str(tmp_path), "--warm-up", "0", "--minutes", "0"])
+    assert result.exit_code == 2 and "--warm-up" in result.output
+    assert 3600 * min(each.warm_up_hours for each in sweep.VARIANTS.values()) > EARLY_SECONDS
 
 
 def four_slots(running, memory):
