@@ -47,9 +47,12 @@ That is tested against a copy of what procfs would show, and has not been run un
 
 ## What is left
 - A wait with a timeout that had to be held begins anew, so it ends late. For `epoll_wait` that is at most 1 s, unless it woke during a capture.
-- Registers are mended only for x86_64 programs. On arm64, or in a 32-bit program, a thread that is caught just as it enters a call, or whose wait woke during
-  a capture, may see EINTR or a short count. So may one caught in `splice`, `vmsplice`, `sendmmsg`, or `recvmsg` with room for control messages.
-  Over 60 freezes, a 32-bit thread that printed 256 KiB at a time had 43 short counts from `write`, and lost nothing through `fwrite`. The 64-bit build had none.
+- A thread that is caught in `splice`, `vmsplice`, `sendmmsg`, or `recvmsg` with room for control messages, may see a short count.
+- Registers were mended only for 64-bit programs on x86_64. Over 60 freezes, a 32-bit thread that printed 256 KiB at a time had 43 short counts from `write`. Its calls' numbers were also read as 64-bit ones.
+  Ending the job at each cut lost 8 of 60 runs of a program that is frozen every 3 ms, so 32-bit calls are now mended too.
+- On arm64 nothing is mended. There a thread is not held in a transfer or a wait that would fail, nor within 20 ms of one. If it will not rest for 1 s, the safe point is declined.
+  Its registers are read as it stops, and if a call was cut short all the same, the job is ended before the thread goes on. Tried on that 32-bit program, with 1 ms between writes,
+  10 runs of 3 offers saw no short count, saved 23 times and lost 2 instances. ARM's registers are tested only against made-up values.
 - A signal that reaches a process during the capture may go to a thread that was left asleep, where it would otherwise have gone to the first.
 - A thread that has a debugger of the job's own cannot be held. It must come to rest, as it soon does with its debugger held.
 - SIGSTOP from outside, as `tidepool local pause` sends, cuts calls short as it would anywhere.

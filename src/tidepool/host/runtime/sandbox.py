@@ -1,6 +1,7 @@
 """One instance of a job under bubblewrap: its safe points, its restarts in place and its limits."""
 
 import asyncio
+from collections.abc import Callable, Container
 
 from msgspec.structs import replace
 
@@ -21,6 +22,11 @@ from tidepool.model.job import Cause, Outcome
 LOWEST_NICE = 19
 ASKING_SECONDS = 0.25  # between looks for a handler of the checkpoint signal
 DRAINS = 5  # each may wake a thread that was writing output
+_RESTLESS = (
+    "One of its threads keeps writing or waking, and cannot safely be stopped on arm64. "
+    "Let it rest at safe points."
+)
+_CUT = Outcome(Cause.LOST, detail="a checkpoint cut short a system call, which the host could not finish")
 
 
 class ProcessSandbox:
@@ -85,9 +91,11 @@ class ProcessSandbox:
         if self._init() != init:
             return None
         async with self._signalling:
-            freezer = self._freezer = self._freezer or Freezer(init, gate.held_threads)
+            freezer = self._freezer = self._freezer or self._new_freezer(init, gate.held_threads)
             for _ in range(DRAINS):
                 if not await asyncio.to_thread(freezer.freeze):
+                    if freezer.is_refused:
+                        raise Declined(_RESTLESS, await asyncio.to_thread(channels.drain))
                     return None
                 positions = await asyncio.to_thread(channels.drain)
                 if await asyncio.to_thread(freezer.is_still):
@@ -153,6 +161,10 @@ class ProcessSandbox:
             if self._run:
                 self._run.kill()
             self._thaw()
+
+    def _new_freezer(self, init: int, held: Callable[[], Container[int]]) -> Freezer:
+        loop = asyncio.get_running_loop()
+        return Freezer(init, held, on_cut=lambda: loop.call_soon_threadsafe(self._end, _CUT))
 
     def _thaw(self) -> None:
         """A held thread cannot even be reaped until this."""
@@ -270,7 +282,7 @@ class ProcessSandbox:
         if not (gate and init and main) or self._safe_point or not signaller.is_awaited(main):
             return
         async with self._signalling:
-            freezer = Freezer(init)
+            freezer = self._new_freezer(init, frozenset)
             try:
                 is_frozen = not self._safe_point and await asyncio.to_thread(freezer.freeze)
                 if (

@@ -3,6 +3,8 @@
 SIGSTOP and the cgroup freezers wake every thread, which cuts a blocked write short and makes some waits fail
 with EINTR. So a thread that sleeps in such a call is left asleep, and its count of context switches proves
 afterwards that it never ran. The rest are held one by one with ptrace, for the capture alone.
+
+A call that a hold cuts short is mended. Where it cannot be, the job is ended before the program can know.
 """
 
 import os
@@ -16,6 +18,8 @@ from tidepool.host.runtime.freezer import calls
 from tidepool.host.runtime.freezer.hold import Hold
 from tidepool.process_tree import Stillness
 
+WATCH_SECONDS = 0.02  # a thread whose calls cannot be mended is held once it has made no transfer for so long
+PATIENCE_SECONDS = 1.0  # for that, and the freeze is then given up
 _HELD = -1  # in place of a count, since a held thread cannot run
 _TERMINATIONS = sum(
     1 << (each - 1) for each in (signal.SIGHUP, signal.SIGINT, signal.SIGQUIT, signal.SIGTERM)
@@ -25,10 +29,16 @@ _TERMINATIONS = sum(
 class Freezer:
     """One freeze of the descendants of a sandbox's process 1. `thaw` ends it, and never blocks."""
 
-    def __init__(self, init: int, held: Callable[[], Container[int]] = frozenset) -> None:
-        """`held` gives the threads that are held already, by other means."""
-        self._init, self._held = init, held
-        self._hold = Hold()
+    def __init__(
+        self, init: int, held: Callable[[], Container[int]] = frozenset, on_cut: Callable[[], object] = int
+    ) -> None:
+        """`held` gives the threads that are held already. `on_cut` is called before the job is ended."""
+        self._init, self._held, self._on_cut = init, held, on_cut
+        self.is_refused = False  # a thread that could not safely be held would not rest
+        self._hold = Hold(self._end_job)
+        self._is_ended = False
+        self._stirred_at = 0.0  # when a thread was last found to have run between two unmendable calls
+        self._fragile: dict[int, tuple[float, int]] = {}  # when first seen or last in such a call; its count
         self._stillness: Stillness | None = None
         self._sleepers: Stillness = {}  # as each was first found
 
@@ -50,17 +60,26 @@ class Freezer:
         self._stillness = None
         self._hold.release()
 
+    def _end_job(self) -> None:
+        self._is_ended = True
+        self._on_cut()
+        process_tree.send_signal(self._init, signal.SIGKILL)  # it cannot be reaped while we hold a thread
+
     def _settle(self, deadline: float) -> Stillness | None:
         pause, previous = 0.0001, None
+        patience, self.is_refused = time.monotonic() + PATIENCE_SECONDS, False
         while time.monotonic() < deadline and not self._hold.is_released:
             current = self._look(may_hold=True)
-            if current == {}:
+            if current == {} or self._is_ended:
                 return None
             if current is None or not self._is_witness_calm():
                 time.sleep(pause)
                 pause = min(pause * 1.5, 0.02)
             elif current == previous:  # one pass can miss an orphan on its way to a new parent
                 return current
+            if self._stirred_at > patience:
+                self.is_refused = True
+                return None
             previous = current
         return None
 
@@ -73,7 +92,7 @@ class Freezer:
             for thread in process_tree.threads(pid)
         }
         still = {thread: count for thread, count in found.items() if count is not None}
-        return still if len(still) == len(found) else None
+        return still if len(still) == len(found) and not self._is_ended else None
 
     def _count(self, pid: int, thread: int, may_hold: bool) -> int | None:
         """Its context switches, or None if it can run."""
@@ -91,12 +110,26 @@ class Freezer:
         if state in "Tt":  # by the job's own doing, unless an earlier hold is about to let go
             return None if os.path.exists(f"/proc/self/task/{status['TracerPid']}") else count
         is_restless = self._sleepers.setdefault(thread, count) != count
+        if may_hold and not calls.CAN_MEND and self._is_fragile(thread, call, state, count):
+            return count if state == "S" else None
         # A writer of output wakes whenever its pipe is drained, and may be asleep again at every look.
         if state == "S" and call.is_transfer and not (is_restless and call.is_mendable_write):
             return count
         if may_hold and (state != "S" or call.resumes_unseen or is_restless) and self._hold.ask(thread):
             return None
         return count if state == "S" or call.name == "vfork" else None
+
+    def _is_fragile(self, thread: int, call: calls.Call, state: str, count: int) -> bool:
+        """Whether a hold is likely to cut its call short beyond mending."""
+        now = time.monotonic()
+        if state != "S" or not call.arguments:
+            return now < self._fragile.setdefault(thread, (now, count))[0] + WATCH_SECONDS
+        if not (call.is_transfer or call.name in calls.WAITS) or call.resumes_unseen:
+            return False
+        if self._fragile.get(thread, (now, count))[1] != count:
+            self._stirred_at = now
+        self._fragile[thread] = now, count
+        return True
 
     def _await_witness(self) -> None:
         """A harmless signal wakes it too, and on a busy machine it is slow to show which it was."""

@@ -2,6 +2,7 @@
 
 import ctypes
 import os
+import struct
 from typing import NamedTuple
 
 BRIEF_MILLISECONDS = 1000
@@ -33,8 +34,51 @@ _NUMBERS = {  # on x86_64, and on arm64
     "restarted": ((61, 247, 34, 130, 219), (260, 95, 133, 128)),
     "vfork": ((56, 58, 435), (220, 435)),  # and the clones, which can do the same
 }
-IS_X86_64 = os.uname().machine == "x86_64"
-NAMES = {number: name for name, numbers in _NUMBERS.items() for number in numbers[0 if IS_X86_64 else 1]}
+_NARROW_NUMBERS = {  # in a 32-bit program on each
+    "read": ((3,), (3,)),
+    "readv": ((145,), (145,)),
+    "write": ((4,), (4,)),
+    "writev": ((146,), (146,)),
+    "pwritev2": ((379,), (393,)),
+    "sendto": ((369,), (289, 290)),
+    "sendmsg": ((370,), (296,)),
+    "sendmmsg": ((345,), (374,)),
+    "recvfrom": ((371,), (291, 292)),
+    "recvmsg": ((372,), (297,)),
+    "sendfile": ((187, 239), (187, 239)),
+    "splice": ((313,), (340,)),
+    "vmsplice": ((316,), (343,)),
+    "tee": ((315,), (342,)),
+    "getrandom": ((355,), (384,)),
+    "sigtimedwait": ((177, 421), (177, 421)),
+    "futex": ((240, 422), (240, 422)),
+    "epoll_pwait2": ((441,), (441,)),
+    "epoll_wait": ((256, 319), (252, 346)),
+    "poll": ((168, 309, 82, 142, 308, 413, 414), (168, 336, 142, 335, 413, 414)),
+    "sleep": ((162, 267, 407), (162, 265, 407)),
+    "other wait": ((117, 420, 247, 364), (298, 312, 420, 245, 285, 366)),
+    "restarted": ((7, 114, 284, 29, 179, 0), (114, 280, 29, 179, 0)),
+    "vfork": ((120, 190, 435), (120, 190, 435)),
+}
+_SOCKETCALL = 102  # through which a program for i386 may make these, each with its count of arguments
+_SOCKET_CALLS = {
+    5: ("other wait", 3),
+    18: ("other wait", 4),
+    9: ("sendto", 4),
+    11: ("sendto", 6),
+    10: ("recvfrom", 4),
+    12: ("recvfrom", 6),
+    16: ("sendmsg", 3),
+    17: ("recvmsg", 3),
+    20: ("sendmmsg", 4),
+}
+IS_X86_64 = CAN_MEND = os.uname().machine == "x86_64"
+NAMES, NARROW_NAMES = (
+    {number: name for name, numbers in table.items() for number in numbers[0 if IS_X86_64 else 1]}
+    for table in (_NUMBERS, _NARROW_NUMBERS)
+)
+WAITS = ("sigtimedwait", "epoll_wait", "epoll_pwait2", "other wait", "read", "recvfrom", "recvmsg")
+ENDLESS_DEVICES = ("/dev/zero", "/dev/random", "/dev/urandom")
 READS = ("read", "readv", "recvfrom", "recvmsg", "splice", "tee")  # of the descriptor that comes first
 POLLS = ("poll", "epoll_wait", "epoll_pwait2")
 UNMENDABLE_SENDS = ("splice", "vmsplice", "sendmmsg")
@@ -55,7 +99,7 @@ class Call(NamedTuple):
 
     @property
     def is_mendable_write(self) -> bool:
-        return IS_X86_64 and self.name in ("write", "writev")
+        return CAN_MEND and self.name in ("write", "writev")
 
     @property
     def flags(self) -> int:
@@ -66,7 +110,7 @@ class Call(NamedTuple):
     def resumes_unseen(self) -> bool:
         """A wait that begins anew ends late, but a brief one would otherwise end during the capture."""
         if self.name == "epoll_wait":
-            return IS_X86_64 and ctypes.c_int(self.arguments[3]).value <= BRIEF_MILLISECONDS
+            return CAN_MEND and ctypes.c_int(self.arguments[3]).value <= BRIEF_MILLISECONDS
         return self.name in ("read", "futex", "poll", "sleep", "restarted")
 
 
@@ -75,9 +119,34 @@ def current(pid: int, thread: int) -> Call:
     try:
         with open(f"/proc/{pid}/task/{thread}/syscall", "rb", buffering=0) as file:
             number, *arguments = file.read(256).split()
-        return Call(NAMES.get(int(number), ""), tuple(int(word, 16) for word in arguments[:6]))
-    except (OSError, ValueError):
+        values = tuple(int(word, 16) for word in arguments)  # the last two are its stack and its place
+        if values and max(values[-2:]) < 1 << 32 and is_32_bit(thread):
+            return narrow(thread, int(number), values[:6])
+        return Call(NAMES.get(int(number), ""), values[:6])
+    except (OSError, ValueError, struct.error):
         return Call()
+
+
+def narrow(thread: int, number: int, arguments: tuple[int, ...]) -> Call:
+    """A 32-bit program's."""
+    if IS_X86_64 and number == _SOCKETCALL and arguments[0] in _SOCKET_CALLS:
+        name, count = _SOCKET_CALLS[arguments[0]]
+        return Call(name, struct.unpack("6I", memory(thread, arguments[1], 4 * count).ljust(24, b"\0")))
+    return Call(NARROW_NAMES.get(number, ""), arguments)
+
+
+def words(thread: int, address: int, count: int) -> tuple[int, ...]:
+    """Of the size of its program's pointers."""
+    layout = struct.Struct(f"{count}{'I' if is_32_bit(thread) else 'Q'}")
+    return layout.unpack(memory(thread, address, layout.size))
+
+
+def is_32_bit(thread: int) -> bool:
+    try:
+        with open(f"/proc/{thread}/exe", "rb", buffering=0) as program:
+            return program.read(5) == b"\x7fELF\x01"
+    except OSError:
+        return False
 
 
 def memory(thread: int, address: int, length: int) -> bytes:

@@ -10,7 +10,7 @@ from queue import SimpleQueue
 from typing import Any, TypeVar
 
 from tidepool import process_tree
-from tidepool.host.runtime.freezer import ptrace
+from tidepool.host.runtime.freezer import calls, cuts, ptrace
 from tidepool.host.runtime.freezer.mending import Transfer, mend
 
 _IGNORED_BY_DEFAULT = (signal.SIGCHLD, signal.SIGCONT, signal.SIGURG, signal.SIGWINCH)
@@ -21,8 +21,11 @@ T = TypeVar("T")
 class Hold:
     """A tracer is one thread, so this has its own. Use all but `release` only within `run`."""
 
-    def __init__(self) -> None:
+    def __init__(self, on_cut: Callable[[], object] = int) -> None:
+        """A thread whose call is cut short beyond mending is never let go, so `on_cut` must end it."""
         self.is_released = False
+        self._on_cut = on_cut
+        self._cut: set[int] = set()
         self._asked: dict[int, int | None] = {}  # by thread: its wait status, once it has stopped
         self._transfers: dict[int, Transfer] = {}
         self._work: SimpleQueue[tuple[Callable[[], Any], Future[Any]] | None] = SimpleQueue()
@@ -63,8 +66,14 @@ class Hold:
             while (news := os.waitpid(-1, ptrace.OWN_TRACEES | os.WNOHANG))[0]:
                 if os.WIFSTOPPED(news[1]):
                     self._asked[news[0]] = news[1]
+                    self._inspect(news[0])
                 else:
                     self._asked.pop(news[0], None)
+
+    def _inspect(self, thread: int) -> None:
+        if not calls.CAN_MEND and cuts.is_cut(thread):
+            self._cut.add(thread)
+            self._on_cut()
 
     def _serve(self) -> None:
         while item := self._work.get():
@@ -80,9 +89,12 @@ class Hold:
             while True:
                 thread, status = os.waitpid(-1, ptrace.OWN_TRACEES)
                 if os.WIFSTOPPED(status):
+                    self._inspect(thread)
                     self._let_go_of(thread, status)
 
     def _let_go_of(self, thread: int, status: int) -> None:
+        if thread in self._cut:
+            return
         number, is_interrupt = os.WSTOPSIG(status), status >> 16
         arriving = 0 if is_interrupt or number == ptrace.CALL_STOP else number
         transfer = self._transfers.pop(thread, None)

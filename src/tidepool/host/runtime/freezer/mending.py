@@ -9,13 +9,14 @@ from tidepool.host.runtime.freezer import calls, ptrace
 from tidepool.host.runtime.freezer.calls import Call
 
 _RESULT, _RETURN_ADDRESS, _NUMBER, _NEXT_INSTRUCTION = 10, 11, 15, 16
-_ARGUMENTS = (14, 13, 12, 7, 9, 8)
+_ARGUMENTS, _NARROW_ARGUMENTS = (14, 13, 12, 7, 9, 8), (5, 11, 12, 13, 14, 4)
+_CODE_SEGMENT, _NARROW_CODE = 17, 0x23
+_NARROW_CALL = b"\xcd\x80"  # the kernel makes a quicker way in look like this one too
 _SYSCALL_BYTES = 2
 _RESTART_IF_ASKED, _RESTART_UNLESS_HANDLED = -512, -514  # the kernel's own results, which no program sees
-_WAITS = ("sigtimedwait", "epoll_wait", "epoll_pwait2", "other wait", "read", "recvfrom", "recvmsg")
 _FOR_ONE_BUFFER = {"writev": "write", "pwritev2": "write", "sendmsg": "sendto", "recvmsg": "recvfrom"}
 _NUMBERS = {name: number for number, name in calls.NAMES.items()}
-_ENDLESS_DEVICES = ("/dev/zero", "/dev/random", "/dev/urandom")
+_NARROW_NUMBERS = {name: number for number, name in calls.NARROW_NAMES.items()}
 
 Buffers = list[tuple[int, int]]  # addresses and lengths
 
@@ -58,9 +59,12 @@ class Transfer:
             "getrandom": (address, length),
         }.get(name, (first, address, length, self._call.flags, 0, 0))
         registers = self._registers.copy()
-        for place, value in zip(_ARGUMENTS, arguments, strict=False):
+        is_narrow = registers[_CODE_SEGMENT] == _NARROW_CODE
+        for place, value in zip(_NARROW_ARGUMENTS if is_narrow else _ARGUMENTS, arguments, strict=False):
             registers[place] = value
-        registers[_RESULT], registers[_NUMBER] = _NUMBERS[name], -1
+        numbers = _NARROW_NUMBERS if is_narrow else _NUMBERS
+        number = registers[_NUMBER] if name == "sendfile" else numbers[name]  # a 32-bit program has two
+        registers[_RESULT], registers[_NUMBER] = number, -1
         registers[_NEXT_INSTRUCTION] -= _SYSCALL_BYTES
         ptrace.set_registers(self._thread, registers)
 
@@ -68,11 +72,10 @@ class Transfer:
 def mend(thread: int) -> Transfer | None:
     """Has the kernel restart a wait that would fail with EINTR. Returns a transfer to carry on."""
     registers = ptrace.registers(thread)
-    # The second test finds a call that the kernel has wound back already.
-    if not registers or registers[_RETURN_ADDRESS] != registers[_NEXT_INSTRUCTION]:
+    if not registers:
         return None
-    call = Call(calls.NAMES.get(registers[_NUMBER], ""), tuple(registers[place] for place in _ARGUMENTS))
-    if registers[_RESULT] == -errno.EINTR and (call.name in _WAITS or call.is_transfer):
+    call = ended_call(thread, registers)
+    if registers[_RESULT] == -errno.EINTR and (call.name in calls.WAITS or call.is_transfer):
         registers[_RESULT] = _RESTART_UNLESS_HANDLED
         ptrace.set_registers(thread, registers)
     elif registers[_RESULT] > 0:
@@ -82,27 +85,40 @@ def mend(thread: int) -> Transfer | None:
     return None
 
 
+def ended_call(thread: int, registers: list[int]) -> Call:
+    """It has no name if the kernel has wound it back already."""
+    number, after = registers[_NUMBER], registers[_NEXT_INSTRUCTION]
+    if registers[_CODE_SEGMENT] != _NARROW_CODE:
+        name = calls.NAMES.get(number, "") if registers[_RETURN_ADDRESS] == after else ""
+        return Call(name, tuple(registers[place] for place in _ARGUMENTS))
+    with suppress(OSError):  # it has gone
+        if calls.memory(thread, after - _SYSCALL_BYTES, _SYSCALL_BYTES) == _NARROW_CALL:
+            return calls.narrow(thread, number, tuple(registers[at] & 0xFFFFFFFF for at in _NARROW_ARGUMENTS))
+    return Call("", (0,) * 6)
+
+
 def _buffers(thread: int, call: Call) -> Buffers:
     """All that the call would have filled or emptied before it returned."""
     first, second, third, fourth = call.arguments[:4]
     if call.name == "getrandom":
         return [(first, second)]
     if call.name == "read":
-        return [(second, third)] if os.readlink(f"/proc/{thread}/fd/{first}") in _ENDLESS_DEVICES else []
+        return [(second, third)] if os.readlink(f"/proc/{thread}/fd/{first}") in calls.ENDLESS_DEVICES else []
     if (
         not call.is_transfer
         or call.name in calls.UNMENDABLE_SENDS
-        or (call.name == "pwritev2" and fourth != -1)
+        or (call.name == "pwritev2" and fourth not in (-1, 0xFFFFFFFF))
     ):
         return []
     if call.name.startswith("recv") and not _is_stream(thread, first):
         return []
     if call.name in ("sendmsg", "recvmsg"):
-        second, third, control = struct.unpack("16xQQQ", calls.memory(thread, second, 40))
+        second, third, control = calls.words(thread, second, 5)[2:]
         if control and call.name == "recvmsg":
             return []  # the rest might bring a descriptor, which a plain call would drop
     if call.name in _FOR_ONE_BUFFER:
-        return list(struct.iter_unpack("QQ", calls.memory(thread, second, 16 * third)))
+        vector = calls.words(thread, second, 2 * third)
+        return list(zip(vector[::2], vector[1::2], strict=True))
     return [(0, fourth)] if call.name == "sendfile" else [(second, third)]
 
 

@@ -2,13 +2,14 @@
 
 import ctypes
 import signal
-import struct
+
+from tidepool.host.runtime.freezer.calls import IS_X86_64
 
 DETACH, SYSCALL, SEIZE, INTERRUPT = 17, 24, 0x4206, 0x4207
 MARK_CALL_STOPS = 1
 CALL_STOP = signal.SIGTRAP | 0x80  # as that option marks them
 OWN_TRACEES = 0x40000000 | 0x20000000  # __WALL and __WNOTHREAD, for `waitpid`
-_GETREGSET, _SETREGSET, _GENERAL_REGISTERS = 0x4204, 0x4205, 1
+_GETREGS, _SETREGS, _GETREGSET, _GENERAL_REGISTERS = 12, 13, 0x4204, 1
 _X86_64_REGISTERS = 27
 
 _libc = ctypes.CDLL(None)
@@ -19,16 +20,18 @@ def ask(request: int, thread: int, data: int = 0) -> bool:
     return not _libc.ptrace(request, thread, None, data)
 
 
-def registers(thread: int) -> list[int] | None:
-    """None unless it runs a program for x86_64."""
-    values = (ctypes.c_int64 * (2 * _X86_64_REGISTERS))()
+def register_bytes(thread: int) -> bytes:
+    """Their length tells the architecture. Empty if it has gone."""
+    values = ctypes.create_string_buffer(512)
     vector = (ctypes.c_size_t * 2)(ctypes.addressof(values), ctypes.sizeof(values))
-    if _libc.ptrace(_GETREGSET, thread, _GENERAL_REGISTERS, vector) or vector[1] != 8 * _X86_64_REGISTERS:
-        return None
-    return values[:_X86_64_REGISTERS]
+    return b"" if _libc.ptrace(_GETREGSET, thread, _GENERAL_REGISTERS, vector) else values.raw[: vector[1]]
+
+
+def registers(thread: int) -> list[int] | None:
+    """None unless the machine is x86_64. A 32-bit program's come in the same layout."""
+    values = (ctypes.c_int64 * _X86_64_REGISTERS)()
+    return None if not IS_X86_64 or _libc.ptrace(_GETREGS, thread, None, values) else values[:]
 
 
 def set_registers(thread: int, values: list[int]) -> None:
-    array = (ctypes.c_int64 * len(values))(*values)
-    vector = struct.pack("PN", ctypes.addressof(array), ctypes.sizeof(array))
-    _libc.ptrace(_SETREGSET, thread, _GENERAL_REGISTERS, vector)
+    _libc.ptrace(_SETREGS, thread, None, (ctypes.c_int64 * len(values))(*values))
