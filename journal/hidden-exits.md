@@ -16,8 +16,21 @@ asked for [already went back](checkpoint-signal.md). Only a parent learns an exi
 
 A signal can call a handover off. If its handler lacks `SA_RESTART`, the exit then returns, and glibc crashes on purpose. A listener that blocks in its
 `ioctl` still hears that something was called off, where one that polls does not. So that counts as an exit with 85, and a crash right after it is read as one.
-A test has a timer of 20 kHz. With `restart_files` the listener must poll, so such a crash is still a crash there, and is missed if the command hides that too.
-Behind `| cat`, 100 of 100 such jobs wrongly succeeded with the 20 kHz timer, and 0 of 100 with one of 100 Hz. Counting called-off calls there would fail sound jobs, since every open for writing is handed over too.
+A test has a timer of 20 kHz.
+
+With `restart_files`, every open for writing is handed over too, so a call-off is seldom an exit. That listener polled at first, and behind `| cat` 100 of 100 jobs wrongly succeeded
+with the 20 kHz timer (0 of 100 at 100 Hz).
+
+| Option | Found |
+|---|---|
+| Count each call-off as an exit | It would fail every sound job with a timer. Not built. |
+| Excuse it if a call follows | The next stage's own open would excuse it. Not built. |
+| A second listener for exits | The kernel allows one. |
+| **Lose the instance if a process that could have made the call has ended about then** | 0 of 30 wrong. A program that opens 500 files under a 10 kHz timer still succeeds. |
+
+The listener now blocks, and gaps in the calls' numbers show call-offs that it has not yet heard. Process 1 makes one last call itself, so none is unjudged at the end.
+The price is that a shell's SIGCHLD looks the same. 500 rounds of `/bin/true & echo >>log` lost the instance in 10 of 10 runs, and 300 rounds of pipelines and redirections in 0 of 10.
+`TIDEPOOL_OWN_85=1` for the whole job ends that doubt.
 
 ## What to do about it
 
@@ -44,7 +57,7 @@ The first was left at first, because a loop over cases that remembers the code l
 `TIDEPOOL_OWN_85=1`, which is better than a wrong answer after a day. So does a script that answers 85 with other arguments. One that offers a safe point before the new start
 is not saved there. Confirming that capture once the program starts again would mend it, at the price of a third kind of provisional capture. Not built.
 
-The third row leaves a hole: a hidden exit that a signal calls off, within a second before another process's large `fallocate`.
+The third row left a hole: a hidden exit that a signal calls off, within a second before another process's large `fallocate`. Such an excuse is now judged as it is with `restart_files`.
 
 ## Logs that the restart would empty
 

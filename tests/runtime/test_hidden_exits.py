@@ -106,3 +106,45 @@ async def test_a_signal_during_the_exit_changes_nothing(start, tmp_path):
     await job.sandbox.kill()
     for _ in range(5):
         assert (await (await start("./timed | cat", work=work)).finish()).exit_code == 1
+
+
+@pytest.mark.skipif(not shutil.which("cc"), reason="needs a C compiler")
+@pytest.mark.parametrize(
+    ("script", "globs"),
+    [
+        ("./timed | cat", ("*.cpt",)),
+        ("./timed; echo >other; echo >a.cpt", ("*.cpt",)),
+        ("./timed & exec sleep 0.5", ("*.cpt",)),
+        ("./timed; fallocate -l 70M big; rm big", ()),
+    ],
+)
+async def test_nor_does_it_make_a_job_succeed_whose_other_calls_are_handed_over(
+    start, tmp_path, script, globs
+):
+    (work := tmp_path / "work").mkdir()
+    subprocess.run(["cc", "-xc", "-", "-o", work / "timed"], input=TIMED.encode(), check=True)
+    for _ in range(10):
+        outcome = await (await start(script, work=work, restart_files=globs)).finish()
+        assert (outcome.cause is Cause.LOST or outcome.exit_code == 1) and "85" in outcome.detail
+
+
+OPENS = """
+import signal
+signal.signal(signal.SIGALRM, lambda *_: None)
+signal.setitimer(signal.ITIMER_REAL, 1e-4, 1e-4)
+for _ in range(500):
+    open("log", "a").close()
+signal.setitimer(signal.ITIMER_REAL, 0)
+"""
+
+
+@pytest.mark.parametrize("wrapper", [[], ["sh", "-c", '"$@"; true', "sh"]], ids=["alone", "in a shell"])
+async def test_an_open_that_a_signal_calls_off_is_not_taken_for_an_exit(start, wrapper):
+    job = await start([*wrapper, "python3", "-c", OPENS], restart_files=("*.cpt",))
+    assert await job.finish() == SUCCESS
+
+
+async def test_a_job_whose_85_is_its_own_is_never_in_doubt(start):
+    script = "for turn in $(seq 300); do /bin/true & echo $turn >>log; done; wait"
+    job = await start(["bash", "-c", script], restart_files=("*.cpt",), env={"TIDEPOOL_OWN_85": "1"})
+    assert await job.finish() == SUCCESS

@@ -24,6 +24,10 @@ START_SECONDS = 120.0
 _SENT_FROM_OUTSIDE = frozenset({"SIGKILL", "SIGTERM", "SIGHUP", "SIGINT", "SIGQUIT"})
 _PROCESS_MRELEASE = 448
 _libc = ctypes.CDLL(None)
+_IN_DOUBT = Outcome(
+    Cause.LOST,
+    detail="a signal may have hidden an exit with 85. If no program saves that way, set TIDEPOOL_OWN_85=1",
+)
 
 
 class Run:
@@ -157,6 +161,8 @@ class Run:
             return Outcome(Cause.HOST_FAULT, detail=f"the sandbox cannot watch the job: {detail}")
         if kind == "too_much":
             return usage.over_disk_limit(int(detail), self._launch.limits.disk)
+        if kind == "in_doubt":
+            return _IN_DOUBT
         if kind == "no_room":
             return NO_ROOM
         code = self._process.returncode

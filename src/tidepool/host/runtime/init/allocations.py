@@ -15,6 +15,7 @@ from tidepool.host.runtime.init.seccomp import (
     LOAD,
     NATIVE,
     NOTIFY,
+    libc,
     step,
 )
 
@@ -35,13 +36,20 @@ _IF_LARGE = (
 
 
 class Allocations:
-    """Implements `seccomp.Watcher`. `end` is given the last report, and does not return."""
+    """Implements `seccomp.Watcher`. `end` is given the last report, and does not return. `seen` is
+    given each thread that makes such a call.
+    """
 
-    def __init__(self, limit: int, end: "Callable[[str], object]") -> None:
+    def __init__(self, limit: int, end: "Callable[[str], object]", seen: "Callable[[int], object]") -> None:
         self.rules = {NATIVE: {_FALLOCATE: b"".join(_IF_LARGE)}}
-        self._limit, self._end = limit, end
+        self._limit, self._end, self._seen = limit, end, seen
+
+    def make_one(self) -> None:
+        """Which fails, but shows the listener where the calls' numbers begin."""
+        libc.syscall(_FALLOCATE, -1, 0, 0, LARGE_BYTES)
 
     def note(self, thread: int, arguments: "list[int]") -> None:
+        self._seen(thread)
         path, length = f"/proc/{thread}/fd/{arguments[0] & 0xFFFFFFFF}", arguments[3]
         try:
             space, has = os.statvfs(path), os.stat(path).st_blocks * 512

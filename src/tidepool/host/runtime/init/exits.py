@@ -40,9 +40,9 @@ class _LeftOff:
     def __init__(self, pid: str, were_there: "set[str]") -> None:
         self.were_there = were_there
         self.is_overtaken = False  # a program that began after it has exited with 85 too
-        self.name = _read(pid, "comm").decode(errors="replace").strip()
+        self.name = read_proc(pid, "comm").decode(errors="replace").strip()
         self.ancestors = set()
-        while pid := _status(pid, b"PPid"):
+        while pid := status_of(pid, b"PPid"):
             self.ancestors.add(pid)
         self.runs: dict[Run, set[str]] = {}  # each with the processes that were there at its exit
 
@@ -72,8 +72,8 @@ class Exits:
 
     def note(self, thread: int, arguments: "list[int]") -> None:
         pid = str(thread)
-        self._logs.update(log for each in _pids() for number in (1, 2) if (log := _log_of(each, number)))
-        if OWN_MEANING not in _read(pid, "environ").split(b"\0"):
+        self._logs.update(log for each in live_pids() for number in (1, 2) if (log := _log_of(each, number)))
+        if OWN_MEANING not in read_proc(pid, "environ").split(b"\0"):
             self._add(pid)
 
     def called_off(self) -> None:
@@ -108,7 +108,7 @@ class Exits:
             self._left_off, self._called_off = [], []
 
     def _add(self, pid: str) -> None:
-        process, run, pids = _status(pid, b"Tgid"), _run_of(pid), _pids()
+        process, run, pids = status_of(pid, b"Tgid"), _run_of(pid), live_pids()
         with self._lock:
             self._note_start(process, run)
             if not (passed_on := [each for each in self._left_off if process in each.ancestors]):
@@ -119,7 +119,7 @@ class Exits:
                 each.runs[run] = pids
             self._at = time.monotonic()
             self._tell(self.objection())
-            if run and not self._is_awaiting and _has_begun(self._await_new_starts):
+            if run and not self._is_awaiting and has_begun(self._await_new_starts):
                 self._is_awaiting = True
 
     def _note_start(self, pid: str, run: "Run") -> None:
@@ -133,7 +133,7 @@ class Exits:
             )
             with self._lock:
                 before = self.objection()
-                for pid in _pids():
+                for pid in live_pids():
                     self._note_start(pid, _run_of(pid))
                 if self.objection() != before:
                     self._tell(self.objection())
@@ -142,7 +142,7 @@ class Exits:
                     return
 
 
-def _has_begun(work: "Callable[[], object]") -> bool:
+def has_begun(work: "Callable[[], object]") -> bool:
     try:
         return bool(_thread.start_new_thread(work, ()))
     except RuntimeError:  # the job has all the processes that it may
@@ -152,30 +152,30 @@ def _has_begun(work: "Callable[[], object]") -> bool:
 def _run_of(pid: str) -> "Run":
     """What two runs of one program on one case share. Forks, such as subshells, all look alike."""
     try:
-        line, parent = _read(pid, "cmdline"), _status(pid, b"PPid")
-        is_its_own = line and line != _read(parent, "cmdline")
-        return (line, _read(pid, "environ"), os.readlink(f"/proc/{pid}/cwd")) if is_its_own else None
+        line, parent = read_proc(pid, "cmdline"), status_of(pid, b"PPid")
+        is_its_own = line and line != read_proc(parent, "cmdline")
+        return (line, read_proc(pid, "environ"), os.readlink(f"/proc/{pid}/cwd")) if is_its_own else None
     except OSError:
         return None
 
 
-def _status(pid: str, key: bytes) -> str:
-    return _read(pid, "status").partition(b"\n%s:\t" % key)[2].partition(b"\n")[0].decode()
+def status_of(pid: str, key: bytes) -> str:
+    return read_proc(pid, "status").partition(b"\n%s:\t" % key)[2].partition(b"\n")[0].decode()
 
 
 def _log_of(pid: str, number: int) -> str:
     try:
-        path, flags = os.readlink(f"/proc/{pid}/fd/{number}"), _read(pid, f"fdinfo/{number}").split()[3]
+        path, flags = os.readlink(f"/proc/{pid}/fd/{number}"), read_proc(pid, f"fdinfo/{number}").split()[3]
     except (OSError, IndexError):
         return ""
     return path if path.startswith("/work/") and not int(flags, 8) & os.O_APPEND else ""
 
 
-def _pids() -> "set[str]":
+def live_pids() -> "set[str]":
     return set(filter(str.isdigit, os.listdir("/proc")))
 
 
-def _read(pid: str, name: str) -> bytes:
+def read_proc(pid: str, name: str) -> bytes:
     try:
         with open(f"/proc/{pid}/{name}", "rb", buffering=0) as file:
             return file.readall()

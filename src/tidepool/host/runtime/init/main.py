@@ -13,12 +13,12 @@ import sys
 
 from tidepool.host.runtime.init import seccomp
 from tidepool.host.runtime.init.allocations import Allocations
+from tidepool.host.runtime.init.call_offs import Backstop, CallOffs
 from tidepool.host.runtime.init.exits import Exits
 
 TYPE_CHECKING = False  # importing `typing` would slow every start, and so would the enums of `signal`
 if TYPE_CHECKING:
     import signal
-    from collections.abc import Callable
 else:
     import _signal as signal
 
@@ -93,12 +93,7 @@ def become_job(command: list[str], environment: dict[str, str], descriptors: lis
 
 
 def start(
-    command: list[str],
-    environment: dict[str, str],
-    descriptors: list[int],
-    oom_score: int,
-    nice: int,
-    prepare: "Callable[[], object]",
+    command: list[str], environment: dict[str, str], descriptors: list[int], oom_score: int, nice: int
 ) -> int:
     """None of the job's code runs before this process is the first victim, and out of the job's reach."""
     awaited, go_on = os.pipe()
@@ -106,12 +101,7 @@ def start(
     if (job := os.fork()) == 0:
         os.close(go_on)
         if os.read(awaited, 1):
-            try:
-                prepare()
-            except OSError as error:
-                report(f"cannot_watch {error.strerror}")
-            else:
-                become_job(command, environment, descriptors, nice)
+            become_job(command, environment, descriptors, nice)
         os._exit(127)
     adjust_oom_score(FIRST_VICTIM)
     seccomp.libc.prctl(
@@ -187,25 +177,37 @@ def main(
     restart_files: bytes,
     nice: int,
 ) -> None:
-    confine(max_processes, memory)
+    confine(max_processes + bool(restart_files), memory)  # its server has one thread more
     report("ready")
     if not os.read(0, 1):
         return  # the agent died before bubblewrap had tied our life to it
     descriptors = [int(number) for number in sys.argv[2:]]
     exits = Exits(lambda text: report(f"left_off {text}"))
-    watchers: list[seccomp.Watcher] = [exits, Allocations(disk, end)]
-    if restart_files:
-        from tidepool.host.runtime.init.restart_files import Server
 
-        server = Server(descriptors.pop(), restart_files, watchers)
-        job = start(command, environment, descriptors, oom_score, nice, server.install_filter)
-        server.start()
-    else:
-        try:
-            seccomp.listen(watchers)
-        except OSError as error:
-            end(f"cannot_watch {error.strerror}")
-        job = start(command, environment, descriptors, oom_score, nice, int)
+    def on_doubt() -> None:
+        if environment.get("TIDEPOOL_OWN_85") != "1":
+            end("in_doubt")
+
+    backstop = Backstop(call_offs := CallOffs(), on_doubt)
+    allocations = Allocations(disk, end, backstop.allocates)
+    watchers: list[seccomp.Watcher] = [exits, allocations]
+    try:
+        if restart_files:
+            from tidepool.host.runtime.init.restart_files import Server
+
+            (server := Server(descriptors.pop(), restart_files, watchers, call_offs)).start(on_doubt)
+        else:
+            seccomp.listen([backstop, *watchers])
+            allocations.make_one()
+    except OSError as error:
+        end(f"cannot_watch {error.strerror}")
+    call_offs.job = str(job := start(command, environment, descriptors, oom_score, nice))
     ending = watch(job, exits)
+    if ending.startswith("ended") and (restart_files or backstop.has_excused):
+        if restart_files:
+            server.catch_up()
+        call_offs.finish(int(ending.split()[1]))
+        if call_offs.is_in_doubt:
+            on_doubt()
     hand_on_tee_logs(ending == RESTART)
     end(f"empties {log}" if ending == RESTART and (log := exits.emptied_log()) else ending)

@@ -12,12 +12,15 @@ import fcntl
 import os
 import re
 import select
-import socket
 import stat
 import struct
 import threading
+import time
+from collections.abc import Callable
+from queue import SimpleQueue
 
 from tidepool.host.runtime.init import seccomp
+from tidepool.host.runtime.init.call_offs import CallOffs
 from tidepool.host.runtime.init.seccomp import (
     ALLOW,
     IF_ABOVE,
@@ -50,8 +53,8 @@ _ADD_DESCRIPTOR = 0x40182103
 _SET_NUMBER = 1
 
 
-def _install(to_server: socket.socket, watchers: "list[seccomp.Watcher]") -> None:
-    """For this process and all its descendants."""
+def _install(watchers: "list[seccomp.Watcher]") -> int:
+    """For this thread and all its descendants. Returns the listener."""
     rules = {}
     for number, name in _CALLS.items():
         rule = NOTIFY + ALLOW
@@ -60,9 +63,7 @@ def _install(to_server: socket.socket, watchers: "list[seccomp.Watcher]") -> Non
         elif name in ("open", "openat"):
             rule = step(LOAD, 24 if name == "open" else 32) + step(IF_ANY_BIT, os.O_ACCMODE, 0, 1) + rule
         rules[number] = rule
-    listener = seccomp.install([{NATIVE: rules}, *(watcher.rules for watcher in watchers)])
-    socket.send_fds(to_server, [b"l"], [listener])
-    os.close(listener)
+    return seccomp.install([{NATIVE: rules}, *(watcher.rules for watcher in watchers)])
 
 
 class Server:
@@ -71,60 +72,73 @@ class Server:
     It is `began`, `finished`, or `redirected` for a close that leaves the file open under another number.
     """
 
-    def __init__(self, agent: int, pattern: bytes, watchers: "list[seccomp.Watcher]") -> None:
+    def __init__(
+        self, agent: int, pattern: bytes, watchers: "list[seccomp.Watcher]", call_offs: CallOffs
+    ) -> None:
         self._watchers = watchers
-        self._from_job, self._to_server = socket.socketpair()
+        self._call_offs = call_offs
+        self._begun: SimpleQueue[int] = SimpleQueue()  # the agent's answers to `began`
         self._agent = agent
         self._pattern = re.compile(pattern, re.DOTALL)
         self._held: dict[int, bool] = {}  # by call: whether it has been carried out here
         self._replaces: dict[bytes, bool] = {}  # by path: whether a former file of that name has given way
         self._unchanged: dict[bytes, tuple[int, int]] = {}  # the time and size of a file that was not emptied
 
-    def install_filter(self) -> None:
-        """In the job's first process."""
-        _install(self._to_server, self._watchers)
+    def start(self, on_doubt: Callable[[], object]) -> None:
+        """This thread takes the filter too, so the listener never hangs up."""
+        self._on_doubt = on_doubt
+        listeners: SimpleQueue[int] = SimpleQueue()
+        for work in (lambda: self._listen(listeners.get()), self._take_answers):
+            threading.Thread(target=_or_exit, args=(work,), daemon=True).start()
+        self._listener = _install(self._watchers)
+        listeners.put(self._listener)
 
-    def start(self) -> None:
-        self._to_server.close()
-        os.umask(0)
-        if listeners := socket.recv_fds(self._from_job, 1, 1)[1]:
-            self._listener = listeners[0]
-            threading.Thread(target=self._serve, daemon=True).start()
+    def catch_up(self) -> None:
+        """Returns once every call-off so far is known."""
+        os.close(os.open(os.devnull, os.O_WRONLY))
 
-    def _serve(self) -> None:
-        try:
-            poller = select.poll()
-            for descriptor in (self._agent, self._listener):
-                poller.register(descriptor, select.POLLIN)
-            while True:
-                for descriptor, events in poller.poll()[:1]:  # serving one may use up the other's news
-                    if not events & select.POLLIN:
-                        poller.unregister(descriptor)
-                    elif descriptor == self._listener:
-                        self._receive()
-                    else:
-                        self._take_answer()
-        finally:
-            os._exit(1)  # or the job would wait for ever
+    def _listen(self, listener: int) -> None:
+        """It blocks, since `poll` would not tell of a call that a signal has called off."""
+        busy = 0.0
+        for notification in seccomp.notifications(listener):
+            at = time.monotonic()
+            if notification:
+                self._call_offs.lives(notification[1])
+            else:
+                self._call_offs.heard(busy)
+            self._end_if_in_doubt()
+            if notification:
+                self._receive(notification)
+            busy = time.monotonic() - at
 
-    def _take_answer(self) -> int:
-        call = int(os.read(self._agent, 32))
-        if call in self._held:
-            self._respond(call, 0 if self._held.pop(call) else None)
-        return call
+    def _take_answers(self) -> None:
+        poller, look_at = select.poll(), 0.0
+        poller.register(self._agent, select.POLLIN)
+        while True:
+            if poller.poll(1000 * self._call_offs.gap):
+                if (call := int(os.read(self._agent, 32))) in self._held:
+                    self._respond(call, 0 if self._held.pop(call) else None)
+                else:
+                    self._begun.put(call)
+            if time.monotonic() >= look_at:
+                self._call_offs.look()
+                self._end_if_in_doubt()
+                look_at = time.monotonic() + self._call_offs.gap
+
+    def _end_if_in_doubt(self) -> None:
+        if self._call_offs.is_in_doubt:
+            self._on_doubt()
 
     def _begin(self, call: int, thread: int, path: bytes) -> None:
         """The agent must see the job as it is before the file is touched."""
         self._tell(b"began", call, thread, -1, path)
-        while self._take_answer() != call:
+        while self._begun.get() != call:
             pass
 
-    def _receive(self) -> None:
-        if not (notification := seccomp.receive(self._listener)):
-            return
+    def _receive(self, notification: "seccomp.Notification") -> None:
         call, thread, architecture, number, arguments = notification
         seccomp.show(self._watchers, notification)
-        is_ours = architecture == NATIVE and number in _CALLS
+        is_ours = architecture == NATIVE and number in _CALLS and thread != 1
         try:
             is_taken = is_ours and self._take(call, thread, _CALLS[number], *arguments)
         except OSError:  # the kernel will give the job the error that it deserves
@@ -187,12 +201,13 @@ class Server:
         ]
         file = os.stat(link)
         if 1 in aliases or (aliases and not file.st_size):
-            self._tell(b"redirected", call, thread, aliases[0], path)
+            kind, number = b"redirected", aliases[0]
         elif aliases or not file.st_size or self._unchanged.get(path) == (file.st_mtime_ns, file.st_size):
             return False
         else:
-            self._tell(b"finished", call, thread, number, path)
+            kind = b"finished"
         self._held[call] = False
+        self._tell(kind, call, thread, number, path)
         return True
 
     def _rename(self, call: int, thread: int, source: bytes, target: bytes, flags: int) -> bool:
@@ -215,6 +230,13 @@ class Server:
 
     def _respond(self, call: int, result: "int | None") -> None:
         seccomp.respond(self._listener, call, result)
+
+
+def _or_exit(work: Callable[[], object]) -> None:
+    try:
+        work()
+    finally:
+        os._exit(1)  # or the job would wait for ever
 
 
 def _path(thread: int, folder: int, address: int) -> bytes:

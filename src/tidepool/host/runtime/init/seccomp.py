@@ -7,6 +7,7 @@ import struct
 
 TYPE_CHECKING = False  # importing `typing` would slow every start
 if TYPE_CHECKING:
+    from collections.abc import Iterator
     from typing import Protocol
 
     Rules = dict[int, dict[int, bytes]]  # by architecture and call
@@ -53,8 +54,8 @@ def listen(watchers: "list[Watcher]") -> None:
     """To all that this thread starts. It has the filter too, so the listener never hangs up."""
 
     def serve(listener: int) -> None:
-        while True:
-            if notification := receive(listener):
+        for notification in notifications(listener):
+            if notification:
                 show(watchers, notification)
                 respond(listener, notification[0])
             else:
@@ -88,7 +89,26 @@ def install(all_rules: "list[Rules]") -> int:
     raise OSError(ctypes.get_errno(), f"seccomp is refused: {os.strerror(ctypes.get_errno())}")
 
 
-def receive(listener: int) -> "Notification | None":
+def notifications(listener: int) -> "Iterator[Notification | None]":
+    """With None for calls that a signal has called off, before any later call.
+
+    The kernel tells of each once, but perhaps late. It numbers calls in turn, so a gap tells at once.
+    """
+    heard = skipped = last = 0
+    while True:
+        known = max(heard, skipped)
+        if notification := _receive(listener):
+            skipped += (notification[0] - last - 1) % (1 << 64) if last else 0
+            last = notification[0]
+        else:
+            heard += 1
+        if max(heard, skipped) > known:
+            yield None
+        if notification:
+            yield notification
+
+
+def _receive(listener: int) -> "Notification | None":
     """None if a signal has called it off."""
     notification = ctypes.create_string_buffer(_NOTIFICATION.size)
     while libc.ioctl(listener, ctypes.c_ulong(_RECEIVE), notification):
