@@ -66,6 +66,7 @@ They use the same provisional capture. The protocol is three paths, so that a sh
 
 A plain safe point between background saves pairs new output with a state that is missing or old. Declining all of them would never save a program that also writes its state
 to `/work` at the end of an epoch, or a later stage of a script. So one is declined only while the process that saved still lives, and none of the files that it saved has been written since.
-Before a process's first background save the host does not know those files, so that gap remains.
+Before a process's first good background save the host does not know those files. So its first call now reaches the host even if nothing is due, and its plain safe points are declined until then.
+One that it offers before that first call looks like any other program's, and is believed.
 
 Writing in the foreground whenever there is a second thread was rejected: `tqdm` has one, and a thread at work tears a foreground save too.

@@ -14,6 +14,7 @@ _CONTROL = "/run/tidepool"
 _OFFERS, _PASSING = f"{_CONTROL}/offers", f"{_CONTROL}/passing"  # the second exists while none is wanted
 _OFFERS_TO_BE_KNOWN = 2  # as a worker, whose next offer the host must wait for
 _offers_made: "dict[int, int]" = {}  # by process, as a fork inherits this
+_savers: "set[int]" = set()
 _FOLDER = "/tmp/.tidepool-background"
 # Where a thread that has nothing to do waits, by module and function.
 _IDLING = {
@@ -58,11 +59,14 @@ def save_in_background(write: Callable[[Path], object], *, despite_threads: bool
     Nothing is saved if `write` fails, or if another thread is at work, unless `despite_threads` vouches that
     none touches the state, the files or the output. `status` then says why.
     """
-    if not due():
+    path = f"{_CONTROL}/background"
+    is_first = os.getpid() not in _savers and os.access(path, os.F_OK)
+    _savers.add(os.getpid())
+    if not (is_first or due()):  # the first call tells the host how this process keeps its state
         return False
     _flush()
     busy = _busy_threads()
-    with open(f"{_CONTROL}/background", "rb", buffering=0) as offer:
+    with open(path, "rb", buffering=0) as offer:
         how = offer.read(len(b"fork\n"))
     if not how:
         return False

@@ -85,6 +85,29 @@ async def test_a_plain_safe_point_after_a_background_save_needs_the_state_in_the
             await job.sandbox.freeze()
 
 
+SHELL_THAT_MIXES = (
+    'head -c 5 "$TIDEPOOL_BACKGROUND"; echo 1; while sleep 0.01; do cat "$TIDEPOOL_SAFE_POINT"; done'
+)
+
+
+@pytest.mark.parametrize("way", ["not yet due", "failed", "shell"])
+async def test_a_plain_safe_point_before_any_background_save_is_declined(start, way):
+    step = "print('called', flush=True)\n    while not os.path.exists('/tmp/plain'): time.sleep(0.01)\n    "
+    if way == "failed":
+        job = await start(program(write="1 / 0", step="if os.path.exists('/tmp/go'): guest.safe_point()"))
+        with pytest.raises(Declined, match="ZeroDivisionError"):
+            await save(job)
+    else:
+        job = await start(SHELL_THAT_MIXES if way == "shell" else program(step=step + "guest.safe_point()"))
+        while ("1" if way == "shell" else "called") not in (job.stdout if job.launch.stdout.exists() else ""):
+            await asyncio.sleep(0.01)
+    job.sandbox.set_wanted(True)
+    (job.launch.scratch / "tmp/plain").touch()
+    await job.reach_safe_point()
+    with pytest.raises(Declined, match="has yet to do so"):
+        await job.sandbox.freeze()
+
+
 THREAD = "threading.Thread(target={}, name='helper', daemon=True).start()"
 AT_WORK = THREAD.format("lambda: [time.sleep(0.01) for _ in iter(int, 1)]")
 FAILURES = {

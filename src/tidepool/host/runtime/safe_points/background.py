@@ -48,9 +48,13 @@ class Background:
         self._has_child = False
         self._failure = ""
         self._began_at = 0
+        self._owners: set[int] = set()  # of the latest save's state
+        self._known: set[int] = set()  # those of the last good save
         self._laid: tuple[list[str], int] = [], 0  # the names that the last good save wrote, and its start
 
-    def begin(self, callers: set[int], pids: Callable[[], list[int]]) -> tuple[bytes, Future[Path | None]]:
+    def begin(
+        self, callers: set[int], owners: set[int], pids: Callable[[], list[int]]
+    ) -> tuple[bytes, Future[Path | None]]:
         """While the job is frozen. What to answer each caller, and the folder once all have written to it."""
         self.stop()
         scratch = self._launch.scratch
@@ -68,6 +72,7 @@ class Background:
         self._savers, self._failure = lambda: processes.holders_of([file], pids()), ""
         self._callers, self._has_child = callers, self._answer == FORK
         self._older, self._saver_seen_at = set(pids()), time.monotonic() if self._has_child else -inf
+        self._owners = owners
         self._began_at = time.clock_gettime_ns(_FILE_CLOCK)
         done: Future[Path | None] = Future()
         arguments = (reports, len(callers), pids, done)
@@ -75,10 +80,15 @@ class Background:
         self._thread.start()
         return self._answer, done
 
-    def objection(self, pids: list[int]) -> str:
-        """To a plain safe point, while the only fresh state of a running process is a background save's."""
+    def objection(self, owners: set[int]) -> str:
+        """To a plain safe point, if a process that saves in the background may have no fresh state."""
         names, since = self._laid
-        if not names or self._callers.isdisjoint(pids):
+        if owners - self._known:
+            return (
+                "It saves in the background, and has yet to do so. Until then the host cannot tell whether "
+                "its state is in /work at a plain safe point."
+            )
+        if not (names and owners):
             return ""
         files = (file for name in names for _, file in walk(self._launch.directory / name))
         if any(file.st_ctime_ns >= since for file in files):
@@ -142,6 +152,7 @@ class Background:
             if not _is_folder(folder):
                 raise Declined("Its background save replaced its folder.")
             self._laid = sorted(os.listdir(folder)), self._began_at
+            self._known = self._owners
         except (Declined, OSError) as error:
             _end(self._savers() - self._callers)
             if done.set_running_or_notify_cancel():

@@ -49,8 +49,7 @@ class Gate:
             raise Declined(_OVERDRAWN, drain())
         try:
             reason = self._settling.settle(self._pids, offers.waiting, offers.history, drain, is_provisional)
-            if not reason and (stale := self._background.objection(self._pids())) and not offers.forkers():
-                reason = stale
+            reason = reason or self._background.objection(offers.savers(but_forkers=True))
         except OSError as error:
             reason = f"The host cannot tell whether it has output in transit: {error}."
         if reason:
@@ -69,7 +68,9 @@ class Gate:
         """As `SafePoint.follow_up`."""
         if not (forkers := self.offers.forkers()):
             return self._restart_files.follow_up() if self._restart_files else None
-        answer, done = self._background.begin(set().union(*forkers.values()), self._pids)
+        answer, done = self._background.begin(
+            set().union(*forkers.values()), self.offers.savers(), self._pids
+        )
         for writer, callers in forkers.items():
             with suppress(BrokenPipeError):
                 os.write(writer, answer * len(callers))

@@ -18,6 +18,7 @@ from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
 
+from tidepool import process_tree
 from tidepool.host.runtime.safe_points import processes
 from tidepool.host.runtime.safe_points.credit import Credit
 from tidepool.host.runtime.safe_points.offer_path import OfferPath
@@ -45,6 +46,7 @@ class Offers:
         self._is_wanted = self._is_passing = self._had_credit = False
         self._flag = control / PASSING_FLAG
         self._readers: set[int] = set()  # of the path, at the last offer that was made so
+        self._savers: set[int] = set()  # the processes that have offered to save in the background
         self._known: set[int] | None = None  # all the processes, while the path is an empty file
         self.history = processes.Offerers()
         self._pids, self._on_offer, self._on_error = pids, on_offer, on_error
@@ -103,6 +105,13 @@ class Offers:
         with self._lock:
             writers = [writer for writer, name in self._writers.items() if name == BACKGROUND_PATH]
             return {writer: processes.holders_of([os.fstat(writer)], self._pids()) for writer in writers}
+
+    def savers(self, but_forkers: bool = False) -> set[int]:
+        """The living processes that have ever offered to save in the background, wanted or not."""
+        forkers = self.forkers().values() if but_forkers else ()
+        with self._lock:
+            savers = self._savers.intersection(self._pids()) if self._savers else set()
+        return savers - {_speaks_for(pid) for pids in forkers for pid in pids}
 
     def waiting(self) -> set[int]:
         """The processes whose offers are held, without any that has given up waiting."""
@@ -287,6 +296,8 @@ class Offers:
             was_holding = self._is_holding
             for reader in readers:
                 self.history.note(reader)
+            if name == BACKGROUND_PATH:
+                self._savers = self._savers.intersection(self._pids()) | set(map(_speaks_for, readers))
             self._writers[writer], self._readers = name, readers
             self._hold_or_answer(was_holding)
         return self._rest_if_busy()
@@ -295,6 +306,12 @@ class Offers:
         if time.thread_time() - getattr(self._rested_at, "seconds", 0.0) > BURST_CPU_SECONDS:
             time.sleep(REST_SECONDS)
             self._rested_at.seconds = time.thread_time()
+
+
+def _speaks_for(reader: int) -> int:
+    """A shell reads through a tool."""
+    status = process_tree.read_fields(f"/proc/{reader}/status")
+    return int(status["PPid"]) if status.get("Name") in ("head", "dd", "cat") else reader
 
 
 def _listen(listener: socket.socket, path: Path) -> None:
