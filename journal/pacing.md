@@ -103,6 +103,17 @@ Over 25 hours of the small pool, hosts wrote 109 GB a day and the worst 298. Ano
 Three jobs a host need three times the first copies: 152 GB a day, and young jobs' write-back adds 62. That leaves 116 GB for saves, so a heavy job is saved every 100 minutes. Drafts cannot fill the gap,
 as a host with four such jobs has no memory for their changed pages, and class changes leave half of the hosts so. We kept the budget, since it protects owners' disks. Such a pool needs more memory, or a server.
 
+## The outcome
+
+[The manual](../docs/simulator.md#results) has the last sweep. The reference pool went from 0.72% to 0.52% and *Thin* from 1.71% to 0.88%, though costs and the simulator changed meanwhile too, and the server
+went from 0.57% to 0.54% and from 0.90% to 0.91%. That is a draw, and we had expected to win by a fifth. Two hours of one campus had shown 0.48%, and hours with class changes, where the server's fetches queue, a clear lead.
+Over whole days, holders' CPU takes back half of what restores gain, and longer waits for inputs and for rescues most of the rest.
+
+*Whole* is worse than the table above suggests, and worse than the last sweep's 6.3% and 14.4%: 7.7% with 14 GB and 20% with 12 GB. Two hours did not show it. The likely cause is that the slowing of
+hosts near their day's budget acts only after many hours; that was not tested by itself. Nor does it hold every host there to its budget: the worst wrote 1,961 GB a day.
+
+Not tried: starting a trial from a draft while it is being saved; writing drafts to disk when a host is shut down in good order; and moving jobs off hosts whose cores are all taken.
+
 ## Four failed seeds of the fault simulation
 Each was mended in the product, and its seed is now a test. A fix also changes what its seed goes on to do, so each cause was read from the failing trace.
 
