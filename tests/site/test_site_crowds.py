@@ -3,6 +3,8 @@ import pytest
 from drills.chaos.agent import Agent
 from drills.chaos.layout import grid
 from tests.chaos.scripted import Pool
+from tidepool.site.controller import ControllerCore
+from tidepool.site.reconcile.reconciler import Reconciler
 
 
 @pytest.mark.parametrize(("callers", "is_restored"), [(5, True), (100, False)])
@@ -34,3 +36,32 @@ def test_a_job_starts_though_every_answer_is_late(monkeypatch):
     obey, pool = Agent.obey, Pool(grid("north", 4, 26))
     monkeypatch.setattr(Agent, "obey", obey_late)
     pool.until_state(pool.submit(), "running", 20)
+
+
+def test_a_controller_whose_every_turn_is_cut_short_still_does_everything(monkeypatch):
+    reconcile, drain, counts = Reconciler.reconcile, ControllerCore.drain, []
+
+    def count(reconciler, job):
+        counts[-1] += 1
+        return reconcile(reconciler, job)
+
+    def hurry(core, now, wall):
+        counts.append(0)
+        return drain(core, now, wall, turn=lambda: lambda: True)
+
+    monkeypatch.setattr(Reconciler, "reconcile", count)
+    monkeypatch.setattr(ControllerCore, "drain", hurry)
+    pool = Pool(grid("north", 4, 4))
+    array = pool.submit(array=12)
+    jobs = [f"{array}.{task}" for task in range(12)]
+    pool.until(lambda: all(pool.status(job).saved_checkpoint for job in jobs))
+    for controller in pool.controllers.values():
+        controller.process.kill()
+        controller.start()
+    for job in jobs:
+        pool.until_saved(job)
+    assert max(counts) == 1
+    lost = pool.runner(jobs[0])
+    lost.kill()
+    pool.until(lambda: pool.runner(jobs[0]) is not lost)
+    pool.finish(*jobs)

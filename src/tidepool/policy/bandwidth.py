@@ -163,8 +163,8 @@ class LinkScheduler:
     def moving(self, link: Link) -> Iterable[Flow]:
         return self._moving.get(link, ())
 
-    def grant(self) -> None:
-        """Settles the rates, and calls back each flow whose rate has changed."""
+    def grant(self, must_stop: Callable[[], bool] = lambda: False) -> bool:
+        """Settles the rates, and calls back each flow whose rate has changed. False if it stopped early."""
         while self._eased or self._unexamined or self._changed:
             while self._eased or self._unexamined:
                 eased, self._eased = self._eased, {}
@@ -173,11 +173,16 @@ class LinkScheduler:
                         self._examine_next(link, band)
                 if self._unexamined:
                     self._serve(heapq.heappop(self._unexamined)[2])
+                    if must_stop():
+                        break
             changed, self._changed = self._changed, {}
             for flow in changed:
                 if flow.on_change and flow.rate != flow.told:
                     flow.told = flow.rate
                     flow.on_change()
+            if must_stop():
+                break
+        return not (self._eased or self._unexamined or self._changed)
 
     def allow_preemptions(self) -> None:
         """Call every few seconds. Another campus's answer can begin a new round at once."""

@@ -4,6 +4,7 @@ Hand it events, each with the time, and then call `drain` for what to send. Call
 """
 
 import logging
+from collections.abc import Callable
 from math import inf
 from random import Random
 from typing import NamedTuple, assert_never
@@ -81,6 +82,7 @@ class CampusCore:
         self._records = Records(state, self._membership, self._reconciler, self._pacer)
         self._remote_slots: dict[tuple[Host, JobId], float] = {}
         self.overruns = 0
+        self._is_settled = True  # or the last turn ran out of time
         self._jobs_seen = 0
         self._load: Load | None = None
         self._link_use: dict[str, float] = {}
@@ -92,6 +94,8 @@ class CampusCore:
 
     @property
     def next_wake(self) -> float:
+        if not self._is_settled:
+            return self.state.clock.now
         return min(self.state.next_deadline, self._chores_at, self._gauge.next_wake)
 
     def host(self, name: HostName) -> Host | None:
@@ -189,34 +193,41 @@ class CampusCore:
                 case _:
                     assert_never(item)
 
-    def drain(self, now: float, wall: float) -> Mail:
+    def drain(self, now: float, wall: float, must_stop: Callable[[], bool] = lambda: False) -> Mail:
+        """Once `must_stop` says so, the rest is left for the next call. Each call does something."""
         state = self.state
         state.clock.now, state.clock.wall_offset = now, wall - now
         state.mark_due()
         if now >= self._chores_at:
             self._do_chores()
-        self._settle()
+        self._is_settled = self._settle(must_stop)
         self._publish()
         mail = Mail(state.to_hosts, state.to_broker)
         state.to_hosts, state.to_broker = [], []
         return mail
 
-    def _settle(self) -> None:
+    def _settle(self, must_stop: Callable[[], bool]) -> bool:
         state = self.state
+        if not self._is_settled:  # or no copy would set out for as long as there are jobs to look at
+            state.links.grant(must_stop)
         for _ in range(MOST_ROUNDS):
             self._membership.review_quarantines()
             if not (state.dirty or state.has_free_slot):
-                state.links.grant()
-                if not state.dirty:
-                    return
+                is_granted = state.links.grant(must_stop)
+                if not (is_granted and state.dirty):
+                    return is_granted
             if state.has_free_slot:
                 state.has_free_slot = False
                 self._offer_slots()
             self._exchange.call_off_needless()
             dirty, state.dirty = state.dirty, {}
-            for job in sorted(dirty, key=_is_new) if len(dirty) > 1 else dirty:
+            left = iter(sorted(dirty, key=_is_new) if len(dirty) > 1 else dirty)
+            for job in left:
                 if state.jobs.get(job.id) is job:
                     state.wake(job, self._reconciler.reconcile(job))
+                if must_stop():
+                    state.dirty = dict.fromkeys(left) | state.dirty
+                    return False
         # A bug, but one that must not keep the controller from its hosts and its other jobs.
         self.overruns += 1
         if self.overruns.bit_count() == 1:
@@ -224,6 +235,7 @@ class CampusCore:
         for job in state.dirty:
             state.wake(job, state.clock.now + state.tuning.quick_retry_seconds)
         state.dirty = {}
+        return True
 
     def _offer_slots(self) -> None:
         """Before any other job is looked at."""
@@ -362,7 +374,8 @@ class CampusCore:
                 self._load_stale = True
             for host in hosts:
                 del state.unpublished[host]
-        if self._gauge.has_moved(state.clock.now) or self._load_stale:
+        # Jobs that have not been looked at would count as free slots.
+        if self._is_settled and (self._gauge.has_moved(state.clock.now) or self._load_stale):
             self._load_stale = False
             self._publish_load()
 

@@ -3,6 +3,7 @@
 Hand it events, each with the time, and then call `drain` for what to do. Call `drain` at `next_wake` too.
 """
 
+from collections.abc import Callable
 from itertools import product
 from random import Random
 from typing import NamedTuple, TypeAlias
@@ -64,6 +65,11 @@ class Probe(NamedTuple):
 
 
 Effect: TypeAlias = ToConnection | Probe | FromCampus
+MustStop: TypeAlias = Callable[[], bool]
+
+
+def _endless_turn() -> MustStop:
+    return lambda: False
 
 
 class ControllerCore:
@@ -221,13 +227,18 @@ class ControllerCore:
             self._liveness.forget(probe.host)
             session.campus.host_died(session.host, now)
 
-    def drain(self, now: float, wall: float, *, behind: bool = False) -> list[Effect]:
-        """While reports wait unread, pass `behind`. Campuses would repeat orders that have been answered."""
+    def drain(
+        self, now: float, wall: float, *, behind: bool = False, turn: Callable[[], MustStop] = _endless_turn
+    ) -> list[Effect]:
+        """While reports wait unread, pass `behind`. Campuses would repeat orders that have been answered.
+
+        `turn` begins a campus's turn. What that leaves undone is due at once.
+        """
         if now >= self._check_at:
             self._check(now)
         self._effects += [ToConnection(connection, Summons()) for connection in self._room.summon()]
         for name, campus in () if behind else self._campuses.items():
-            mail = campus.drain(now, wall)
+            mail = campus.drain(now, wall, turn())
             for host, order in mail.to_hosts:
                 session = self._sessions.get(host)
                 if session and session.is_open:

@@ -36,7 +36,7 @@ from tidepool.node.folder import Folder
 from tidepool.node.renewal import NodeTls
 from tidepool.node.servers import ask_for_servers
 from tidepool.policy.tuning import Tuning
-from tidepool.site.controller import ControllerCore, Probe, ToConnection
+from tidepool.site.controller import ControllerCore, MustStop, Probe, ToConnection
 from tidepool.site.known_brokers import KnownBrokers
 from tidepool.site.stamp_file import StampFile
 
@@ -49,6 +49,7 @@ DOUBTED_BEATS = 3  # unheard: the other brokers are dialled, so that an heir fin
 DIAL_SECONDS = 10.0  # a busy leader is slow to let us in, and a new attempt would start from nothing
 ASK_SECONDS = 1.0
 REPORTS_A_TURN = 100  # of the loop, so that a wave of work delays no beat
+TURN_SECONDS = 0.1  # for a campus's decisions, likewise (journal/leader-at-scale.md)
 REPORTS_AHEAD = 64  # that one host may have waiting
 
 log = logging.getLogger(__name__)
@@ -102,7 +103,9 @@ class Controller:
             for _ in range(min(unread, REPORTS_A_TURN)):
                 self._backlog.popleft()(time.monotonic())
                 unread -= 1
-            for effect in self._core.drain(time.monotonic(), time.time(), behind=unread > 0):
+            for effect in self._core.drain(
+                time.monotonic(), time.time(), behind=unread > 0, turn=_begin_turn
+            ):
                 match effect:
                     case ToConnection(channel, message):
                         assert isinstance(channel, Channel)
@@ -280,6 +283,11 @@ class Controller:
             self._leader = self._leader_address = None
             self._searching.set()
             self._core.broker_lost(time.monotonic())
+
+
+def _begin_turn() -> MustStop:
+    ends_at = time.monotonic() + TURN_SECONDS
+    return lambda: time.monotonic() > ends_at
 
 
 def _address_of(hello: Hello, connected_from: str) -> Address:
