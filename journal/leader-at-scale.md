@@ -79,7 +79,7 @@ That run kept no logs. With 4,000 hosts and 8,000 jobs (busy) the biggest contro
 14,000 jobs, busy, at a load of 70 to 150) showed two faults, which may be the cause:
 
 - The controller placed every new job in one turn, searching all 125 labs for each, and was silent for minutes.
-- Once it misses 2 s of beats the leader drops it. Its return brings the whole directory and every job again, which costs it more beats. That happened 17 times in 2.5 minutes. **This is not fixed.**
+- Once it misses 2 s of beats the leader drops it. Its return brings the whole directory and every job again, which costs it more beats. That happened 17 times in 2.5 minutes. See [bounded turns](#bounded-turns).
 
 | Tried | Result |
 |---|---|
@@ -89,3 +89,28 @@ That run kept no logs. With 4,000 hosts and 8,000 jobs (busy) the biggest contro
 | A new leader reads etcd's large tables side by side, and hosts' records are in cold files | Kept. 40,000 running jobs load in 3.3 s (busy); the comparison with one reader did not finish |
 
 The floor is one process for a campus, at about 3 ms a save beside its hosts' beats. What is not built: resuming a controller's link without sending everything, and splitting a campus by lab.
+
+## Bounded turns
+We had blamed the reading of the leader's records. A profile of the collapse put half the time elsewhere: an `Assign` marks every job, and the campus then reconciled them all and
+granted their links without once returning to the loop. So a campus's turn now ends after 0.1 s, and what is left goes first in the next. Until it has caught up it sends no `Load`,
+so jobs that were put off never count as free slots, and an overloaded campus takes no new ones.
+
+`emulated --hosts 20000 --slots 4 --interval 120 --campuses 1 --queued 0`, on four cores of a machine at a load of 17 to 30, one run each. Times are from the first start.
+
+| 7,000 hosts | Whole turns | 0.1 s (kept) | 0.3 s |
+|---|---|---|---|
+| Links to the leader lost | 21 in 182 s (24 in an earlier run) | 0 in 184 s | 0 in 117 s |
+| Jobs started, of 14,000 | 8,801 | 7,801 | 8,001 |
+| How saves came | In bursts, after a minute or more with none | Steadily | Steadily |
+| Jobs saved after 110 to 117 s | 3,625 | 1,627 | 2,405 |
+| Saves after 3 minutes | 9,836 | 4,464 | Not run |
+
+**So the link holds, but this size is still missed, and in overload fewer saves are made.** Only a quarter of the controller's time now goes to decisions, and most of the rest to its
+hosts' sockets, which a silent controller simply neglected. We kept the short turn for its slack against the 2 s limit. The next step is cheaper beats, or a campus split by lab.
+
+At 1,400 hosts and 2,100 jobs (`--hosts 4000 --slots 3 --campuses 2 --queued 0 controller outage`) no link was lost either way, and no job was interrupted:
+
+| Until saves flow again | Whole turns | 0.1 s |
+|---|---|---|
+| The controller is killed | 2.1 s | 2.2 s |
+| All servers are paused for 40 s | 3.9 s | 2.5 s |
