@@ -55,6 +55,26 @@ Starting 6,000 jobs at once would take every core for half a minute, which no re
 
 A computing job is `drills/computing/job.c`, run by the standard job as its only step. So its output is a hash chain like the rest, and the checker needs no exception.
 
+### The second twin
+
+At 68f05a2, seed 51617, on 12 VMs with 30 cores. It did not collapse. **But it was stopped at 1,005 s by a slip of the operator, and the checker did not judge it.** Of 986 jobs, 933 had been read, and all were right. Three more had just
+ended. The other 50 were running, and undisturbed would have ended by 1,089 s. These figures are from its record, given an end at that moment. The cut of one campus, from 489 to 552 s, is missing from that record, so "only churn" includes it.
+
+| Real, 400 agents | Result |
+|---|---|
+| Lost time of those 933, which leaves out the latest; of those never restored | 3.2%; 1.8%, on jobs of 2 to 12 minutes |
+| The two computing jobs, against four runs outside | 3.7% |
+| Restores; with no fault on the runner; stranded | 249; 0; 2 |
+| Running again, median and p99: a lab's power-off; the stampede; one host's power-off | 5.0 and 10.2 s; 2.4 and 49 s; 3.3 and 55 s, through the servers' pause |
+| Safe point to commit, likewise: only churn; the leader's loss in the storm; the servers' pause | 0.7 and 26 s; 1.2 and 24 s; 9.6 and 76 s |
+| After the leader's power cut: a submission; the first save | 3.6 s; 3.2 s |
+| The busiest uplink | 97% of its budget |
+| The most of a core: a broker; a vault; a controller. The most memory of any | 70%; 32%; 49%. 156 MB |
+| Lab machines: CPU at the median and p90; memory at most | 40 to 68% and 59 to 89%; about half |
+
+The hour's jobs are four times as long, so the same faults should cost a quarter as much. But the 1.8% that jobs lost with no restore is not traced. It includes the servers' pause, and waits for a crowded core,
+which do not shrink. **So 0.6% is not to be expected.** The leader was at 70% with a tenth of the jobs, though the same witness, and may well be the limit at full size.
+
 ## Power loss
 
 | Run of 19 cuts; at first, seed 514762 | Result |
