@@ -27,3 +27,14 @@ Jobs now run at nice 19 alone. What the owner pays for that was measured against
 | In the owner's session | 1.4 to 1.5% | 0.3% | 68 to 93 µs | 91 to 95 µs |
 
 Where a session or a cgroup sets the job apart, its policy never counted against the owner. Only where neither does, it now takes about 1% more of a core that the owner wants.
+
+## With the filter for exit 85
+
+22fa25f, which has no seccomp filter, and d95e56d took turns on a quiet machine of 32 cores. Each figure is the median of three pairs, in % over the run outside.
+
+| | Pipeline | Go | C with a timer |
+|---|---|---|---|
+| Without the filter | -2.4; 1.4; 5.8 | 7.4; -3.4; -0.9 | -0.5; -1.0; 0.3 |
+| With it | 3.0; 3.0; 1.9 | 8.4; 0.3; 7.1 | -2.5; -2.4; 0.1 |
+
+Three pairs are too few for Go, whose quartiles were 15 to 40 points apart in most runs. Nine pairs with the filter, on a busy machine, gave 3.5, -0.2 and 0.3.
