@@ -172,6 +172,7 @@ def _mark_eligible(jobs: list[_Job], lent: list[record.Lent]) -> None:
 def _problems(jobs: dict[str, _Job], events: list[Event]) -> list[str]:
     crashes = [crash for crash in only(record.Crash, events) if not crash.lost_its_vault]
     problems = [f"{crash.node} ended by itself, with {crash.code}" for crash in crashes]
+    problems += [f"{each.node} logged: {each.line}" for each in only(record.Erred, events)]
     for name, job in jobs.items():
         if job.answer is None:
             last = job.views[-1] if job.views else {"state": "unseen", "reason": ""}

@@ -133,6 +133,13 @@ class Crash(Entry, frozen=True):
     lost_its_vault: bool = False  # to a fault, so it was meant to end
 
 
+class Erred(Entry, frozen=True):
+    """A node logged an unexpected error, and went on."""
+
+    node: str
+    line: str
+
+
 class End(Entry, frozen=True):
     """The jobs are over or out of time. The nodes are still there."""
 
@@ -151,6 +158,7 @@ Event: TypeAlias = (
     | Links
     | Cores
     | Crash
+    | Erred
     | End
 )
 Hook: TypeAlias = Callable[[Event], None]

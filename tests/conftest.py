@@ -8,6 +8,7 @@ import uvloop
 from tidepool.local.bring_up import bring_up
 from tidepool.local.plan import Plan, new_plan, regular_fleet
 from tidepool.local.pool import LocalPool
+from tidepool.model.errors import UNEXPECTED
 from tidepool.net import pacer
 
 os.environ["TIDEPOOL_NO_KVM"] = "1"  # every host that a test starts inherits it
@@ -41,6 +42,8 @@ def start_pool(tmp_path):
     for pool in pools:
         pool = LocalPool.open(pool.path)  # it may have grown
         pool.kill(*(node.name for node in pool.nodes))
+    logs = (file for pool in pools for file in pool.path.glob("nodes/*/node.log"))
+    assert not [file for file in logs if UNEXPECTED in file.read_text(errors="replace")]
 
 
 @pytest.fixture

@@ -31,6 +31,7 @@ from tidepool.host.inputs import Inputs
 from tidepool.host.instance.worker import Worker
 from tidepool.host.instance.workplace import Services, Workplace
 from tidepool.host.lending import footprint
+from tidepool.host.mishaps import Mishaps
 from tidepool.host.runtime.process import ProcessRuntime
 from tidepool.host.store_adapter import StoreAdapter
 from tidepool.model.host_messages import Prepare
@@ -51,12 +52,20 @@ class Bench:
         self._holder = CopyStore(top / "holder", 2**50)
         self._heard: dict[type, asyncio.Queue[Any]] = defaultdict(asyncio.Queue)
         self._row = ""
-        adapter = StoreAdapter(self.store, tasks.create_task, self._hear, lambda job: True)
+        adapter = StoreAdapter(self.store, tasks.create_task, self._hear, lambda job: True, Mishaps())
         adapter.memory.divide(memory)
         http = vault = cast(Any, None)  # the job has no inputs and prints nothing
         inputs = Inputs(top / "inputs", http, vault, tasks.create_task)
         services = Services(
-            top, ProcessRuntime(), adapter, inputs, vault, tasks.create_task, self._hear, print
+            top,
+            ProcessRuntime(),
+            adapter,
+            inputs,
+            vault,
+            tasks.create_task,
+            self._hear,
+            print,
+            adapter.mishaps,
         )
         order = Prepare(JOB, JobRecord(JOB, "bench", 1, JobState.QUEUED, spec.needs), spec)
         self.worker = Worker(Workplace(services, TICKET, order))

@@ -6,7 +6,7 @@ from drills.history.evidence import Evidence, grouped, regressions
 from drills.history.testimony import UNDECIDED, Attempt, Cancelled, Listing, Refusal, Unanswered
 from drills.history.witness import ADMIN
 from drills.real.researcher import OVER
-from drills.record import Answer, Crash, Probe, Submit, Withdraw
+from drills.record import Answer, Crash, Erred, Probe, Submit, Withdraw
 from drills.scenario import Action
 
 
@@ -90,6 +90,8 @@ def no_node_ends_by_itself(run: Evidence) -> Iterator[str]:
         flips = (each for each in run.outages_of(crash.node) if each.action is Action.FLIP_BITS)
         if crash not in excused and not (crash.code and any(f.overlaps(crash.at, crash.at) for f in flips)):
             yield f"{crash.node} ended at {run.when(crash.at)} with code {crash.code}"
+    for each in run.every(Erred):  # it would have ended, had it not kept the error to one job
+        yield f"{each.node} logged: {each.line}"
 
 
 def _acknowledged(run: Evidence) -> set[tuple[str, str, str]]:

@@ -19,7 +19,7 @@ from drills.real.api import Api, DrillError, new_session
 from drills.real.network import Loopback, Namespaces, Network, may_make_namespaces
 from drills.real.pool import Pool
 from drills.real.researcher import Researchers, probe
-from drills.record import Begin, Cores, Crash, End, Fault, Hook, Lent, Links, Recorder
+from drills.record import Begin, Cores, Crash, End, Erred, Fault, Hook, Lent, Links, Recorder
 from drills.scenario import ON_VAULTS, Action, Group, Scenario
 
 T = TypeVar("T")
@@ -93,6 +93,8 @@ class _Drill:
                     await asyncio.gather(*(people.note_history(job) for job in people.jobs if not job.judged))
             self._note_counters()
             await self._note_crashes()
+            for node, line in (await self._on_pool(self._pool.errors)).items():
+                self._record.write(Erred(node, line))
             self._record.write(End())
 
     async def _bring_up(self, admin: Api) -> None:

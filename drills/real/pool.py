@@ -23,6 +23,7 @@ from drills.record import NodeEntry
 from drills.scenario import DAY, MB, ON_FOLDERS, ON_VAULTS, Action, Node, Scenario
 from drills.trace import Outages
 from tidepool.config.fleet_file import LabEntry
+from tidepool.model.errors import UNEXPECTED
 
 T = TypeVar("T")
 R = TypeVar("R")
@@ -145,6 +146,15 @@ class Pool:
         for name in codes:
             del self._processes[name]
         return codes
+
+    def errors(self) -> dict[str, str]:
+        """The first unexpected error in each node's log that has one."""
+        first: dict[str, str] = {}
+        for file in (self._folder / "logs").glob("*.log"):
+            with file.open(errors="replace") as lines:
+                if line := next((each for each in lines if UNEXPECTED in each), None):
+                    first[file.stem] = line.strip()
+        return first
 
     def stop(self, keep_data: bool) -> None:
         for name in list(self._processes):

@@ -12,6 +12,7 @@ import pytest
 from tidepool import process_tree
 from tidepool.client import Client
 from tidepool.local.pool import LocalPool
+from tidepool.model.errors import UNEXPECTED
 
 RECORDER = Path(__file__).with_name("recorder.sh")
 PATIENCE_SECONDS = 120
@@ -114,6 +115,7 @@ class World:
         self.pool.kill(*(node.name for node in self.pool.nodes))
         for node in self.pool.nodes:
             print(f"--- {node.name}\n{self.log(node.name)[-4000:]}")
+        assert not [node.name for node in self.pool.nodes if UNEXPECTED in self.log(node.name)]
 
 
 @pytest.fixture

@@ -16,6 +16,7 @@ from drills.history.testimony import (
 from drills.record import (
     Answer,
     Crash,
+    Erred,
     Fault,
     History,
 )
@@ -183,6 +184,7 @@ FORGERIES = {
     admission.the_pool_answers_in_the_end: [{"gave up": Unanswered("listings", at=150)}],
     admission.no_node_ends_by_itself: [
         {"crash": Crash("b2", 1, at=9)},
+        {"error": Erred("b2", "Job 7: Unexpected error while moving a copy", at=9)},
         {"crash": Crash("b2", 1, at=9), "full": fault(8, Action.FILL_DISK, "b2")},
         {"crash": Crash("broker2", 1, lost_its_vault=True, at=9)},
         vault_hit(Action.KILL_VAULT, 5, exit_at=46),

@@ -17,6 +17,7 @@ from tidepool.checkpoint.errors import BadCopy
 from tidepool.checkpoint.wire.bulk import read_frames
 from tidepool.host import bulk, peers
 from tidepool.host.lending.throttle import Throttle
+from tidepool.host.mishaps import Mishaps
 from tidepool.host.store_adapter import StoreAdapter
 from tidepool.model.fleet import Peer
 from tidepool.model.host_messages import Transfer, TransferFault
@@ -34,7 +35,7 @@ class Host:
         contexts = bulk.Contexts(tls.server_context(files), tls.bulk_context(files))
         self.connections, self.throttle, self.tasks = bulk.Connections(contexts, None), Throttle(), []
         http = await stack.enter_async_context(client_session(tls.client_context(files)))
-        adapter = StoreAdapter(self.store, self.spawn, lambda _: None, lambda _: True)
+        adapter = StoreAdapter(self.store, self.spawn, lambda _: None, lambda _: True, Mishaps())
         self.peers = peers.HostPeers(
             http, adapter, self.spawn, self.ended.put_nowait, self.throttle, self.connections
         )

@@ -11,6 +11,7 @@ from tidepool.checkpoint.capture.held import Limits
 from tidepool.checkpoint.capture.tracker import Tracker
 from tidepool.checkpoint.exchange import keep
 from tidepool.host import memory_budget
+from tidepool.host.mishaps import Mishaps
 from tidepool.host.runtime import host_memory
 from tidepool.host.runtime.interface import Use
 from tidepool.host.store_adapter import StoreAdapter
@@ -25,7 +26,7 @@ class Host:
     def __init__(self, folder):
         self.folder, self.used, self.unused, self.measures, self.tasks = folder, 4 * MIB, 0, 0, set()
         self.store = new_store(folder / "store")
-        self.budget = StoreAdapter(self.store, self.spawn, self.tell, lambda _: True).memory
+        self.budget = StoreAdapter(self.store, self.spawn, self.tell, lambda _: True, Mishaps()).memory
         self.launch = SimpleNamespace(
             job=JOB, limits=Resources(PROMISED), memory_room=0, use=Use(measure=self.measure)
         )

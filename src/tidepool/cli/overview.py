@@ -85,6 +85,9 @@ def _host_row(host: HostInfo, is_drained: bool) -> tuple[object, ...]:
             f", and {host.damaged - 1} more" * (host.damaged > 1)
         )
         remark = f"{remark}; {damage}" if remark else damage
+    if host.errors:
+        errors = f"its log has {counted(host.errors, 'unexpected error')}"
+        remark = f"{remark}; {errors}" if remark else errors
     if offer is None:
         return *place, None, None, None, None, None, remark
     vms = {"vm:kvm" if flavour.uses_kvm else "vm:emulated" for flavour in offer.flavours}

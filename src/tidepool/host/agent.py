@@ -23,6 +23,7 @@ from tidepool.host.lending.status import Status
 from tidepool.host.lending.throttle import Throttle
 from tidepool.host.link import ControllerLink
 from tidepool.host.memory import Memory
+from tidepool.host.mishaps import CoreFailed, Mishaps
 from tidepool.host.peers import COPY_PATH, HostPeers
 from tidepool.host.runtime.interface import Runtime
 from tidepool.host.runtime.safe_points import offered_features
@@ -67,12 +68,14 @@ class Agent:
         connections: Connections,
         group: asyncio.TaskGroup,
         on_damage: Callable[[str], None],
+        mishaps: Mishaps,
     ) -> None:
         self.port = 0
         self.connections = connections
         self.advertise: Address | None = None
         self.link = ControllerLink(http, memory, brokers, self)
-        self.adapter = StoreAdapter(store, self.spawn, self.tell, core.has_any_of)
+        self.adapter = StoreAdapter(store, self.spawn, self.tell, core.has_any_of, mishaps)
+        self._mishaps = mishaps
         self._core = core
         self._memory = memory
         self._group = group
@@ -82,7 +85,7 @@ class Agent:
         self._inputs = Inputs(work / "inputs", http, vault, self.spawn, throttle, on_damage)
         self._peers = HostPeers(http, self.adapter, self.spawn, self.tell, throttle, connections)
         self._services = Services(
-            work, runtime, self.adapter, self._inputs, vault, self.spawn, self.tell, on_damage
+            work, runtime, self.adapter, self._inputs, vault, self.spawn, self.tell, on_damage, mishaps
         )
         self._exports = Exports(
             work / "exports", self.adapter, vault, self.spawn, self.link.send, core.would_write
@@ -93,6 +96,8 @@ class Agent:
         self._alarm_at = inf
         self._over = False
         self.spawn(self.adapter.memory.keep_watch())
+        mishaps.on_count = lambda count: self.tell(events.Erred(count))
+        mishaps.on_count(mishaps.count)
 
     @property
     def is_busy(self) -> bool:
@@ -152,8 +157,11 @@ class Agent:
     def tell(self, event: events.Event) -> None:
         if self._over:
             return
-        for effect in self._core.handle(event, time.monotonic()):
-            self._do(effect)
+        try:
+            for effect in self._core.handle(event, time.monotonic()):
+                self._do(effect)
+        except Exception as error:
+            raise CoreFailed(f"It could not handle {type(event).__name__}") from error
         if isinstance(event, News) and (event.record is None or event.record.state in FINAL_STATES):
             self.adapter.tidy(event.job)
         if isinstance(event, events.Damaged):  # whoever found it may go on reading for a long time
@@ -230,21 +238,25 @@ class Agent:
 
     async def _stock(self, order: Prepare) -> None:
         arrived = False
-        try:
-            if self._core.would_write(order.spec.extra_disk):
-                async with asyncio.timeout(order.stock_seconds), self._inputs.mounts(order):
-                    arrived = True
-        except (TidepoolError, OSError) as error:
-            log.info("Job %s: its software and data were not fetched ahead: %r", order.job, error)
+        with self._mishaps.containing(order.job, "fetching its software and data"):
+            try:
+                if self._core.would_write(order.spec.extra_disk):
+                    async with asyncio.timeout(order.stock_seconds), self._inputs.mounts(order):
+                        arrived = True
+            except (TidepoolError, OSError) as error:
+                log.info("Job %s: its software and data were not fetched ahead: %r", order.job, error)
         self.link.send(Stocked(order.job, arrived))
 
     async def _send_tail(self, question: AskTail) -> None:
         offset, data = question.after, b""
         if worker := self._workers.get(self._core.ticket_of(question.job, question.epoch) or ""):
-            offset, data = await in_thread(worker.place.spool.tail, question.stream, question.after)
+            with self._mishaps.containing(question.job, "reading its output"):
+                offset, data = await in_thread(worker.place.spool.tail, question.stream, question.after)
         self.link.send(Tail(question.job, question.id, offset, data))
 
     def _forget(self, task: asyncio.Task[None]) -> None:
         self._tasks.discard(task)
         if not task.cancelled() and task.exception():
-            self._over = True  # a bug of ours: the group is ending the process, and its sandboxes with it
+            self._over = (
+                True  # what jobs share has failed: the group is ending the process, and its sandboxes with it
+            )

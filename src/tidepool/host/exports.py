@@ -68,8 +68,11 @@ class Exports:
         with suppress(TimeoutError):
             async with asyncio.timeout(LEASE_SECONDS) as upload.lease:
                 async with self._turns:
-                    upload.ended = await self._try(order, upload.pacer)
-                self._send(upload.ended)
+                    ended = ExportEnded(order.job, order.id, None, "Its holder met an unexpected error.")
+                    with self._adapter.mishaps.containing(order.job, "exporting its checkpoint"):
+                        ended = await self._try(order, upload.pacer)
+                upload.ended = ended
+                self._send(ended)
                 await asyncio.Event().wait()  # to answer again, if that was lost
         del self._uploads[order.id]
 

@@ -122,6 +122,9 @@ class HostPeers:
     async def _run(self, session: _Session) -> None:
         order, arrivals = session.order, self._adapter.store.arrivals
         with (
+            self._adapter.mishaps.containing(
+                order.job, "moving a copy", lambda _: self._end(session, TransferFault.BROKEN)
+            ),
             nullcontext() if session.sending else arrivals.expecting(order.job, order.checkpoint),
             nullcontext()
             if session.dials

@@ -32,6 +32,7 @@ from tidepool.host.lending.lending import Lender
 from tidepool.host.lending.senses import Senses
 from tidepool.host.lending.writes import WriteMeter
 from tidepool.host.memory import Memory
+from tidepool.host.mishaps import Mishaps
 from tidepool.host.runtime import cgroups
 from tidepool.host.runtime.choice import Runtimes
 from tidepool.host.runtime.host_disk import HostDisk
@@ -71,7 +72,8 @@ async def run(folder: Folder) -> None:
     # The agent's end does not wait for it. The next run goes on.
     threading.Thread(target=_empty_trash, args=(folder.data, folder.data / "copies"), daemon=True).start()
     offer = await runtime.added_to(offer, work)
-    copies = await verify_what_is_left(store)
+    mishaps = Mishaps()
+    copies = await verify_what_is_left(store, mishaps)
     core = HostCore(folder.name, secrets.token_hex(8), offer, time.monotonic(), copies, memory_folders.size())
     core.recall(memory.known.saves)
     problem = await _probe(runtime, work)
@@ -92,6 +94,7 @@ async def run(folder: Folder) -> None:
             connections,
             group,
             damage.found,
+            mishaps,
         )
         agent.spawn(connections.keep_answering(agent.spawn))
         agent.spawn(damage.keep_telling(agent.tell))

@@ -8,6 +8,7 @@ from contextlib import ExitStack, contextmanager
 from tidepool.checkpoint.store import CopyStore
 from tidepool.host.core.events import Copy, CopyDamaged, MemoryPinned, Persisted
 from tidepool.host.memory_budget import MemoryBudget
+from tidepool.host.mishaps import Mishaps
 from tidepool.host.tasks import Spawn, Tell, in_thread
 from tidepool.model.errors import TidepoolError
 from tidepool.model.ids import JobId
@@ -19,11 +20,12 @@ SWEEP_EVERY_SECONDS = 600.0
 TRIM_AGAIN_SECONDS = 0.25  # a transfer may still have held what was given up
 
 
-async def verify_what_is_left(store: CopyStore) -> list[tuple[JobId, Copy]]:
+async def verify_what_is_left(store: CopyStore, mishaps: Mishaps) -> list[tuple[JobId, Copy]]:
     """An earlier run's copies that are still good (rule 15)."""
     for job in store.jobs():
         for checkpoint in store.unverified(job):
-            await in_thread(_is_good, store, job, checkpoint)
+            with mishaps.containing(job, "verifying a copy"):
+                await in_thread(_is_good, store, job, checkpoint)
     return [
         (job, Copy(checkpoint, *store.sizes(job, checkpoint)))
         for job in store.jobs()
@@ -32,8 +34,11 @@ async def verify_what_is_left(store: CopyStore) -> list[tuple[JobId, Copy]]:
 
 
 class StoreAdapter:
-    def __init__(self, store: CopyStore, spawn: Spawn, tell: Tell, is_held: Callable[[JobId], bool]) -> None:
+    def __init__(
+        self, store: CopyStore, spawn: Spawn, tell: Tell, is_held: Callable[[JobId], bool], mishaps: Mishaps
+    ) -> None:
         self.store = store
+        self.mishaps = mishaps
         # As the core last said:
         self.is_crowded = False
         self.overflow_room = store.room()  # for more held pages, on the disk
@@ -65,15 +70,17 @@ class StoreAdapter:
                     self._tell(CopyDamaged(job, checkpoint))  # means nothing if the core has dropped it
 
     async def verify(self, job: JobId, checkpoint: Checkpoint) -> None:
-        if not await in_thread(_is_good, self.store, job, checkpoint):
-            self._tell(CopyDamaged(job, checkpoint))
+        with self.mishaps.containing(job, "verifying a copy"):
+            if not await in_thread(_is_good, self.store, job, checkpoint):
+                self._tell(CopyDamaged(job, checkpoint))
 
     async def persist(self, job: JobId, checkpoint: Checkpoint) -> None:
-        try:
-            with self.noticing_damage(job):
-                await in_thread(self.store.persist, job, checkpoint)
-        except (TidepoolError, OSError) as error:
-            log.warning("Job %s: cannot write checkpoint %d: %s", job, checkpoint.number, error)
+        with self.mishaps.containing(job, "writing a copy"):
+            try:
+                with self.noticing_damage(job):
+                    await in_thread(self.store.persist, job, checkpoint)
+            except (TidepoolError, OSError) as error:
+                log.warning("Job %s: cannot write checkpoint %d: %s", job, checkpoint.number, error)
         is_kept = self.will_keep(job, checkpoint) and checkpoint in self.store.versions(job)
         self._tell(Persisted(job, checkpoint, self.describe(job, checkpoint) if is_kept else None))
         await self.read_ahead(job, checkpoint)
@@ -84,7 +91,7 @@ class StoreAdapter:
             self._spawn(self._trim())
 
     async def read_ahead(self, job: JobId, checkpoint: Checkpoint) -> None:
-        with self.noticing_damage(job):
+        with self.mishaps.containing(job, "reading a copy back"), self.noticing_damage(job):
             await in_thread(self.store.read_ahead, job, checkpoint)
 
     def drop(self, job: JobId, checkpoint: Checkpoint) -> None:
@@ -107,7 +114,7 @@ class StoreAdapter:
 
     async def _drop(self, job: JobId, checkpoint: Checkpoint) -> None:
         with self.noticing_damage(job):  # it may go on to compact the rest
-            await _delete(job, lambda: self.store.drop(job, checkpoint))
+            await self._delete(job, lambda: self.store.drop(job, checkpoint))
 
     async def _trim(self) -> None:
         try:
@@ -138,8 +145,15 @@ class StoreAdapter:
 
     def _clear(self, job: JobId) -> None:
         if job not in self._clearing:
-            self._clearing[job] = task = self._spawn(_delete(job, lambda: self.store.drop_job(job)))
+            self._clearing[job] = task = self._spawn(self._delete(job, lambda: self.store.drop_job(job)))
             task.add_done_callback(lambda _: self._clearing.pop(job))
+
+    async def _delete(self, job: JobId, deletion: Callable[[], None]) -> None:
+        with self.mishaps.containing(job, "deleting a copy"):
+            try:
+                await in_thread(deletion)
+            except OSError as error:
+                log.warning("Job %s: cannot delete a copy: %s", job, error)
 
 
 def _is_good(store: CopyStore, job: JobId, checkpoint: Checkpoint) -> bool:
@@ -148,10 +162,3 @@ def _is_good(store: CopyStore, job: JobId, checkpoint: Checkpoint) -> bool:
     except OSError as error:
         log.warning("Job %s: cannot read checkpoint %d: %s", job, checkpoint.number, error)
         return False
-
-
-async def _delete(job: JobId, deletion: Callable[[], None]) -> None:
-    try:
-        await in_thread(deletion)
-    except OSError as error:
-        log.warning("Job %s: cannot delete a copy: %s", job, error)

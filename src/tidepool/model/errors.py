@@ -1,6 +1,8 @@
-"""Errors that a user or a peer can cause. Our own bugs are ordinary exceptions and stop the process."""
+"""Errors that a user or a peer can cause. Our own bugs are ordinary exceptions."""
 
 from enum import StrEnum
+
+UNEXPECTED = "Unexpected error"  # in a node's log, of a bug that cost one job something and spared the node
 
 
 class Code(StrEnum):

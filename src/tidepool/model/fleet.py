@@ -111,6 +111,7 @@ class HostInfo(Struct, frozen=True):
     damaged: int = 0  # how often its agent has found something damaged on its disk since it started
     damage: str = ""  # the latest
     written: int = 0  # bytes, to its disk in the last 24 hours; to within a twentieth, or 1 GiB
+    errors: int = 0  # unexpected ones that its agent has met in its work for jobs since it started
 
 
 class Peer(Struct, frozen=True):

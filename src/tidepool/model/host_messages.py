@@ -84,6 +84,7 @@ class Vitals(Message, frozen=True):
     damage: str = ""  # the latest
     written: int = 0  # bytes, to its disk in the last 24 hours
     unused_memory: int = 0  # of what its jobs were promised, which captures and drafts may borrow
+    errors: int = 0  # unexpected ones that this run has met in its work for jobs
 
 
 class Hello(Message, frozen=True):

@@ -80,7 +80,7 @@ class Host:
         self.writes_left = inf
         self.unused_memory = 0  # of what its jobs were promised
         self.held = 0  # the memory that captures and drafts are expected to take. Pacing sets it.
-        self.damaged, self.damage, self.written = 0, "", 0
+        self.damaged, self.damage, self.written, self.errors = 0, "", 0, 0
         self.room = NO_ROOM  # as it reported it, without the bookings
         self.bookings: dict[JobId, Resources] = {}  # slots promised that its reports do not show yet
         self.holdings: dict[JobId, Holding] = {}
@@ -153,6 +153,7 @@ class Host:
             self.damaged,
             self.damage,
             self.written,
+            self.errors,
         )
 
     def could_run(self, spec: JobSpec, needs: Resources) -> bool:

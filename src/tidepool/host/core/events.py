@@ -128,6 +128,12 @@ class Damaged(Struct, frozen=True):
     what: str
 
 
+class Erred(Struct, frozen=True):
+    """For the administrator: how many unexpected errors this run has kept to the jobs that met them."""
+
+    count: int
+
+
 class Lending(Struct, frozen=True):
     lending: bool
     reason: str = ""  # why not, unless its owner has reclaimed it
@@ -174,4 +180,6 @@ Progress: TypeAlias = (
     | ResultsRefused
 )
 JobEvent: TypeAlias = Order | Progress | TransferEnded | CopyDamaged | MemoryPinned | Persisted
-Event: TypeAlias = JobEvent | Damaged | Lending | DiskMeasured | Written | Probed | Shutdown | Revoked | Wake
+Event: TypeAlias = (
+    JobEvent | Damaged | Erred | Lending | DiskMeasured | Written | Probed | Shutdown | Revoked | Wake
+)

@@ -70,7 +70,7 @@ class HostCore:
         self._capacity = Capacity(offer)
         self._scrubs = Scrubs(self._shares)
         self._wear = Wear(offer.daily_writes)
-        self._sequence = self._tickets = self._damaged = 0
+        self._sequence = self._tickets = self._damaged = self._errors = 0
         self._not_lending = self._unfit = self._damage = ""
         for job, copy in copies:
             share = self._share(job)
@@ -178,6 +178,8 @@ class HostCore:
             case events.Damaged():
                 touched = []
                 self._damaged, self._damage = self._damaged + 1, event.what
+            case events.Erred():
+                touched, self._errors = [], event.count
             case events.DiskMeasured():
                 touched = []
                 self._capacity.measure(event.usable, event.overcommitted)
@@ -430,6 +432,7 @@ class HostCore:
             or told.fit == bool(self._unfit)
             or told.reason != self.reason
             or told.damaged != self._damaged
+            or told.errors != self._errors
             or self._wear.is_news(told.written)
             or abs(self._capacity.unused_memory - told.unused_memory)
             > told.unused_memory // 4 + SMALL_DRAFTS_BYTES
@@ -449,6 +452,7 @@ class HostCore:
             self._damage,
             self._wear.written,
             self._capacity.unused_memory,
+            self._errors,
         )
 
     def _holding(self, share: Share, now: float) -> Holding:

@@ -40,7 +40,7 @@ class Spool:
         self._checksums = dict.fromkeys(Stream, 0)  # of what has been uploaded
         self._next_marks = dict.fromkeys(Stream, 0)
         self._receipts: list[SegmentReceipt] = []
-        self.turn = asyncio.Lock()  # taken as soon as positions are noted, so that uploads keep their order
+        self.turn = asyncio.Lock()  # taken before positions are noted, so that uploads keep their order
 
     def path(self, stream: Stream) -> Path:
         return self._folder / stream

@@ -86,7 +86,7 @@ def lay_over(capture: Capture, folder: Path, memory: int = UNLIMITED.memory) -> 
 
 
 class SaveAttempt(ExitStack):
-    """One `Capture` order: `take` or `take_frozen`, then `finish`. Leaving the block frees what is left."""
+    """One `Capture` order: `take` or `take_frozen`, `upload`, `finish`. Leaving the block frees the rest."""
 
     def __init__(self, place: Workplace, tracker: Tracker, order: effects.Capture) -> None:
         super().__init__()
@@ -95,6 +95,7 @@ class SaveAttempt(ExitStack):
         self._order = order
         self._adapter = place.services.adapter
         self._taken: tuple[Capture, OutputPositions] | None = None
+        self._uploaded: tuple[Output, tuple[SegmentReceipt, ...]] | None = None
         self._sequel: Future[Path | None] | None = None
         self._trouble = "The job would not stay stopped."
 
@@ -148,22 +149,28 @@ class SaveAttempt(ExitStack):
         self._taken = None
         self.close()
 
-    async def finish(self, cost: SaveCost) -> None:
-        place, order = self._place, self._order
+    async def upload(self) -> None:
+        """Hold the spool's `turn`, since the job may end before its background save does."""
         if self._taken:
-            capture, positions = self._taken
+            (capture, positions), order = self._taken, self._order
             try:
-                async with place.spool.turn:  # the job may end before its background save does
-                    if folder := await asyncio.wrap_future(self._sequel) if self._sequel else None:
-                        with self._adapter.memory.granting(self._tracker) as memory:
-                            await in_thread(lay_over, capture, folder, memory)
-                    output, receipts = await place.spool.upload(order.epoch, positions, order.committed)
-                # Whatever the store comes to list, the core must hear of, or nobody would delete it.
-                return await uninterrupted(self._seal(capture, output, receipts, cost))
+                if folder := await asyncio.wrap_future(self._sequel) if self._sequel else None:
+                    with self._adapter.memory.granting(self._tracker) as memory:
+                        await in_thread(lay_over, capture, folder, memory)
+                self._uploaded = await self._place.spool.upload(order.epoch, positions, order.committed)
             except _PASSING_FAULTS as error:
                 self._fail(error)
             except Declined as refusal:
                 self._trouble = str(refusal)
+
+    async def finish(self, cost: SaveCost) -> None:
+        place = self._place
+        if self._taken and self._uploaded:
+            try:
+                # Whatever the store comes to list, the core must hear of, or nobody would delete it.
+                return await uninterrupted(self._seal(self._taken[0], *self._uploaded, cost))
+            except _PASSING_FAULTS as error:
+                self._fail(error)
         return place.services.tell(events.CaptureFailed(place.job, place.ticket, self._trouble))
 
     def _fail(self, error: TidepoolError | MemoryError) -> None:

@@ -4,7 +4,8 @@ import asyncio
 import errno
 import logging
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager
 from math import inf
 from typing import assert_never
 
@@ -97,15 +98,21 @@ class Worker:
         return task
 
     async def _guard(self, work: Callable[[], Awaitable[None]]) -> None:
-        try:
-            await work()
-        except MemoryError:
-            self._stop(Outcome(Cause.LOST, detail="the host's agent was refused memory"))
-        except (TidepoolError, OSError) as error:
-            if isinstance(error, OSError) and error.errno == errno.ENAMETOOLONG and not self._prepared:
-                self._stop(Outcome(Cause.NO_ROOM, detail=_TOO_LONG))
-            else:
-                self._stop(Outcome(cause_of(error, self._prepared), detail=str(error)))
+        """A job that meets a fault on host after host is held, so an unexpected error counts as one."""
+        with self._services.mishaps.containing(
+            self.place.job,
+            "working for the job",
+            lambda why: self._stop(Outcome(Cause.HOST_FAULT, None, why)),
+        ):
+            try:
+                await work()
+            except MemoryError:
+                self._stop(Outcome(Cause.LOST, detail="the host's agent was refused memory"))
+            except (TidepoolError, OSError) as error:
+                if isinstance(error, OSError) and error.errno == errno.ENAMETOOLONG and not self._prepared:
+                    self._stop(Outcome(Cause.NO_ROOM, detail=_TOO_LONG))
+                else:
+                    self._stop(Outcome(cause_of(error, self._prepared), detail=str(error)))
 
     def _stop(self, outcome: Outcome) -> None:
         log.info(
@@ -256,18 +263,22 @@ class Worker:
         with await self._begin_save(order) as save:
             if task := asyncio.current_task():
                 self._saving = save, task
-            await save.take_frozen(self._sandbox, self._point)
-            if self._killed:
-                save.discard()  # the end's upload may already have passed this safe point
-            self._may_go_on.set()
-            cost = self._meter.taken(time.monotonic() - self._paused_at)
-            cpu = await in_thread(lambda: self._meter.shared_cpu(self.place.use.pids()))
+            async with self.place.spool.turn:  # before the job goes on, or later output could go first
+                await save.take_frozen(self._sandbox, self._point)
+                if self._killed:
+                    save.discard()  # the end's upload may already have passed this safe point
+                self._may_go_on.set()
+                cost = self._meter.taken(time.monotonic() - self._paused_at)
+                cpu = await in_thread(lambda: self._meter.shared_cpu(self.place.use.pids()))
+                await save.upload()
             await save.finish(replace(cost, cpu=cpu))
 
     async def _save_end(self, order: effects.Capture) -> None:
         await self._kill()
         with await self._begin_save(order) as save:
             await save.take(self.place.spool.positions())
+            async with self.place.spool.turn:
+                await save.upload()
             await save.finish(self._meter.at_end())
 
     async def _upload_end(self, order: effects.UploadEnd) -> None:
@@ -281,21 +292,32 @@ class Worker:
             await uninterrupted(self._killing)
 
     async def _remove(self) -> None:
-        await uninterrupted(self._clear_away())
+        with self._removing():
+            await uninterrupted(self._clear_away())
+
+    @contextmanager
+    def _removing(self) -> Iterator[None]:
+        """One step's failure must not leave the rest of the instance on the host."""
+        with self._services.mishaps.containing(self.place.job, "removing its instance"):
+            try:
+                yield
+            except OSError as error:
+                log.warning("Job %s: cannot remove %s: %s", self.place.job, self.place.folder, error)
 
     async def _clear_away(self) -> None:
         freeing = None
-        try:
+        with self._removing():
             await self._kill()
-            if self._tasks:
-                await asyncio.wait(self._tasks)
+        if self._tasks:
+            await asyncio.wait(self._tasks)
+        with self._removing():
             await self._kill()  # it may have been starting
+        with self._removing():
             if self._tracker:  # its memory is freed while the directory is
                 await in_thread(self._tracker.mappings.close)
                 freeing = asyncio.ensure_future(end_tracking(self.place, self._tracker))
+        with self._removing():
             await in_thread(remove_tree, self.place.folder)
-        except OSError as error:
-            log.warning("Job %s: cannot remove %s: %s", self.place.job, self.place.folder, error)
         await self.place.borrowed.aclose()
         if freeing:
             await freeing

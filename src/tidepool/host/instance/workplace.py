@@ -9,6 +9,7 @@ from pathlib import Path
 from tidepool.host import memory_folders
 from tidepool.host.inputs import Inputs, Mounts
 from tidepool.host.instance.output import Spool
+from tidepool.host.mishaps import Mishaps
 from tidepool.host.runtime.interface import Launch, Runtime, Use
 from tidepool.host.runtime.looks import LookFolder
 from tidepool.host.runtime.space import Space
@@ -31,6 +32,7 @@ class Services:
     spawn: Spawn
     tell: Tell
     on_damage: Callable[[str], None]
+    mishaps: Mishaps
 
 
 class Workplace:

@@ -113,7 +113,7 @@ def _devices(flavour: Flavour) -> tuple[Path, ...]:
 
 def _read_ending(directory: Path) -> Outcome | None:
     """A guest that has taken QEMU over could have left anything under this name."""
-    with suppress(OSError, msgspec.DecodeError):
+    with suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
         descriptor = os.open(directory / "ending", os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)
         try:
             text = os.read(descriptor, MAX_ENDING_BYTES)
