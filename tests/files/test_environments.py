@@ -6,6 +6,7 @@ import pytest
 
 from tidepool.client import TidepoolError
 from tidepool.files.environments import packed_software, unreachable_paths
+from tidepool.files.tree import READ_BYTES
 from tidepool.files.unpack import unpack
 
 
@@ -38,21 +39,47 @@ def test_a_venv_runs_in_a_job_even_if_it_was_moved(pool, tidepool, tmp_path):
     assert "made" in (venv / "bin" / "tool").read_text()
 
 
-def test_a_conda_environment_is_changed_as_conda_would_install_it(tmp_path):
+def test_a_conda_environment_names_its_new_folder(tmp_path):
     made = tmp_path / "env"
     (made / "conda-meta").mkdir(parents=True)
+    (made / "conda-meta" / "program-1.0.json").write_text('{"name": "program", "files": ["program"]}')
     old = bytes(made)
     (made / "program").write_bytes(b"\x7fELF\0%b/lib:%b/lib64\0next\0" % (old, old))
     (made / "flags").write_bytes(b"-L%b/lib %b-other /mnt%b" % (old, old, old))
     (made / "cache.pyc").write_bytes(b"\0" + old)
     (made / "link").symlink_to(made / "flags")
     sent = as_sent(made, tmp_path / "sent")
-    paths = b"/software/lib:/software/lib64".ljust(2 * len(old) + 11, b"\0")
-    assert (sent / "program").read_bytes() == b"\x7fELF\0%b\0next\0" % paths
+    new = b"/software".ljust(len(old), b"/")
+    assert (sent / "program").read_bytes() == b"\x7fELF\0%b/lib:%b/lib64\0next\0" % (new, new)
+    assert not (sent / "env").exists()
     assert (sent / "flags").read_bytes() == b"-L/software/lib %b-other /mnt%b" % (old, old)
     assert (sent / "cache.pyc").read_bytes() == b"\0" + old
     assert str((sent / "link").readlink()) == "flags"
     assert (sent / "flags").stat().st_mtime_ns == (made / "flags").stat().st_mtime_ns
+
+
+@pytest.mark.parametrize("name", ["solver", "share", "x"])
+def test_no_byte_of_a_users_own_program_moves_and_its_folders_name_stays(tmp_path, name):
+    made = tmp_path / name
+    for folder in ("conda-meta", "share"):
+        (made / folder).mkdir(parents=True)
+    (made / "share" / "table").write_text("found")
+    old = bytes(made)
+    program = b"\x7fELF\0Using%b/share/table0.25(F8.2)\0%b\0" % (old, old)  # Fortran's, and then C's
+    (made / "program").write_bytes(program)
+    sent = as_sent(made, tmp_path / "sent")
+    changed = (sent / "program").read_bytes()
+    new = changed[10 : 10 + len(old)]
+    assert changed == program.replace(old, new)
+    assert new.startswith(b"/software/") and new.endswith(name[-4:].encode())
+    assert (sent / f".{new[9:].decode()}/share/table").read_text() == "found"
+
+
+def test_a_script_that_carries_an_archive_is_left_alone(tmp_path):
+    (made := tmp_path / "env").joinpath("conda-meta").mkdir(parents=True)
+    content = b"#!/bin/sh\n# %b\n%b\0" % (bytes(made), b"x" * (READ_BYTES + 1))
+    (made / "installer").write_bytes(content)
+    assert (as_sent(made, tmp_path / "sent") / "installer").read_bytes() == content
 
 
 def test_a_line_that_leads_out_of_the_software_is_named(tmp_path):

@@ -12,9 +12,12 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from tidepool.files.bundle import parent_of, shown
+import msgspec
+
+from tidepool.files.bundle import parent_of
 from tidepool.files.cursor import Place
 from tidepool.files.pack import Packed, pack
+from tidepool.files.programs import renamed
 from tidepool.files.sources import gather
 from tidepool.files.tree import READ_BYTES, Found, reading
 from tidepool.model.errors import Code, TidepoolError
@@ -82,6 +85,7 @@ class _Mover:
         self._folder = folder
         self._changed = changed
         self._count = 0
+        self._aliases: set[bytes] = set()
 
     def move(self, chosen: dict[bytes, Found]) -> None:
         venvs = [parent_of(path) for path in chosen if os.path.basename(path) == b"pyvenv.cfg"]
@@ -90,6 +94,8 @@ class _Mover:
         old = b"|".join(map(re.escape, sorted(self._places, key=len, reverse=True)))
         # A whole path or its beginning, alone or after a flag such as -L.
         self._old = re.compile(rb"(?:(?<![\w.-])|(?<=-[A-Za-z]))(%b)(?![\w.+@-])" % old)
+        self._taken = {_HOME + b"/" + path for path in chosen}
+        self._from_conda = {path for top in condas for path in _installed_by_conda(self._folder, top)}
         for path, found in chosen.items():
             in_conda = any(_within(top, path) for top in condas)
             in_venv = any(_VENV_FILE.fullmatch(_within(top, path)) for top in venvs)
@@ -99,7 +105,10 @@ class _Mover:
                 elif not stat.S_ISREG(found.status.st_mode):
                     continue
                 elif in_conda or in_venv or (parent_of(path) == b"bin" and _is_script(found)):
-                    chosen[path] = self._file(found, in_conda)
+                    chosen[path] = self._file(path, found, in_conda)
+        given = sorted(chosen)
+        for alias in sorted(_within(_HOME, each) for each in self._aliases):
+            self._add_alias(chosen, alias, [path for path in given if parent_of(path) == parent_of(alias)])
 
     def _link(self, path: bytes, found: Found) -> Found:
         """A copy in its place would not find the libraries that lie beside the original."""
@@ -110,40 +119,38 @@ class _Mover:
         link.symlink_to(os.fsdecode(os.path.relpath(self._moved(target), _HOME + b"/" + parent_of(path))))
         return self._in_place_of(found, link)
 
-    def _file(self, found: Found, in_conda: bool) -> Found:
+    def _file(self, path: bytes, found: Found, in_conda: bool) -> Found:
         with _file_of(found).open("rb") as reader:
             content = reader.read(READ_BYTES)
             is_program = content.startswith(_ELF)
             if b"\0" in content and not (is_program and in_conda):
                 return found
             content += reader.read()
-        if not any(place in content for place in self._places):
+        if not any(place in content for place in self._places) or (b"\0" in content and not is_program):
             return found
         file = self._new_path()
-        file.write_bytes(self._moved_in_place(content, found) if is_program else self._moved(content))
+        file.write_bytes(self._renamed(path, content, found) if is_program else self._moved(content))
         file.chmod(stat.S_IMODE(found.status.st_mode))
         return self._in_place_of(found, file)
 
     def _moved(self, text: bytes) -> bytes:
         return self._old.sub(lambda old: self._places[old[1]], text)
 
-    def _moved_in_place(self, program: bytes, found: Found) -> bytes:
-        """Each C string keeps its length, padded with NULs, which is how conda itself installs a program."""
-        moved = bytearray(program)
-        for place in self._places:
-            start = moved.find(place)
-            while start >= 0 and (end := moved.find(b"\0", start)) >= 0:
-                start = moved.rfind(b"\0", 0, start) + 1
-                text = self._moved(bytes(moved[start:end]))
-                if len(text) > end - start:
-                    raise TidepoolError(
-                        Code.INVALID,
-                        f"{str(_file_of(found))!r} names {shown(place)}, and has no room for {OWN_SOFTWARE} "
-                        "in its place. Make the environment in a folder with a longer path.",
-                    )
-                moved[start:end] = text.ljust(end - start, b"\0")
-                start = moved.find(place, end)
-        return bytes(moved)
+    def _renamed(self, path: bytes, program: bytes, found: Found) -> bytes:
+        """What conda installed was built for a placeholder, so nothing in it relies on the folder's name."""
+        is_own = path not in self._from_conda
+        result = renamed(str(_file_of(found)), program, self._places, self._taken, keeps_tails=is_own)
+        self._aliases |= result.aliases
+        return result.program
+
+    def _add_alias(self, chosen: dict[bytes, Found], alias: bytes, neighbours: list[bytes]) -> None:
+        (folder := self._new_path()).mkdir()
+        folder.chmod(0o755)
+        chosen[alias] = self._in_place_of(chosen[neighbours[0]], folder)
+        for path in neighbours:
+            name = os.path.basename(path)
+            (link := self._new_path()).symlink_to(os.fsdecode(b"../" + name))
+            chosen[alias + b"/" + name] = self._in_place_of(chosen[path], link)
 
     def _new_path(self) -> Path:
         self._count += 1
@@ -152,6 +159,17 @@ class _Mover:
     def _in_place_of(self, found: Found, path: Path) -> Found:
         os.utime(path, ns=(found.status.st_mtime_ns, found.status.st_mtime_ns), follow_symlinks=False)
         return Found(Place(self._changed, os.fsencode(path.name)), path.lstat())
+
+
+class _Package(msgspec.Struct):
+    files: list[str] = []
+
+
+def _installed_by_conda(folder: Path, top: bytes) -> Iterator[bytes]:
+    for record in (folder / os.fsdecode(top) / "conda-meta").glob("*.json"):
+        with suppress(OSError, ValueError):
+            for file in msgspec.json.decode(record.read_bytes(), type=_Package).files:
+                yield os.path.join(top, file.encode())
 
 
 def _within(top: bytes, path: bytes) -> bytes:
