@@ -342,7 +342,7 @@ def test_a_link_to_a_loop_or_a_private_file_is_refused(tmp_path, links, complain
         ("/tmp/../work/run/model", ["run", "run/model"]),
         ("latest/../other", ["latest", "other", "run"]),
         ("latest", ["latest", "other", "run", "run/model", "run/notes"]),
-        ("given", []),
+        ("given", ["given"]),
         ("best", []),
         ("absent", []),
         ("/usr/bin", []),

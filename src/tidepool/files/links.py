@@ -2,7 +2,7 @@
 
 import stat
 from collections.abc import Mapping
-from os.path import normpath
+from os.path import join, normpath, relpath
 from typing import NamedTuple
 
 from tidepool.files.bundle import MAX_ENTRIES, parent_of
@@ -62,6 +62,13 @@ class Links:
                     at = _ROOT
                 ahead += reversed(target.split(b"/"))
         return Way(passed, outside=_ROOT) if at == _ROOT else Way(passed, inside=at)
+
+    def relative_target(self, link: bytes) -> bytes:
+        """A target that leads to the same place in the tree wherever that is put, if the link leads there."""
+        target, parent = self._target(link), parent_of(link)
+        leaves = normpath(join(parent, target)).split(b"/")[0] in (b"", b"..")
+        inside = self.way_from(link).inside if leaves else None
+        return target if inside is None else relpath(_ROOT + inside, _ROOT + parent)
 
     def _target(self, link: bytes) -> bytes:
         if link not in self._targets:

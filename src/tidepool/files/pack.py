@@ -126,8 +126,17 @@ def pack_whole(directory: Path) -> Packed:
     return pack(everything, force=True, mode_bits=PERMISSIONS | STICKY)
 
 
-def pack(chosen: Mapping[bytes, Found], *, force: bool = False, mode_bits: int = PERMISSIONS) -> Packed:
-    """Pack what was found, each under its key. Directories that only the keys imply are made up."""
+def pack(
+    chosen: Mapping[bytes, Found],
+    *,
+    force: bool = False,
+    mode_bits: int = PERMISSIONS,
+    targets: Mapping[bytes, bytes] = {},
+) -> Packed:
+    """Pack what was found, each under its key. Directories that only the keys imply are made up.
+
+    `targets` stand in for those of the links that they name.
+    """
     entries: dict[bytes, Entry] = {}
     first_names: dict[tuple[int, int], bytes] = {}
     cutter = _Cutter()
@@ -143,7 +152,7 @@ def pack(chosen: Mapping[bytes, Found], *, force: bool = False, mode_bits: int =
                 elif stat.S_ISFIFO(status.st_mode):
                     entries[path] = entry(Kind.FIFO)
                 elif stat.S_ISLNK(status.st_mode):
-                    entries[path] = entry(Kind.SYMLINK, target=cursor.link_target(place))
+                    entries[path] = entry(Kind.SYMLINK, target=targets.get(path) or cursor.link_target(place))
                 elif (first := _first_name(first_names, path, status)) != path:
                     entries[path] = entry(Kind.HARD_LINK, target=first)
                 else:

@@ -24,7 +24,7 @@ class Results(NamedTuple):
 
 
 def pack_results(directory: Path, patterns: Sequence[str] = (), inputs: Iterable[Entry] = ()) -> Results:
-    """Pack what the patterns match, a directory with its contents, and what the job left behind their links.
+    """Pack what the patterns match, a directory with its contents, and what their links lead to.
 
     With no patterns, or if one is missing, that includes every file that was made or changed.
     """
@@ -32,21 +32,25 @@ def pack_results(directory: Path, patterns: Sequence[str] = (), inputs: Iterable
         everything = {found.place.path: found for found in tree.walk(cursor, directory)}
         matches = {pattern: _matching(pattern, everything) for pattern in patterns}
         chosen = {path for paths in matches.values() for path in paths if path}
-        behind, to_scratch = _behind_links(Links(cursor, everything, WORK.encode()), everything, chosen)
+        links = Links(cursor, everything, WORK.encode())
+        behind, to_scratch = _behind_links(links, everything, chosen)
         missing = tuple(pattern for pattern, paths in matches.items() if to_scratch.issuperset(paths))
-        further = everything.keys() if missing or not patterns else sorted(behind)
-        before = _by_path(inputs) if further else {}
-        chosen.update(
-            [
-                path
-                for path in further
-                if path not in chosen and not _is_as_given(cursor, everything[path], before.get(path))
-            ]
-        )
+        if missing or not patterns:
+            before = _by_path(inputs)
+            chosen.update(
+                [
+                    path
+                    for path, found in everything.items()
+                    if path not in chosen and not _is_as_given(cursor, found, before.get(path))
+                ]
+            )
+            behind, _ = _behind_links(links, everything, chosen)
+        chosen |= behind
+        targets = {path: links.relative_target(path) for path in chosen if is_link(everything[path])}
     for path in list(chosen):
         while (path := parent_of(path)) and path not in chosen:
             chosen.add(path)
-    return Results(pack({path: everything[path] for path in chosen}, force=True), missing)
+    return Results(pack({path: everything[path] for path in chosen}, force=True, targets=targets), missing)
 
 
 def _behind_links(

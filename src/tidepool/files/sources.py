@@ -8,7 +8,9 @@ import os
 import stat
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 from tidepool.files import tree
 from tidepool.files.bundle import MAX_ENTRIES, is_safe_path, shown
@@ -21,28 +23,52 @@ from tidepool.model.job_paths import SCRATCH, SOFTWARE
 MAX_NESTED_COPIES = 500  # links within links can double the files at each step
 
 
+class _Sent(NamedTuple):
+    """A file or folder of this machine, and where the job has it."""
+
+    path: bytes
+    device: int
+    inode: int
+
+    @classmethod
+    def of(cls, path: bytes, status: os.stat_result) -> "_Sent":
+        return cls(path, status.st_dev, status.st_ino)
+
+
 def gather(
     sources: Iterable[tuple[str, Path]], amend: Callable[[dict[bytes, Found]], None] | None = None
 ) -> dict[bytes, Found]:
     """`amend` may put other files in the place of some, before any link is followed."""
     chosen: dict[bytes, Found] = {}
+    sent: set[_Sent] = set()
+    renamed: set[bytes] = set()  # so the job may know them by yet another name, as it does its data
     with Cursor() as cursor:
         for name, source in sources:
             for path, found in _expand(cursor, name, source):
+                sent.add(_Sent.of(path, found.status))
                 earlier = chosen.setdefault(path, found)
                 if not (os.path.samestat(earlier.status, found.status) or _both_directories(earlier, found)):
                     raise clash(path)
+            if name in ("", "."):
+                sent.add(_Sent.of(b"", source.stat()))
+            elif name != source.name:
+                renamed.add(os.fsencode(name))
         if amend:
             amend(chosen)
-        _replace_outward_links(cursor, chosen)
+        _replace_outward_links(cursor, chosen, sent, renamed)
     return chosen
 
 
-def _replace_outward_links(cursor: Cursor, chosen: dict[bytes, Found]) -> None:
+def _replace_outward_links(
+    cursor: Cursor, chosen: dict[bytes, Found], sent: set[_Sent], renamed: set[bytes]
+) -> None:
     links = Links(cursor, chosen)
     # Each with where the links lie that led to it, to notice a loop.
-    waiting: list[tuple[bytes, tuple[Path, ...]]] = [(path, ()) for path in chosen if is_link(chosen[path])]
-    replaced: set[bytes] = set()
+    waiting: list[tuple[bytes, tuple[Path, ...]]] = [
+        (path, ())
+        for path, found in chosen.items()
+        if is_link(found) and _Sent.of(path, found.status) in sent
+    ]
     copies: Counter[Path] = Counter()
     for path, trail in waiting:
         link = chosen[path].place.root / os.fsdecode(chosen[path].place.path)
@@ -51,11 +77,9 @@ def _replace_outward_links(cursor: Cursor, chosen: dict[bytes, Found]) -> None:
             continue
         if not (os.path.isfile(link) or os.path.isdir(link)):  # the job lacks nothing that is here
             continue
-        # Behind a replaced link, ".." leads elsewhere in the job than it does here.
-        has_moved = bool(trail) or not replaced.isdisjoint(way.passed)
-        if way.inside is not None and (not has_moved or _is_same(link, chosen.get(way.inside))):
+        # ".." may lead elsewhere in the job than it does here, so a name proves nothing.
+        if way.inside is not None and renamed.isdisjoint(way.passed) and _is_sent_as(link, way.inside, sent):
             continue
-        replaced.add(path)
         target = link.resolve()
         if any(passed.is_relative_to(target) for passed in (*trail, link)):
             raise _bad_link(link, "a folder that holds it. Remove the link, or name the files one by one.")
@@ -69,6 +93,7 @@ def _replace_outward_links(cursor: Cursor, chosen: dict[bytes, Found]) -> None:
             if stat.S_ISREG(found.status.st_mode) or stat.S_ISDIR(found.status.st_mode):
                 _require_shared(link, found.place.root / os.fsdecode(found.place.path), found.status)
             chosen[inner] = found
+            sent.add(_Sent.of(inner, found.status))
             if is_link(found):
                 waiting.append((inner, (*trail, link)))
         if len(chosen) > MAX_ENTRIES:
@@ -88,8 +113,15 @@ def _require_shared(link: Path, path: Path, status: os.stat_result) -> None:
         raise _bad_link(link, f"{str(path)!r}, which only its owner may read. To send it, copy it in.")
 
 
-def _is_same(link: Path, sent: Found | None) -> bool:
-    return sent is not None and os.path.samestat(link.stat(), sent.status)
+def _is_sent_as(link: Path, path: bytes, sent: set[_Sent]) -> bool:
+    """Whether the job has at that path what the link leads to here. Its top folder may be sent piecemeal."""
+    if _Sent.of(path, link.stat()) in sent:
+        return True
+    with suppress(OSError):
+        return not path and all(
+            _Sent.of(os.fsencode(each.name), each.stat()) in sent for each in link.iterdir()
+        )
+    return False
 
 
 def _bad_link(link: Path, leads_to: str) -> TidepoolError:

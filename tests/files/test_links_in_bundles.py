@@ -1,0 +1,57 @@
+"""A link leads to the same bytes after its journey, to a job or back."""
+
+import os
+import shutil
+
+import pytest
+
+from tests.files.test_bundles import link_up, write
+from tidepool.files.pack import pack_inputs
+from tidepool.files.results import pack_results
+from tidepool.files.unpack import unpack
+from tidepool.model.errors import TidepoolError
+
+
+def sent(tmp_path, files, links, sources):
+    home = write(tmp_path / "home", files)
+    for file in files:
+        (home / file).chmod(0o644)
+    link_up(home, links)
+    packed = pack_inputs([(name, home / source) for name, source in sources])
+    unpack(packed.bundle, packed.blob, tmp_path / "far/job")
+    shutil.rmtree(home)
+    return tmp_path / "far/job"
+
+
+@pytest.mark.parametrize(
+    "sources", [[("case", "study/case"), ("cfg", "cfg")], [("case", "study/case"), (".", "other")]]
+)
+def test_a_link_is_not_taken_to_an_unrelated_input_of_its_targets_name(tmp_path, sources):
+    files = {"study/case/a": b"", "study/cfg": b"right", "cfg": b"wrong", "other/cfg": b"wrong"}
+    job = sent(tmp_path, files, {"study/case/cfg": "../cfg"}, sources)
+    assert (job / "case/cfg").read_bytes() == b"right"
+
+
+@pytest.mark.parametrize(("source", "target"), [("ref", "../data/b"), ("alias", "../data/b")])
+def test_a_link_in_data_works_under_the_datas_own_name(tmp_path, source, target):
+    links = {"alias": "data", "ref/link": target, "data/link": target}
+    job = sent(tmp_path, {"ref/b": b"wrong", "data/b": b"right"}, links, [("data", source)])
+    assert ((job / "data").rename(job / source) / "link").read_bytes() == b"right"
+
+
+def test_a_link_to_the_top_stays_only_if_the_job_has_all_that_is_there(tmp_path):
+    files, links = {"p/a": b"1", "unsent": b"2"}, {"p/up": ".."}
+    assert os.readlink(sent(tmp_path, files, links, [(".", ".")]) / "p/up") == ".."
+    with pytest.raises(TidepoolError, match="a folder that holds it"):
+        sent(tmp_path, files, links, [("p", "p")])
+
+
+@pytest.mark.parametrize("patterns", [(), ("out",)])
+@pytest.mark.parametrize("target", ["/work/made", "../../work/made", "../given", "/work/given"])
+def test_a_link_among_results_works_where_they_are_fetched(tmp_path, patterns, target):
+    inputs, job = pack_inputs([(".", write(tmp_path / "source", {"given": b"5"}))]), tmp_path / "job"
+    index = unpack(inputs.bundle, inputs.blob, job)
+    link_up(write(job, {"made": b"5", "out/other": b""}), {"out/link": target})
+    packed = pack_results(job, patterns, index).packed
+    unpack(packed.bundle, packed.blob, tmp_path / "here")
+    assert (tmp_path / "here/out/link").read_bytes() == b"5"
