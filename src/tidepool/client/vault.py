@@ -16,7 +16,7 @@ from tidepool.files.blobs import BlobFolder
 from tidepool.files.bundle import BundleManifest, read_index, read_manifest
 from tidepool.files.environments import packed_software
 from tidepool.files.pack import Packed, pack_inputs
-from tidepool.files.unpack import survey, unpack
+from tidepool.files.unpack import survey, taking_turns, unpack
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Digest, JobId
 from tidepool.model.spec import Bundle
@@ -97,15 +97,16 @@ def _fetch(
 
     try:
         directory.mkdir(parents=True, exist_ok=True)
-        survey(read_index(bundle, source), directory, overwrite=overwrite)
-        if spool.path.is_symlink():
-            raise TidepoolError(Code.CONFLICT, f"Remove the link {spool.path}, which is in the way.")
-        sizes = {part.digest: part.size for part in manifest.data if part.digest not in described}
-        lacking = {digest: size for digest, size in sizes.items() if not spool.holds_intact(digest)}
-        _move(keep, lacking, sum(sizes.values()), progress)
-        entries = unpack(bundle, source, directory, overwrite=overwrite)
-        if spool.path.exists():
-            shutil.rmtree(spool.path)
+        with taking_turns(directory):
+            survey(read_index(bundle, source), directory, overwrite=overwrite)
+            if spool.path.is_symlink():
+                raise TidepoolError(Code.CONFLICT, f"Remove the link {spool.path}, which is in the way.")
+            sizes = {part.digest: part.size for part in manifest.data if part.digest not in described}
+            lacking = {digest: size for digest, size in sizes.items() if not spool.holds_intact(digest)}
+            _move(keep, lacking, sum(sizes.values()), progress)
+            entries = unpack(bundle, source, directory, overwrite=overwrite)
+            if spool.path.exists():
+                shutil.rmtree(spool.path)
     except OSError as error:
         message = f"Cannot write the files in {directory}: {error.strerror}. Fix that and fetch again."
         raise TidepoolError(Code.INVALID, message) from error

@@ -1,11 +1,12 @@
 """Turning a bundle into files. Nothing is written through a link, and no file is lost unasked."""
 
 import errno
+import fcntl
 import os
 import shutil
 import stat
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from tidepool.files import tree
@@ -31,13 +32,17 @@ def unpack(bundle: Bundle, source: BlobSource, directory: Path, *, overwrite: bo
     if sum(length for entry in wanted for _, length in entry.extents) > shutil.disk_usage(directory).free:
         raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), str(directory))
     data = _Data(read_manifest(bundle, source).data, source)
-    temporary = f".tidepool-{bundle.digest[:16]}".encode()
+    stem = f".tidepool-{bundle.digest[:16]}".encode()
+    temporary = stem + b"-" + os.urandom(8).hex().encode()  # another may be at work in the same folder
     with Cursor() as cursor:
+        for folder in sorted({parent_of(entry.path) for entry in wanted} & in_place):
+            _remove_remains(cursor.directory(Place(directory, folder)), stem)
+        names = _Names(cursor, directory, in_place, overwrite)
         for entry in entries:
             if entry.path in in_place:
                 data.skip(sum(length for _, length in entry.extents))
             else:
-                _make(cursor, directory, entry, data, temporary)
+                _make(cursor, directory, entry, data, temporary, names)
         # Last and from the inside out, since a directory's mode may shut us out of it.
         for entry in reversed(wanted):
             if entry.kind is Kind.DIRECTORY:
@@ -120,14 +125,46 @@ class _Data:
             yield run
 
 
-def _make(cursor: Cursor, root: Path, entry: Entry, data: _Data, temporary: bytes) -> None:
+class _Names:
+    """Finds what has taken a name since the survey: another program, or a twin that differs in case."""
+
+    def __init__(self, cursor: Cursor, root: Path, in_place: set[bytes], overwrite: bool) -> None:
+        self._cursor, self._root, self._overwrite = cursor, root, overwrite
+        self._ours: dict[tuple[int, int], bytes] = {}
+        for path in sorted(in_place - {b""}):
+            self.note(path)
+
+    def note(self, path: bytes) -> None:
+        if status := self._status(path):
+            self._ours[status.st_dev, status.st_ino] = path
+
+    def require_free(self, path: bytes) -> None:
+        if not (status := self._status(path)):
+            return
+        twin = self._ours.get((status.st_dev, status.st_ino))
+        if twin and (stat.S_ISDIR(status.st_mode) or status.st_nlink == 1 or twin.lower() == path.lower()):
+            trouble = f"The disk of {self._root} takes {shown(twin)} and {shown(path)} for one name."
+            raise TidepoolError(Code.CONFLICT, f"{trouble} Use a disk that tells them apart.")
+        if not self._overwrite:
+            trouble = f"Another program has just made {shown(path)} in {self._root}."
+            raise TidepoolError(Code.CONFLICT, f"{trouble} Try again, or use another directory.")
+
+    def _status(self, path: bytes) -> os.stat_result | None:
+        parent, name = self._cursor.beside(Place(self._root, path))
+        with suppress(FileNotFoundError):
+            return os.stat(name, dir_fd=parent, follow_symlinks=False)
+        return None
+
+
+def _make(cursor: Cursor, root: Path, entry: Entry, data: _Data, temporary: bytes, names: _Names) -> None:
     parent, name = cursor.beside(Place(root, entry.path))
     if entry.kind is Kind.DIRECTORY:
+        names.require_free(entry.path)
         _remove(parent, name)
         os.mkdir(name, entry.mode | stat.S_IRWXU, dir_fd=parent)
+        names.note(entry.path)
         return
     # A rename replaces a link that is in the way instead of following it, and never shows half a file.
-    _remove(parent, temporary)
     try:
         if entry.kind is Kind.FILE:
             _write_file(parent, temporary, entry, data)
@@ -142,7 +179,9 @@ def _make(cursor: Cursor, root: Path, entry: Entry, data: _Data, temporary: byte
             with Cursor() as other:
                 origin, first = other.beside(Place(root, entry.target))
                 os.link(first, temporary, src_dir_fd=origin, dst_dir_fd=parent, follow_symlinks=False)
+        names.require_free(entry.path)
         os.rename(temporary, name, src_dir_fd=parent, dst_dir_fd=parent)
+        names.note(entry.path)
     except BaseException:
         _remove(parent, temporary)
         raise
@@ -159,6 +198,25 @@ def _write_file(parent: int, name: bytes, entry: Entry, data: _Data) -> None:
         if not entry.extents or sum(entry.extents[-1]) < entry.size:
             os.ftruncate(descriptor, entry.size)
         set_attributes(descriptor, entry.mode, entry.mtime_ns)
+    finally:
+        os.close(descriptor)
+
+
+def _remove_remains(folder: int, stem: bytes) -> None:
+    """Of an unpacking that was killed. One that is still at work fails, and puts nothing wrong in place."""
+    for name in map(os.fsencode, os.listdir(folder)):
+        if name.startswith(stem):
+            _remove(folder, name)
+
+
+@contextmanager
+def taking_turns(directory: Path) -> Iterator[None]:
+    """Waits for others who unpack there. That only spares them a refusal, so a disk may lack locks."""
+    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        with suppress(OSError):
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+        yield
     finally:
         os.close(descriptor)
 

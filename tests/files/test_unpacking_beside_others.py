@@ -1,0 +1,94 @@
+"""Whatever else is at work in its folder, unpacking puts only whole files in place, under their own names."""
+
+import os
+import subprocess
+from contextlib import suppress
+
+import pytest
+
+from tests.files.test_bundles import contents_of, write
+from tidepool.files import unpack as module
+from tidepool.files.unpack import unpack
+from tidepool.model.errors import TidepoolError
+
+
+def interrupting(monkeypatch, other):
+    """Runs `other` once the first file has been written, and before it has its name."""
+    write_file = module._write_file
+
+    def then_other(*arguments):
+        monkeypatch.setattr(module, "_write_file", write_file)
+        write_file(*arguments)
+        other()
+
+    monkeypatch.setattr(module, "_write_file", then_other)
+
+
+def test_two_unpackings_of_one_bundle_never_swap_files(tmp_path, monkeypatch):
+    packed, here = contents_of(write(tmp_path / "source", {"a": b"first", "b": b"second"})), tmp_path / "here"
+
+    def other():
+        """It gets as far as writing its second file, and stands still there."""
+
+        def stand_still(parent, name, entry, data):
+            write_file(parent, name, entry, data)
+            if entry.path == b"b":
+                patch.setattr(module, "_remove", lambda *_: None)
+                raise InterruptedError
+
+        write_file = module._write_file
+        with monkeypatch.context() as patch, suppress(InterruptedError):
+            patch.setattr(module, "_write_file", stand_still)
+            unpack(packed.bundle, packed.blob, here, overwrite=True)
+
+    interrupting(monkeypatch, other)
+    with suppress(TidepoolError, OSError):
+        unpack(packed.bundle, packed.blob, here, overwrite=True)
+    assert (here / "a").read_bytes() == b"first"
+    unpack(packed.bundle, packed.blob, here)
+    assert sorted(os.listdir(here)) == ["a", "b"]
+
+
+def test_a_file_that_appears_meanwhile_is_not_replaced_unasked(tmp_path, monkeypatch):
+    packed, here = contents_of(write(tmp_path / "source", {"a": b"ours"})), tmp_path / "here"
+    interrupting(monkeypatch, lambda: write(here, {"a": b"theirs"}))
+    with pytest.raises(TidepoolError, match="Another program"):
+        unpack(packed.bundle, packed.blob, here)
+    assert {file.name: file.read_bytes() for file in here.iterdir()} == {"a": b"theirs"}
+
+
+@pytest.mark.parametrize("overwrite", [False, True])
+def test_a_disk_that_ignores_case_costs_no_file(tmp_path, monkeypatch, overwrite):
+    def folding(function):
+        def call(*arguments, **options):
+            names = (
+                each.lower() if isinstance(each, bytes) and b"/" not in each else each for each in arguments
+            )
+            return function(*names, **options)
+
+        return call
+
+    packed = contents_of(write(tmp_path / "source", {"A.txt": b"upper", "a.txt": b"lower"}))
+    blobs = {part.digest: packed.blob(part.digest) for part in packed.manifest.data}
+    for name in ("open", "stat", "rename"):  # few kernels that run these tests can mount such a disk
+        monkeypatch.setattr(os, name, folding(getattr(os, name)))
+    for _ in range(2):
+        with pytest.raises(TidepoolError):
+            unpack(
+                packed.bundle,
+                lambda d: blobs.get(d) or packed.blob(d),
+                tmp_path / "here",
+                overwrite=overwrite,
+            )
+        assert (tmp_path / "here/a.txt").read_bytes() == b"upper"
+
+
+def test_fetches_into_one_folder_take_turns(pool, tidepool, tmp_path):
+    job = tidepool("submit", "--", "sh", "-c", "seq 100000 >out", config=pool.client_file).stdout.strip()
+    tidepool("wait", job, config=pool.client_file)
+    (here := tmp_path / "here").mkdir()
+    with module.taking_turns(here), pytest.raises(subprocess.TimeoutExpired):
+        tidepool("fetch", job, here, config=pool.client_file, timeout=2)
+    assert not os.listdir(here)
+    tidepool("fetch", job, here, config=pool.client_file)
+    assert os.listdir(here) == ["out"]
