@@ -6,9 +6,11 @@ A command reports a user's error by raising TidepoolError, which `main` prints a
 import atexit
 import errno
 import gc
+import io
 import os
 import sys
 from importlib import import_module
+from typing import TextIO
 
 import click
 
@@ -90,6 +92,13 @@ class LazyGroup(click.Group):
             sys.exit(EXIT_FAILED)
 
 
+def _writing_all(stream: TextIO) -> TextIO:
+    """Under PYTHONUNBUFFERED a stream drops what a short write leaves. A buffer writes the rest, or fails."""
+    if not isinstance(getattr(stream, "buffer", None), io.RawIOBase):
+        return stream
+    return open(stream.fileno(), "w", 1, stream.encoding, stream.errors, closefd=False)
+
+
 @click.group(name="tidepool", cls=LazyGroup, context_settings={"help_option_names": ["-h", "--help"]})
 @click.version_option(package_name="tidepool-cloud")
 def main() -> None:
@@ -97,6 +106,7 @@ def main() -> None:
 
     TIDEPOOL_CONFIG names your client file (default: ~/.config/tidepool/client.toml).
     """
+    sys.stdout, sys.stderr = _writing_all(sys.stdout), _writing_all(sys.stderr)
     if not gc.isenabled():
         gc.freeze()  # all that was loaded
         gc.enable()
