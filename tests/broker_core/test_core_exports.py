@@ -81,7 +81,7 @@ def test_the_campus_hears_when_a_checkpoint_that_was_never_exported_may_go(pool,
     assert pool.core.storage.used("ada") == 0
 
 
-def test_a_saved_end_is_nothing_to_resume_from(pool):
+def test_a_saved_failure_is_nothing_to_resume_from(pool):
     job = pool.running()
     assert not pool.save(job, end=Outcome(Cause.TIME_LIMIT))
     pool.core.control.cancel("ada", job)
@@ -146,7 +146,57 @@ def test_a_resumed_job_whose_end_is_saved_gives_its_origin_only_if_it_saved_noth
     assert not pool.claim(job, "north-a1")
     for _ in range(saves):
         assert not pool.save(job, written=0)
-    assert not pool.save(job, written=0, end=Outcome(Cause.EXITED, 0))
+    assert not pool.save(job, written=0, end=Outcome(Cause.EXITED, 1))
     assert view(pool, job).files == (None if saves else FILES)
     pool.core.control.cancel("ada", job)
     assert view(pool, job).files == (None if saves else FILES)
+
+
+def resumed_from(pool, job, request=RESUME):
+    new = pool.core.admission.rerun("ada", job, request).id
+    return pool.core._jobs.numbered(int(new.partition(".")[0])).submission.origins
+
+
+def test_a_job_that_is_cancelled_after_its_end_was_saved_resumes_from_that_end(pool):
+    job = saved(pool)
+    assert not pool.save(job, written=0, end=Outcome(Cause.EXITED, 0))
+    pool.core.control.cancel("ada", job)
+    assert not may_delete(pool, job)
+    export(pool, job)
+    pool.restart()
+    assert resumed_from(pool, job) == {0: Origin(FILES, 2, is_end=True)}
+
+
+def test_an_array_is_not_resumed_without_a_checkpoint_that_it_had(pool):
+    array = pool.submit(array=2)
+    lost, kept = pool.open("north", 2)
+    for job, host in ((lost, "north-a1"), (kept, "north-a2")):
+        assert not pool.claim(job, host) and not pool.save(job, written=0)
+    pool.core.control.cancel("ada", array)
+    export(pool, kept)
+    assert not pool.change(lost, site.Exported(trouble="Every copy is gone.", for_good=True))
+    assert f"{lost} would lose" in refused(Code.CONFLICT, pool.core.admission.rerun, "ada", array, RESUME)
+
+
+@pytest.mark.parametrize(("to_resume", "seconds"), [(False, 0), (True, 11)])
+def test_a_running_job_is_not_resumed_from_an_export_of_an_earlier_occasion(pool, to_resume, seconds):
+    job = saved(pool)
+    pool.core.exports.ask("ada", job, to_resume=to_resume)
+    export(pool, job)
+    assert not pool.save(job, written=0)
+    pool.wait(seconds)
+    for _ in range(2):
+        assert "Checkpoint 2" in refused(Code.CONFLICT, pool.core.admission.rerun, "ada", job, RESUME)
+
+
+@pytest.mark.parametrize(("key", "seconds"), [(None, 5), ("key", 500)])
+def test_a_job_that_saves_faster_than_it_is_exported_can_be_resumed(pool, key, seconds):
+    job, request = saved(pool), RerunRequest(key, resume=True)
+    refused(Code.CONFLICT, pool.core.admission.rerun, "ada", job, request)
+    pool.core.exports.ask("ada", job)
+    pool.wait(100)
+    export(pool, job)
+    assert not pool.save(job, written=0)
+    pool.wait(seconds)
+    assert resumed_from(pool, job, request) == {0: Origin(FILES, 1)}
+    refused(Code.CONFLICT, pool.core.admission.rerun, "ada", job, RESUME)

@@ -258,8 +258,9 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
 
     @property
     def resumable(self) -> Checkpoint | None:
-        """The saved checkpoint, if it is of a safe point and not of the job's end."""
-        return self.saved.checkpoint if self.saved and not self.saved.end else None
+        """The saved checkpoint, unless it is of an end that was a failure, whose files may be torn."""
+        saved = self.saved
+        return saved.checkpoint if saved and (saved.end is None or saved.end.is_success) else None
 
     @property
     def checkpoint(self) -> Checkpoint | None:

@@ -10,11 +10,13 @@ CHECKPOINT_EXIT_CODE = 85
 VM = "vm"
 DATA_ENTRY = "data"  # whatever a job calls it, so that the same files have the same hash
 HOST_ARCHITECTURE = "x86_64"  # the only one that the sandbox runs on
-# The fields of a spec that 0.3.0 cannot read. A host offers them by name, and gets only jobs that it knows.
+# What older releases cannot read in a spec. A host offers them by name, and gets only jobs that it knows.
 RESUME = "resume"
+RESUME_END = "resume_end"
 RESTART_FILES = "restart_files"
 FEATURES = (
     RESUME,
+    RESUME_END,
     "data",
     RESTART_FILES,
 )
@@ -34,11 +36,12 @@ class Bundle(Struct, frozen=True):
     size: int  # of the files once unpacked
 
 
-class Origin(Struct, frozen=True, array_like=True):
+class Origin(Struct, frozen=True, array_like=True, omit_defaults=True):
     """A checkpoint's files in the vault, and the number that its job gave it."""
 
     bundle: Bundle
     number: int
+    is_end: bool = False  # its command had exited with 0, so only its results remain to be sent
 
 
 class Resources(Struct, frozen=True):
@@ -77,6 +80,10 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     @property
     def features(self) -> tuple[str, ...]:
         return tuple(name for name in FEATURES if getattr(self, name))
+
+    @property
+    def resume_end(self) -> bool:
+        return self.resume is not None and self.resume.is_end
 
     @property
     def first_files(self) -> Bundle | None:

@@ -144,7 +144,7 @@ class Admission:
         tasks = self._exports.to_resume(family, only)
         if not tasks:
             raise TidepoolError(Code.CONFLICT, f"{job} has succeeded, so there is nothing to resume.")
-        origins = self._exports.origins(family, tasks)
+        origins = self._exports.origins(job, request.key, family, tasks)
         records = filter(None, (self._jobs.record(family, task) for task in origins))
         spec = _with_limits(_as_released(old.spec, list(records)), request)
         limits.check_spec(spec)
@@ -162,7 +162,9 @@ class Admission:
                 f"{len(origins):,} checkpoints are more than one array can resume. Resume its jobs singly, "
                 f"as in `tidepool rerun {family.job_id(tasks[0])} --resume`.",
             )
-        return self._admit(new, len(tasks))
+        admitted = self._admit(new, len(tasks))
+        self._exports.resumed(job)
+        return admitted
 
     def _with_key(self, user: UserName, key: str | None) -> Family | None:
         if key is None:

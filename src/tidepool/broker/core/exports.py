@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from tidepool.broker.core.family import Family
 from tidepool.broker.core.jobs import Jobs
 from tidepool.broker.core.outbox import Outbox
+from tidepool.broker.core.resumes import Resumes
 from tidepool.broker.core.schema import Kept, Snapshot, Table
 from tidepool.broker.core.settings import Clock
 from tidepool.broker.core.storage import Storage
@@ -39,6 +40,7 @@ class Exports:
         self._jobs = jobs
         self._storage = storage
         self._clock = clock
+        self._resumes = Resumes(clock)
         self._hour_began = clock.now
         self._kept = dict(snapshot.rows(Table.KEPT, Kept))
         self._deadlines = sorted((kept.until, job) for job, kept in self._kept.items())
@@ -54,11 +56,12 @@ class Exports:
     def ask(self, user: UserName, job: JobId, *, to_resume: bool = False) -> Affected:
         """Has the saved checkpoints brought to the vault, ahead of those that nobody waits for."""
         family, only = self._jobs.owned(user, job)
-        count = 0
+        count, records = 0, []
         for task in self.to_resume(family, only) if to_resume else _tasks_with_a_past(family, only):
             record = self._jobs.record(family, task)
             if record is None or (checkpoint := record.resumable) is None:
                 continue
+            records.append(record)
             is_over, wanted = record.state in FINAL_STATES, record.export
             self._outbox.boundary()
             if not (wanted or is_over) and self._exported(record, exactly=True):
@@ -67,6 +70,8 @@ class Exports:
                 count += 1
                 asked = WantedExport(checkpoint.number, wanted.asked + 1 if wanted else 1)
                 self._jobs.put(family, record, replace(record, version=record.version + 1, export=asked))
+        if to_resume:
+            self._resumes.begin(job, None, records)
         return Affected(job, count)
 
     def to_resume(self, family: Family, only: JobRecord | None) -> list[int]:
@@ -77,23 +82,38 @@ class Exports:
         tasks = family.tasks if family.submission.rest in states else sorted(family.records)
         return [task for task in tasks if family.state_of(task) in states]
 
-    def origins(self, family: Family, tasks: list[int]) -> dict[int, Origin]:
-        """What those tasks resume from. It refuses while one is on its way, or if there is none at all."""
+    def origins(self, subject: JobId, key: str | None, family: Family, tasks: list[int]) -> dict[int, Origin]:
+        """What those tasks resume from. It refuses while one is on its way, or if saved work is lost."""
         with_a_past = set(_tasks_with_a_past(family, None)).intersection(tasks)
-        records = filter(None, (self._jobs.record(family, task) for task in sorted(with_a_past)))
-        views = [self._view(family, record) for record in records]
-        for view in views:
-            if view.pending or (view.files is None and view.can_ask):
+        records = list(filter(None, (self._jobs.record(family, task) for task in sorted(with_a_past))))
+        if (least := self._resumes.least(subject, key)) is None:
+            self._resumes.begin(subject, key, records)
+        origins, why = {}, "No checkpoint is kept."
+        for record in records:
+            view, latest = self._view(family, record), record.checkpoint.number if record.checkpoint else 0
+            is_old = record.resumable and view.number < (least or {}).get(record.id, latest)
+            if view.pending or view.can_ask or is_old:
                 raise TidepoolError(
                     Code.CONFLICT,
-                    f"Checkpoint {view.number} of {view.id} is not in the vault yet. "
-                    + (view.reason or f"POST /v1/jobs/{view.id}/checkpoints, and wait for it."),
+                    f"Checkpoint {latest} of {view.id} is not in the vault yet. "
+                    + (view.reason or f"POST /v1/jobs/{subject}/checkpoints, and wait for it."),
                 )
-        origins = {task_of(view.id): Origin(view.files, view.number) for view in views if view.files}
+            if origin := self._origin(family, record):
+                origins[task_of(record.id)] = origin
+            elif len(tasks) == 1:
+                why = view.reason
+            elif view.number or latest > 1:
+                raise TidepoolError(
+                    Code.CONFLICT,
+                    f"{view.id} would lose its saved work. {view.reason} Resume the other jobs singly, or "
+                    f"remove {view.id} first.",
+                )
         if not origins:
-            why = views[0].reason if len(views) == len(tasks) == 1 else "No checkpoint is kept."
             raise TidepoolError(Code.CONFLICT, f"There is nothing to resume from. {why}")
         return origins
+
+    def resumed(self, subject: JobId) -> None:
+        self._resumes.end(subject)
 
     def page(self, user: UserName, job: JobId, after: JobId | None, limit: int) -> CheckpointPage:
         """Of an array, it leaves out the jobs that succeeded or never saved anything."""
@@ -125,6 +145,13 @@ class Exports:
             return replace(record, version=record.version + 1, export=replace(wanted, trouble=trouble))
         known = self._kept.get(record.id)
         until = known.until if known and is_over else self._hour + DAY_HOURS
+        if origin:
+            is_end = record.saved.end is not None and origin.number == record.saved.checkpoint.number
+            origin, before = (
+                replace(origin, is_end=is_end),
+                known.origin.number if known and known.origin else 0,
+            )
+            self._resumes.arrived((record.id, record.id.partition(".")[0]), record.id, before, origin.number)
         self._outbox.boundary()
         self._store(record.id, Kept(record.user, until, origin, trouble))
         self._storage.close_exports(record.id)
@@ -170,24 +197,32 @@ class Exports:
             return None
         return origin if origin.number == checkpoint.number or not exactly else None
 
+    def _origin(self, family: Family, record: JobRecord) -> Origin | None:
+        """What the vault has for that job to be resumed from."""
+        if record.resumable:
+            # A running job may save faster than a checkpoint can be exported.
+            is_still = record.state in FINAL_STATES or record.state is JobState.HELD
+            return self._exported(record, exactly=is_still)
+        has_gone_on = record.checkpoint and record.checkpoint.number > 1  # any origin is older than that
+        return None if has_gone_on else family.submission.origins.get(task_of(record.id))
+
     def _view(self, family: Family, record: JobRecord) -> CheckpointView:
         job, checkpoint, kept = record.id, record.resumable, self._kept.get(record.id)
         if record.state is JobState.SUCCEEDED:
             return CheckpointView(job, reason=f"{job} succeeded, so it has results and no checkpoint.")
+        origin = self._origin(family, record)
         if checkpoint is None:
-            if record.checkpoint and record.checkpoint.number > 1:  # any origin is older than those saves
+            if origin:
+                return CheckpointView(job, origin.number, origin.bundle)
+            if record.checkpoint and record.checkpoint.number > 1:
                 return CheckpointView(
                     job, reason=f"{job} has saved its end, in place of its last safe point."
                 )
-            if origin := family.submission.origins.get(task_of(job)):
-                return CheckpointView(job, origin.number, origin.bundle)
             what = "no safe point, only its end" if record.saved else "nothing"
             return CheckpointView(job, reason=f"{job} has saved {what}.")
         if record.export:
             return CheckpointView(job, checkpoint.number, pending=True, reason=record.export.trouble)
         is_over = record.state in FINAL_STATES
-        # A running job may save faster than a checkpoint can be exported.
-        origin = self._exported(record, exactly=is_over or record.state is JobState.HELD)
         if origin and kept:
             until = self._clock.wall + (kept.until - self._hour) * HOUR_SECONDS
             return CheckpointView(job, origin.number, origin.bundle, kept_until=until)

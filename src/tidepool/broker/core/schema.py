@@ -13,7 +13,7 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
 from tidepool.model.ids import Address, JobId, UserName
 from tidepool.model.job import JobState
-from tidepool.model.spec import RESUME, Bundle, JobSpec, Origin
+from tidepool.model.spec import RESUME, RESUME_END, Bundle, JobSpec, Origin
 from tidepool.model.views import ReleaseRequest
 
 T = TypeVar("T")
@@ -189,7 +189,8 @@ class Submission(Struct, frozen=True, omit_defaults=True, gc=False):
 
     @property
     def features(self) -> tuple[str, ...]:
-        return (*self.spec.features, RESUME) if self.origins else self.spec.features
+        ends = [RESUME_END] * any(origin.is_end for origin in self.origins.values())
+        return (*self.spec.features, RESUME, *ends) if self.origins else self.spec.features
 
     @property
     def uploads(self) -> dict[Bundle, UserName]:

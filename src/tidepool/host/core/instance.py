@@ -97,7 +97,8 @@ class Instance:
         self._answer_seconds = 0.0  # the longest from being due to a safe point
         self._last_call_at = inf  # for a safe point before its time limit
 
-        self._saved_end = record.saved.end if record.saved else None
+        first_end = Outcome(Cause.EXITED, 0) if order.spec.resume_end else None
+        self._saved_end = record.saved.end if record.saved else first_end
         self._outcome: Outcome | None = None
         self._believe_at = -inf
         self._save_end_at = inf
