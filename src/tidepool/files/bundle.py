@@ -21,6 +21,7 @@ from tidepool.model.spec import Bundle
 MAX_ENTRIES = MAX_FILES
 MAX_PARTS = 100_000  # their manifest fits one blob
 MAX_INDEX_BYTES = 256 << 20
+FREE_MANIFEST_BYTES = 512
 MAX_FILE_BYTES = 1 << 43
 MAX_PATH_BYTES = 4095
 MAX_NAME_BYTES = 255
@@ -45,7 +46,7 @@ class Entry(Struct, frozen=True, array_like=True, gc=False):
     kind: Kind
     mode: Annotated[int, Meta(ge=0, le=PERMISSIONS | STICKY)]
     mtime_ns: Annotated[int, Meta(ge=-MAX_MTIME_NS, le=MAX_MTIME_NS)]
-    target: bytes = b""  # of a symbolic link, or the earlier file that a hard link shares
+    target: bytes = b""  # of a symbolic link, or the earlier entry that a hard link shares
     size: _Length = 0
     extents: tuple[Extent, ...] = ()
     content_hash: bytes = b""  # of the extents' bytes
@@ -88,6 +89,12 @@ def parse_manifest(digest: Digest, blob: bytes) -> BundleManifest:
     if any(sizes[part.digest] != part.size for part in parts):
         raise _malformed("it gives one part two sizes")
     return manifest
+
+
+def require_paid_for(manifest: BundleManifest, blob: bytes) -> None:
+    """A manifest is in no bundle's size, so a new one may be only as long as packing could have made it."""
+    if len(blob) > FREE_MANIFEST_BYTES + 2 * manifest.size:
+        raise _malformed("its manifest is far longer than its files call for")
 
 
 def read_manifest(bundle: Bundle, source: BlobSource) -> BundleManifest:
@@ -153,7 +160,7 @@ def _is_sound(entry: Entry, kinds: dict[bytes, Kind]) -> bool:
         case Kind.SYMLINK:
             return not entry.extents and 0 < len(entry.target) <= MAX_PATH_BYTES and b"\0" not in entry.target
         case Kind.HARD_LINK:
-            return not entry.extents and kinds.get(entry.target) is Kind.FILE
+            return not entry.extents and kinds.get(entry.target) in (Kind.FILE, Kind.SYMLINK, Kind.FIFO)
 
 
 def _extents_fit(entry: Entry) -> bool:

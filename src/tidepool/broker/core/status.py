@@ -13,7 +13,7 @@ from tidepool.broker.core.losses import losses_of
 from tidepool.broker.core.settings import Clock
 from tidepool.broker.core.transitions import CANCELLED_BY_OWNER, HELD_BY_OWNER
 from tidepool.broker.core.waits import Waits
-from tidepool.model.ids import HostName
+from tidepool.model.ids import HostName, task_of
 from tidepool.model.job import CUT_SHORT, FINAL_STATES, JobRecord, JobState
 from tidepool.model.reasons import Reason
 from tidepool.model.spec import JobSpec, Resources
@@ -121,12 +121,16 @@ class Viewer:
             return replace(
                 view, host=latest.host, lab=latest.lab, campus=latest.campus, ended_at=latest.ended_at
             )
-        return self._with_runner(view, record, latest, submission.spec) if record.runner else view
+        return (
+            self._with_runner(view, record, latest, submission.spec_of(task_of(record.id)))
+            if record.runner
+            else view
+        )
 
     def _with_runner(self, view: JobView, record: JobRecord, runner: InstanceView, spec: JobSpec) -> JobView:
         if record.lost_at is None:
             view = replace(view, host=runner.host, lab=runner.lab)
-        if record.saved and record.saved.end:
+        if spec.resume_end or (record.saved and record.saved.end):
             return view
         safe_at = max(runner.started_at, record.saved.captured_at if record.saved else 0.0)
         at_risk = max(0.0, (record.lost_at or self._clock.wall) - safe_at)

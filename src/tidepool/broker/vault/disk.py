@@ -108,7 +108,7 @@ class Disk:
             self._folder(namespace), set(self.unpacked(namespace)).intersection(digests)
         )
         lacking = self.lacking(namespace, digests)
-        if lacking and namespace.section is Section.INPUTS:
+        if lacking and namespace.section is not Section.LEDGER:
             self._borrow(namespace, set(lacking))
             lacking = self.lacking(namespace, lacking)
         if len(lacking) < len(digests):
@@ -220,7 +220,7 @@ class Disk:
                 yield Namespace(user, section, name)
 
     def _borrow(self, namespace: Namespace, wanted: set[Digest]) -> None:
-        """Link parts from the user's latest uploads, so that changing one input does not send them all."""
+        """Link parts from the user's latest uploads, so that no input or checkpoint is sent twice."""
         others = sorted(
             self._namespaces_in(namespace.user, Section.INPUTS), key=lambda other: other.upload[1]
         )

@@ -28,7 +28,7 @@ from tidepool.broker.vault.questions import (
 from tidepool.broker.vault.replicas import Replicas
 from tidepool.broker.vault.upkeep import Collector, keep_log_short, scrub
 from tidepool.files import blobs, segments, wire
-from tidepool.files.bundle import BundleManifest, parse_manifest, read_part
+from tidepool.files.bundle import BundleManifest, parse_manifest, read_part, require_paid_for
 from tidepool.files.wire import LARGE_BLOB_BYTES, SMALL_BUNDLE_BYTES, Wanted
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address, CampusName, Digest, HostName, JobId, UserName
@@ -194,7 +194,7 @@ class Vault:
     async def offer_results(
         self, grant: Grant, brokers: Brokers, digest: Digest, blob: bytes, output_length: int
     ) -> Wanted:
-        manifest = await self.replicas.off_loop(parse_manifest, digest, blob)
+        manifest = await self.replicas.off_loop(_offered_manifest, digest, blob)
         _require_room_for_results(grant, manifest.size, output_length)
         if parts := await self._offer(grant.namespace, brokers, digest, blob, manifest):
             return Wanted(parts)
@@ -228,7 +228,7 @@ class Vault:
     async def _offer_upload(
         self, opening: Callable[[Bundle], Question], digest: Digest, blob: bytes
     ) -> Wanted:
-        manifest = await self.replicas.off_loop(parse_manifest, digest, blob)
+        manifest = await self.replicas.off_loop(_offered_manifest, digest, blob)
         grant, brokers = await self.grant(opening(Bundle(digest, manifest.size)))
         parts = await self._offer(grant.namespace, brokers, digest, blob, manifest)
         if not parts:
@@ -267,8 +267,13 @@ def _bundle_of(grant: Grant) -> Bundle:
     return grant.bundle
 
 
+def _offered_manifest(digest: Digest, blob: bytes) -> BundleManifest:
+    require_paid_for(manifest := parse_manifest(digest, blob), blob)
+    return manifest
+
+
 def _check_small_bundle(digest: Digest, given: dict[Digest, bytes]) -> Bundle:
-    manifest = parse_manifest(digest, given.get(digest, b""))
+    manifest = _offered_manifest(digest, given.get(digest, b""))
     if not wire.fits_one_request(manifest):
         raise TidepoolError(Code.TOO_LARGE, "Results of this size must be offered, and sent part by part.")
     if given.keys() != {digest, *manifest.parts}:
