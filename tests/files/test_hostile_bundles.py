@@ -55,7 +55,8 @@ def mutate(original, chance):
         [file(b"twice"), file(b"twice")],
         [link(b"out", b".."), file(b"out/escape")],
         [link(b"hard", b"../outside", Kind.HARD_LINK)],
-        [link(b"soft", b"../outside"), link(b"hard", b"soft", Kind.HARD_LINK)],
+        [link(b"soft", b".."), link(b"hard", b"soft", Kind.HARD_LINK), file(b"hard/escape")],
+        [link(b"soft", b".."), link(b"hard", b"soft/outside", Kind.HARD_LINK)],
         [file(b"setuid", mode=0o4755)],
         [file(b"vast", size=MAX_FILE_BYTES + 1)],
         [file(b"dataless", size=5, extents=((0, 5),))],
@@ -65,6 +66,13 @@ def test_an_unsound_index_is_refused_before_anything_is_made(tmp_path, entries):
     with pytest.raises(TidepoolError, match="malformed"):
         unpack(*forge(msgspec.msgpack.encode(entries)), tmp_path / "target")
     assert not list(tmp_path.iterdir())
+
+
+def test_a_second_name_for_a_symbolic_link_is_no_name_for_its_target(tmp_path):
+    (tmp_path / "outside").write_text("secret")
+    entries = [link(b"soft", b"../outside"), link(b"hard", b"soft", Kind.HARD_LINK)]
+    unpack(*forge(msgspec.msgpack.encode(entries)), tmp_path / "target")
+    assert (tmp_path / "target/hard").is_symlink() and (tmp_path / "outside").stat().st_nlink == 1
 
 
 def test_a_bundle_cannot_understate_its_size(tmp_path):

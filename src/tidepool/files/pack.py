@@ -123,20 +123,21 @@ def pack_whole(directory: Path) -> Packed:
     """All that a checkpoint keeps of a job's directory, for a job to go on from."""
     with Cursor(force=True) as cursor:
         everything = {found.place.path: found for found in tree.walk(cursor, directory, fifos=True)}
-    return pack(everything, force=True, mode_bits=PERMISSIONS | STICKY)
+    return pack(everything, force=True, is_whole=True)
 
 
 def pack(
     chosen: Mapping[bytes, Found],
     *,
     force: bool = False,
-    mode_bits: int = PERMISSIONS,
+    is_whole: bool = False,
     targets: Mapping[bytes, bytes] = {},
 ) -> Packed:
     """Pack what was found, each under its key. Directories that only the keys imply are made up.
 
-    `targets` stand in for those of the links that they name.
+    `targets` stand in for those of the links that they name. `is_whole` is for a checkpoint.
     """
+    mode_bits = PERMISSIONS | STICKY if is_whole else PERMISSIONS
     entries: dict[bytes, Entry] = {}
     first_names: dict[tuple[int, int], bytes] = {}
     cutter = _Cutter()
@@ -149,12 +150,14 @@ def pack(
             with reading(place):
                 if stat.S_ISDIR(status.st_mode):
                     entries[path] = entry(Kind.DIRECTORY)
+                elif (is_whole or stat.S_ISREG(status.st_mode)) and (
+                    first := _first_name(first_names, path, status)
+                ) != path:
+                    entries[path] = entry(Kind.HARD_LINK, target=first)
                 elif stat.S_ISFIFO(status.st_mode):
                     entries[path] = entry(Kind.FIFO)
                 elif stat.S_ISLNK(status.st_mode):
                     entries[path] = entry(Kind.SYMLINK, target=targets.get(path) or cursor.link_target(place))
-                elif (first := _first_name(first_names, path, status)) != path:
-                    entries[path] = entry(Kind.HARD_LINK, target=first)
                 else:
                     size, extents, digest = _cut_file(cursor, cutter, chosen[path])
                     entries[path] = entry(Kind.FILE, size=size, extents=extents, content_hash=digest)

@@ -5,6 +5,7 @@ from __future__ import annotations
 import os
 import secrets
 import stat
+from collections import Counter
 from contextlib import ExitStack
 from functools import partial
 from itertools import islice
@@ -40,7 +41,7 @@ class _Builder:
 
     def build(self, directory: Path) -> None:
         entries = self._manifest.entries
-        linked = {entry.same_as for entry in entries if entry.kind is Kind.HARD_LINK}
+        linked = Counter(entry.same_as for entry in entries if entry.kind is Kind.HARD_LINK)
         open_directories = [entries[0]]
         with ExitStack() as stack:
             # An entry's first name may be too deep or too locked to link from, so it gets a handy one.
@@ -49,7 +50,10 @@ class _Builder:
                 self._leave_until(open_directories, entry.depth)
                 parent = self._cursor.descriptor
                 if entry.kind is Kind.HARD_LINK:
-                    _link(links, b"%d" % entry.same_as, parent, entry.name)
+                    linked[entry.same_as] -= 1
+                    # The last takes the handy name's place, as the file system may allow no further one.
+                    name = _link if linked[entry.same_as] else _move
+                    name(links, b"%d" % entry.same_as, parent, entry.name)
                 elif entry.kind is Kind.DIRECTORY:
                     os.mkdir(entry.name, 0o700, dir_fd=parent)
                     self._cursor.enter(entry.name)
@@ -117,3 +121,7 @@ def _scratch_directory(directory: Path, stack: ExitStack) -> int:
 
 def _link(source_directory: int, source: bytes, directory: int, name: bytes) -> None:
     os.link(source, name, src_dir_fd=source_directory, dst_dir_fd=directory, follow_symlinks=False)
+
+
+def _move(source_directory: int, source: bytes, directory: int, name: bytes) -> None:
+    os.rename(source, name, src_dir_fd=source_directory, dst_dir_fd=directory)
