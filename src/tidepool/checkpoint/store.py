@@ -11,13 +11,13 @@ from pathlib import Path
 
 from tidepool import durable
 from tidepool.checkpoint.disk.job_store import JobStore, Standing
-from tidepool.checkpoint.disk.room import Room, Rooms, full_disk_as_no_room
+from tidepool.checkpoint.disk.room import Room, Rooms, full_disk_as_no_room, unless_read_only
 from tidepool.checkpoint.disk.version import Reader
 from tidepool.checkpoint.errors import BadCopy, NoCopy
 from tidepool.checkpoint.restore.directory import restore
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tables.manifest import Manifest
-from tidepool.checkpoint.tree import throw_away
+from tidepool.checkpoint.tree import throw_away, trash_of
 from tidepool.checkpoint.wire.arrival import Arrivals
 from tidepool.checkpoint.wire.serving import Relayed, Stored
 from tidepool.checkpoint.wire.source import Source
@@ -39,8 +39,9 @@ class CopyStore:
         if durable.read_version(root, Format.COPY_STORE) != Format.COPY_STORE.version:
             with suppress(OSError):  # a disk that is too full for this takes no record either
                 durable.mark_version(root, Format.COPY_STORE)
-        root.chmod(0o700)
-        throw_away(root / "standbys")  # which 0.3.0 kept
+        with unless_read_only():
+            root.chmod(0o700)
+            throw_away(root / "standbys", trash_of(root))  # which 0.3.0 kept
         self._jobs_directory = root / "jobs"
         durable.make_directory(self._jobs_directory)
         for directory in (root, self._jobs_directory):  # a run that was killed may have left them unsynced
@@ -58,7 +59,8 @@ class CopyStore:
                 job_store = self.job_store(directory.name)
                 job_store.recover()
                 if not job_store.listed(Standing.UNVERIFIED):
-                    self.drop_job(directory.name)
+                    with unless_read_only():
+                        self.drop_job(directory.name)
 
     def jobs(self) -> list[JobId]:
         """Every job that has anything here, a broken transfer's remains included."""
@@ -84,7 +86,7 @@ class CopyStore:
         return (version.size, version.added) if version else (0, 0)
 
     def unverified(self, job: JobId) -> tuple[Checkpoint, ...]:
-        """What an earlier run left, until `verify` or `materialise` has read it whole."""
+        """What an earlier run left or this one could not read, until it has been read whole."""
         job_store = self._job_stores.get(job)
         return job_store.listed(Standing.UNVERIFIED) if job_store else ()
 
@@ -142,7 +144,7 @@ class CopyStore:
         ):
             if self._memory.used() > self._memory.limit:
                 for draft in job_store.listed(Standing.IN_MEMORY):
-                    job_store.drop(draft)
+                    job_store.drop_draft(draft)
                 job_store.sweep(in_memory=True, every_page=True)
 
     def materialise(self, job: JobId, checkpoint: Checkpoint, directory: Path) -> bytes:
@@ -179,7 +181,10 @@ class CopyStore:
             self.existing_job_store(job).read_ahead(checkpoint)
 
     def verify(self, job: JobId, checkpoint: Checkpoint) -> bool:
-        """Reads a version whole. A good one is listed from now on, and a bad one is set aside."""
+        """Reads a version whole. A good one is listed from now on, and a bad one is set aside.
+
+        After an `OSError`, which says nothing about it, it is `unverified`.
+        """
         if checkpoint in self._lent.get(job, ()):
             return True  # it is checked as it is sent
         job_store = self._job_stores.get(job)

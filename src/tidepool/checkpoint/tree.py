@@ -60,12 +60,12 @@ def remove_tree(top: Path) -> None:
     top.rmdir()
 
 
-def throw_away(top: Path) -> None:
-    """Moves a directory, if it is there, to the `trash` beside it. That takes no time, however full it is."""
+def throw_away(top: Path, trash: Path) -> None:
+    """Moves a directory, if it is there, into `trash`. That takes no time, however full it is."""
     if os.path.lexists(top):
         try:
-            trash_of(top.parent).mkdir(0o700, exist_ok=True)
-            top.rename(tempfile.mkdtemp(dir=trash_of(top.parent)))
+            trash.mkdir(0o700, exist_ok=True)
+            top.rename(tempfile.mkdtemp(dir=trash))
         except OSError:  # the disk is too full even for that
             remove_tree(top)
 

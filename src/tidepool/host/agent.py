@@ -163,7 +163,7 @@ class Agent:
         except Exception as error:
             raise CoreFailed(f"It could not handle {type(event).__name__}") from error
         if isinstance(event, News) and (event.record is None or event.record.state in FINAL_STATES):
-            self.adapter.tidy(event.job)
+            self.adapter.tidy(event.job, is_settled=event.record is None or event.record.is_settled)
         if isinstance(event, events.Damaged):  # whoever found it may go on reading for a long time
             for job, checkpoint in self._core.copies():
                 if not self.adapter.will_keep(job, checkpoint):

@@ -1,6 +1,7 @@
 """A cache of jobs' inputs, software and data, filled from nearby hosts or else from the vault."""
 
 import asyncio
+import os
 import time
 from collections import OrderedDict
 from collections.abc import AsyncIterator, Callable
@@ -15,8 +16,10 @@ from aiohttp import web
 
 from tidepool.checkpoint.errors import NoCopy
 from tidepool.checkpoint.tree import remove_tree
+from tidepool.files import tree
 from tidepool.files.blobs import DAMAGED_SUFFIX, MAX_BLOB_BYTES, BlobFolder
-from tidepool.files.bundle import Entry, read_index
+from tidepool.files.bundle import PERMISSIONS, Entry, Kind, read_index
+from tidepool.files.cursor import Cursor
 from tidepool.files.unpack import survey, unpack
 from tidepool.host.lending.throttle import Throttle
 from tidepool.host.retry import with_retries
@@ -253,9 +256,23 @@ def _unpack_software(bundle: Bundle, blobs: BlobFolder, files: Path) -> None:
 def _is_intact(bundle: Bundle, blobs: BlobFolder, files: Path) -> bool:
     try:
         entries = read_index(bundle, blobs.get)
-        return survey(entries, files, overwrite=True) >= {entry.path for entry in entries}
+        with Cursor() as cursor:
+            found = {each.place.path: each.status for each in tree.walk(cursor, files, fifos=True)}
+        owner = files.stat().st_uid
+        return (
+            found.keys() == {entry.path for entry in entries}
+            and all(_has_rights(found[entry.path], entry, owner) for entry in entries)
+            and survey(entries, files, overwrite=True) >= found.keys()
+        )
     except (TidepoolError, OSError):
         return False
+
+
+def _has_rights(status: os.stat_result, entry: Entry, owner: int) -> bool:
+    has_own_mode = entry.kind not in (Kind.SYMLINK, Kind.HARD_LINK)
+    return status.st_uid == owner and (
+        not has_own_mode or status.st_mode & PERMISSIONS == entry.mode & PERMISSIONS
+    )
 
 
 def _discard_damaged(blobs: BlobFolder) -> bool:

@@ -28,6 +28,8 @@ class MemoryFolder:
         self.directory.mkdir()
         last.touch()
         self._canaries = first, last
+        for canary in self._canaries:  # inputs and restored files keep their times, which may be any
+            os.utime(canary, (0, 0))
 
     def require_intact(self) -> None:
         """Others clean /dev/shm and heed no lock, as logind does when its user logs out."""
@@ -47,12 +49,13 @@ def size() -> int:
     return shutil.disk_usage(ROOT).total
 
 
-def sweep() -> None:
+def sweep(user: int) -> None:
+    """Removes the folders of that user's agents that have ended."""
     for path in ROOT.glob(f"{_PREFIX}*"):
         with suppress(OSError):
             lock = os.open(path, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW)
             try:
-                if os.fstat(lock).st_uid == os.geteuid():
+                if os.fstat(lock).st_uid == user:
                     fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
                     remove_tree(path)
             finally:

@@ -9,6 +9,7 @@ written.json  the bytes written in each hour of the last day
 
 import asyncio
 import logging
+import os
 import secrets
 import threading
 import time
@@ -21,7 +22,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from tidepool.checkpoint.store import CopyStore
-from tidepool.checkpoint.tree import remove_tree, throw_away, trash_of
+from tidepool.checkpoint.tree import remove_tree, trash_of
 from tidepool.host import bulk, memory_folders
 from tidepool.host.agent import Agent
 from tidepool.host.core import HostCore, events
@@ -40,6 +41,7 @@ from tidepool.host.runtime.interface import Runtime
 from tidepool.host.runtime.space import RESERVE_BYTES
 from tidepool.host.store_adapter import verify_what_is_left
 from tidepool.host.tasks import in_thread
+from tidepool.host.work_folder import WorkFolder
 from tidepool.model.errors import TidepoolError
 from tidepool.net.http import client_session, serve
 from tidepool.node.folder import Folder
@@ -67,8 +69,10 @@ async def run(folder: Folder) -> None:
     memory = Memory(folder.data / "known.json", damage.found)
     meter = WriteMeter(folder.data, offer.daily_writes, damage.found)
     store = await in_thread(CopyStore, folder.data / "copies", offer.total.disk, damage.found)
-    await in_thread(_empty, work)
-    await in_thread(memory_folders.sweep)
+    work_folder = WorkFolder(work)
+    with suppress(OSError):  # the probe will say
+        await in_thread(work_folder.make_ready)
+    await in_thread(memory_folders.sweep, os.geteuid())
     # The agent's end does not wait for it. The next run goes on.
     threading.Thread(target=_empty_trash, args=(folder.data, folder.data / "copies"), daemon=True).start()
     offer = await runtime.added_to(offer, work)
@@ -76,7 +80,7 @@ async def run(folder: Folder) -> None:
     copies = await verify_what_is_left(store, mishaps)
     core = HostCore(folder.name, secrets.token_hex(8), offer, time.monotonic(), copies, memory_folders.size())
     core.recall(memory.known.saves)
-    problem = await _probe(runtime, work)
+    problem = await _probe(runtime, work_folder)
 
     tls = NodeTls(folder)
     http, to_vault = (client_session(each, folder.source_ip) for each in (tls.client, tls.client_of_vault))
@@ -102,7 +106,7 @@ async def run(folder: Folder) -> None:
         agent.tell(events.Probed(problem))
         agent.tell(events.Written(meter.last_day))
         agent.spawn(meter.keep_counting(agent.tell))
-        agent.spawn(_keep_probing(agent, runtime, work, problem))
+        agent.spawn(_keep_probing(agent, runtime, work_folder, problem))
         agent.spawn(footprint.keep_trimmed(lambda: agent.is_busy))
         agent.spawn(memory.keep_written(core.saves))
         agent.spawn(tls.keep_renewed(lambda: memory.known.brokers))
@@ -129,6 +133,7 @@ async def _serve(folder: Folder, tls: NodeTls, agent: Agent, meter: WriteMeter, 
                 agent.spawn(awake.keep())
             agent.spawn(agent.link.keep_connected())
             agent.spawn(agent.adapter.keep_swept())
+            agent.spawn(agent.adapter.keep_rereading())
             try:
                 await asyncio.Future()
             finally:
@@ -150,25 +155,25 @@ async def _keep_measuring(agent: Agent, disk: HostDisk, lent: int) -> None:
         gap = min(2 * gap, MEASURE_DISK_SECONDS if told[0] >= lent else MEASURE_SHORT_DISK_SECONDS)
 
 
-async def _keep_probing(agent: Agent, runtime: Runtime, work: Path, problem: str) -> None:
+async def _keep_probing(agent: Agent, runtime: Runtime, work_folder: WorkFolder, problem: str) -> None:
     while problem:
         await asyncio.sleep(PROBE_AGAIN_SECONDS)
-        problem = await _probe(runtime, work)
+        problem = await _probe(runtime, work_folder)
         agent.tell(events.Probed(problem))
 
 
-async def _probe(runtime: Runtime, work: Path) -> str:
+async def _probe(runtime: Runtime, work_folder: WorkFolder) -> str:
+    """A host that can run no job still serves its copies."""
     try:
-        await runtime.probe(work)
+        await in_thread(work_folder.make_ready)
+        await runtime.probe(work_folder.path)
+    except OSError as error:
+        log.error("This host takes no jobs: %s", error)
+        return f"This machine cannot run jobs: it cannot write to its disk: {error.strerror}."
     except TidepoolError as error:
         log.error("This host takes no jobs: %s", error)
         return error.message
     return ""
-
-
-def _empty(work: Path) -> None:
-    throw_away(work)
-    work.mkdir(0o700)
 
 
 def _empty_trash(*folders: Path) -> None:

@@ -17,6 +17,7 @@ from tidepool.model.job import Checkpoint
 log = logging.getLogger(__name__)
 
 SWEEP_EVERY_SECONDS = 600.0
+REREAD_SECONDS = (10.0, 600.0)  # least and most
 TRIM_AGAIN_SECONDS = 0.25  # a transfer may still have held what was given up
 
 
@@ -71,7 +72,8 @@ class StoreAdapter:
 
     async def verify(self, job: JobId, checkpoint: Checkpoint) -> None:
         with self.mishaps.containing(job, "verifying a copy"):
-            if not await in_thread(_is_good, self.store, job, checkpoint):
+            is_good = await in_thread(_is_good, self.store, job, checkpoint)
+            if not is_good and checkpoint not in self.store.in_memory(job):
                 self._tell(CopyDamaged(job, checkpoint))
 
     async def persist(self, job: JobId, checkpoint: Checkpoint) -> None:
@@ -95,16 +97,16 @@ class StoreAdapter:
             await in_thread(self.store.read_ahead, job, checkpoint)
 
     def drop(self, job: JobId, checkpoint: Checkpoint) -> None:
-        if self._is_held(job):
+        if self._has_use_for(job):
             self._dropping.append((job, checkpoint))
             task = self._spawn(self._drop(job, checkpoint))
             task.add_done_callback(lambda _: self._dropping.remove((job, checkpoint)))
         else:
             self._clear(job)
 
-    def tidy(self, job: JobId) -> None:
+    def tidy(self, job: JobId, *, is_settled: bool = False) -> None:
         """Deletes the folder of a job that the host has nothing more to do with."""
-        if not self._is_held(job) and self.store.has(job):
+        if not (self._is_held if is_settled else self._has_use_for)(job) and self.store.has(job):
             self._clear(job)
 
     async def open_for(self, job: JobId) -> None:
@@ -136,9 +138,28 @@ class StoreAdapter:
         idle: set[JobId] = set()
         while True:
             await asyncio.sleep(SWEEP_EVERY_SECONDS)
-            was_idle, idle = idle, {job for job in self.store.jobs() if not self._is_held(job)}
+            was_idle, idle = idle, {job for job in self.store.jobs() if not self._has_use_for(job)}
             for job in idle & was_idle:
                 self._clear(job)
+
+    async def keep_rereading(self) -> None:
+        """Vouches again for a copy that could not be read for a while, as for want of descriptors."""
+        least, most = REREAD_SECONDS
+        pause = least
+        while True:
+            await asyncio.sleep(pause)
+            doubted = [(job, each) for job in self.store.jobs() for each in self.store.unverified(job)]
+            for job, checkpoint in doubted:
+                with self.mishaps.containing(job, "verifying a copy"):
+                    if await in_thread(_is_good, self.store, job, checkpoint) and self.will_keep(
+                        job, checkpoint
+                    ):
+                        self._tell(Persisted(job, checkpoint, self.describe(job, checkpoint)))
+            pause = min(2 * pause, most) if doubted else least
+
+    def _has_use_for(self, job: JobId) -> bool:
+        """A copy that could not be read may be sound, and only the ledger may end it (rule 5)."""
+        return self._is_held(job) or bool(self.store.unverified(job))
 
     def _listed(self, job: JobId) -> tuple[Checkpoint, ...]:
         return self.store.in_memory(job) + self.store.versions(job)  # in the order in which one may move
@@ -159,6 +180,6 @@ class StoreAdapter:
 def _is_good(store: CopyStore, job: JobId, checkpoint: Checkpoint) -> bool:
     try:
         return store.verify(job, checkpoint)
-    except OSError as error:
+    except (OSError, MemoryError) as error:
         log.warning("Job %s: cannot read checkpoint %d: %s", job, checkpoint.number, error)
         return False

@@ -5,6 +5,7 @@ client.toml   the administrator's client file
 nodes/NAME/   each node's folder, with its log
 """
 
+import os
 import socket
 import time
 from collections.abc import Callable, Iterable, Sequence
@@ -96,7 +97,7 @@ class LocalPool:
 
     def kill(self, *names: str) -> None:
         processes.kill(self._processes(self.select(names)))
-        memory_folders.sweep()  # as a power cut would
+        memory_folders.sweep(os.geteuid())  # as a power cut would
 
     def pause(self, *names: str) -> None:
         processes.pause(self._processes(self.select(names)))

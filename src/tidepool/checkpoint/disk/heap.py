@@ -15,6 +15,7 @@ from weakref import finalize
 from tidepool import linux
 from tidepool.checkpoint.disk.pages import IN_MEMORY, PageFile, punch_hole
 from tidepool.checkpoint.disk.read_back import ReadBack
+from tidepool.checkpoint.disk.room import unless_read_only
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tables.arrays import (
     BLOCK,
@@ -132,7 +133,7 @@ class Heap:
         if not (self._path and masks.any() and self._path.exists()):
             return
         self.read_back.forget_sums(np.flatnonzero(masks))
-        with self._path.open("r+b", buffering=0) as file:
+        with unless_read_only(), self._path.open("r+b", buffering=0) as file:
             for span in spill.spans(len(masks)):
                 flags = to_flags(masks[span]).reshape(-1)
                 for start, stop in equal_runs(flags):
@@ -150,8 +151,8 @@ class Heaps:
         self.disk = Heap(path, 0, ZONE_GROUPS)
         self.memory = Heap(Path(f"/proc/self/fd/{self._memory}"), IN_MEMORY, 1)
 
-    def open(self) -> PageFile:
-        return PageFile(os.open(self._path, os.O_RDWR), os.dup(self._memory))
+    def open(self, mode: int = os.O_RDWR) -> PageFile:
+        return PageFile(os.open(self._path, mode), os.dup(self._memory))
 
     def hold(self, slots: Array, claim: SlotSet | None = None) -> SlotSet:
         claim = claim or SlotSet()

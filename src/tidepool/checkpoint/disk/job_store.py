@@ -21,7 +21,7 @@ from tidepool.checkpoint.disk import compaction, pages, read_back
 from tidepool.checkpoint.disk.heap import Heaps, SlotSet
 from tidepool.checkpoint.disk.pages import IN_MEMORY
 from tidepool.checkpoint.disk.record import Table, read_record, record_bytes, write_record
-from tidepool.checkpoint.disk.room import Reservation, Rooms
+from tidepool.checkpoint.disk.room import Reservation, Rooms, unless_read_only
 from tidepool.checkpoint.disk.version import PendingVersion, Reader
 from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom
 from tidepool.checkpoint.tables import spill
@@ -80,7 +80,8 @@ class JobStore:
                     Standing.UNVERIFIED
                 )
             elif path.name.startswith(durable.TEMPORARY_PREFIX) or path.suffix == ".delta":
-                path.unlink()
+                with unless_read_only():
+                    path.unlink()
         durable.sync_directory(self.directory)  # a run that was killed may have left a rename unsynced
         self.measure()
 
@@ -175,6 +176,11 @@ class JobStore:
                 reader.verify()
         except (NoCopy, BadCopy):
             return False
+        except (OSError, MemoryError):
+            with self._lock:
+                if checkpoint in self.listed(Standing.VERIFIED):
+                    self.versions[checkpoint].standing = Standing.UNVERIFIED
+            raise
         return self.credit(checkpoint)
 
     def recheck(self, reader: Reader, rows: list[int]) -> bool:
@@ -228,6 +234,12 @@ class JobStore:
                 durable.sync_directory(self.directory)
             heaps.release(version.claim)
         self.sweep_if_worth_it()
+
+    def drop_draft(self, checkpoint: Checkpoint) -> None:
+        """Unless it has been saved meanwhile."""
+        with self._lock:
+            if checkpoint in self.listed(Standing.IN_MEMORY):
+                self.drop(checkpoint)
 
     def compact(self) -> None:
         """Moves the newest version's pages out of zones that are mostly dead, if there are many of those."""

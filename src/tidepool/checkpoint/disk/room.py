@@ -101,3 +101,13 @@ class Rooms:
     disk: Room
     memory: Room
     written_bytes: int = 0  # to the disk, for the versions that this run has listed
+
+
+@contextmanager
+def unless_read_only() -> Iterator[None]:
+    """For tidying, which must not keep a disk that has become read-only from serving its copies."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno != errno.EROFS:
+            raise

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing
@@ -30,10 +31,12 @@ def batches_of(manifest: Manifest, rows: Array) -> list[Array]:
 class Lease:
     """A claim on a job's slots and a way to reach them. Closing it twice is harmless."""
 
+    _MODE = os.O_RDONLY
+
     def __init__(self, heaps: Heaps, closed: Callable[[], None], watch: spill.Watch) -> None:
         self.heaps = heaps
         self.watch = watch  # over every table that it rests on
-        self.file = heaps.open()
+        self.file = heaps.open(self._MODE)
         self.claim = SlotSet()
         self.cleanup = ExitStack()
         self.cleanup.callback(closed)
@@ -98,6 +101,8 @@ class Reader(Lease):
 
 class PendingVersion(Lease):
     """Appends the pages of a version that is not listed yet, to the disk or to memory."""
+
+    _MODE = os.O_RDWR
 
     def __init__(
         self,

@@ -1,0 +1,134 @@
+"""A host keeps and serves its copies whatever else its disk or its neighbours do."""
+
+import asyncio
+import errno
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from tests.checkpoint.copy_helpers import JOB, lend, new_store, push
+from tests.files.test_bundles import contents_of, write
+from tests.host.test_host_agent import pool, saved_on  # noqa: F401
+from tidepool.checkpoint.disk import job_store
+from tidepool.host import inputs, memory_folders, store_adapter
+from tidepool.host.lending.leaving import leave
+from tidepool.model.host_messages import Holding, Transfer
+from tidepool.net.identity import Role
+
+# ruff: noqa: F811
+pytestmark = pytest.mark.timeout(90)
+
+
+async def serves(holder, taker, record):
+    for end in (holder, taker):
+        end.channel.send(Transfer("7", "u", record.checkpoint, holder.peer, taker.peer, 1 << 20, 1 << 20))
+    await taker.says(Holding, lambda held: record.checkpoint in held.copies)
+
+
+async def test_an_agent_that_can_make_no_folder_starts_and_serves_its_copies(pool, monkeypatch):
+    def full(path, *arguments, **options):
+        if Path(os.fsdecode(path)).is_relative_to(pool.path / "b") and not os.path.exists(path):
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        mkdir(path, *arguments, **options)
+
+    site, mkdir = await pool.controller(), os.mkdir
+    record = await saved_on(await pool.start("a", site), await pool.start("b", site))
+    await pool.stop("b")
+    monkeypatch.setattr(os, "mkdir", full)
+    holder = await asyncio.wait_for(pool.start("b", site), 30)
+    assert not holder.hello.vitals.fit and "No space" in holder.hello.vitals.reason
+    await serves(holder, await pool.start("c", site), record)
+
+
+async def test_a_disk_that_has_become_read_only_serves_its_copies(pool, mount):
+    site = await pool.controller()
+    record = await saved_on(await pool.start("a", site), await pool.start("b", site))
+    await pool.stop("b")
+    (pool.path / "b/data/work/left").mkdir()
+    mount(pool.path / "b/data", "--bind", "-o", "ro", pool.path / "b/data")
+    holder = await asyncio.wait_for(pool.start("b", site), 30)
+    await serves(holder, await pool.start("c", site), record)
+
+
+async def test_a_copy_that_cannot_be_read_for_a_while_is_kept_and_vouched_for_again(pool, monkeypatch):
+    def no_descriptor(_):
+        raise OSError(errno.EMFILE, os.strerror(errno.EMFILE))
+
+    site = await pool.controller()
+    record = await saved_on(await pool.start("a", site), await pool.start("b", site))
+    await pool.stop("b")
+    monkeypatch.setattr(store_adapter, "SWEEP_EVERY_SECONDS", 0.05)
+    monkeypatch.setattr(store_adapter, "REREAD_SECONDS", (0.1, 0.1), raising=False)
+    with monkeypatch.context() as patch:
+        patch.setattr(job_store.pages, "evict", no_descriptor)
+        patch.setattr(job_store.Reader, "verify", no_descriptor)
+        holder = await pool.start("b", site)
+        assert holder.hello.holdings == ()
+        await asyncio.sleep(0.5)
+    assert list((pool.path / "b/data/copies/jobs/7").glob("*.version"))
+    await holder.says(Holding, lambda held: record.checkpoint in held.copies)
+
+
+def test_giving_up_drafts_spares_one_that_was_saved_meanwhile(tmp_path, monkeypatch):
+    def listed_then_saved(self, *standings):
+        found = listed(self, *standings)
+        if standings == (job_store.Standing.IN_MEMORY,) and found:
+            monkeypatch.undo()
+            holder.persist(JOB, draft)
+        return found
+
+    runner, holder, listed = new_store(tmp_path / "a"), new_store(tmp_path / "b"), job_store.JobStore.listed
+    holder.set_memory_limit(1 << 30)
+    draft = lend(runner, write(tmp_path / "work", {"state": os.urandom(100_000)}), 1).checkpoint
+    push(runner, holder, draft, in_memory=True)
+    holder.set_memory_limit(0)
+    monkeypatch.setattr(job_store.JobStore, "listed", listed_then_saved)
+    holder.trim()
+    assert holder.versions(JOB) == (draft,)
+
+
+@pytest.mark.parametrize("test", ["-mtime", "-atime"])
+def test_a_cleaner_of_old_files_is_noticed(tmp_path, monkeypatch, test):
+    monkeypatch.setattr(memory_folders, "ROOT", tmp_path)
+    folder = memory_folders.MemoryFolder()
+    os.utime(write(folder.directory, {"input": b"1"}) / "input", (1e9, 1e9))
+    subprocess.run(["find", tmp_path, "-type", "f", test, "+3650", "-delete"], check=True)
+    with pytest.raises(OSError, match="cleaned"):
+        folder.require_intact()
+    folder.remove()
+
+
+@pytest.mark.parametrize(
+    "harm",
+    [
+        lambda top: (top / "bin/tool").chmod(0o644),
+        lambda top: (top / "bin/stray").touch(),
+        lambda top: (top / "bin").chmod(0o711),
+    ],
+    ids=["mode", "stray", "folder"],
+)
+def test_unpacked_software_is_checked_for_more_than_its_content(tmp_path, harm):
+    (write(tmp_path / "source", {"bin/tool": b"1"}) / "bin/tool").chmod(0o755)
+    packed = contents_of(tmp_path / "source")
+    blobs = type("Blobs", (), {"get": staticmethod(packed.blob)})
+    inputs._unpack_software(packed.bundle, blobs, files := tmp_path / "files")
+    assert inputs._is_intact(packed.bundle, blobs, files)
+    harm(files)
+    assert not inputs._is_intact(packed.bundle, blobs, files)
+
+
+async def test_leaving_frees_what_a_killed_agent_had_in_memory(pool, tmp_path, monkeypatch):
+    (shared := tmp_path / "shm").mkdir()
+    monkeypatch.setattr(memory_folders, "ROOT", shared)
+    os.close(memory_folders.MemoryFolder()._lock)
+    leave(pool.enrol(Role.HOST, "desk"))
+    assert not list(shared.iterdir())
+
+
+@pytest.mark.parametrize("point", ["data", "data/copies"])
+async def test_leaving_empties_a_disk_of_its_own_and_deletes_the_key(pool, mount, point):
+    folder = pool.enrol(Role.HOST, "desk")
+    disk = write(mount(folder.path / point, "-t", "tmpfs", "none"), {"jobs/7/pages": b"1"})
+    assert leave(folder) == [folder.data] and not list(disk.iterdir())
