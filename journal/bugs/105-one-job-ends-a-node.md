@@ -1,0 +1,28 @@
+# 105: an unexpected error about one job ended the whole node
+
+State: fixed.
+
+**Found by.** Independent testing, as what turned 103 and 104 into outages: the job went to the next node at no cost to its retries, and
+ended that one too.
+
+**Cause.** The rule was that our own bugs stop the process. All of an agent's tasks are in one task group, so a bug in one job's capture
+took the other jobs and every copy on the host with it.
+
+**Fix in the agent.** `host/mishaps.py` surrounds all work for one job: its instance's tasks and removal, transfers, exports, and the
+verifying, writing and deleting of its copies, at the agent's start too. The error is logged, and counted in `tidepool hosts`. An instance
+ends as a fault of its host, and a transfer as broken. An error in the core is wrapped as `CoreFailed`, which nothing contains, since the
+core is shared and may be half changed. So do errors in the shared memory budget and in trimming the store.
+
+**Why a fault of the host.** A first design gave the outcome a new flag and held the job at its third error. That holds sound jobs on a host
+whose own installation is broken, and changes the protocol. The health record already tells a broken host from a job that fails everywhere,
+rests the first and holds the second. Anyone may read a host's reason, so it names only the exception's type.
+
+**So that it hides nothing.** Every contained error is logged with the words `Unexpected error`. The real drills, the history checker and
+the tests' pools fail on them, as they did on a node's end.
+
+**Also.** `_read_ending` now takes a guest's ending that is not UTF-8 for none.
+
+**Cost.** A job that trips a bug rests up to six hosts, for new jobs only, before it is held. `Vitals` and `HostInfo` have a new field,
+which older nodes ignore. A job whose every transfer trips a bug runs on unsaved, as with any transfer that keeps breaking, and is not held.
+
+**Test.** `tests/host/test_agent_errors.py`.

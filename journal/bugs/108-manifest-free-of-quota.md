@@ -1,0 +1,19 @@
+# 108: a manifest could carry data that no quota counted
+
+State: fixed.
+
+**Found by.** Independent testing of the guards. Ten manifests with 4 MB each under an unknown key were kept for a user with a quota of 1
+MB, who was charged nothing.
+
+**Cause.** A bundle's size is the sum of its parts, and the manifest's decoder skips unknown keys.
+
+**Fix.** An offered manifest, of inputs, a checkpoint or results, is refused if its blob is longer than 512 bytes plus twice the bundle's
+size. Packing stays well within that, since a short part needs an entry in the index too.
+
+**Wrong turns.** Forbidding unknown keys leaves repeated keys, and 100,000 parts of one byte, whose names take 3 MB. Adding the manifest to
+the size would change every stored bundle's size. Checking in `parse_manifest` would make one padded manifest that is already stored stop
+every backup.
+
+**Cost.** A user can still keep about three times what is charged, in manifests alone.
+
+**Test.** `tests/files/test_manifest_size.py`.

@@ -1,0 +1,21 @@
+# 223: a cleaner of `/dev/shm` took a job's old inputs unseen
+
+State: fixed.
+
+**Found by.** Independent testing of copies. `find -mtime +1 -delete` took half of a job's samples, and it succeeded with a sum of 15 for
+55.
+
+**Cause.** The canaries beside a directory in memory had today's time, while inputs and restored files keep their own.
+
+**Fix.** The canaries have the oldest modification and access time, so whatever goes by age takes them too. The job then goes back to its
+checkpoint.
+
+**Wrong turns.** Giving them the time of the oldest input would spare more jobs, but a job can unpack older files at any moment. inotify
+does not say who deleted a file, and fanotify needs root.
+
+**What remains.** A cleaner that picks by name or size passes the canaries by, like anything else that a host's administrator does to a
+job's files. The service has a private `/dev/shm`, and meets no cleaner.
+
+**Cost.** Each pass of such a cleaner now costs an agent that was started by hand its jobs in memory, even those with no old file.
+
+**Test.** `tests/host/test_troubled_disks.py::test_a_cleaner_of_old_files_is_noticed`.

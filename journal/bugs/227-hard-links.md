@@ -1,0 +1,19 @@
+# 227: hard links that could not be restored, or were split
+
+State: fixed.
+
+**Found by.** Independent testing of copies. A file with 65,000 names was saved and could not be restored on ext4. `rerun --resume` made two
+FIFOs of one with two names.
+
+**Cause.** A restore gives each linked inode one more name, in a scratch folder, to link from. A bundle allowed hard links only to regular
+files.
+
+**Fix.** The last name is made by renaming the scratch one. A checkpoint's bundle may link to FIFOs and symbolic links. A test of hostile
+bundles had forbidden the second; it now shows that such a name is never followed.
+
+**What remains.** A directory in memory allows more than 65,000 names, which a host that restores it onto ext4 cannot make. That host
+reports a fault, and the job is held if all do.
+
+**Cost.** A host or client of an earlier release refuses a bundle with such a link as malformed.
+
+**Test.** `tests/checkpoint/test_copy_hard_links.py`.
