@@ -7,7 +7,9 @@ sandbox, so it imports only the standard library.
 import os
 import socket
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from functools import lru_cache
 from pathlib import Path
 
 _CONTROL = "/run/tidepool"
@@ -41,7 +43,7 @@ def safe_point() -> None:
     is_passing = made >= _OFFERS_TO_BE_KNOWN and os.access(_PASSING, os.F_OK)
     if not (is_passing or os.access(_OFFERS, os.F_OK)):
         return
-    _flush()
+    _flush(is_thorough=not is_passing)
     if is_passing:
         return
     _offers_made[pid] = made + 1
@@ -87,10 +89,46 @@ def resumed_from() -> int:
     return int(os.environ.get("TIDEPOOL_CHECKPOINT", "0"))
 
 
-def _flush() -> None:
-    for stream in (sys.stdout, sys.stderr):
-        if stream is not None and not stream.closed:
-            stream.flush()
+def _flush(is_thorough: bool = True) -> None:
+    """Whatever stands in for the streams goes first, as it may write to the real ones."""
+    streams: list[object] = [sys.stdout, sys.stderr]
+    if is_thorough:
+        is_replaced = sys.stdout is not sys.__stdout__ or sys.stderr is not sys.__stderr__
+        streams += [*(_streams_on_output() if is_replaced else ()), sys.__stdout__, sys.__stderr__]
+    for stream in streams:
+        with suppress(ValueError):  # it is closed
+            getattr(stream, "flush", int)()
+    if is_thorough:
+        _c_flusher()()
+
+
+@lru_cache(1)
+def _streams_on_output() -> "Iterable[object]":
+    """A stream that the program has opened on its stdout is out of reach during a redirection."""
+    import gc
+    import io
+    import weakref
+
+    found: weakref.WeakSet[object] = weakref.WeakSet()
+    for each in gc.get_objects():
+        if issubclass(type(each), io.TextIOWrapper):
+            with suppress(OSError, ValueError):
+                if any(os.path.sameopenfile(each.fileno(), number) for number in (1, 2)):
+                    found.add(each)
+    return found
+
+
+@lru_cache(1)
+def _c_flusher() -> Callable[[], object]:
+    """For what an extension has printed."""
+    try:
+        import ctypes
+
+        libc = ctypes.CDLL(None)
+        stdout = ctypes.c_void_p.in_dll(libc, "stdout")
+    except (ImportError, OSError, ValueError):  # a Python that is linked statically
+        return int
+    return lambda: libc.fflush(stdout)
 
 
 def _busy_threads() -> list[str]:
@@ -107,8 +145,6 @@ def _busy_threads() -> list[str]:
 
 def _fork(write: Callable[[Path], object]) -> bool:
     """Twice, so that the program's own `wait` never meets the child."""
-    from contextlib import suppress
-
     random = sys.modules.get("random")
     generator = random.getstate() if random else None  # which Python seeds afresh in a child
     if child := os.fork():
@@ -130,6 +166,7 @@ def _save(write: Callable[[Path], object], prepare: Callable[[], object] = int) 
         try:
             prepare()
             write(Path(_FOLDER))
+            _require_closed()
             _flush()
         except Exception as error:
             import traceback
@@ -139,6 +176,19 @@ def _save(write: Callable[[Path], object], prepare: Callable[[], object] = int) 
             return False
         print("ok", file=report)
     return True
+
+
+def _require_closed() -> None:
+    """What is in an open file's buffer would be missing from the save."""
+    import gc
+
+    for is_collected in (False, True):  # collecting copies the job's pages, so only if need be
+        paths = (os.path.realpath(link) for link in Path("/proc/self/fd").iterdir())
+        if not (left := [path for path in paths if path.startswith(f"{_FOLDER}/")]):
+            return
+        if is_collected:
+            raise OSError(f"it left {os.path.relpath(left[0], _FOLDER)!r} open")
+        gc.collect()
 
 
 def _hide_shared_memory() -> None:

@@ -1,0 +1,24 @@
+"""`guest.safe_point()` flushes the job's output, whatever stands in for its streams."""
+
+import pytest
+
+PROGRAM = "import contextlib, ctypes, io, sys\nfrom tidepool import guest\n{}\n"
+ELSEWHERE = "with contextlib.redirect_stdout(io.StringIO()): guest.safe_point()"
+BARE = "class Bare:\n    write = sys.stdout.write\n"
+WAYS = {
+    "redirected": f"print('line')\n{ELSEWHERE}",
+    "none": "print('line'); sys.stdout = None; guest.safe_point()",
+    "reopened and redirected": f"sys.stdout = open(1, 'w', closefd=False); print('line')\n{ELSEWHERE}",
+    "detached": "sys.stdout = io.TextIOWrapper(sys.stdout.detach()); print('line'); guest.safe_point()",
+    "only written to": f"{BARE}sys.stdout = Bare(); print('line'); guest.safe_point()",
+    "without closed": f"{BARE}    flush = int\nsys.stdout = Bare(); print('line'); guest.safe_point()",
+    "closed stand-in": "print('line'); sys.stdout = open('log', 'w'); sys.stdout.close(); guest.safe_point()",
+    "by an extension": "ctypes.CDLL(None).puts(b'line'); guest.safe_point()",
+}
+
+
+@pytest.mark.parametrize("way", WAYS)
+async def test_a_checkpoint_has_what_was_printed_before_it(start, way):
+    job = await start(["python3", "-c", PROGRAM.format(WAYS[way])])
+    await job.reach_safe_point()
+    assert (await job.sandbox.freeze()).stdout == len("line\n")
