@@ -115,6 +115,10 @@ FAILURES = {
     "is killed": (program(write="os.kill(os.getpid(), 9)"), "its process died"),
     "exits": (program(write="raise SystemExit"), "its process died"),
     "reads shared memory": (program("shared = mmap.mmap(-1, 9)", "shared[0]"), "reads shared memory"),
+    "leaves a file open": (
+        program(write="global f; f = open(folder / 'f', 'w'); f.write('x')"),
+        "left 'f' open",
+    ),
     "has a thread at work": (program(AT_WORK), "the thread 'helper' was at work"),
 }
 
@@ -189,3 +193,21 @@ async def test_the_jobs_end_does_not_wait_for_a_save(start):
     assert await job.finish() == Outcome(Cause.EXITED, 0)
     with pytest.raises(Declined, match=r"^$"):
         await folder
+
+
+async def test_a_finished_saves_folder_is_its_readers_whatever_the_job_does_next(start):
+    job = await start(program())
+    output, first = await save(job)
+    await save(job)
+    await job.sandbox.kill()
+    assert (first / "state").read_text().split()[0] == output.split()[-1]
+
+
+async def test_a_save_is_not_finished_while_a_helper_still_writes_its_file(start):
+    script = """
+    until [ -e "$TIDEPOOL_DUE" ]; do sleep 0.01; done; head -c 5 "$TIDEPOOL_BACKGROUND" >/dev/null
+    { sleep 0.5; echo whole; } >"$TIDEPOOL_BACKGROUND_FOLDER/state" &
+    until [ -e "$TIDEPOOL_BACKGROUND_FOLDER/state" ]; do :; done
+    echo ok >"$TIDEPOOL_BACKGROUND_REPORT"; sleep 600"""
+    _, folder = await save(await start(script))
+    assert (folder / "state").read_text() == "whole\n"

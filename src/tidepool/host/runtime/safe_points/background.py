@@ -3,6 +3,7 @@
 import os
 import select
 import signal
+import tempfile
 import threading
 import time
 from collections.abc import Callable
@@ -20,7 +21,7 @@ from tidepool.host.runtime.folders import walk
 from tidepool.host.runtime.interface import Launch
 from tidepool.host.runtime.safe_points import Declined, processes
 from tidepool.model.job import Cause, Outcome
-from tidepool.model.job_paths import BACKGROUND_FOLDER, BACKGROUND_REPORTS
+from tidepool.model.job_paths import BACKGROUND_FOLDER, BACKGROUND_REPORTS, TMP
 
 FORK, WAIT = b"fork\n", b"wait\n"
 LOOK_SECONDS = 0.05
@@ -55,7 +56,10 @@ class Background:
     def begin(
         self, callers: set[int], owners: set[int], pids: Callable[[], list[int]]
     ) -> tuple[bytes, Future[Path | None]]:
-        """While the job is frozen. What to answer each caller, and the folder once all have written to it."""
+        """While the job is frozen. What to answer each caller, and the folder once all have written to it.
+
+        That folder is its receiver's to remove. It is outside the scratch space, which goes with the job.
+        """
         self.stop()
         scratch = self._launch.scratch
         folder, fifo = scratch / "background", scratch / "control" / BACKGROUND_REPORTS
@@ -153,6 +157,7 @@ class Background:
                 raise Declined("Its background save replaced its folder.")
             self._laid = sorted(os.listdir(folder)), self._began_at
             self._known = self._owners
+            folder = folder.rename(tempfile.mkdtemp(prefix="background-", dir=self._launch.scratch.parent))
         except (Declined, OSError) as error:
             _end(self._savers() - self._callers)
             if done.set_running_or_notify_cancel():
@@ -161,6 +166,8 @@ class Background:
             self._has_child = False
             if done.set_running_or_notify_cancel():
                 done.set_result(folder)
+            else:
+                remove_tree(folder)
         finally:
             self._savers = set
             os.close(reports)
@@ -183,7 +190,7 @@ class Background:
                 raise Declined(self._failure)
             if error := next((line for line in lines if line != b"ok"), None):
                 raise _failed(error.decode(errors="replace")[:150])
-            if len(lines) >= savers:
+            if len(lines) >= savers and not (alive := _writing_in_folder(pids())):
                 return
             seen |= alive
             if has_left and not alive and max(len(seen), len(lines) + 1) >= savers:
@@ -203,6 +210,12 @@ def _activity(savers: set[int]) -> list[int] | None:
         each for saver in savers for pid in process_tree.tree(saver) for each in processes.threads_of(pid)
     ]
     return None if any(map(processes.is_at_work, threads)) else [thread.switches for thread in threads]
+
+
+def _writing_in_folder(pids: list[int]) -> set[int]:
+    """A helper, such as a compressor, may outlast the saver's report."""
+    inside = f"{TMP}/{BACKGROUND_FOLDER}/"
+    return {pid for pid in pids[1:] if any(path.startswith(inside) for path in processes.written_by(pid))}
 
 
 def _is_folder(path: Path) -> bool:

@@ -190,6 +190,15 @@ def holders_of(files: list[os.stat_result], pids: list[int]) -> set[int]:
     return found
 
 
+def written_by(pid: int) -> Iterator[str]:
+    """The paths of what it has open for writing, as the job sees them."""
+    with suppress(OSError):
+        for link in Path(f"/proc/{pid}/fd").iterdir():
+            with suppress(OSError):
+                if link.lstat().st_mode & stat.S_IWUSR:
+                    yield os.readlink(link)
+
+
 def _open_files(pid: int) -> Iterator[tuple[int, os.stat_result]]:
     for name in os.listdir(f"/proc/{pid}/fd"):
         with suppress(FileNotFoundError, ProcessLookupError):
