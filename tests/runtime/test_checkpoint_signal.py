@@ -144,3 +144,14 @@ async def test_an_error_that_the_signal_brings_after_a_restart_in_place_is_no_fa
     job = await start(f"{script}; while :; do sleep 0.01; done", checkpoint_signal="SIGINT")
     job.sandbox.set_due(True)
     assert (await job.finish()).cause is Cause.LOST
+
+
+async def test_a_failure_to_send_the_signal_ends_the_instance(start, monkeypatch):
+    def refuse(*_):
+        raise PermissionError("no way")
+
+    monkeypatch.setattr("tidepool.host.runtime.signaller.Signaller.is_awaited", refuse)
+    job = await start("sleep 600", checkpoint_signal="SIGUSR1")
+    job.sandbox.set_due(True)
+    outcome = await asyncio.wait_for(job.finish(), 20)
+    assert (outcome.cause, "no way" in outcome.detail) == (Cause.HOST_FAULT, True)

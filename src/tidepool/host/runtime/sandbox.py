@@ -240,6 +240,7 @@ class ProcessSandbox:
 
     async def _watch(self, run: Run) -> Outcome:
         ending, asking = asyncio.create_task(run.wait()), asyncio.create_task(self._keep_asking(run))
+        asking.add_done_callback(self._end_if_failed)
         limits, lowered = self._limits, not self._launch.gives_way
         assert limits is not None
         try:
@@ -255,6 +256,11 @@ class ProcessSandbox:
             self._thaw()
             await asyncio.wait([ending, asking])
         return ending.result()
+
+    def _end_if_failed(self, asking: asyncio.Task[None]) -> None:
+        """The job would otherwise run on, and never be asked to save."""
+        if not asking.cancelled() and (error := asking.exception()):
+            self._end(Outcome(Cause.HOST_FAULT, detail=f"the host could not signal the job: {error!r}"))
 
     def _show_due(self) -> None:
         self._hold_offers_if_wanted()
