@@ -1,10 +1,12 @@
-"""Walks folders whose contents a job chose, without following links."""
+"""Walks and opens folders whose contents a job chose, without following links."""
 
 import os
 import stat
 import sys
 from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
+from typing import IO
 
 from tidepool.checkpoint import tree
 
@@ -21,6 +23,32 @@ def walk(root: Path) -> Iterator[tuple[str, os.stat_result]]:
                 pending.extend(f"{path}/{name}" for name in os.listdir(path))
         except (FileNotFoundError, NotADirectoryError):
             continue
+
+
+def open_under(root: Path, path: str, mode: str = "rb") -> IO[bytes]:
+    """A regular file that exists. Raises OSError for anything else, and for a path that leads outside."""
+    names = path.split("/")
+    if ".." in names or "\0" in path:
+        raise FileNotFoundError(path)
+    with ExitStack() as stack:
+        stack.callback(os.close, found := os.open(root, os.O_PATH))
+        for name in names:
+            stack.callback(os.close, found := os.open(name, os.O_PATH | os.O_NOFOLLOW, dir_fd=found))
+        if not stat.S_ISREG(os.fstat(found).st_mode):
+            raise FileNotFoundError(path)
+        return open(f"/proc/self/fd/{found}", mode)
+
+
+@contextmanager
+def unnoticed(folder: Path) -> Iterator[None]:
+    """Lets the host change a still folder's entries, and leaves its mode and times as the job had them."""
+    before = folder.stat()
+    folder.chmod(before.st_mode | stat.S_IRWXU)
+    try:
+        yield
+    finally:
+        folder.chmod(before.st_mode)
+        os.utime(folder, ns=(before.st_atime_ns, before.st_mtime_ns))
 
 
 def hand_over(root: Path, user: int) -> None:

@@ -168,11 +168,8 @@ class Run:
         code = self._process.returncode
         if kind == "signalled" or code in (-signal.SIGTERM, -signal.SIGHUP):
             return Outcome(Cause.LOST, detail="the host signalled the whole sandbox, as a shutdown does")
-        if self._unfinished and (kind == "empties" or report in ("ended 0", f"ended {CHECKPOINT_EXIT_CODE}")):
+        if self._unfinished and report in ("ended 0", f"ended {CHECKPOINT_EXIT_CODE}"):
             return Outcome(Cause.EXITED, 1, self._unfinished)
-        if kind == "empties":
-            problem = f"starting again after exit 85 would empty {detail[-60:]!r}. Append to it, with `>>`."
-            return Outcome(Cause.EXITED, CHECKPOINT_EXIT_CODE, problem)
         if report == "ended 0" and self.objection:
             return Outcome(Cause.EXITED, 1, self.objection)
         if kind == "ended":

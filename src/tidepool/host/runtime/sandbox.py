@@ -1,6 +1,8 @@
 """One instance of a job under bubblewrap: its safe points, its restarts in place and its limits."""
 
 import asyncio
+import signal
+import time
 from collections.abc import Callable, Container
 
 from msgspec.structs import replace
@@ -15,7 +17,8 @@ from tidepool.host.runtime.run import Run
 from tidepool.host.runtime.safe_points import Declined
 from tidepool.host.runtime.safe_points.background import Background
 from tidepool.host.runtime.safe_points.gate import Gate
-from tidepool.host.runtime.signaller import RESTART, Signaller
+from tidepool.host.runtime.safe_points.logs import Logs
+from tidepool.host.runtime.signaller import RESTART, Signaller, next_delay
 from tidepool.host.runtime.watch import Watch
 from tidepool.model.job import Cause, Outcome
 
@@ -26,6 +29,8 @@ _RESTLESS = (
     "One of its threads keeps writing or waking, and cannot safely be stopped on arm64. "
     "Let it rest at safe points."
 )
+_SUCCESS = Outcome(Cause.EXITED, 0)
+_APPEND = "Append to it, with `>>`, `2>>` or `tee -a`."
 _CUT = Outcome(Cause.LOST, detail="a checkpoint cut short a system call, which the host could not finish")
 
 
@@ -41,6 +46,7 @@ class ProcessSandbox:
         self._due_file: DueFile | None = None
         self._is_gathering = False  # other workers must then see that a checkpoint is due
         self._background = Background(launch)
+        self._logs = Logs(launch)
         self._due = self._wanted = self._signalled = False
         self._safe_point: SafePoint | None = None
         self._given: SafePoint | None = None  # the one that the caller is working on
@@ -50,6 +56,7 @@ class ProcessSandbox:
         self._cgroup: cgroups.JobCgroup | None = None
         name = launch.spec.checkpoint_signal
         self._signaller = Signaller(launch, name) if name else None
+        self._began_at = time.monotonic()
         self._fell_due = asyncio.Event()
         self._signalling = asyncio.Lock()  # which freezes the job too
         self._news = asyncio.Event()
@@ -70,6 +77,8 @@ class ProcessSandbox:
         if due != self._due:
             self._due, self._signalled = due, False
             self._fell_due.set()
+            if due and self._run:
+                self._logs.look(self._run.pids(), is_asked=True)  # before the job can answer
             self._show_due()
 
     def set_wanted(self, wanted: bool) -> None:
@@ -87,6 +96,7 @@ class ProcessSandbox:
         if not self._freezer:
             self._is_gathering = True
             self._show_due()
+            await asyncio.to_thread(self._logs.look, run.pids(), False)
             await asyncio.to_thread(gate.settle, channels.drain)
         if self._init() != init:
             return None
@@ -105,6 +115,7 @@ class ProcessSandbox:
             raise Declined(f"{run.objection}.", positions)
         if self._launch.spec.restart_files:
             await asyncio.to_thread(gate.inspect, positions)
+        await self._list_logs(run, positions)
         return positions if self._init() == init and not run.is_lingering else None
 
     async def stayed_frozen(self) -> bool:
@@ -116,6 +127,8 @@ class ProcessSandbox:
         if self._given is not self._safe_point:
             return  # it went on to exit 85, which is a safe point of its own
         point, self._safe_point = self._safe_point, None
+        if self._freezer and self._init():
+            self._logs.unlist()
         if self._is_gathering:
             self._is_gathering = False
             self._show_due()
@@ -134,6 +147,24 @@ class ProcessSandbox:
         self._thaw()
         await asyncio.shield(self._life)
         await asyncio.to_thread(self._clear_away)
+
+    async def _list_logs(self, run: Run, positions: OutputPositions | None) -> None:
+        try:
+            self._end(self._judge_logs(await asyncio.to_thread(self._logs.lost, run.pids())))
+            if self._init():
+                await asyncio.to_thread(self._logs.list_frozen, run.pids())
+        except OSError as error:
+            raise Declined(f"The host could not list its logs: {error}.", positions) from None
+
+    def _judge_logs(self, lost: tuple[str, bool] | None) -> Outcome | None:
+        if not lost:
+            return None
+        log, can_go_back = lost
+        detail = f"starting again after exit 85 emptied {log[-60:]!r}. {_APPEND}"
+        if not can_go_back:
+            return Outcome(Cause.EXITED, 1, detail)
+        wait = next_delay(self._launch, time.monotonic() - self._began_at)
+        return Outcome(Cause.LOST, detail=detail, signal_after=wait)
 
     def _set_up(self) -> None:
         bubblewrap.prepare(self._launch)
@@ -187,6 +218,8 @@ class ProcessSandbox:
                     break
                 if outcome != RESTART:
                     return outcome
+                if self._logs.is_on_trial:
+                    continue
                 self._go_on.clear()
                 self._announce(SafePoint(exited=True))
                 await self._go_on.wait()
@@ -199,6 +232,7 @@ class ProcessSandbox:
 
     async def _run_once(self) -> Outcome:
         loop = asyncio.get_running_loop()
+        await asyncio.to_thread(self._logs.begin)
         channels = self._channels = Channels(
             self._launch.stdout,
             self._launch.stderr,
@@ -233,9 +267,24 @@ class ProcessSandbox:
         self._end(_cannot_write(channels.error))
         assert self._limits is not None
         self._end(await asyncio.to_thread(self._limits.check, []))
-        judged = due_file.judge(self._signaller.judge(outcome) if self._signaller else outcome)
-        if outcome.exit_code == RESTART.exit_code:  # what would spoil a restart is its own affair, if unasked
-            return replace(judged, detail=outcome.detail) if judged.signal_after else RESTART
+        return await asyncio.to_thread(self._judge, outcome, due_file)
+
+    def _judge(self, outcome: Outcome, due_file: DueFile) -> Outcome:
+        def as_answer(end: Outcome) -> Outcome:
+            return due_file.judge(self._signaller.judge(end) if self._signaller else end)
+
+        self._logs.unlist()
+        judged = as_answer(outcome)
+        if self._verdict or judged not in (_SUCCESS, RESTART):
+            return judged
+        if lost := self._judge_logs(self._logs.lost([])):
+            return lost
+        if judged == RESTART:
+            going_back = as_answer(Outcome(Cause.EXITED, 1))  # which it can only if it was asked
+            is_asked = bool(going_back.signal_after)
+            if (log := self._logs.list_exited(is_asked)) and is_asked:
+                detail = f"starting again after exit 85 would empty {log[-60:]!r}. {_APPEND}"
+                return replace(going_back, detail=detail)
         return judged
 
     async def _watch(self, run: Run) -> Outcome:
@@ -246,6 +295,7 @@ class ProcessSandbox:
         try:
             while not (await asyncio.wait([ending], timeout=limits.gap))[0]:
                 if run.init and not limits.can_skip():
+                    await asyncio.to_thread(self._logs.look, run.pids(), self._due)
                     lowered = lowered or run.set_session_nice(LOWEST_NICE)
                     self._end(
                         await asyncio.to_thread(lambda: self._background.check(run.pids(), limits.check))
@@ -298,6 +348,9 @@ class ProcessSandbox:
                     and signaller.is_awaited(main)
                     and run.main() == main
                 ):
+                    self._logs.signalled(
+                        run.pids(), signal.Signals[self._launch.spec.checkpoint_signal or ""]
+                    )
                     signaller.send(main)
                     self._signalled = True
             finally:

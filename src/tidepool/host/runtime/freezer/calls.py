@@ -30,8 +30,8 @@ _NUMBERS = {  # on x86_64, and on arm64
     "sleep": ((35, 230), (101, 115)),
     # semop, semtimedop, io_getevents, accept and accept4
     "other wait": ((65, 220, 208, 43, 288), (193, 192, 4, 202, 242)),
-    # the waits for a child or a handler, and restart_syscall
-    "restarted": ((61, 247, 34, 130, 219), (260, 95, 133, 128)),
+    "restarted": ((61, 247, 34, 130), (260, 95, 133)),  # the waits for a child or a handler
+    "resumed": ((219,), (128,)),  # restart_syscall, which finishes a sleep or a poll that was interrupted
     "vfork": ((56, 58, 435), (220, 435)),  # and the clones, which can do the same
 }
 _NARROW_NUMBERS = {  # in a 32-bit program on each
@@ -57,7 +57,8 @@ _NARROW_NUMBERS = {  # in a 32-bit program on each
     "poll": ((168, 309, 82, 142, 308, 413, 414), (168, 336, 142, 335, 413, 414)),
     "sleep": ((162, 267, 407), (162, 265, 407)),
     "other wait": ((117, 420, 247, 364), (298, 312, 420, 245, 285, 366)),
-    "restarted": ((7, 114, 284, 29, 179, 0), (114, 280, 29, 179, 0)),
+    "restarted": ((7, 114, 284, 29, 179), (114, 280, 29, 179)),
+    "resumed": ((0,), (0,)),
     "vfork": ((120, 190, 435), (120, 190, 435)),
 }
 _SOCKETCALL = 102  # through which a program for i386 may make these, each with its count of arguments
@@ -111,7 +112,7 @@ class Call(NamedTuple):
         """A wait that begins anew ends late, but a brief one would otherwise end during the capture."""
         if self.name == "epoll_wait":
             return CAN_MEND and ctypes.c_int(self.arguments[3]).value <= BRIEF_MILLISECONDS
-        return self.name in ("read", "futex", "poll", "sleep", "restarted")
+        return self.name in ("read", "futex", "poll", "sleep", "restarted", "resumed")
 
 
 def current(pid: int, thread: int) -> Call:

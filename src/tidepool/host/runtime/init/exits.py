@@ -48,16 +48,17 @@ class _LeftOff:
 
 
 class Exits:
-    """Implements `seccomp.Watcher`. `tell` is called with each new `objection`."""
+    """Implements `seccomp.Watcher`. `tell` gets each new `objection`, and `on_held` each such process."""
 
-    def __init__(self, tell: "Callable[[str], object]" = len) -> None:
+    def __init__(
+        self, tell: "Callable[[str], object]" = len, on_held: "Callable[[str], object]" = len
+    ) -> None:
         self.rules = {NATIVE: dict.fromkeys(_EXITS[0], _IF_85), COMPATIBLE: dict.fromkeys(_EXITS[1], _IF_85)}
-        self._tell = tell
+        self._tell, self._on_held = tell, on_held
         self._lock = _thread.allocate_lock()
         self._left_off: list[_LeftOff] = []
         self._called_off: list[float] = []  # when; each may have been an exit
         self._at = 0.0
-        self._logs: set[str] = set()
         self._is_awaiting = False
 
     def objection(self) -> str:
@@ -72,7 +73,7 @@ class Exits:
 
     def note(self, thread: int, arguments: "list[int]") -> None:
         pid = str(thread)
-        self._logs.update(log for each in live_pids() for number in (1, 2) if (log := _log_of(each, number)))
+        self._on_held(pid)
         if OWN_MEANING not in read_proc(pid, "environ").split(b"\0"):
             self._add(pid)
 
@@ -96,12 +97,6 @@ class Exits:
         if code == RESTART_CODE and any(each.is_overtaken for each in self._left_off):
             return 0
         return RESTART_CODE if self._called_off and code in CRASHES else code
-
-    def emptied_log(self) -> str:
-        """A file of the job's output that the next start would open with `>` again, if there is one."""
-        return min(
-            (log for log in set(self._logs) if os.path.isfile(log) and os.path.getsize(log)), default=""
-        )
 
     def forget(self) -> None:
         with self._lock:
@@ -161,14 +156,6 @@ def _run_of(pid: str) -> "Run":
 
 def status_of(pid: str, key: bytes) -> str:
     return read_proc(pid, "status").partition(b"\n%s:\t" % key)[2].partition(b"\n")[0].decode()
-
-
-def _log_of(pid: str, number: int) -> str:
-    try:
-        path, flags = os.readlink(f"/proc/{pid}/fd/{number}"), read_proc(pid, f"fdinfo/{number}").split()[3]
-    except (OSError, IndexError):
-        return ""
-    return path if path.startswith("/work/") and not int(flags, 8) & os.O_APPEND else ""
 
 
 def live_pids() -> "set[str]":

@@ -11,7 +11,7 @@ import os
 import resource
 import sys
 
-from tidepool.host.runtime.init import seccomp
+from tidepool.host.runtime.init import logs, seccomp
 from tidepool.host.runtime.init.allocations import Allocations
 from tidepool.host.runtime.init.call_offs import Backstop, CallOffs
 from tidepool.host.runtime.init.exits import Exits
@@ -27,8 +27,6 @@ FINISH = signal.SIGUSR1  # from the agent, once it has let the job's filters fin
 AWAITED = {signal.SIGCHLD, FINISH, *TERMINATIONS}
 STRAGGLER_SECONDS = 0.02  # what signals processes one by one may reach the job before this process
 FIRST_VICTIM = 1000  # the highest oom_score_adj
-RESTART = "ended 85"
-NEW_TEE_LOGS, TEE_LOGS = "/tmp/.tidepool-tee", "/work/.tidepool-tee"  # as in tee.sh
 PR_SET_DUMPABLE = 4
 KEYCTL_JOIN_SESSION_KEYRING = 1
 IOPRIO_WHO_PROCESS = 1
@@ -153,20 +151,6 @@ def watch(job: int, exits: Exits) -> str:
     return f"ended {exits.meant(code)}"
 
 
-def hand_on_tee_logs(is_restarting: bool) -> None:
-    """Only now is it known whether a `tee` that has finished is to go on with its file."""
-    try:
-        if not is_restarting:
-            return os.unlink(TEE_LOGS)
-        if os.path.isfile(NEW_TEE_LOGS):
-            with open(NEW_TEE_LOGS, "rb") as new, open(TEE_LOGS, "a+b") as kept:
-                kept.seek(0)
-                kept.writelines(sorted({*new} - {*kept}))
-            os.unlink(NEW_TEE_LOGS)
-    except OSError:
-        pass
-
-
 def main(
     command: list[str],
     environment: dict[str, str],
@@ -182,7 +166,7 @@ def main(
     if not os.read(0, 1):
         return  # the agent died before bubblewrap had tied our life to it
     descriptors = [int(number) for number in sys.argv[2:]]
-    exits = Exits(lambda text: report(f"left_off {text}"))
+    exits = Exits(lambda text: report(f"left_off {text}"), logs.note)
 
     def on_doubt() -> None:
         if environment.get("TIDEPOOL_OWN_85") != "1":
@@ -209,5 +193,4 @@ def main(
         call_offs.finish(int(ending.split()[1]))
         if call_offs.is_in_doubt:
             on_doubt()
-    hand_on_tee_logs(ending == RESTART)
-    end(f"empties {log}" if ending == RESTART and (log := exits.emptied_log()) else ending)
+    end(ending)

@@ -190,6 +190,15 @@ def holders_of(files: list[os.stat_result], pids: list[int]) -> set[int]:
     return found
 
 
+def identities(pids: list[int]) -> set[str]:
+    """Of all that they have open, by device and inode."""
+    found: set[str] = set()
+    for pid in pids[1:]:
+        with suppress(OSError):
+            found |= {f"{file.st_dev}:{file.st_ino}" for _, file in _open_files(pid)}
+    return found
+
+
 def written_by(pid: int) -> Iterator[str]:
     """The paths of what it has open for writing, as the job sees them."""
     with suppress(OSError):

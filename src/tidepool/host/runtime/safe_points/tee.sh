@@ -1,41 +1,62 @@
 #!/bin/sh
-# A job's `tee`. A restore starts the command again, and the real one would then empty a log whose lines the job
-# will not print twice. So this leaves a mark beside each file while it writes, and goes on with a file that an
-# earlier instance has marked. That is right only for a copy of the job's own output: a tee that feeds another
-# process may well be given all its input again. So that one is left as it is, like one with other options.
-# Exit 85 lets it finish first. So it also lists its files, and the sandbox's init keeps the list at that exit.
-real=/usr/bin/tee
-new_logs=/tmp/.tidepool-tee kept_logs=/work/.tidepool-tee
-instance="$TIDEPOOL_JOB $TIDEPOOL_EPOCH"
+# A job's `tee`. The command starts again after a save, and the real one would then empty a log whose lines the
+# job will not print twice. So this keeps a record of each file, which tee_records.py carries across a save.
+# Only a copy of the job's own output is ever continued: any other tee may be given all its input again.
+real=/usr/bin/tee records=/tmp/.tidepool-logs
 
-mark_of() {
-    case $1 in
-    -* | /dev/* | /proc/*) return 1 ;;
-    */*) mark=${1%/*}/.${1##*/}.tee ;;
-    *) mark=.$1.tee ;;
-    esac
-    [ -f "$1" ] || [ ! -e "$1" ]
+recall() {
+    case $1 in -* | /dev/* | /proc/*) return 1 ;; esac
+    [ -f "$1" ] || [ ! -e "$1" ] || return
+    path=$(realpath -m -- "$1") && record=$(printf %s "$path" | md5sum) || return
+    record=$records/${record%% *} state=new count=0 cut_at=0
+    [ ! -f "$record" ] || read -r state count cut_at _ <"$record"
 }
+remember() { printf '%s\n' "$1 $count $cut_at $input $path" 2>/dev/null >"$record"; }
+is_due_found() { [ "$(stat -c %X /run/tidepool/looks/found 2>/dev/null)" != 0 ]; }
+empty() { true 2>/dev/null >"$1"; } # if it cannot, the real one will say why
 
-case " $TIDEPOOL_OUTPUT " in *" $(readlink /proc/$$/fd/1) "*) ;; *) exec $real "$@" ;; esac
 for word; do
     case $word in -i | -p) ;; -*) exec $real "$@" ;; esac
 done
+mkdir -p $records 2>/dev/null && input=$(stat -Lc %d:%i /proc/$$/fd/0 2>/dev/null) || exec $real "$@"
+case " $TIDEPOOL_OUTPUT " in *" $(readlink /proc/$$/fd/1) "*) ;; *)
+    for file; do recall "$file" && remember other; done
+    exec $real "$@"
+    ;;
+esac
+
+is_due_found && may_answer= || may_answer=yes
+is_from_before=
 for file; do
-    mark_of "$file" || continue
-    writer=$instance
-    [ -f "$mark" ] && read -r writer <"$mark"
-    path=$(realpath -m -- "$file")
-    if ! grep -qsxF -- "$path" $new_logs; then
-        grep -qsxF -- "$path" $kept_logs && writer=earlier
-        printf '%s\n' "$path" 2>/dev/null >>$new_logs
-    fi
-    [ "$writer" != "$instance" ] || true 2>/dev/null >"$file" || continue # and the real one will say why
-    printf '%s\n' "$instance" 2>/dev/null >"$mark" || exec $real "$@"
+    recall "$file" || continue
+    # Checkpoints of earlier releases have a mark beside the file in place of a record.
+    case $file in */*) mark=${file%/*}/.${file##*/}.tee ;; *) mark=.$file.tee ;; esac
+    [ -f "$mark" ] && rm -f -- "$mark" && state=cut
+    count=$((count + 1))
+    case $state in
+    cut | finished) remember $state; is_from_before=yes ;;
+    new) empty "$file"; remember first ;;
+    *) empty "$file"; remember again ;;
+    esac
 done
+if [ "$is_from_before" ]; then
+    # A stage that has nothing left to do prints nothing, and its file must stay.
+    TIDEPOOL_UNBUFFERED=1 /usr/bin/python3 -I -S -c 'import fcntl, select, termios
+select.select([0], [], [])
+raise SystemExit(not any(fcntl.ioctl(0, termios.FIONREAD, bytes(4))))' 2>/dev/null && has_input=yes || has_input=
+    for file; do
+        recall "$file" || continue
+        case $state/$has_input in
+        cut/yes) remember first; may_answer=yes ;;
+        cut/) [ "$count" -lt "$cut_at" ] || remember finished ;; # or a later stage was cut
+        finished/yes) empty "$file"; remember again ;;
+        esac
+    done
+fi
 $real -a "$@"
 code=$?
-for file; do
-    mark_of "$file" && rm -f -- "$mark" 2>/dev/null
-done
+# The script waits for us, so a look that has found TIDEPOOL_DUE meanwhile was not the script's own.
+if [ "$may_answer" ] && is_due_found; then
+    for file; do recall "$file" && case $state in first | again) remember asked ;; esac; done
+fi
 exit $code

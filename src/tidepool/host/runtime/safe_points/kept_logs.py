@@ -1,0 +1,68 @@
+"""Copies of a job's logs as a start found them, which show later whether it has emptied one."""
+
+import os
+from collections.abc import Container, Iterable
+from contextlib import suppress
+from pathlib import Path
+from typing import IO
+
+from tidepool.checkpoint.tree import remove_tree
+from tidepool.host.runtime.folders import open_under
+from tidepool.model.job_paths import WORK
+
+MAX_LOG_BYTES = 32 << 20
+MAX_BYTES = 256 << 20  # of all copies
+HEAD_BYTES = 4096  # which is all that is kept of a log beyond those limits
+
+
+class KeptLogs:
+    """Paths are as the job sees them. No process of the job may be running."""
+
+    def __init__(self, directory: Path, folder: Path) -> None:
+        self._directory, self._folder = directory, folder
+        self._kept: dict[str, tuple[Path, os.stat_result]] = {}
+
+    def status_of(self, log: str) -> os.stat_result | None:
+        """If it is a file with something in it."""
+        with suppress(OSError), self._open(log) as file:
+            return status if (status := os.fstat(file.fileno())).st_size else None
+        return None
+
+    def keep(self, logs: Iterable[str]) -> None:
+        remove_tree(self._folder)
+        self._folder.mkdir()
+        self._kept, room = {}, MAX_BYTES
+        for number, log in enumerate(dict.fromkeys(logs)):
+            if status := self.status_of(log):
+                size = status.st_size if status.st_size <= min(MAX_LOG_BYTES, room) else HEAD_BYTES
+                with self._open(log) as file:
+                    room -= (copy := self._folder / str(number)).write_bytes(file.read(size))
+                    os.utime(file.fileno(), ns=(0, status.st_mtime_ns))  # any later read stamps it
+                self._kept[log] = copy, status
+
+    def mend(self, in_use: Container[str]) -> set[str]:
+        """Fills again those that were emptied and then left alone, and returns the others that lack lines."""
+        return {log for log in self._kept if not self._is_whole(log, log not in in_use)}
+
+    def _is_whole(self, log: str, may_fill: bool) -> bool:
+        """One that the job has moved or removed is its own affair."""
+        copy, before = self._kept[log]
+        try:
+            file = self._open(log)
+        except OSError:
+            return True
+        with file:
+            now = os.fstat(file.fileno())
+            if now.st_ino != before.st_ino or now.st_mtime_ns == before.st_mtime_ns:
+                return True
+            text = copy.read_bytes()
+            if now.st_size:
+                return now.st_size >= before.st_size and file.read(len(text)) == text
+        if not may_fill or now.st_atime_ns or len(text) < before.st_size:
+            return False
+        with self._open(log, "r+b") as file:
+            file.write(text)
+        return True
+
+    def _open(self, log: str, mode: str = "rb") -> IO[bytes]:
+        return open_under(self._directory, log.removeprefix(f"{WORK}/"), mode)

@@ -1,0 +1,166 @@
+"""Keeps a new start of the command from silently emptying the files that hold the job's output.
+
+Whether a start will empty a file is known only once it has. So a checkpoint lists its logs, each start begins
+with a copy of those, and the host compares. The job never sees the list. All of this blocks.
+"""
+
+import os
+import re
+import signal
+import threading
+import time
+from contextlib import suppress
+from pathlib import Path
+
+from tidepool import process_tree
+from tidepool.checkpoint.tree import remove_tree
+from tidepool.host.runtime import bubblewrap
+from tidepool.host.runtime.folders import open_under, unnoticed
+from tidepool.host.runtime.interface import Launch
+from tidepool.host.runtime.safe_points import processes, tee_records
+from tidepool.host.runtime.safe_points.emptied_logs import logs_of
+from tidepool.host.runtime.safe_points.filters import SHELLS
+from tidepool.host.runtime.safe_points.kept_logs import KeptLogs
+from tidepool.model.job_paths import WORK
+
+LIST = ".tidepool-tee"  # in the job's directory
+MAX_LIST_BYTES = 16 << 20
+MAX_SEEN = 10_000
+TRIAL_SECONDS = 2.0
+# Besides the states of `tee_records`: the output of a program that exited with 85, and of any other.
+INTERRUPTED, SEEN = "interrupted", "seen"
+_LISTED = re.compile(rf"^(?:(\w+) (\d{{1,9}}) )?({WORK}/.+)$", re.MULTILINE)  # a bare path is `cut 1`
+
+
+class Logs:
+    """One instance's. Paths are as the job sees them."""
+
+    def __init__(self, launch: Launch) -> None:
+        self._launch, self._tmp = launch, launch.scratch / "tmp"
+        self._kept = KeptLogs(launch.directory, launch.scratch / "logs")
+        self._lock = threading.RLock()
+        self._writers: dict[str, set[int]] = {}  # of the logs that this start has been seen to write
+        self._seen: set[str] = set()  # by any start
+        self._replaced: set[str] = set()  # within one start, so the job means them to be
+        self._while_asked: set[str] = set()
+        self._heeding: set[str] = set()  # the pipes that were open when the signal was heeded
+        self._interrupted: set[str] = set()
+        self._on_trial: set[str] = set()
+        self._trial_began, self._has_passed_trial = 0.0, False
+        self._is_listed = False
+
+    @property
+    def is_on_trial(self) -> bool:
+        """Whether the exit with 85 is no safe point yet, as the next start must show what it empties."""
+        return bool(self._on_trial)
+
+    def begin(self) -> None:
+        """Before each start."""
+        listed = _LISTED.findall(_read(self._launch.directory, LIST))
+        self._is_listed = bool(listed)
+        self.unlist()
+        folder, fresh = self._tmp / tee_records.FOLDER, self._launch.scratch / "records"
+        remove_tree(folder) if folder.is_dir() and not folder.is_symlink() else folder.unlink(missing_ok=True)
+        if tees := [each for each in listed if each[0] not in (INTERRUPTED, SEEN)]:
+            fresh.mkdir()
+            for state, cut_at, path in tees:
+                tee_records.write(fresh, state or "cut", int(cut_at or 1), path)
+            bubblewrap.give_to_jobs(fresh)
+            fresh.rename(folder)
+        self._interrupted = {path for state, _, path in listed if state == INTERRUPTED}
+        self._seen = {path for state, _, path in listed if state == SEEN}
+        self._writers, self._while_asked, self._heeding = {}, set(), set()
+        self._kept.keep([*self._interrupted, *self._on_trial, *sorted(self._seen)])
+
+    def look(self, pids: list[int], is_asked: bool) -> None:
+        """Now and then, and as the job is asked to save."""
+        found: dict[str, set[int]] = {}
+        for pid in pids[1:]:
+            for log in logs_of(pid):
+                found.setdefault(f"{WORK}/{log}", set()).add(pid)
+        with self._lock:
+            for log, writers in found.items() if len(self._writers) < MAX_SEEN else ():
+                if writers.isdisjoint(self._writers.get(log, writers)):
+                    self._replaced.add(log)
+                self._writers[log] = writers
+                if is_asked:
+                    self._while_asked.add(log)
+
+    def signalled(self, pids: list[int], number: int) -> None:
+        """A program with a handler may leave on its wrapper's word, and end its `tee` before exit 85."""
+        self.look(pids, is_asked=True)
+        for pid in pids[2:]:
+            with suppress(OSError, KeyError):
+                caught = process_tree.read_fields(f"/proc/{pid}/status")["SigCgt"]
+                heeds = any(process_tree.has_signal(caught, each) for each in (number, signal.SIGTERM))
+                if heeds and processes.name_of(processes.command_of(pid)) not in SHELLS:
+                    self._heeding = processes.identities(pids)
+
+    def lost(self, pids: list[int]) -> tuple[str, bool] | None:
+        """A log that this start has emptied, and whether the checkpoint before it is free of that danger.
+
+        The job is frozen or gone. A log that it has only emptied gets its lines back.
+        """
+        with self._lock:
+            emptied = self._kept.mend({path for pid in pids[1:] for path in processes.written_by(pid)})
+            if log := min(emptied & self._on_trial - self._replaced, default=""):
+                return log, True
+            return (log, False) if (log := min(emptied & self._interrupted, default="")) else None
+
+    def list_frozen(self, pids: list[int]) -> None:
+        """For a capture. Call `unlist` before the job goes on."""
+        with self._lock:
+            self._on_trial, self._while_asked, self._heeding = set(), set(), set()
+            records = tee_records.carried(tee_records.read(self._tmp), processes.identities(pids), False)
+            self._list([(each.state, each.cut_at, each.path) for each in records], self._interrupted)
+
+    def list_exited(self, is_asked: bool) -> str:
+        """After exit 85. Names a log behind `>` that was open at that exit, if there is one."""
+        notes = [line.partition(" ") for line in _read(self._tmp, f"{tee_records.FOLDER}/exits").split("\n")]
+        running, fed, logs = (
+            {text for kind, _, text in notes if kind == wanted} for wanted in ("open", "fed", "log")
+        )
+        records = list(tee_records.read(self._tmp))
+        copies = {each.path for each in records if each.state == "other" and each.input in fed}
+        filled = {log: status for log in logs | copies if (status := self._kept.status_of(log))}
+        # What the script has read since, it has dealt with.
+        unread = {log for log, status in filled.items() if log not in logs or not status.st_atime_ns}
+        if is_asked:
+            self._try_out({log for log in self._while_asked - self._replaced if self._kept.status_of(log)})
+        else:
+            self._on_trial, self._heeding = set(), set()
+        carried = tee_records.carried(records, running | self._heeding, True)
+        self._list([(each.state, each.cut_at, each.path) for each in carried], unread)
+        return min(filled, default="")
+
+    def unlist(self) -> None:
+        with self._lock:
+            if self._is_listed:
+                self._is_listed = False
+                with unnoticed(self._launch.directory):
+                    (self._launch.directory / LIST).unlink(missing_ok=True)
+
+    def _try_out(self, logs: set[str]) -> None:
+        """Their programs ended after the request, so they may have been cut short, or may have finished."""
+        if not self._on_trial:
+            self._on_trial, self._trial_began = set() if self._has_passed_trial else logs, time.monotonic()
+        elif logs or time.monotonic() - self._trial_began > TRIAL_SECONDS:
+            self._on_trial, self._has_passed_trial = set(), True
+
+    def _list(self, entries: list[tuple[str, int, str]], interrupted: set[str]) -> None:
+        seen = (self._seen | self._writers.keys()) - self._replaced - interrupted
+        entries += [(INTERRUPTED, 1, log) for log in sorted(interrupted)]
+        entries += [(SEEN, 1, log) for log in sorted(seen) if self._kept.status_of(log)]
+        lines = (f"{state} {cut_at} {path}\n" for state, cut_at, path in entries if "\n" not in path)
+        if text := "".join(line.removeprefix("cut 1 ") for line in lines):
+            self._is_listed = True
+            with unnoticed(self._launch.directory):
+                (path := self._launch.directory / LIST).unlink(missing_ok=True)
+                with path.open("xb") as file:
+                    file.write(os.fsencode(text))
+
+
+def _read(folder: Path, name: str) -> str:
+    with suppress(OSError), open_under(folder, name) as file:
+        return os.fsdecode(file.read(MAX_LIST_BYTES))
+    return ""

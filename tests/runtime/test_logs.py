@@ -1,0 +1,188 @@
+"""A new start of the command neither empties a log silently, nor doubles a file that the job makes anew."""
+
+import asyncio
+import os
+import shutil
+
+import pytest
+
+from tidepool.host.runtime.interface import SafePoint
+from tidepool.model.job import Cause, Outcome
+
+SUCCESS = Outcome(Cause.EXITED, 0)
+ROUND = "set -o pipefail; echo >>rounds; n=$(wc -l <rounds); "
+AGAIN = "[ $n = 3 ] || exit 85"
+OFFER = "cat $TIDEPOOL_SAFE_POINT"
+FIRST = "[ $TIDEPOOL_CHECKPOINT = 0 ]"
+# It leaves with 0 when it is asked, and is done in its third start.
+LEAVER = """
+import os, signal, sys, time
+signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+print(sys.argv[1], flush=True)
+open("ready" + sys.argv[1], "w")
+while sys.argv[1] != "3" and not (sys.argv[2] == "look" and os.path.exists(os.environ["TIDEPOOL_DUE"])):
+    time.sleep(0.01)
+"""
+WRAPPERS = {
+    "signal": "trap 'kill $!' TERM; python3 -c \"$0\" $n wait {} & wait $! || wait $! || exit; wait; ",
+    "look": 'python3 -c "$0" $n look {}; ',
+}
+
+
+def bash(script):
+    return ["bash", "-c", script, LEAVER]
+
+
+async def appears(path):
+    async with asyncio.timeout(60):
+        while not path.exists():
+            await asyncio.sleep(0.01)
+
+
+async def restored(start, tmp_path, script):
+    """Saves the job at its first safe point, and finishes it from there."""
+    job = await start(bash(script))
+    await job.reach_safe_point()
+    assert await job.sandbox.freeze()
+    shutil.copytree(job.work, tmp_path / "saved")
+    job = await start(bash(script), work=tmp_path / "saved", checkpoint=1)
+    assert await job.finish() == SUCCESS, job.launch.stderr.read_text()
+    return job
+
+
+@pytest.mark.parametrize(
+    ("script", "text"),
+    [
+        (f"seq 2 | tee log; {AGAIN}", "1\n2\n"),
+        (f"echo $n | tee log; {AGAIN}", "3\n"),
+        (f"seq $((3 - n)) | tee log; {AGAIN}", ""),
+        (f"seq 2 | tee log | (cat; {AGAIN})", "1\n2\n"),
+        (f"(echo $n; {AGAIN}) | tee log", "1\n2\n3\n"),
+        (f"exec > >(tee log); echo $n; {AGAIN}", "1\n2\n3\n"),
+        (f"([ $n != 1 ] || echo done) | tee log; {AGAIN}", "done\n"),
+        (f"([ $n != 1 ] || echo one) | tee log; (echo $n; {AGAIN}) | tee log", "1\n2\n3\n"),
+        (f"echo $n >log; {AGAIN}", "3\n"),
+        (f"(seq $n; {AGAIN}) >log", "1\n2\n3\n"),
+        (f"(echo $n; {AGAIN}) >part; code=$?; cat part >>log; exit $code", "1\n2\n3\n"),
+        (f"[ $n = 1 ] || mv log log.$n; (echo $n; {AGAIN}) >log", "3\n"),
+        (f"([ $n != 1 ] || echo warning >&2; {AGAIN}) 2>log", "warning\n"),
+    ],
+)
+async def test_a_file_has_what_the_job_meant_after_exits_with_85(start, script, text):
+    job = await start(bash(ROUND + script))
+    assert await job.finish() == SUCCESS, job.launch.stderr.read_text()
+    assert (job.work / "log").read_text() == text
+    assert not [name for name in os.listdir(job.work) if name.startswith(".")]
+
+
+@pytest.mark.parametrize(
+    ("stages", "text"),
+    [
+        (f"({FIRST} && echo one; true) | tee log; {OFFER}", "one\n"),
+        (f"({FIRST} && echo one && sleep 1; true) >log; {OFFER}", "one\n"),
+        (f"echo $TIDEPOOL_CHECKPOINT | tee log; {OFFER}", "1\n"),
+        (f"(echo $TIDEPOOL_CHECKPOINT; {OFFER}) | tee log", "0\n1\n"),
+        (f"({FIRST} && echo one && {OFFER}; true) | tee log; echo two | tee log", "two\n"),
+        (f"{FIRST} && echo stale >log; {OFFER}; true | tee log", ""),
+    ],
+)
+async def test_a_file_has_what_the_job_meant_after_a_restore(start, tmp_path, stages, text):
+    job = await restored(start, tmp_path, stages)
+    assert {path.name: path.read_text() for path in job.work.iterdir()} == {"log": text}
+
+
+async def test_the_job_never_sees_the_list_of_its_logs(start):
+    job = await start(
+        bash(f'echo | tee log; date=$(stat -c %y .); {OFFER}; ls -A; [ "$date" = "$(stat -c %y .)" ]')
+    )
+    await job.reach_safe_point()
+    assert await job.sandbox.freeze()
+    assert (await job.finish(), job.stdout) == (SUCCESS, "\nlog\n")
+
+
+@pytest.mark.parametrize(("name", "text"), [(".log.tee", "1 1\n"), (".tidepool-tee", "/work/log\n")])
+async def test_a_log_in_a_checkpoint_of_an_earlier_release_is_continued(start, tmp_path, name, text):
+    (work := tmp_path / "saved").mkdir()
+    (work / name).write_text(text)
+    (work / "log").write_text("1\n")
+    assert await (await start("echo 2 | tee log", work=work, checkpoint=1)).finish() == SUCCESS
+    assert {path.name: path.read_text() for path in work.iterdir()} == {"log": "1\n2\n"}
+
+
+QUIET = [">log", "2>log >&2", "| tee log >/dev/null", "| tee log | cat", "| /usr/bin/tee log", "| cat >log"]
+
+
+@pytest.mark.parametrize("redirection", QUIET)
+async def test_a_job_whose_own_exit_85_empties_its_log_fails_and_says_why(start, redirection):
+    job = await start(
+        bash(f"{ROUND}(echo $n; until [ -s log ] && grep -q $n log; do :; done; {AGAIN}) {redirection}")
+    )
+    outcome = await job.finish()
+    assert (outcome.cause, outcome.exit_code, "emptied '/work/log'" in outcome.detail) == (
+        Cause.EXITED,
+        1,
+        True,
+    )
+
+
+async def answer_requests(start, way, redirection):
+    """Asks each start once its program has printed. Returns the job, its end and its count of safe points."""
+    options = {"checkpoint_signal": "SIGTERM"} if way == "signal" else {}
+    job = await start(bash(ROUND + WRAPPERS[way].format(redirection) + AGAIN), **options)
+
+    async def ask():
+        for number in "12":
+            await appears(job.work / f"ready{number}")
+            await asyncio.sleep(0.3)  # for a tee to open its file
+            job.sandbox.set_due(True)
+            while len((job.work / "rounds").read_text()) == int(number) and not saves[int(number) - 1 :]:
+                await asyncio.sleep(0.001)
+            job.sandbox.set_due(False)
+
+    saves, asking = [], asyncio.create_task(ask())
+    while isinstance(event := await job.sandbox.next_event(), SafePoint):
+        saves.append(event)
+        job.sandbox.set_due(False)
+        await job.sandbox.resume()
+    asking.cancel()
+    return job, event, len(saves)
+
+
+@pytest.mark.parametrize("way", WRAPPERS)
+@pytest.mark.parametrize("redirection", [">log", "> >(tee log >/dev/null)"])
+async def test_a_wrappers_exit_85_that_would_empty_a_log_is_never_saved(start, way, redirection):
+    _, outcome, saves = await answer_requests(start, way, redirection)
+    assert (outcome.cause, outcome.signal_after > 0, saves) == (Cause.LOST, True, 0)
+
+
+@pytest.mark.parametrize(("way", "redirection"), [("signal", "> >(tee log)"), ("look", "| tee log")])
+async def test_tee_goes_on_with_the_log_of_a_program_that_left_before_its_wrapper(start, way, redirection):
+    job, outcome, saves = await answer_requests(start, way, redirection)
+    assert (outcome, saves, (job.work / "log").read_text()) == (SUCCESS, 2, "1\n2\n3\n")
+
+
+async def test_a_file_that_tee_writes_in_answer_to_a_request_is_replaced(start):
+    ask = "[ $n = 3 ] || until [ -e $TIDEPOOL_DUE ]; do sleep 0.01; done"
+    job = await start(bash(f"{ROUND}{ask}; echo $n | tee state; {AGAIN}"))
+    job.sandbox.set_due(True)
+    assert (await job.finish(), (job.work / "state").read_text()) == (SUCCESS, "3\n")
+
+
+@pytest.mark.parametrize("redirection", [">out.$n", "| tee out"])
+async def test_a_loop_that_leaves_between_cases_is_saved_with_each_cases_own_file(start, redirection):
+    loop = f"""n=$(cat done || echo 0)
+    while n=$((n + 1)); do
+        (echo $n; touch began; sleep 0.6) {redirection}
+        cat $(ls out* | tail -1) >>all; echo $n >done
+        [ -e $TIDEPOOL_DUE ] && exit 85
+        [ -e enough ] && exit 0
+    done"""
+    job = await start(bash(loop))
+    await appears(job.work / "began")
+    job.sandbox.set_due(True)
+    assert await job.sandbox.next_event() == SafePoint(exited=True)
+    job.sandbox.set_due(False)
+    (job.work / "enough").touch()
+    assert await job.finish() == SUCCESS
+    cases = (job.work / "all").read_text().split()
+    assert cases == [str(number + 1) for number in range(len(cases))]
