@@ -31,6 +31,7 @@ ANSWER_SECONDS = 1.0
 # Counted in surveys, not seconds, so that a broker that was itself paused condemns nobody.
 DEAD_AFTER_REFUSALS = 12
 DEAD_AFTER_MISSES = 120
+OUT_OF_TOUCH_AFTER_MISSES = 24
 COPY_SEEN_SECONDS = 5.0
 DAMAGE_SHOWN_SECONDS = 24 * 3600.0
 
@@ -43,6 +44,11 @@ class Roster(Struct, frozen=True):
     version: int = 0
     brokers: dict[str, Address] = {}
     replicated: bool = False  # once true, no broker ever leads from SQLite again
+
+    @property
+    def is_for_etcd(self) -> bool:
+        """The ledger is there, or will move there as soon as all these brokers run."""
+        return self.replicated or len(self.brokers) >= REPLICATED_FROM
 
 
 class Standing(Struct, frozen=True):
@@ -168,6 +174,10 @@ class BrokerPeers:
     def is_dead(self, address: Address) -> bool:
         return self._refusals[address] >= DEAD_AFTER_REFUSALS or self._misses[address] >= DEAD_AFTER_MISSES
 
+    def is_out_of_touch(self, address: Address) -> bool:
+        """Sooner than `is_dead`, for one that an administrator says is gone."""
+        return self.is_dead(address) or self._misses[address] >= OUT_OF_TOUCH_AFTER_MISSES
+
     def given_up(self) -> set[str]:
         """An administrator's word to any one broker holds for all."""
         standings = (self.standing, *(report.standing for report in self.reports.values()))
@@ -188,8 +198,11 @@ class BrokerPeers:
         """For the leader, with what the ledger says."""
         if brokers != self.roster.brokers:
             # Only etcd can carry the ledger off a first broker that has been revoked.
-            replicated = len(brokers) >= REPLICATED_FROM or self._folder.name not in brokers
-            self._adopt(Roster(self.roster.version + 1, brokers, replicated))
+            self._adopt(Roster(self.roster.version + 1, brokers, self._folder.name not in brokers))
+
+    def replicate(self) -> None:
+        """Begins the ledger's move to etcd, from which there is no way back."""
+        self._adopt(msgspec.structs.replace(self.roster, replicated=True))
 
     async def run(self) -> NoReturn:
         if self.wrong_address:

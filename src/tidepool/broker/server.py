@@ -16,6 +16,7 @@ from tidepool.broker.api.errors import errors_as_json
 from tidepool.broker.api.mount import api_routes
 from tidepool.broker.cold_files import VaultStore
 from tidepool.broker.core import BrokerCore, Settings
+from tidepool.broker.departures import Departures, brokers_in
 from tidepool.broker.enrolment import enrolment_routes, renew_own, seed_new_pool
 from tidepool.broker.forwarding import Forwarder
 from tidepool.broker.leadership import Leadership
@@ -26,6 +27,7 @@ from tidepool.broker.ledger.interface import LedgerDamaged, Record
 from tidepool.broker.lone import LoneLeader
 from tidepool.broker.origin import Origin
 from tidepool.broker.recovery import Notes
+from tidepool.broker.replication.cluster import Cluster
 from tidepool.broker.replication.keeper import Keeper
 from tidepool.broker.replication.process import NEEDS_ETCD, client_endpoint, has_etcd, make_credentials
 from tidepool.broker.replication.storage import Storage
@@ -52,6 +54,7 @@ from tidepool.node.running import Work
 
 ANNOUNCE_SECONDS = 0.1
 RETRY_SECONDS = 0.5
+HEALTH_SECONDS = 1.5
 
 log = logging.getLogger(__name__)
 
@@ -82,6 +85,7 @@ class Broker:
         self._leadership = Leadership(self._build_core, Notes(folder), VaultStore(vault.reach, self._peers))
         self._forwarder = Forwarder(folder.address, session, self._excuse)
         self._vault = vault
+        self._departures = Departures(folder.name, self._peers, vault.reach)
         self._is_lone = True  # it leads from SQLite, if at all
         self._why_not_leading = ""  # until some broker does
         self._local_core = LocalCore(self._leadership.call_when_leading, self._voters)
@@ -98,7 +102,7 @@ class Broker:
 
     def _application(self) -> web.Application:
         app = web.Application(middlewares=[errors_as_json, self._pass_to_leader])
-        app.add_routes(api_routes(self._leadership, self._vault.reach))
+        app.add_routes(api_routes(self._leadership, self._vault.reach, self._departures))
         app.add_routes(enrolment_routes(self._leadership, self._folder, self._peers.brokers))
         app.add_routes(vault_routes(self._vault.reach, self._local_core.answer, self._peers.brokers))
         app.add_routes(metrics.routes(self._leadership, self._broker_health))
@@ -120,17 +124,35 @@ class Broker:
         return await self._peers.answer(request)
 
     async def _status(self, _: web.Request) -> web.Response:
+        lagging, vault_warnings = await self._vault_health()
         leading, standing = self._leadership.leading, self._peers.standing
         led = self._is_led()
-        in_place = standing.voting if self._peers.roster.replicated else bool(self._peers.roster.brokers)
+        in_place = standing.voting if self._peers.roster.is_for_etcd else bool(self._peers.roster.brokers)
         problem = self._leadership.halted or self._peers.wrong_address or self._excuse()
         doubt, is_trusted = self._leadership.doubt, not leading or self._leadership.commit_loop().is_trusted
         role = "leading" if leading else "following" if led else "looking for a leader"
-        ready, lagging = led and in_place and is_trusted and not problem, self._lagging()
-        state, warnings = problem or doubt or role, self._peers.warnings()
+        ready = led and in_place and is_trusted and not problem
+        state, warnings = problem or doubt or role, (*self._peers.warnings(), *vault_warnings)
+        if absent := self._awaited_by_the_move():
+            warnings += (
+                f"The ledger stays on {self._folder.name} alone until {' and '.join(absent)} can be reached.",
+            )
         if ready and doubt:  # which can last as long as most desktops are off
             warnings += ("The pool takes no jobs yet. The leader's state in `tidepool brokers` says why.",)
         return json_response(BrokerHealth(self._folder.name, leading, ready, state, lagging, warnings))
+
+    async def _vault_health(self) -> tuple[tuple[str, ...], list[str]]:
+        with suppress(TidepoolError, TimeoutError):
+            async with asyncio.timeout(HEALTH_SECONDS):
+                lagging, warnings = await self._vault.reach(Vault.health)
+                return tuple(sorted({*lagging, *self._lagging()})), warnings
+        return tuple(sorted(self._peers.brokers())), []
+
+    def _awaited_by_the_move(self) -> list[str]:
+        if not (self._is_lone and self._leadership.leading and self._peers.roster.is_for_etcd):
+            return []
+        heard = {self._folder.address, *self._peers.reports}
+        return sorted(name for name, address in self._peers.brokers().items() if address not in heard)
 
     def _is_led(self) -> bool:
         return self._leadership.leading or any(report.leading for report in self._peers.reports.values())
@@ -155,7 +177,7 @@ class Broker:
         return tuple(sorted(self._peers.brokers().keys() - self._vault.level - {self._folder.name}))
 
     def _voters(self) -> dict[str, Address]:
-        return voters(self._folder.name, self._peers.brokers(), self._peers.roster.replicated)
+        return voters(self._folder.name, self._peers.brokers(), not self._is_lone)
 
     def _build_core(self, records: list[Record], term: str) -> BrokerCore:
         chosen = self._folder.broker
@@ -183,10 +205,10 @@ class Broker:
     async def _announce(self) -> None:
         """A ledger that may be old announces nothing, or its list of brokers would pass for the latest."""
         commit_loop, roster = self._leadership.commit_loop(), self._peers.roster
-        if roster.replicated and self._is_lone:
+        if roster.is_for_etcd and self._is_lone:
             commit_loop.apply(lambda core: core.trust.witness_brokers(roster.brokers))
-        if commit_loop.is_trusted and commit_loop.apply(_brokers_in) != roster.brokers:
-            brokers = await self._leadership.call(_brokers_in)
+        if commit_loop.is_trusted and commit_loop.apply(brokers_in) != roster.brokers:
+            brokers = await self._leadership.call(brokers_in)
             if self._peers.roster == roster:
                 self._peers.announce(brokers)
 
@@ -202,6 +224,7 @@ class Broker:
             keeper = Keeper(
                 self._folder, self._storage, self._peers, credentials, session, Throttle(self._book_catch_up)
             )
+            self._departures.view = Cluster(Gateway(session, lambda: self._endpoints()[:1])).view
             ledger = EtcdLedger(
                 Gateway(session, self._endpoints),
                 partial(open_gateway, tls, source_ip, self._endpoints),
@@ -224,12 +247,19 @@ class Broker:
                 await asyncio.sleep(RETRY_SECONDS)
 
     async def _time_to_replicate(self) -> None:
-        await until(lambda: self._peers.roster.replicated)
+        await until(lambda: self._peers.roster.is_for_etcd)
         if not has_etcd():
             log.error("%s Until then, this broker alone keeps the ledger.", NEEDS_ETCD)
             await until(has_etcd)
-        await until(self._others_are_up)
+        while not (self._others_are_up() and self._peers.roster.replicated):
+            if self._others_are_up() and self._peers.roster.is_for_etcd and self._leads_a_trusted_ledger():
+                with suppress(TidepoolError):
+                    self._peers.replicate()
+            await asyncio.sleep(ANNOUNCE_SECONDS)
         log.info("Moving the ledger from SQLite to etcd")
+
+    def _leads_a_trusted_ledger(self) -> bool:
+        return self._leadership.leading and self._leadership.commit_loop().is_trusted
 
     def _others_are_up(self) -> bool:
         reports = self._peers.reports
@@ -255,8 +285,3 @@ class Broker:
 
     def _endpoints(self) -> list[Address]:
         return [client_endpoint(broker) for broker in (self._folder.address, *self._peers.others())]
-
-
-def _brokers_in(core: BrokerCore) -> dict[str, Address]:
-    brokers = core.members.of_role(Role.BROKER)
-    return {broker.name: broker.address for broker in brokers if broker.address and not broker.revoked}

@@ -117,9 +117,16 @@ def undrain(names: tuple[str, ...]) -> None:
 def brokers(wait: bool, timeout: float | None, as_json: bool) -> None:
     """Show how each broker is, and whether one may be stopped."""
     admin = connect().admin
+    found: dict[Address, BrokerHealth | None] = {}
+
+    def look() -> list[str]:
+        nonlocal found
+        return _unsettled(found := admin.broker_health())
+
     if wait or timeout is not None:
-        _wait_for(lambda: _unsettled(admin.broker_health()), timeout)
-    found = admin.broker_health()
+        _wait_for(look, timeout)
+    else:
+        look()
     if as_json:
         print_json(found)
         return

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from typing import TypeAlias, TypeVar
 
 from tidepool.broker.core import BrokerCore
+from tidepool.broker.departures import Departures
 from tidepool.broker.leadership import Leadership
 from tidepool.broker.vault.service import Vault
 from tidepool.model.ids import UserName
@@ -27,6 +28,7 @@ class Call:
     subject: str  # the job or the name in the path
     stamp: Stamp | None  # that the client was given earlier
     linger: float = 0.0  # to which a wait is drawn out
+    departures: Departures | None = None
 
     async def run(self, use: Use[T]) -> T:
         return await self.leadership.call(lambda core: use(core, self._user(core)))

@@ -5,6 +5,7 @@ from typing import Any, TypeAlias
 
 from tidepool.broker.api.call import Call
 from tidepool.broker.core import BrokerCore
+from tidepool.broker.departures import brokers_in
 from tidepool.broker.vault.service import Vault
 from tidepool.model import routes
 from tidepool.model.errors import Code, TidepoolError
@@ -32,7 +33,7 @@ from tidepool.model.routes import (
     Users,
 )
 from tidepool.model.upkeep import Drains
-from tidepool.model.views import JobView, Role, UserRequest, UserView
+from tidepool.model.views import JobView, Member, Role, UserRequest, UserView
 
 Handler: TypeAlias = Callable[[Call, Q], Awaitable[A]]
 HANDLERS: dict[Route[Any, Any], Handler[Any, Any]] = {}
@@ -132,6 +133,22 @@ def _revoke_user(core: BrokerCore, _user: UserName, name: str, _request: Nothing
     return core.reports.user(name)
 
 
+async def _revoke_member(call: Call, _request: Nothing) -> Member:
+    member, brokers = await call.run(lambda core, _: (core.members.get(call.subject), brokers_in(core)))
+    if call.departures and member and member.name in brokers:
+        await call.departures.require_handed_over(member, brokers)
+
+    def revoke(core: BrokerCore, _user: UserName) -> Member:
+        if call.subject in brokers_in(core) and brokers_in(core) != brokers:
+            raise TidepoolError(Code.UNAVAILABLE, "The brokers have just changed. Try again.")
+        return core.members.revoke(call.subject)
+
+    member = await call.run(revoke)
+    if call.departures and member.role is Role.BROKER:
+        await call.departures.require_released(member)
+    return member
+
+
 def _set_default_image(core: BrokerCore, user: UserName, _subject: str, request: ImageRequest) -> Nothing:
     core.storage.set_default_image(user, request.image)
     return Nothing()
@@ -204,7 +221,7 @@ _step(routes.SET_USER, _set_user)
 _step(routes.ADD_TOKEN, _add_token)
 _step(routes.REVOKE_USER, _revoke_user)
 _step(routes.MEMBERS, _members)
-_step(routes.REVOKE_MEMBER, lambda core, _, name, __: core.members.revoke(name))
+_serve(routes.REVOKE_MEMBER, _revoke_member)
 _act(routes.ADD_JOIN_TOKEN, lambda core, request: core.members.add_join_token(request.grant, request.secret))
 _act(routes.REVOKE_JOIN_TOKEN, lambda core, request: core.members.revoke_join_token(request.secret))
 _act(routes.APPLY_FLEET, _apply_fleet)

@@ -13,6 +13,7 @@ from tidepool.broker.api.handlers import HANDLERS
 from tidepool.broker.api.openapi import describe_api
 from tidepool.broker.api.requests import acting_as, arguments_of, linger_of, stamp_shown, subject_of
 from tidepool.broker.api.throttle import Throttle
+from tidepool.broker.departures import Departures
 from tidepool.broker.leadership import Leadership
 from tidepool.broker.vault.service import Vault
 from tidepool.model.routes import ROUTES, STAMP_HEADER, Route
@@ -41,7 +42,9 @@ def _signs_of_life(request: web.Request) -> Iterator[None]:
         timer.cancel()
 
 
-def api_routes(leadership: Leadership, vault: Reach[Vault]) -> list[web.RouteDef]:
+def api_routes(
+    leadership: Leadership, vault: Reach[Vault], departures: Departures | None = None
+) -> list[web.RouteDef]:
     """The application must have the `errors_as_json` middleware."""
     throttle = Throttle()
     description = describe_api()
@@ -53,7 +56,9 @@ def api_routes(leadership: Leadership, vault: Reach[Vault]) -> list[web.RouteDef
             token = bearer_token(request)
             with throttle.admit(token, time.monotonic()):
                 who, subject, shown = acting_as(request), subject_of(request), stamp_shown(request)
-                call = Call(leadership, vault, token, route.admin, who, subject, shown, linger_of(request))
+                call = Call(
+                    leadership, vault, token, route.admin, who, subject, shown, linger_of(request), departures
+                )
                 arguments = await arguments_of(request, route)
                 with _signs_of_life(request) if call.linger else nullcontext():
                     response = json_response(await handler(call, arguments))

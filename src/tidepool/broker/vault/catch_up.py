@@ -72,6 +72,13 @@ class CatchUp:
     def is_level(self, name: str) -> bool:
         return name in self._standings and self._standings[name].level
 
+    async def is_still_level(self, peer: Peer) -> bool:
+        """Asks it, since it may have been wiped, or have failed to store something, since the last round."""
+        if not self.is_level(peer.name):
+            return False
+        run = await peer.post("run", None, str)
+        return self.is_level(peer.name) and self._standings[peer.name].compared_run == run
+
     async def run(self, replicas: Replicas) -> None:
         """Each peer has a task of its own, since filling one can take hours."""
         rounds: dict[str, asyncio.Task[None]] = {}

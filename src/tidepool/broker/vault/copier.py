@@ -15,7 +15,7 @@ from tidepool.broker.vault.namespace import Namespace, Write
 from tidepool.broker.vault.peers import BLOB_SECONDS, Peer
 from tidepool.files.wire import LARGE_BLOB_BYTES, UNPACED_BYTES
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.ids import Address
+from tidepool.model.ids import Address, Digest
 
 # Messages to one peer at once, of each kind, so that none waits behind a larger kind.
 SENDS_PER_PEER = {"batch": 16, "small": 16, "large": 4}  # large ones share a paced link, and must end in time
@@ -59,20 +59,33 @@ class Copier:
         return asyncio.create_task(self._store_alone(write))
 
     def copy_here(self, write: Write) -> Copy:
-        return self._watch(self._me, write, self.store(write))
+        return self._watch(self._me, write.namespace, self.store(write))
 
     def copy_to(self, peer: Peer, write: Write) -> Copy:
         if write.size > UNPACED_BYTES:
-            return self._watch(peer.name, write, asyncio.create_task(self._send_alone(peer, write)))
+            return self._watch(peer.name, write.namespace, asyncio.create_task(self._send_alone(peer, write)))
         if (key := (peer.name, peer.address)) not in self._to_peers:
             self._to_peers[key] = Batcher(partial(self._send, peer))
-        return self._watch(peer.name, write, self._to_peers[key].submit(write))
+        return self._watch(peer.name, write.namespace, self._to_peers[key].submit(write))
 
-    def _watch(self, name: str, write: Write, copy: Copy) -> Copy:
+    def lend_to(self, peer: Peer, namespace: Namespace, digests: list[Digest]) -> None:
+        """Of blobs that this broker has borrowed, and so was never sent. The peer may borrow them too."""
+
+        async def ask() -> str:
+            try:
+                question = [(namespace, digests)]
+                [lacking] = await peer.post("vouch", question, list[list[Digest]])
+            except TidepoolError as error:
+                return error.message
+            return "It has nothing to borrow from." if lacking else ""
+
+        self._watch(peer.name, namespace, asyncio.create_task(ask()))
+
+    def _watch(self, name: str, namespace: Namespace, copy: Copy) -> Copy:
         def finish(_: Copy) -> None:
             del self.under_way[copy]
             if copy.cancelled() or copy.exception() or copy.result():
-                self._missed(name, write.namespace)
+                self._missed(name, namespace)
 
         self.under_way[copy] = time.monotonic(), name
         copy.add_done_callback(finish)

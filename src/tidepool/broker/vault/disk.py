@@ -1,13 +1,16 @@
 """This broker's own namespaces. Every method blocks, and threads may call them at once."""
 
+import errno
 import os
 import shutil
 import time
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import suppress
+from functools import partial
 from math import inf
 from pathlib import Path
+from typing import NamedTuple
 
 from tidepool import durable
 from tidepool.broker.vault import pack
@@ -18,7 +21,7 @@ from tidepool.broker.vault.space import Space, disk_is_full
 from tidepool.files import blobs, segments
 from tidepool.files.blobs import DAMAGED_SUFFIX, BlobFolder, is_digest
 from tidepool.files.bundle import parse_manifest
-from tidepool.model.errors import TidepoolError
+from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
 from tidepool.model.ids import Digest
 from tidepool.model.job import Head, Output
@@ -29,6 +32,31 @@ RESERVE_SHARE = 0.05  # or this much of a small disk
 LEAST_RESERVE_BYTES = 256 << 20  # what a member of etcd needs to start again
 UPLOADS_TO_BORROW_FROM = 8
 BORROWING_SECONDS = 5.0  # each part is read first, and the broker that asked waits only so long
+
+
+class Damage(NamedTuple):
+    namespace: Namespace
+    digest: Digest | None  # or it is in the pack, where a damaged record has no name
+
+
+class _Folder(BlobFolder):
+    """Tells of damage, whoever comes upon it."""
+
+    def __init__(self, path: Path, on_damage: Callable[[Digest], None]) -> None:
+        super().__init__(path)
+        self._on_damage = on_damage
+
+    def get(self, digest: Digest) -> bytes:
+        try:
+            return super().get(digest)
+        except TidepoolError as error:
+            if error.code is Code.NOT_FOUND and (self.path / f"{digest}{DAMAGED_SUFFIX}").exists():
+                self._on_damage(digest)
+            raise
+        except OSError as error:
+            if error.errno == errno.EIO:
+                self._on_damage(digest)
+            raise
 
 
 class Disk:
@@ -46,6 +74,8 @@ class Disk:
         self.packer = Packer(directory, self._packs)
         self._space = Space(self._users)
         self._rechecks = Rechecks()
+        self.damaged: set[Damage] = set()  # until it is mended, or known to be on no other broker
+        self.lost: set[Damage] = set()  # the latter
 
     def get(self, namespace: Namespace, digest: Digest) -> bytes:
         """The verified blob. A damaged one is not found, and counts as lacking from then on."""
@@ -78,6 +108,7 @@ class Disk:
         for number, (namespace, its) in enumerate(writes):
             try:
                 for digest, blob in its.items():
+                    self.lost.discard(Damage(namespace, digest))
                     if is_for_pack(namespace, blob):
                         blobs.decode(digest, blob)
                         small[namespace].append(blob)
@@ -102,14 +133,20 @@ class Disk:
         present = set(self.digests(namespace))
         return [digest for digest in digests if digest not in present]
 
-    def vouch(self, namespace: Namespace, digests: Collection[Digest]) -> list[Digest]:
+    def vouch(
+        self,
+        namespace: Namespace,
+        digests: Collection[Digest],
+        on_borrowed: Callable[[list[Digest]], object] = lambda digests: None,
+    ) -> list[Digest]:
         """As `lacking`, but the others are sound and synced, even if a write of them is under way."""
         self._rechecks.set_damage_aside(
             self._folder(namespace), set(self.unpacked(namespace)).intersection(digests)
         )
         lacking = self.lacking(namespace, digests)
         if lacking and namespace.section is not Section.LEDGER:
-            self._borrow(namespace, set(lacking))
+            if borrowed := list(self._borrow(namespace, set(lacking))):
+                on_borrowed(borrowed)
             lacking = self.lacking(namespace, lacking)
         if len(lacking) < len(digests):
             self.packer.sync(namespace)
@@ -166,11 +203,20 @@ class Disk:
         names = _names(path)
         return len(names) + ((path / pack.NAME).stat().st_size if pack.NAME in names else 0)
 
+    def has_folder(self, namespace: Namespace) -> bool:
+        return os.path.isdir(self._folder(namespace).path)
+
     def damage_in_pack(self, namespace: Namespace) -> int:
         return self._packs.of(namespace).damaged_bytes()
 
     def unpacked(self, namespace: Namespace) -> list[Digest]:
         return list(filter(is_digest, _names(self._folder(namespace).path)))
+
+    def set_aside(self, namespace: Namespace) -> list[Digest]:
+        """The unpacked blobs that were found damaged, and have not been replaced."""
+        names = set(_names(self._folder(namespace).path))
+        damaged = {name.removesuffix(DAMAGED_SUFFIX) for name in names if name.endswith(DAMAGED_SUFFIX)}
+        return list(filter(is_digest, damaged - names))
 
     def is_damaged(self, namespace: Namespace, digest: Digest) -> bool:
         """Of an unpacked blob. One that has just been collected is not."""
@@ -182,6 +228,7 @@ class Disk:
 
     def remove(self, namespace: Namespace) -> None:
         shutil.rmtree(self._folder(namespace).path, ignore_errors=True)  # what is left goes in the next round
+        self._forget_losses(namespace, ())
 
     def holds_exactly(self, namespace: Namespace, output: Output, results: Bundle | None) -> bool:
         """Whether trimming would find nothing to do, as after most jobs. False if that is not plain."""
@@ -206,20 +253,30 @@ class Disk:
                 (path / name).unlink(missing_ok=True)
         if present.issuperset(keep):
             self._packs.of(namespace).keep_only(keep)
+        self._forget_losses(namespace, keep)
+
+    def _forget_losses(self, namespace: Namespace, but: Collection[Digest]) -> None:
+        self.lost -= {
+            each for each in self.lost.copy() if each.namespace == namespace and each.digest not in but
+        }
 
     def _folder(self, namespace: Namespace) -> BlobFolder:
-        return BlobFolder(self._users / str(namespace))
+        return _Folder(self._users / str(namespace), partial(self._note_damage, namespace))
+
+    def _note_damage(self, namespace: Namespace, digest: Digest) -> None:
+        if (damage := Damage(namespace, digest)) not in self.lost:
+            self.damaged.add(damage)
 
     def _packed(self, namespace: Namespace, digests: Iterable[Digest]) -> dict[Digest, tuple[bytes, bytes]]:
         with self._packs.reading(namespace) as its_pack:
-            return its_pack.read(digests)
+            return its_pack.read(digests, partial(self._note_damage, namespace))
 
     def _namespaces_in(self, user: str, section: Section) -> Iterator[Namespace]:
         for name in _names(self._users / user / section):
             with suppress(ValueError):  # not ours, so left alone
                 yield Namespace(user, section, name)
 
-    def _borrow(self, namespace: Namespace, wanted: set[Digest]) -> None:
+    def _borrow(self, namespace: Namespace, wanted: set[Digest]) -> Iterator[Digest]:
         """Link parts from the user's latest uploads, so that no input or checkpoint is sent twice."""
         others = sorted(
             self._namespaces_in(namespace.user, Section.INPUTS), key=lambda other: other.upload[1]
@@ -237,6 +294,7 @@ class Disk:
                     if not (path / digest).exists() and self._folder(other).holds_intact(digest):
                         os.link(self._folder(other).path / digest, path / digest)
                         self._rechecks.note_sound(self._folder(namespace), digest)
+                        yield digest
 
 
 def is_for_pack(namespace: Namespace, blob: bytes) -> bool:

@@ -100,17 +100,20 @@ class Pack:
                 return None
         return names
 
-    def read(self, digests: Iterable[Digest]) -> dict[Digest, tuple[bytes, bytes]]:
+    def read(
+        self, digests: Iterable[Digest], on_damage: Callable[[Digest], None] = lambda digest: None
+    ) -> dict[Digest, tuple[bytes, bytes]]:
         """Those that are here and intact: each blob, and its verified content."""
-        found = {}
+        found, rotten = dict[Digest, tuple[bytes, bytes]](), list[Digest]()
         with self._reading() as file:
             for digest in digests:
-                if file and (place := self._places.get(digest)):
-                    blob = _blob_at(file, place)
-                    try:
-                        found[digest] = blob, blobs.decode(digest, blob)
-                    except blobs.DamagedBlob:
-                        del self._places[digest]  # so it is fetched again
+                if not _read_into(found, digest, file, self._places):
+                    rotten.append(digest)
+        if rotten:
+            with self._reading(afresh=True) as file:  # an earlier record of the same blob may be sound
+                for digest in rotten:
+                    if not _read_into(found, digest, file, self._places) or digest not in found:
+                        on_damage(digest)
         return found
 
     def keep_only(self, digests: Collection[Digest]) -> None:
@@ -178,6 +181,23 @@ class Packs:
                 self._last_read.put(pack, None, count + _RECORDS_FOR_A_PACK)
             else:
                 self._last_read.discard(pack)
+
+
+def _read_into(
+    found: dict[Digest, tuple[bytes, bytes]],
+    digest: Digest,
+    file: BinaryIO | None,
+    places: dict[Digest, _Place],
+) -> bool:
+    """False if it has rotted."""
+    if file and (place := places.get(digest)):
+        blob = _blob_at(file, place)
+        try:
+            found[digest] = blob, blobs.decode(digest, blob)
+        except blobs.DamagedBlob:
+            del places[digest]  # so it is fetched again
+            return False
+    return True
 
 
 def _blob_at(file: BinaryIO, place: _Place) -> bytes:

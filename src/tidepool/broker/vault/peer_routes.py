@@ -40,6 +40,7 @@ def peer_routes(
         web.post("/vault/peer/chain", peer.chain),
         web.post("/vault/peer/sending", peer.sending),
         web.post("/vault/peer/run", peer.run),
+        web.post("/vault/peer/hand-over", peer.hand_over),
     ]
 
 
@@ -78,7 +79,7 @@ class _Peer:
 
     async def vouch(self, request: web.Request) -> web.Response:
         listing = await self._listing(request)
-        return json_response(await self._vault(Vault.on_disk, _for_each_line, Disk.vouch, listing))
+        return json_response(await self._vault(Vault.vouch, listing))
 
     async def room(self, request: web.Request) -> web.Response:
         self._admit(request)
@@ -87,7 +88,7 @@ class _Peer:
 
     async def compare(self, request: web.Request) -> web.Response:
         listing = await self._listing(request)
-        return json_response(await self._vault(Vault.on_disk, _for_each_line, Disk.out_of_sight, listing))
+        return json_response(await self._vault(Vault.on_disk, _out_of_sight, listing))
 
     async def list_namespace(self, request: web.Request) -> web.Response:
         self._admit(request)
@@ -111,6 +112,11 @@ class _Peer:
         self._admit(request)
         return json_response(await self._vault(Vault.run_id))
 
+    async def hand_over(self, request: web.Request) -> web.Response:
+        self._admit(request)
+        leaver, brokers = wire.parse(await body_of(request), tuple[str, list[str]])
+        return json_response(await self._vault(Vault.hand_over, leaver, brokers))
+
     async def _listing(self, request: web.Request) -> Listing:
         self._admit(request)
         return wire.parse(await body_of(request), Listing)
@@ -120,10 +126,8 @@ class _Peer:
             raise TidepoolError(Code.FORBIDDEN, "That broker is not a current one of this pool.")
 
 
-def _for_each_line(
-    disk: Disk, check: Callable[[Disk, Namespace, list[Digest]], list[Digest]], listing: Listing
-) -> list[list[Digest]]:
-    return [check(disk, *line) for line in listing]
+def _out_of_sight(disk: Disk, listing: Listing) -> list[list[Digest]]:
+    return [disk.out_of_sight(*line) for line in listing]
 
 
 def _namespace(request: web.Request) -> Namespace:

@@ -33,6 +33,7 @@ CHAIN_THREADS = 2  # more, each opening file after file, would keep the interpre
 FETCHES_AT_ONCE = 16
 READ_HEDGE_SECONDS = 0.5
 LAST_VOTE_SECONDS = 0.3
+LEAVING_SECONDS = 30.0  # after the last word of it, since the administrator may have given up
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -62,6 +63,7 @@ class Replicas:
         self._deliveries: dict[tuple[str, Namespace, Digest], Copy] = {}  # of large blobs
         self._last_source = ""
         self.awaited_at = -inf  # when a peer last said that a wanted blob was on its way
+        self._leaving: dict[str, float] = {}  # brokers that are being revoked, and until when that holds
         self._closed = False
 
     async def close(self) -> None:
@@ -87,14 +89,44 @@ class Replicas:
         except OSError as error:
             raise disk_failure(error) from error
 
+    def expect_to_lose(self, name: str) -> bool:
+        """For a while, no write counts on that broker. False if that was so already."""
+        is_news = self._leaving.get(name, -inf) < time.monotonic()
+        self._leaving[name] = time.monotonic() + LEAVING_SECONDS
+        return is_news
+
+    def _staying(self, brokers: Brokers) -> Brokers:
+        """Whose majority a write needs, however long ago the leader named `brokers`."""
+        roster = self.peers.brokers()
+        leaving = {name for name, until in self._leaving.items() if time.monotonic() < until}
+        if roster and self.peers.me not in roster:
+            leaving.add(self.peers.me)
+        if leaving.isdisjoint(brokers):
+            return brokers
+        staying = {name: address for name, address in {**roster, **brokers}.items() if name not in leaving}
+        return staying | brokers if len(brokers) == 1 else staying or brokers  # one may yet keep the ledger
+
+    async def vouch(self, namespace: Namespace, digests: list[Digest]) -> list[Digest]:
+        """As `Disk.vouch`. What it borrows is a write like any other, which every broker must get."""
+        loop = asyncio.get_running_loop()
+
+        def lend(borrowed: list[Digest]) -> None:
+            for peer in () if self._closed else self.peers.current():
+                self.copier.lend_to(peer, namespace, borrowed)
+
+        return await self.off_loop(
+            self.disk.vouch, namespace, digests, lambda borrowed: loop.call_soon_threadsafe(lend, borrowed)
+        )
+
     async def write(self, write: Write, brokers: Brokers, *, to_all: bool = False) -> None:
         """Returns once a majority of `brokers` has synced its blobs. The other copies go on meanwhile."""
-        needed = len(brokers) if to_all else majority(brokers)
         if write.size > LARGEST_BLOB_BYTES:  # a line of output goes in for as long as there is any room
             try:
                 await self.off_loop(self.disk.require_room, write.namespace, write.size)
             except TidepoolError:
                 await self.require_room(write.namespace, write.size, brokers)
+        brokers = brokers if to_all else self._staying(brokers)
+        needed = len(brokers) if to_all else majority(brokers)
         copies = {self.peers.me: self.copier.copy_here(write)}
         for peer in self.peers.among({**self.peers.brokers(), **brokers}):
             copies[peer.name] = self.copier.copy_to(peer, write)
@@ -135,12 +167,23 @@ class Replicas:
         self, namespace: Namespace, digests: list[Digest], brokers: Brokers
     ) -> list[Digest]:
         """Those that fewer than a majority of the brokers vouch for. A silent minority is not waited for."""
+        while True:
+            short = await self._count_votes(namespace, digests, voters := self._staying(brokers))
+            if voters == self._staying(brokers):
+                return short
+
+    async def _count_votes(
+        self, namespace: Namespace, digests: list[Digest], brokers: Brokers
+    ) -> list[Digest]:
+        async def own_vote() -> list[list[Digest]]:
+            return [await self.vouch(namespace, digests)]
+
         votes = {
             asyncio.create_task(peer.post("vouch", [(namespace, digests)], list[list[Digest]]))
             for peer in self.peers.among(brokers)
         }
         if self.peers.me in brokers:
-            votes.add(asyncio.create_task(self.off_loop(lambda: [self.disk.vouch(namespace, digests)])))
+            votes.add(asyncio.create_task(own_vote()))
         pending, voters, troubles, short = votes, 0, [], digests
         lacks: Counter[Digest] = Counter()
         try:
@@ -201,17 +244,25 @@ class Replicas:
             hints = await first_success(attempts, READ_HEDGE_SECONDS)
             await self._fetch_lacking(namespace, [hint.digest for hint in hints if hint.length > length])
 
-    async def refill(self, namespace: Namespace) -> bool:
-        """Brings in what the others have on that namespace. False if there is none, or one must push it."""
-        peers, done = self.peers.current(), 0
-        for peer in peers:
-            with suppress(TidepoolError):
+    async def refill(self, namespace: Namespace) -> None:
+        """Brings in what the others have on that namespace. Raises unless that was all of them."""
+        failures = []
+        for peer in self.peers.current():
+            try:
                 theirs = await peer.post("list", namespace, list[Digest])
-                await self._fetch_lacking(namespace, theirs)
-                done += not await self.off_loop(self.disk.lacking, namespace, theirs)
-        if done < len(peers):
-            self._missed(self.peers.me, namespace)
-        return 0 < done == len(peers)
+            except TidepoolError as error:
+                if error.code is Code.NOT_FOUND:  # it runs 0.3.0, and must be made to compare and push
+                    self._missed(self.peers.me, namespace)
+                else:
+                    failures.append(error)
+                continue
+            await self._fetch_lacking(namespace, theirs)
+            if await self.off_loop(self.disk.lacking, namespace, theirs):
+                failures.append(
+                    TidepoolError(Code.UNAVAILABLE, f"Not all could be fetched from {peer.name}.")
+                )
+        if failures:
+            raise failures[0]
 
     async def _fetch_lacking(self, namespace: Namespace, wanted: list[Digest]) -> None:
         lacking = iter(await self.off_loop(self.disk.lacking, namespace, wanted))

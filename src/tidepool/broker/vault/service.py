@@ -14,8 +14,9 @@ from tidepool.broker.vault.contents import Contents
 from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.duty_cycle import DutyCycle
 from tidepool.broker.vault.leader_client import LeaderClient, LocalCore
+from tidepool.broker.vault.levels import ANSWER_SECONDS, Levels
 from tidepool.broker.vault.namespace import Namespace, Write
-from tidepool.broker.vault.peers import Lines, VaultPeers
+from tidepool.broker.vault.peers import Lines, Peer, VaultPeers
 from tidepool.broker.vault.questions import (
     Answer,
     Brokers,
@@ -26,7 +27,7 @@ from tidepool.broker.vault.questions import (
     Question,
 )
 from tidepool.broker.vault.replicas import Replicas
-from tidepool.broker.vault.upkeep import Collector, keep_log_short, scrub
+from tidepool.broker.vault.upkeep import Collector, keep_log_short, keep_mending, scrub
 from tidepool.files import blobs, segments, wire
 from tidepool.files.bundle import BundleManifest, parse_manifest, read_part, require_paid_for
 from tidepool.files.wire import LARGE_BLOB_BYTES, SMALL_BUNDLE_BYTES, Wanted
@@ -58,6 +59,7 @@ class Vault:
         self.leader_client = LeaderClient(local_core, self.peers)
         self.catch_up = CatchUp(name)
         self.replicas = Replicas(disk, self.peers, self.catch_up.missed)
+        self._levels = Levels(self.replicas, self.catch_up)
         self._output_reads = 0
         self._contents = Contents(self.replicas)
         self.collector = Collector(self.replicas, self._contents, self.leader_client)
@@ -69,12 +71,14 @@ class Vault:
                 tasks.create_task(_repeat(self.collector.round, BETWEEN_COLLECTIONS))
                 tasks.create_task(self.peers.uplinks.keep_shares(self.leader_client.shares))
                 tasks.create_task(_repeat(partial(scrub, self.replicas, {}), BETWEEN_SCRUBS))
+                tasks.create_task(keep_mending(self.replicas))
                 tasks.create_task(keep_log_short(self.replicas))
         finally:
             await self.close()
 
     async def close(self) -> None:
         await self.leader_client.close()
+        await self._levels.close()
         await self.replicas.close()
 
     async def learn_brokers(self, brokers: Mapping[str, Address]) -> frozenset[str]:
@@ -84,6 +88,40 @@ class Vault:
             frozenset(name for name in brokers if self.catch_up.is_level(name))
             - self.replicas.copier.overdue()
         )
+
+    async def health(self) -> tuple[list[str], list[str]]:
+        """The brokers that lag at this moment, and warnings."""
+        lost = sorted({str(each.namespace) for each in self.replicas.disk.lost.copy()})
+        which = ", ".join(lost[:5]) + (f" and {len(lost) - 5} more" if lost[5:] else "")
+        warnings = [f"No broker has a sound copy of part of {which}. Check the disks."] if lost else []
+        return await self._levels.lagging(), warnings
+
+    async def hand_over(self, leaver: str, brokers: list[str]) -> list[str]:
+        """As `Levels.hand_over`. Of `brokers`, one that this vault has not heard of lags too."""
+        unknown = set(brokers) - self.peers.brokers().keys()
+        return [*unknown, *await self._levels.hand_over(leaver)]
+
+    async def hand_over_everywhere(self, leaver: str) -> list[str]:
+        """Any broker may have acknowledged a write that only `leaver` has. Gives those that lag."""
+
+        async def ask(peer: Peer) -> list[str]:
+            try:
+                async with asyncio.timeout(1.5 * ANSWER_SECONDS):
+                    return await peer.post("hand-over", (leaver, sorted(self.peers.brokers())), list[str])
+            except TimeoutError:
+                return [peer.name]
+            except TidepoolError as error:
+                if error.code is Code.NOT_FOUND:
+                    raise TidepoolError(
+                        Code.CONFLICT, f"Upgrade {peer.name} before you revoke a broker that is running."
+                    ) from None
+                return [peer.name]
+
+        answers = await asyncio.gather(self._levels.hand_over(leaver), *map(ask, self.peers.current()))
+        return sorted({name for answer in answers for name in answer})
+
+    async def vouch(self, listing: list[tuple[Namespace, list[Digest]]]) -> list[list[Digest]]:
+        return [await self.replicas.vouch(*line) for line in listing]
 
     async def ask(self, question: Question) -> Answer:
         """Of whichever broker leads."""

@@ -7,14 +7,13 @@ from collections.abc import AsyncIterator, Iterator
 from typing import NamedTuple, NoReturn, TypeVar
 
 from tidepool.broker.vault.contents import Contents
-from tidepool.broker.vault.disk import Disk
+from tidepool.broker.vault.disk import Damage, Disk
 from tidepool.broker.vault.duty_cycle import DutyCycle
 from tidepool.broker.vault.leader_client import LeaderClient
 from tidepool.broker.vault.namespace import Namespace
 from tidepool.broker.vault.questions import AskVerdicts, CollectionVerdict
 from tidepool.broker.vault.replicas import Replicas
-from tidepool.model.errors import TidepoolError
-from tidepool.model.ids import Digest
+from tidepool.model.errors import Code, TidepoolError
 
 NAMESPACES_IN_A_QUESTION = 500
 TURN_SECONDS = 0.02
@@ -24,6 +23,7 @@ BETWEEN_TURNS = DutyCycle(factor=2, least_seconds=0, most_seconds=0.1)  # of col
 LOG_SECONDS = 60.0  # the longer, the more saves share each pack's sync, and the more a start replays
 LOG_BYTES = 32 << 20
 LOG_LOOK_SECONDS = 1.0
+MEND_SECONDS = 1.0
 
 T = TypeVar("T")
 
@@ -119,8 +119,24 @@ async def scrub(
     Damage stays in a pack until its job is over, so `known_damage` notes what earlier rounds saw to.
     """
     known_damage = {} if known_damage is None else known_damage
-    async for damage in _in_turns(replicas, _inspect(replicas.disk, known_damage), cycle):
-        await _repair(replicas, damage, known_damage)
+    async for damage, bytes_in_pack in _in_turns(replicas, _inspect(replicas.disk, known_damage), cycle):
+        if damage not in replicas.disk.lost:
+            replicas.disk.damaged.add(damage)
+        if await _mend(replicas, damage) and not damage.digest:
+            digests = await replicas.off_loop(replicas.disk.digests, damage.namespace)
+            known_damage[damage.namespace] = _Mended(bytes_in_pack, len(digests))
+
+
+async def keep_mending(replicas: Replicas) -> NoReturn:
+    while True:
+        await asyncio.sleep(MEND_SECONDS)
+        await mend(replicas)
+
+
+async def mend(replicas: Replicas) -> None:
+    """One more try at all the damage that anyone has come upon."""
+    for damage in replicas.disk.damaged.copy():
+        await _mend(replicas, damage, logging.DEBUG)
 
 
 async def _in_turns(replicas: Replicas, findings: Iterator[T | None], cycle: DutyCycle) -> AsyncIterator[T]:
@@ -140,18 +156,14 @@ def _log_unlisted(error: OSError) -> None:
     log.error("Cannot list a folder of namespaces: %s", error)
 
 
-class _Damage(NamedTuple):
-    namespace: Namespace
-    digest: Digest | None  # or it is in the pack, where a damaged record has no name
-    bytes_in_pack: int = 0
-
-
-def _inspect(disk: Disk, known_damage: dict[Namespace, _Mended]) -> Iterator[_Damage | None]:
-    """One finding for each file."""
+def _inspect(disk: Disk, known_damage: dict[Namespace, _Mended]) -> Iterator[tuple[Damage, int] | None]:
+    """One finding for each file, with the damaged bytes of a pack."""
     for namespace in disk.namespaces(_log_unlisted):
         try:
             for digest in disk.unpacked(namespace):
-                yield _Damage(namespace, digest) if disk.is_damaged(namespace, digest) else None
+                yield (Damage(namespace, digest), 0) if disk.is_damaged(namespace, digest) else None
+            for digest in disk.set_aside(namespace):
+                yield Damage(namespace, digest), 0
             damaged_bytes, known = disk.damage_in_pack(namespace), known_damage.get(namespace)
             if not damaged_bytes:
                 known_damage.pop(namespace, None)
@@ -160,7 +172,7 @@ def _inspect(disk: Disk, known_damage: dict[Namespace, _Mended]) -> Iterator[_Da
                 or damaged_bytes != known.damaged_bytes
                 or len(disk.digests(namespace)) < known.blobs
             ):
-                yield _Damage(namespace, None, damaged_bytes)
+                yield Damage(namespace, None), damaged_bytes
         except OSError as error:
             log.error("Cannot check %s: %s", namespace, error)
         yield None
@@ -175,14 +187,20 @@ def _for_a_while(findings: Iterator[T]) -> list[T]:
     return found
 
 
-async def _repair(replicas: Replicas, damage: _Damage, known_damage: dict[Namespace, _Mended]) -> None:
+async def _mend(replicas: Replicas, damage: Damage, level: int = logging.ERROR) -> bool:
+    """False while another broker may still have what this one lacks."""
+    (namespace, digest), disk = damage, replicas.disk
     try:
-        if damage.digest:
-            await replicas.read(damage.namespace, damage.digest)
-            return
-        if not await replicas.refill(damage.namespace):  # then the others are made to compare, and push
-            log.error("Part of %s is torn or rotten, and may not have been replaced.", damage.namespace)
-        digests = await replicas.off_loop(replicas.disk.digests, damage.namespace)
-        known_damage[damage.namespace] = _Mended(damage.bytes_in_pack, len(digests))
+        await (replicas.read(namespace, digest) if digest else replicas.refill(namespace))
+        disk.lost.discard(damage)
     except TidepoolError as error:
-        log.error("A damaged blob in %s could not be replaced: %s", damage.namespace, error)
+        if error.code is not Code.NOT_FOUND:
+            log.log(level, "Damage in %s is not mended yet: %s", namespace, error)
+            return False
+        if damage not in disk.lost and await replicas.off_loop(disk.has_folder, namespace):
+            log.error("%s", error)
+            disk.lost.add(damage)
+    if not digest and not replicas.peers.current():
+        log.error("Part of %s is torn or rotten, and there is no other broker to replace it.", namespace)
+    disk.damaged.discard(damage)
+    return True

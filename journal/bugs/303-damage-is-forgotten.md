@@ -1,0 +1,21 @@
+# 303: a damaged file that could not be fetched at once was forgotten
+
+State: fixed.
+
+**Found by** independent testing of the vault.
+
+**How it showed.** A part rotted on two brokers while the third was paused. `brokers --wait` later passed, and wiping the third destroyed the last copy.
+
+**Cause.** The scrub renamed the file, tried once, and logged the failure. Later scrubs list only files with a blob's name.
+
+**Fix.** The disk keeps a set of damage, which is tried every second. While it is not empty the broker names itself as lagging. An entry leaves when it is mended, or when every broker has said that it lacks the blob, and `tidepool brokers` then warns of it. The scrub also lists files that were set aside, so a restart forgets nothing.
+
+**Twins.** Damage that a peer's fetch, an offer or a borrowing came upon was set aside and not even tried once. It is now noted where the file is read, so cold files and packs are covered too.
+
+**A design that was dropped.** Making the peers compare everything after each failure would repeat a full comparison for every read of a lost file.
+
+**Limit.** Rot that nothing has read yet is unknown until the scrub reaches it.
+
+**Cost.** One more listing of each folder in a scrub.
+
+**Test.** `test_damage_is_owed_until_it_is_mended` in `tests/vault/test_vault_levels.py`.

@@ -1,0 +1,59 @@
+"""Brokers join and leave with no wait between the manual's steps."""
+
+import random
+import shutil
+
+import pytest
+
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.spec import JobSpec
+
+
+def files_of(pool, name):
+    vault = pool.folder(name).data / "vault"
+    return {file.relative_to(vault) for file in vault.glob("users/*/inputs/*/[0-9a-f]*")}
+
+
+def test_the_only_broker_can_be_erased_as_soon_as_it_is_revoked(brokers, tmp_path):
+    pool = brokers(2)
+    pool.submit(3)
+    (tmp_path / "data").write_bytes(random.Random(1).randbytes(9 << 20))
+    pool.pool.kill("broker2")
+    with pool.client("broker1") as client:
+        inputs = client.upload([tmp_path / "data"])
+        pool.acknowledged["large"] = client.submit(JobSpec(("true",), name="large", inputs=inputs))
+        pool.pool.start("broker2")
+        pool.wait_until_ready()
+        client.admin.revoke_member("broker1")
+    pool.pool.kill("broker1")
+    assert files_of(pool, "broker2") == files_of(pool, "broker1")
+    shutil.rmtree(pool.folder("broker1").data)
+    pool.check_nothing_is_lost("broker2")
+    pool.pool.kill("broker2")
+    pool.pool.start("broker2")
+    pool.check_nothing_is_lost("broker2")
+
+
+def test_a_running_broker_is_not_revoked_while_its_heir_is_away(brokers):
+    pool = brokers(1)
+    pool.enrol(2)
+    with pool.client("broker1") as client, pytest.raises(TidepoolError, match="Start broker2") as refusal:
+        client.admin.revoke_member("broker1")
+    assert refusal.value.code is Code.CONFLICT
+    pool.submit(1, "broker1")
+
+
+def test_brokers_that_have_joined_and_do_not_run_stop_nothing(brokers, tmp_path):
+    pool = brokers(1)
+    pool.enrol(3)
+    pool.eventually(lambda: "broker2 and broker3" in str(pool.status("broker1").get("warnings")))
+    pool.pool.kill("broker1")
+    pool.pool.start("broker1")
+    (tmp_path / "data").write_text("needs a majority")
+    with pool.client("broker1", patience=30) as client:
+        client.upload([tmp_path / "data"])
+    pool.submit(1, "broker1")
+    pool.grow(3)
+    pool.wait_until_ready()
+    pool.pool.kill("broker1")
+    pool.check_nothing_is_lost("broker2")

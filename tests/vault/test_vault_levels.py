@@ -1,0 +1,111 @@
+"""A vault says that the others are level only if stopping a broker would lose nothing."""
+
+import asyncio
+import random
+
+import pytest
+
+from tests.vault.test_vault_replication import NO_REST, rot
+from tidepool.broker.vault import levels
+from tidepool.broker.vault.namespace import Namespace
+from tidepool.broker.vault.upkeep import mend, scrub
+from tidepool.client.vault import upload_inputs
+from tidepool.files import blobs
+from tidepool.model.errors import TidepoolError
+
+
+@pytest.fixture
+async def two(one):
+    await one.start("b2")
+    await one.catch_up()
+    return one
+
+
+async def lagging(vaults, broker, briefly=False):
+    """It asks `briefly` if a broker will never answer."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(levels, "ANSWER_SECONDS", 0.2 if briefly else 30)
+        return (await vaults.running[broker].health())[0]
+
+
+async def test_a_copy_that_has_only_just_set_out_counts(two):
+    arrived, vault = asyncio.Event(), two.running["b2"]
+    store = vault.replicas.copier.store
+
+    async def slowly(write):
+        await arrived.wait()
+        return await store(write)
+
+    vault.replicas.copier.store = slowly
+    await two.print(two.host(via=["b1"]), two.run_job(), b"acknowledged")
+    assert await lagging(two, "b1", briefly=True) == ["b2"]
+    arrived.set()
+    assert await lagging(two, "b1") == []
+
+
+async def test_a_broker_that_was_wiped_a_moment_ago_lags(two):
+    await two.stop("b2", wipe=True)
+    await two.start("b2")
+    assert await lagging(two, "b1") == ["b2"]
+
+
+async def test_borrowed_parts_reach_a_broker_that_has_no_vote(two, tmp_path):
+    (tmp_path / "large").write_bytes(random.Random(1).randbytes(blobs.PART_BYTES))
+    for version in ("first", "second"):
+        (tmp_path / "script").write_text(version)
+        await two.as_user(upload_inputs, [(name, tmp_path / name) for name in ("large", "script")])
+        await two.settle()
+        await two.catch_up()
+    held = [
+        {file.relative_to(two.path / name) for file in two.path.glob(f"{name}/users/*/*/*/*")}
+        for name in two.running
+    ]
+    assert held[0] == held[1]
+
+
+async def test_no_write_counts_on_a_broker_that_is_leaving(two):
+    job, host = two.run_job(), two.host(via=["b1"], patience=0)
+    assert await two.running["b1"].hand_over_everywhere("b1") == []
+    await two.stop("b2")
+    with pytest.raises(TidepoolError, match="Too few brokers"):
+        await two.print(host, job, b"only on the one that is leaving")
+    assert await two.running["b1"].hand_over_everywhere("b1") == ["b2"]
+
+
+@pytest.mark.parametrize("finder", ["scrub", "peer"])
+async def test_damage_is_owed_until_it_is_mended(three, either_way, finder):
+    job = three.run_job()
+    [receipt] = await three.print(three.host(), job, b"precious")
+    await three.settle()
+    await three.catch_up()
+    digest, replicas = receipt.after.digest, three.running["b1"].replicas
+    await asyncio.to_thread(replicas.disk.get, Namespace.of_job("ada", job), digest)
+    rot(three.blobs("b1")[digest])
+    addresses = three.members.copy()
+    three.members.update(b2="127.0.0.1:0", b3="127.0.0.1:0")
+    if finder == "scrub":
+        await scrub(replicas, cycle=NO_REST)
+    else:
+        [peer] = three.running["b2"].peers.among({"b1": addresses["b1"]})
+        with pytest.raises(TidepoolError):
+            await peer.get(Namespace.of_job("ada", job), digest)
+    await mend(replicas)
+    three.members.update(addresses)
+    assert await lagging(three, "b1") == ["b1"]
+    await mend(replicas)
+    assert blobs.decode(digest, three.blobs("b1")[digest].read_bytes()) == b"precious"
+    assert await three.running["b1"].health() == ([], [])
+
+
+async def test_a_file_that_no_broker_has_is_named_until_its_job_is_removed(one):
+    job = one.run_job()
+    [receipt] = await one.print(one.host(), job, random.Random(1).randbytes(100_000))
+    one.end(job, [receipt])
+    rot(one.blobs("b1")[receipt.after.digest])
+    await scrub(one.running["b1"].replicas, cycle=NO_REST)
+    lag, [warning] = await one.running["b1"].health()
+    assert not lag
+    assert f"ada/jobs/{job}" in warning
+    one.core.control.remove("ada", job)
+    await one.collect()
+    assert await one.running["b1"].health() == ([], [])
