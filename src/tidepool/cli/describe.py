@@ -120,13 +120,14 @@ def _row(view: JobView) -> tuple[object, ...]:
 
 def _instance(each: InstanceView) -> tuple[object, ...]:
     is_running = each.ended_at is None
+    until = each.stopped_at or each.ended_at or each.lost_at or time.time()
     standing = "its host is lost" if each.lost_at else "still running"
     return (
         each.epoch,
         each.host,
         each.lab,
         _clock(each.started_at),
-        format_duration(max((each.ended_at or each.lost_at or time.time()) - each.started_at, 0)),
+        format_duration(max(until - each.started_at if each.ran_seconds is None else each.ran_seconds, 0)),
         f"checkpoint {each.resumed_from}" if each.resumed_from else "inputs",
         None if is_running else each.saved_checkpoint or None,
         (standing if is_running else each.ended) + (" (on trial)" if each.on_trial else ""),

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import time
 from collections.abc import Callable, Coroutine
 from math import inf
 from pathlib import Path
@@ -14,6 +13,7 @@ from msgspec.structs import replace
 
 from tidepool.checkpoint.store import CopyStore
 from tidepool.host.bulk import Connections
+from tidepool.host.clock import WakingClock
 from tidepool.host.core import HostCore, effects, events
 from tidepool.host.exports import Exports
 from tidepool.host.inputs import INPUTS_PATH, Inputs
@@ -77,6 +77,7 @@ class Agent:
         self.adapter = StoreAdapter(store, self.spawn, self.tell, core.has_any_of, mishaps)
         self._mishaps = mishaps
         self._core = core
+        self._clock = WakingClock()
         self._memory = memory
         self._group = group
         throttle = Throttle(core.offer.network_rate)
@@ -95,6 +96,7 @@ class Agent:
         self._alarm: asyncio.Task[None] | None = None
         self._alarm_at = inf
         self._over = False
+        self.spawn(self._clock.keep_ticking())
         self.spawn(self.adapter.memory.keep_watch())
         mishaps.on_count = lambda count: self.tell(events.Erred(count))
         mishaps.on_count(mishaps.count)
@@ -123,7 +125,7 @@ class Agent:
     def hello(self) -> Hello:
         self._vault_line.doubt()
         known = self._memory.known
-        hello = self._core.hello(self.port, known.generation, known.stamp, time.monotonic())
+        hello = self._core.hello(self.port, known.generation, known.stamp, self._clock.now())
         return replace(
             hello,
             offer=replace(hello.offer, features=offered_features()),
@@ -158,7 +160,7 @@ class Agent:
         if self._over:
             return
         try:
-            for effect in self._core.handle(event, time.monotonic()):
+            for effect in self._core.handle(event, self._clock.now()):
                 self._do(effect)
         except Exception as error:
             raise CoreFailed(f"It could not handle {type(event).__name__}") from error
@@ -232,7 +234,7 @@ class Agent:
             self._alarm_at, self._alarm = moment, self.spawn(self._wake(moment))
 
     async def _wake(self, moment: float) -> None:
-        await asyncio.sleep(max(moment - time.monotonic(), 0.001))
+        await asyncio.sleep(max(moment - self._clock.now(), 0.001))
         self._alarm_at, self._alarm = inf, None
         self.tell(events.Wake())
 

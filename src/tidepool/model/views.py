@@ -142,6 +142,7 @@ class InstanceView(Struct, frozen=True):
     lost_at: float | None = None  # its host has gone, but keeps the job if it returns before a takeover
     stopped_at: float | None = None  # when its host was last heard, if that was before it was ended
     unsaved_seconds: float = 0.0  # the work that it had not saved when it stopped
+    ran_seconds: float | None = None  # as counted against the time limit, if a host or controller has said
 
 
 class History(Struct, frozen=True):

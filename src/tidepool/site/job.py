@@ -62,6 +62,8 @@ class Run:
         self.candidate: Candidate | None = None
         self.unanswered = 0  # candidates in a row whose host did not answer in time
         self.started_at: float | None = None  # of the runner, on our clock
+        self.heard_at = -inf  # when the runner was last known to exist
+        self._is_heard = False
         self.proved_epoch = 0  # the latest whose instance has been counted as a success
         self.trial_started_at: float | None = None
         self.trial_failed = False  # trials that never last would keep a lost runner in place for ever
@@ -75,7 +77,16 @@ class Run:
 
     def runner_changed(self, started_at: float | None) -> None:
         self.started_at = self._started_before = started_at
+        self.heard_at, self._is_heard = -inf, False
         self.move_after, self.leaves_for, self.trial_failed, self.late_moves = None, None, False, 0
+
+    def note_runner(self, host: Host, is_listed: bool, now: float) -> None:
+        """A host's own `since` will not do later on, as it may return without the instance."""
+        if host.in_touch and is_listed:
+            self.heard_at = now
+        elif self._is_heard and not host.in_touch:
+            self.heard_at = max(self.heard_at, host.since)
+        self._is_heard = host.in_touch and is_listed
 
     def follow_clock(self, ran_seconds: float, now: float) -> None:
         """A pause of the host stops the instance's clock, and not ours."""

@@ -67,6 +67,8 @@ class Histories:
                     kept_until = max(ended.started_at, new.saved.captured_at if new.saved else 0.0)
                     unsaved = max(0.0, (old.lost_at or self._clock.wall) - kept_until)
                     ended = replace(ended, stopped_at=old.lost_at, unsaved_seconds=unsaved)
+                    if outcome or new.runner:  # otherwise no host or controller has said
+                        ended = replace(ended, ran_seconds=new.ran_seconds - old.ran_seconds)
                 if placement is old.trial:
                     ended = replace(ended, ended="its trial start was not needed")
                 elif outcome:

@@ -48,6 +48,8 @@ YOUNG_SECONDS = 20.0  # a move that loses no more than this does not wait for a 
 SETTLED_SECONDS = 600.0
 MOVING_INTO_MEMORY = "it rewrites its files so fast that they are being moved into memory"
 
+# A trial that is finishing is promoted at once, and only a success is worth more than the runner's work.
+_FAILED_TRIAL = Outcome(Cause.LOST, detail="its trial did not succeed")
 _FINAL_CAUSES = frozenset({Cause.EXITED, Cause.MISSING_RESULT, Cause.TIME_LIMIT})
 _UPLOADED_CAUSES = _FINAL_CAUSES | {Cause.KILLED, Cause.CANNOT_START}
 _SLOT_PHASES = frozenset({Phase.PREPARING, Phase.READY, Phase.RUNNING})
@@ -214,9 +216,8 @@ class Instance:
     def stopped(self, outcome: Outcome, now: float) -> None:
         if outcome.cause not in _UPLOADED_CAUSES:
             self.abandon(outcome, now)
-        elif self.phase is Phase.RUNNING and not self.is_runner and outcome.cause not in _FINAL_CAUSES:
-            # A trial that has ended is promoted at once, and this one must not displace the runner.
-            self.abandon(Outcome(Cause.LOST, detail="its trial was killed or could not start"), now)
+        elif self.phase is Phase.RUNNING and not self.is_runner and not outcome.is_success:
+            self.abandon(_FAILED_TRIAL, now)
         elif self.phase is Phase.RUNNING:
             self._finish(outcome, now)
             doubt = SUCCESS_DOUBT_SECONDS if outcome.exit_code == 0 else FAILURE_DOUBT_SECONDS
@@ -269,7 +270,10 @@ class Instance:
             self._last_call_at = self._started_at + limit - record.ran_seconds - self._lead(limit)
         if limit is not None and self._is_past(self._started_at + limit - record.ran_seconds, now):
             self._effects.append(Kill(self.job, self.ticket))
-            self._finish(Outcome(Cause.TIME_LIMIT), now)
+            if self.is_runner:
+                self._finish(Outcome(Cause.TIME_LIMIT), now)
+            else:
+                self.abandon(_FAILED_TRIAL, now)
         elif self._move and (self._may_move or (self.is_runner and self._ran(now) < YOUNG_SECONDS)):
             self.abandon(self._move, now)
         elif not self._due_shown and self._can_capture(now):

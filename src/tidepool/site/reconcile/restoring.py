@@ -162,7 +162,7 @@ class Restoring:
         """`why` is given if the old runner is healthy."""
         ran = 0.0
         if old and job.run.started_at is not None:
-            ran = max(0.0, (self._state.clock.now if why else old.since) - job.run.started_at)
+            ran = max(0.0, (self._state.clock.now if why else job.run.heard_at) - job.run.started_at)
         if old and not why:
             why = reasons.fate_of(old)
         self._state.change(job, Claim(host.name, ready.ticket, ready.origin, on_trial, ran, why))

@@ -33,6 +33,7 @@ class Running:
     def step(self, job: Job, placement: Placement, runner: Host) -> None:
         instance = job.instance_of(placement, runner)
         ending = instance.ending if instance else None
+        job.run.note_runner(runner, instance is not None, self._state.clock.now)
         if runner.in_touch and instance and not ending:
             self._run(job, placement, runner, instance)
             return

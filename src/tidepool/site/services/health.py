@@ -59,6 +59,7 @@ class _JobHealth:
     counts: dict[Host | Lab, int] = field(default_factory=dict)  # of those failures
     until: dict[Host | Lab, float] = field(default_factory=dict)
     exits: int = 0  # in all. One that fails again and again says little about any host.
+    recent_exits: int = 0  # since it last did well
     breaks: int = 0  # of its transfers, since one arrived
     unreachable: dict[Host, Host] = field(default_factory=dict)  # and who dialled each, since its last save
 
@@ -186,6 +187,7 @@ class Health:
         )
         known.first_at = min(known.first_at, self._clock.now)
         known.exits += kind is Kind.EXIT
+        known.recent_exits += kind is Kind.EXIT
         self._count(known, host)
         saved = job.record.saved
         got_somewhere = kind is Kind.EXIT and saved is not None and saved.checkpoint.epoch == instance.epoch
@@ -232,14 +234,11 @@ class Health:
         seen = [*self._recorded(job, kind), host]
         witnesses, eligible = set(seen), self._within_reach(job)
         if kind is Kind.EXIT and outcome.cause is not Cause.KILLED:
-            # A plain exit is seldom a host's fault, so it gets only a cheap and bounded second opinion.
+            # A plain exit is seldom a host's fault, so it gets only a cheap second opinion, from one lab.
             if instance.ran_seconds >= self._tuning.cheap_rerun_seconds:
                 return False
             if len(seen) == 1:
-                return self._jobs[job.id].exits <= 1
-            fails_others = any(other != job.id for other in known.accused)
-            if len(seen) >= (REPEATED if len(witnesses) > 1 else inf if fails_others else PERSISTENT):
-                return False
+                return self._jobs[job.id].recent_exits <= 1
             closed = self._closed_labs(job)
             eligible = [each for each in eligible if each is host or each.lab not in closed]
         elif len(seen) >= PERSISTENT:  # the hosts that it has still not got to may be of no use to it
@@ -384,6 +383,7 @@ class Health:
             self._convict_lab(host, failure.at)
         if known_job := self._jobs.get(job.id):
             known_job.failures, known_job.counts, known_job.first_at = {}, {}, inf
+            known_job.recent_exits = 0
 
     def _convict_lab(self, host: Host, failed_at: float) -> None:
         lab = host.lab

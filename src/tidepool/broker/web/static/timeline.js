@@ -34,7 +34,8 @@ function savesOf({ on_trial: onTrial, resumed_from: origin, ended_at: ended, sav
 }
 
 function bar(instance, saves, job, along, end) {
-  const [from, to] = [along(instance.started_at), along(instance.ended_at ?? instance.lost_at ?? end)];
+  const until = instance.stopped_at ?? instance.ended_at ?? instance.lost_at ?? end;
+  const [from, to] = [along(instance.started_at), along(until)];
   const pin = (x, d) => svg("svg", { x, y: 9 }, svg("path", { d }));
   const kind = instance.on_trial ? "trial" : (instance.ended_at ?? instance.lost_at) ? "closed" : "open";
   return svg(
@@ -49,6 +50,7 @@ function bar(instance, saves, job, along, end) {
 
 function story(instance, saves, end) {
   const { resumed_from: origin, started_at: started, ended_at: ended, lost_at: lost } = instance;
+  const ran = instance.ran_seconds ?? Math.max(0, (instance.stopped_at ?? ended) - started);
   const beginning = origin ? `Restored from checkpoint ${origin}` : "Started";
   const numbers = saves && (saves.first < saves.last ? `s ${saves.first}–${saves.last}` : ` ${saves.last}`);
   return html(
@@ -60,6 +62,6 @@ function story(instance, saves, end) {
       ? lost
         ? `Its host was lost after ${duration(Math.max(0, lost - started))}.`
         : `On this host for ${duration(end - started)} so far.`
-      : [`Ended after ${duration(ended - started)}`, instance.ended && [": ", usersText(instance.ended)]],
+      : [`Ended after ${duration(ran)}`, instance.ended && [": ", usersText(instance.ended)]],
   );
 }

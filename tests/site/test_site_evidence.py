@@ -1,0 +1,101 @@
+"""A job is not blamed for time that it did not run, on the word of one lab, or for a trial."""
+
+import pytest
+
+from drills.chaos.layout import grid
+from tests.chaos.scripted import Pool
+from tests.site.test_site_health import endings, lab  # noqa: F401
+from tests.site.test_site_hosts import SHORT
+from tidepool.model.job import Cause, Outcome
+
+# ruff: noqa: F811
+
+
+@pytest.mark.parametrize("returns", [1, 2])
+def test_a_night_with_the_labs_off_is_no_running_time(returns):
+    pool = Pool()
+    job = pool.saved_job(time_limit=200.0)
+    runner = pool.runner(job)
+    for machine in pool.machines.values():
+        machine.kill()
+    for _ in range(returns):
+        runner.kill()
+        pool.run(300)
+        runner.start()
+        pool.run(10)
+    for machine in pool.machines.values():
+        machine.start()
+    pool.finish(job)
+    assert pool.leader.reports.history("ada", job).instances[0].ran_seconds < 30
+
+
+def test_the_time_that_a_lost_runner_did_run_is_counted():
+    pool = Pool()
+    job = pool.saved_job(time_limit=500.0, checkpoint_every=1000.0)
+    pool.run(300)
+    pool.runner(job).kill()
+    pool.run(190)
+    assert pool.status(job).state == "running"
+    pool.until_state(job, "failed", 30)
+
+
+def test_a_broken_lab_fails_no_job_while_the_sound_ones_are_busy(endings):
+    pool = Pool((*lab("north-x", 3), *grid("north", 3, 1)))
+    broken = [machine for name, machine in pool.machines.items() if name.startswith("north-x")]
+    for machine in broken:
+        machine.kill()
+        endings[machine.node] = Outcome(Cause.EXITED, 1)
+    pool.run(10)
+    busy = pool.submit(array=3)
+    pool.until(lambda: pool.status(busy).counts == {"running": 3})
+    for machine in broken:
+        machine.start()
+    array = pool.submit(SHORT, array=10)
+    pool.run(300)
+    pool.finish(busy, array)
+
+
+def move_to_a_broken_host(pool, job, endings):
+    epoch, runner = pool.status(job).epoch, pool.runner(job)
+    endings.update(dict.fromkeys(pool.machines, Outcome(Cause.EXITED, 1)))
+    runner.kill()
+    pool.until(lambda: any(run.epoch > epoch for run in pool.starts(job)))
+    endings.clear()
+    runner.start()
+
+
+def test_a_job_that_has_run_well_since_gets_another_second_opinion(endings):
+    pool = Pool(grid("north", 5, 1))
+    job = pool.saved_job()
+    for _ in range(2):
+        move_to_a_broken_host(pool, job, endings)
+        pool.run(60)
+    pool.finish(job)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 405: a late failure on a broken host")
+def test_a_failure_after_ten_minutes_gets_a_second_opinion():
+    pool = Pool()
+    job = pool.saved_job(checkpoint_every=60.0)
+    pool.run(700)
+    runner = pool.runner(job)
+    runner.has_been_broken = True
+    [worker] = runner.agent.workers.values()
+    worker._exit(Outcome(Cause.EXITED, 1))
+    pool.run(30)
+    assert pool.status(job).state == "running"
+
+
+@pytest.mark.parametrize("code", [1, 127])
+def test_a_trial_that_fails_takes_nothing_from_a_paused_runner(endings, code):
+    pool = Pool()
+    job = pool.saved_job(checkpoint_every=1000.0)
+    pool.run(60)
+    runner = pool.runner(job)
+    endings.update(dict.fromkeys(pool.machines, Outcome(Cause.EXITED, code)))
+    runner.pause()
+    pool.run(15)
+    runner.resume()
+    pool.run(10)
+    assert len(pool.starts(job)) > 1
+    assert (pool.status(job).state, pool.status(job).epoch) == ("running", 1)
