@@ -6,15 +6,17 @@ from contextlib import nullcontext
 
 import aiohttp
 from aiohttp import web
+from yarl import URL
 
 from tidepool.broker.api.requests import read_body
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address
 from tidepool.model.routes import LINGER_HEADER
+from tidepool.model.upkeep import HEALTH_PATH
 from tidepool.net.addresses import LEADER_HEADER
+from tidepool.net.http import FORWARDED
 from tidepool.net.identity import Role, tls_name
 
-FORWARDED = "Tidepool-Forwarded"
 FORWARD_SECONDS = 45.0  # beyond the longest poll
 FORWARDS_AT_ONCE = 48  # each needs a connection, and a new one costs the leader a handshake
 CROWD_WAIT_SECONDS = 1.0
@@ -24,9 +26,19 @@ _ONE_HOP_HEADERS = frozenset(
 )
 
 
+def is_for_the_leader(request: web.Request) -> bool:
+    """By the route that it has resolved to, since a path can be spelt in many ways."""
+    resource = request.match_info.route.resource
+    path = resource.canonical if resource else ""
+    return path.startswith("/v1/") and path != HEALTH_PATH
+
+
 class Forwarder:
     def __init__(self, me: Address, session: aiohttp.ClientSession, excuse: Callable[[], str]) -> None:
-        """`excuse` says why there is no leader, or is empty if that is only a passing thing."""
+        """`session` must show no certificate, so that it has no authority to lend.
+
+        `excuse` says why there is no leader, or is empty if that is only a passing thing.
+        """
         self._me = me
         self._session = session
         self._excuse = excuse
@@ -47,7 +59,7 @@ class Forwarder:
         if FORWARDED in request.headers or self._leader in (None, self._me):
             raise self._no_leader()
         headers = {name: value for name, value in request.headers.items() if _travels(name)}
-        path, is_long = request.raw_path, _may_wait(request)
+        path, is_long = request.rel_url.raw_path_qs, _may_wait(request)
         if is_long and LINGER_HEADER in request.headers and len(self._deadlines) >= FORWARDS_AT_ONCE:
             # A crowd waits here, and then shares the connections. Each asks again, most likely of the leader.
             await asyncio.sleep(CROWD_WAIT_SECONDS)
@@ -66,7 +78,7 @@ class Forwarder:
     async def _send(self, method: str, path: str, headers: dict[str, str], body: bytes) -> web.Response:
         async with self._session.request(
             method,
-            f"https://{self._leader}{path}",
+            URL(f"https://{self._leader}{path}", encoded=True),  # or it would be tidied into another path
             headers=headers,
             data=body,
             server_hostname=tls_name(Role.BROKER),

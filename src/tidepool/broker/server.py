@@ -18,7 +18,7 @@ from tidepool.broker.cold_files import VaultStore
 from tidepool.broker.core import BrokerCore, Settings
 from tidepool.broker.departures import Departures, brokers_in
 from tidepool.broker.enrolment import enrolment_routes, renew_own, seed_new_pool
-from tidepool.broker.forwarding import Forwarder
+from tidepool.broker.forwarding import Forwarder, is_for_the_leader
 from tidepool.broker.leadership import Leadership
 from tidepool.broker.ledger.cold import FileUnreadable
 from tidepool.broker.ledger.etcd import SILENCE_SECONDS, EtcdLedger
@@ -47,7 +47,7 @@ from tidepool.model.upkeep import HEALTH_PATH, BrokerHealth
 from tidepool.net.addresses import split_address
 from tidepool.net.http import client_session, json_response, require_member, serve
 from tidepool.net.identity import Role
-from tidepool.net.tls import Credentials, client_context
+from tidepool.net.tls import Credentials, client_context, visitor_context
 from tidepool.node.folder import Folder
 from tidepool.node.renewal import NodeTls
 from tidepool.node.running import Work
@@ -66,14 +66,23 @@ def run(folder: Folder) -> Work:
 async def _run_with(folder: Folder, vault: VaultProcess) -> None:
     try:
         tls = NodeTls(folder)
-        async with client_session(tls.client, folder.source_ip) as session:
-            await Broker(folder, session, vault).run(tls)
+        async with (
+            client_session(tls.client, folder.source_ip) as session,
+            client_session(visitor_context(folder.pool_keys().authority), folder.source_ip) as anonymous,
+        ):
+            await Broker(folder, session, anonymous, vault).run(tls)
     finally:
         vault.end()
 
 
 class Broker:
-    def __init__(self, folder: Folder, session: aiohttp.ClientSession, vault: VaultProcess) -> None:
+    def __init__(
+        self,
+        folder: Folder,
+        session: aiohttp.ClientSession,
+        anonymous: aiohttp.ClientSession,
+        vault: VaultProcess,
+    ) -> None:
         self._folder = folder
         self._retired = folder.pool_keys().retired
         self._signer = Signer(folder.pool_keys().secret)
@@ -83,7 +92,7 @@ class Broker:
         self._storage = Storage(folder.data, folder.name)
         self._storage.on_damage = self._peers.note_damage
         self._leadership = Leadership(self._build_core, Notes(folder), VaultStore(vault.reach, self._peers))
-        self._forwarder = Forwarder(folder.address, session, self._excuse)
+        self._forwarder = Forwarder(folder.address, anonymous, self._excuse)
         self._vault = vault
         self._departures = Departures(folder.name, self._peers, vault.reach)
         self._is_lone = True  # it leads from SQLite, if at all
@@ -114,7 +123,7 @@ class Broker:
 
     @web.middleware
     async def _pass_to_leader(self, request: web.Request, handler: Handler) -> web.StreamResponse:
-        if self._leadership.leading or not request.path.startswith("/v1/") or request.path == HEALTH_PATH:
+        if self._leadership.leading or not is_for_the_leader(request):
             return await handler(request)
         return await self._forwarder.forward(request)
 

@@ -20,6 +20,7 @@ from tidepool.net.acceptor import MAX_WAITING, Acceptor, Entrance, Listener
 from tidepool.net.addresses import split_address
 from tidepool.net.identity import Identity, Role, identity_in
 
+FORWARDED = "Tidepool-Forwarded"  # on each request that a follower passes to the leader
 KEEP_ALIVE_SECONDS = 600.0  # longer than between a job's saves, or each would cost a handshake
 IDLE_SECONDS = KEEP_ALIVE_SECONDS + 30  # then the dialler has vanished, or it would have closed first
 CONNECT_SECONDS = 10.0
@@ -108,6 +109,8 @@ def client_session(tls: ssl.SSLContext, source_ip: str | None = None) -> aiohttp
 
 def peer_identity(request: web.BaseRequest) -> Identity | None:
     """None if the peer showed no certificate, or has already gone. Revocation is for the caller to check."""
+    if FORWARDED in request.headers:  # any certificate is the follower's, and says nothing of the caller
+        return None
     return identity_in(request.get_extra_info("peercert"))
 
 
