@@ -71,6 +71,8 @@ class Controller:
         effects = self.core.drain(now, self._world.wall(self.name))
         overruns = sum(campus.overruns for campus in self.core._campuses.values())
         require(not overruns or self._world.may_overrun, "hang", f"{self.name} went round in circles")
+        errors = sum(campus.mishaps.count for campus in self.core._campuses.values())
+        require(not errors or self._world.may_err, "crash", f"{self.name} met an unexpected error")
         for effect in effects:
             match effect:
                 case ToConnection(connection, message):

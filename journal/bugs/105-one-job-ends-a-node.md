@@ -13,6 +13,11 @@ verifying, writing and deleting of its copies, at the agent's start too. The err
 ends as a fault of its host, and a transfer as broken. An error in the core is wrapped as `CoreFailed`, which nothing contains, since the
 core is shared and may be half changed. So do errors in the shared memory budget and in trimming the store.
 
+**Fix in the controller.** `site/mishaps.py` takes an error in reconciling a job, or in a host's report about it. The job rests, twice as
+long each time, and is held as `pool_error` at the third since its last save. That is safe because a controller has only soft state, and the
+broker checks every change. Errors in what jobs share, such as granting links, still end the controller. The fault simulation fails on a
+contained error. `Replicas._choose` lost a thin uplink in the rounding of an absurd one and divided by zero; its divisor now has a floor.
+
 **Why a fault of the host.** A first design gave the outcome a new flag and held the job at its third error. That holds sound jobs on a host
 whose own installation is broken, and changes the protocol. The health record already tells a broken host from a job that fails everywhere,
 rests the first and holds the second. Anyone may read a host's reason, so it names only the exception's type.
@@ -20,9 +25,9 @@ rests the first and holds the second. Anyone may read a host's reason, so it nam
 **So that it hides nothing.** Every contained error is logged with the words `Unexpected error`. The real drills, the history checker and
 the tests' pools fail on them, as they did on a node's end.
 
-**Also.** `_read_ending` now takes a guest's ending that is not UTF-8 for none.
+**Also.** `_read_ending` now takes a guest's ending that is not UTF-8 for none. An error in the task that sends the checkpoint signal, which nobody retrieved, now ends the instance.
 
 **Cost.** A job that trips a bug rests up to six hosts, for new jobs only, before it is held. `Vitals` and `HostInfo` have a new field,
 which older nodes ignore. A job whose every transfer trips a bug runs on unsaved, as with any transfer that keeps breaking, and is not held.
 
-**Test.** `tests/host/test_agent_errors.py`.
+**Test.** `tests/host/test_agent_errors.py` and `tests/site/test_site_errors.py`.

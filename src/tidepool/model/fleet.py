@@ -39,6 +39,14 @@ def least_room(footprint: int) -> int:
     return footprint + footprint // 10
 
 
+def shared_disk(disk: int, copy: int, lent: int) -> int:
+    """How much of a job's `disk` the copy that it is restored from may take, until its next save.
+
+    None, unless the host could never hold both. The directory starts out as large as the copy.
+    """
+    return min(copy, max(disk - copy, 0)) if disk + copy > lent else 0
+
+
 class Offer(Struct, frozen=True):
     """What a host lends when nothing is on it."""
 

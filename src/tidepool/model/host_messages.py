@@ -69,6 +69,7 @@ class Holding(Message, frozen=True):
     # A runner's own captures, and drafts. They can be sent on, but count as no copy and start no job.
     in_memory: tuple[Checkpoint, ...] = ()
     lost_save: CommittedSave | None = None  # of one of `copies`, if a recovered ledger has only earlier ones
+    disk: int = 0  # that `copies` take
 
 
 class Vitals(Message, frozen=True):

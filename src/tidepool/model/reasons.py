@@ -46,5 +46,6 @@ class Reason(StrEnum):
     # Held or cancelled
     ALL_COPIES_GONE = "all_copies_gone"
     CANNOT_SET_UP = "cannot_set_up"
+    POOL_ERROR = "pool_error"
     HELD_BY_OWNER = "held_by_owner"
     CANCELLED_BY_OWNER = "cancelled_by_owner"

@@ -50,6 +50,7 @@ from tidepool.site.links.gauge import UplinkGauge
 from tidepool.site.links.remote import RemoteBookings
 from tidepool.site.links.transfers import Transfers
 from tidepool.site.membership import Membership
+from tidepool.site.mishaps import Mishaps
 from tidepool.site.reconcile.exchange import Exchange
 from tidepool.site.reconcile.reconciler import Reconciler
 from tidepool.site.records import Records
@@ -82,6 +83,7 @@ class CampusCore:
         self._records = Records(state, self._membership, self._reconciler, self._pacer)
         self._remote_slots: dict[tuple[Host, JobId], float] = {}
         self.overruns = 0
+        self.mishaps = Mishaps(state)
         self._is_settled = True  # or the last turn ran out of time
         self._jobs_seen = 0
         self._load: Load | None = None
@@ -224,7 +226,7 @@ class CampusCore:
             left = iter(sorted(dirty, key=_is_new) if len(dirty) > 1 else dirty)
             for job in left:
                 if state.jobs.get(job.id) is job:
-                    state.wake(job, self._reconciler.reconcile(job))
+                    self._reconcile(job)
                 if must_stop():
                     state.dirty = dict.fromkeys(left) | state.dirty
                     return False
@@ -237,6 +239,12 @@ class CampusCore:
         state.dirty = {}
         return True
 
+    def _reconcile(self, job: Job) -> None:
+        try:
+            self.state.wake(job, self._reconciler.reconcile(job))
+        except Exception as error:
+            self.mishaps.note(job, error)
+
     def _offer_slots(self) -> None:
         """Before any other job is looked at."""
         state = self.state
@@ -245,7 +253,7 @@ class CampusCore:
         for job in [*leaving, *self._reconciler.queue.in_order(), *reversed(crossing)]:
             if not any(lab.free for lab in state.fleet.labs.values()):
                 return
-            state.wake(job, self._reconciler.reconcile(job))
+            self._reconcile(job)
 
     def _report(self, host: Host, report: JobReport, *, greeting: bool = False) -> None:
         state = self.state
@@ -256,6 +264,13 @@ class CampusCore:
             self._forward(host, report)
             return
         state.mark(job)
+        try:
+            self._take_report(job, host, report, greeting)
+        except Exception as error:
+            self.mishaps.note(job, error)
+
+    def _take_report(self, job: Job, host: Host, report: JobReport, greeting: bool) -> None:
+        state = self.state
         if isinstance(report, Holding):
             self._records.heard(job, host, report, greeting=greeting)
             if report.lost_save and host.local:

@@ -9,6 +9,8 @@ from math import inf
 from typing import NamedTuple
 from zlib import crc32
 
+from msgspec.structs import replace
+
 from tidepool.model.host_messages import InstanceReport
 from tidepool.model.ids import CampusName, Ticket
 from tidepool.model.job import Checkpoint, JobRecord, Placement, Proposal
@@ -17,6 +19,7 @@ from tidepool.policy.cadence import Delta
 from tidepool.policy.links import Link
 from tidepool.site.fleet import Host
 
+SHORTEST_ASKED_SECONDS = 0.001  # no save is quicker, and the planner divides by its square
 BURST_SECONDS = 1.0  # reports that are read closer together may have been held up together
 
 
@@ -114,6 +117,8 @@ class SaveState:
         self.neighbour: Host | None = None  # in the runner's lab, for drafts
         self.no_drafts_until = -inf  # since no peer had the memory for one
         self.draft_pause = 0.0
+        self.shelved: Checkpoint | None = None  # a capture for which there were no holders
+        self.shelved_until = -inf
 
     @property
     def is_rescue(self) -> bool:
@@ -138,7 +143,7 @@ class SaveState:
 
     def committed(self, now: float) -> None:
         self.safe_at, self.saved_at = self.capture.at if self.capture else now, now
-        self.wanted_since = None
+        self.wanted_since = self.shelved = None
         self.stop()
 
     def drafted(self, draft: Checkpoint | None) -> None:
@@ -147,6 +152,7 @@ class SaveState:
 
     def runner_changed(self, started_at: float) -> None:
         self.safe_at, self.rescued_since, self.wanted_since = started_at, None, None
+        self.shelved = None
         self.stop()
 
 
@@ -189,13 +195,15 @@ class Job:
     def __init__(self, record: JobRecord, spec: JobSpec, now: float) -> None:
         self.id = record.id
         self.record = record
-        self.spec = spec
+        is_too_often = (spec.checkpoint_every or inf) < SHORTEST_ASKED_SECONDS
+        self.spec = replace(spec, checkpoint_every=SHORTEST_ASKED_SECONDS) if is_too_often else spec
         self.turn = crc32(record.id.encode()) / 2**32  # its place, where all jobs must not act at once
         self.run = Run()
         self.save = SaveState(now)
         self.pace = Pace()
         self.changing = False  # a change to this version of the record is in flight
-        self.rest_until = 0.0  # after a refusal
+        self.rest_until = 0.0  # after a refusal or an error
+        self.errors = 0  # unexpected ones of ours, since it was last saved or released
         self.deadline = inf
         self.asked_remote_at = -inf
         self.watched: dict[Host, None] = {}  # hosts whose coming or going matters to it

@@ -99,8 +99,10 @@ class Records:
         run, now = job.run, state.clock.now
         if record.checkpoint != old.checkpoint:
             job.save.committed(now)
-            run.trial_failed = False
+            run.trial_failed, job.errors = False, 0
             state.health.saved(job)
+        if old.state is JobState.HELD and record.state is not JobState.HELD:
+            job.errors, job.rest_until = 0, 0.0
         if record.failures > old.failures:
             state.health.retried(job)
         if record.draft != old.draft:

@@ -19,9 +19,9 @@ class Capacity:
     def measure(self, usable: int, overcommitted: int) -> None:
         self._usable, self._total = usable, min(self._offer.total.disk, usable + overcommitted)
 
-    def can_back(self, needs: Resources) -> bool:
+    def can_back(self, needs: Resources, shared: int) -> bool:
         """Only a job of the default size is ever promised more than is really there."""
-        return needs.disk == Resources().disk or needs.disk <= self._usable - self._kept_bytes
+        return needs.disk == Resources().disk or needs.disk - shared <= self._usable - self._kept_bytes
 
     @property
     def store_bytes(self) -> int:

@@ -61,7 +61,7 @@ class MemoryUnused(InstanceEvent, frozen=True):
 
 
 class DiskUsed(InstanceEvent, frozen=True):
-    """Its directory is in memory, and its other files take so much of the disk."""
+    """Its files take so much of the disk. A directory in memory takes none."""
 
     size: int
 

@@ -7,6 +7,8 @@ the core does not even know whether a controller is listening.
 from collections.abc import Iterable
 from typing import assert_never
 
+from msgspec.structs import replace
+
 from tidepool.host.core import events
 from tidepool.host.core.capacity import Capacity, is_worth_telling
 from tidepool.host.core.effects import Effect, MakeCandidate, ReceiveCopy, SendCopy, SetRate
@@ -16,7 +18,7 @@ from tidepool.host.core.residence import footprint_of, memory_room
 from tidepool.host.core.scrubs import Scrubs
 from tidepool.host.core.share import Share
 from tidepool.host.core.wear import Wear
-from tidepool.model.fleet import Offer, Room
+from tidepool.model.fleet import Offer, Room, shared_disk
 from tidepool.model.host_messages import (
     SHUTTING_DOWN,
     SMALL_DRAFTS_BYTES,
@@ -286,6 +288,7 @@ class HostCore:
         self._capacity.count(share)
         self._tickets += 1
         share.instance = instance = Instance(f"{self.run}-{self._tickets}", order, self._effects)
+        instance.shared_disk = shared_disk(record.needs.disk, share.disk.kept, self.offer.total.disk)
         if refusal := self._refuse(share, instance):
             instance.has_directory = False
             instance.abandon(refusal, now)
@@ -316,10 +319,13 @@ class HostCore:
         if share.record and share.record.saved and not self.would_write(share.record.saved.size):
             return Outcome(Cause.NO_ROOM, detail="the host may not write that much more today")
         # A job that needs the whole offer is not refused for its inputs, or it could run nowhere.
-        wanted = max(candidate.needs.disk, min(candidate.disk_bytes, self.offer.total.disk))
-        if wanted > self._capacity.spare_bytes or not self._capacity.can_back(candidate.needs):
+        most = self.offer.total.disk - share.disk.kept
+        wanted = max(candidate.needs.disk - candidate.shared_disk, min(candidate.disk_bytes, most))
+        if wanted > self._capacity.spare_bytes or not self._capacity.can_back(
+            candidate.needs, candidate.shared_disk
+        ):
             return Outcome(Cause.NO_ROOM, detail="the host's lent disk is full")
-        if candidate.has_slot and not self._capacity.room().fits(candidate.needs):
+        if candidate.has_slot and not self._capacity.room().fits(replace(candidate.needs, disk=0)):
             return Outcome(Cause.NO_ROOM, detail="the host has no free slot of that size")
         if candidate.origin and not share.copies.is_on_disk(candidate.origin):
             return Outcome(Cause.BAD_COPY, detail="the host has no copy of the saved checkpoint")
@@ -459,7 +465,8 @@ class HostCore:
         self._sequence += 1
         report = share.instance.report(now) if share.instance else None
         on_disk, in_memory = (share.copies.listed(in_memory=each) for each in (False, True))
-        return Holding(share.job, self.run, self._sequence, report, on_disk, in_memory, share.lost_save)
+        disk = share.copies.disk().kept
+        return Holding(share.job, self.run, self._sequence, report, on_disk, in_memory, share.lost_save, disk)
 
     def _share(self, job: JobId) -> Share:
         if job not in self._shares:

@@ -70,6 +70,7 @@ class Instance:
         self.is_runner = False
         self.has_directory = True
         self.memory_room = self.unused_memory = self.used_disk = 0
+        self.shared_disk = 0  # of its own, which the copy that it came from takes
         self._steady_bytes = 0  # of its state, which its next capture is unlikely to hold
         self._move: Outcome | None = None  # how it is to end, once its next checkpoint is safe
         self._may_move = False
@@ -120,8 +121,9 @@ class Instance:
 
     @property
     def unused_disk(self) -> int:
-        """What copies may have of its `disk`: its directory is in memory, and that part seldom overflows."""
-        return max(min(self._steady_bytes, self.needs.disk - self.used_disk), 0) if self.memory_room else 0
+        """What copies may have of its `disk`. Of a directory in memory, the steady part seldom overflows."""
+        spared = max(self._steady_bytes if self.memory_room else 0, self.shared_disk)
+        return max(min(spared, self.needs.disk - self.used_disk), 0)
 
     @property
     def memory_bytes(self) -> int:
@@ -144,6 +146,8 @@ class Instance:
         )
 
     def learn(self, record: JobRecord) -> None:
+        if record.checkpoint != self.origin:
+            self.shared_disk = 0
         for placement in (record.runner, record.trial):
             if placement and placement.ticket == self.ticket:
                 self.epoch = placement.epoch

@@ -34,11 +34,12 @@ async def watch_writes(place: Workplace, meter: CostMeter) -> None:
 
 
 async def watch_disk(place: Workplace, launch: Launch) -> None:
-    """Copies may have been given the disk that a directory in memory does not take. /tmp could."""
+    """Copies may have been given the disk that a directory in memory, or a restored one, does not take."""
     told, step = 0, launch.limits.disk // DISK_STEPS + 1
-    while place.memory_room:
+    while place.memory_room or place.order.record.saved:
         await asyncio.sleep(DISK_LOOK_SECONDS)
-        if (used := max(launch.disk_used.bytes - launch.use.directory, 0) // step * step) != told:
+        in_memory = launch.use.directory if place.memory_room else 0
+        if (used := max(launch.disk_used.bytes - in_memory, 0) // step * step) != told:
             place.services.tell(events.DiskUsed(place.job, place.ticket, told := used))
 
 

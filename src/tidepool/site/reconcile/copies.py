@@ -73,6 +73,19 @@ class Copies:
         shipment = self._transfers.of(job).get(target) if target else None
         return shipment is not None and self._transfers.has_set_out(shipment)
 
+    def is_sending(self, job: Job) -> bool:
+        return any(host in self._transfers.of(job) for host in job.save.holders)
+
+    def needs_repair(self, job: Job, runner: Host) -> bool:
+        """Whether the saved checkpoint is in reach, and in too few labs."""
+        saved = job.record.saved
+        holders = self._state.holders(job, saved.checkpoint) if saved else []
+        return bool(holders) and not _span_two_labs([host for host in holders if host is not runner])
+
+    def has_outgrown_saved(self, job: Job) -> bool:
+        """Whether a host may have room for the saved checkpoint, and none for the capture in hand."""
+        return job.record.saved is not None and job.size > job.record.saved.size
+
     def bottleneck(self, job: Job) -> Link | None:
         """The link that holds up its save."""
         shipments = self._transfers.of(job)
@@ -146,7 +159,10 @@ class Copies:
             state.order(target, Persist(job.id, proposal.checkpoint))
             state.clock.again_in(state.tuning.retry_seconds)
             return True
-        if not _has_base(job, capture, target):
+        is_much_larger = saved is not None and proposal.size > 2 * saved.size
+        if is_much_larger and not target.has_base(job.id) and self.needs_repair(job, runner):
+            sources = []  # the repair goes first, and is then the base for a delta
+        elif not _has_base(job, capture, target):
             sources = [host for host in sources if host is not runner]
         if saved and not sources:
             # The runner holds only a delta, so a holder first sends what that builds on.

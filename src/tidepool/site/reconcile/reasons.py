@@ -7,11 +7,11 @@ from typing import TypeAlias
 from tidepool.model.fleet import HostState
 from tidepool.model.job import Checkpoint
 from tidepool.model.reasons import Reason
-from tidepool.model.units import counted
+from tidepool.model.units import counted, format_size
 from tidepool.policy.links import Link
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
-from tidepool.site.services.placement import is_short_of_disk
+from tidepool.site.services.placement import disk_to_restore, is_short_of_disk
 from tidepool.site.state import CampusState
 
 Why: TypeAlias = tuple[str, str]
@@ -63,8 +63,12 @@ def why_no_slot(job: Job, state: CampusState) -> Why:
             f"It could not run on {tried} ({last.host.name}: {why}). Waiting to try again.",
         )
     lack = "a suitable host"
+    holders = state.holders(job, job.record.saved.checkpoint) if job.record.saved else []
     for host in fleet.hosts.values():
-        if host.in_touch and host.could_run(job.spec, job.record.needs):
+        if host.in_touch and host.offer and host.could_run(job.spec, job.record.needs):
+            if holders and (disk := disk_to_restore(job, host, holders)) > host.offer.total.disk:
+                lack = f"a host that lends {format_size(disk)} of disk, for its files and their copy"
+                continue
             if not host.drained:
                 why = f"Waiting for a free slot. On {fleet.campus} it goes before any new job."
                 if fleet.other_labs:

@@ -78,7 +78,7 @@ class Replicas:
         left = whole = state.tuning.replica_share * ours
         least = LEAST_FOR_FIRST_COPIES * whole
         self._room = room = {
-            each: whole * each.uplink.inward.budget / (everyone - each.uplink.inward.budget)
+            each: whole * each.uplink.inward.budget / max(everyone - each.uplink.inward.budget, ours, 1)
             for each in campuses
         }
         left = min(left, sum(room.values()))

@@ -68,11 +68,15 @@ class Running:
         else:
             self._saving.take(job, placement, runner, instance)
         if capture := job.save.capture:
-            if not self._saving.advance(job, capture, runner):
-                state.note(job, shown, *reasons.why_no_holders(job, state))
-                return
+            has_holders = self._saving.advance(job, capture, runner)
             if is_at_work and not job.changing and self._saving.wants_newer(job, capture):
                 self._saving.order_next(job, placement.epoch, runner, at_once=True)
+            if not has_holders:
+                state.note(job, shown, *reasons.why_no_holders(job, state))
+                return
+        elif self._saving.waits_for_repair(job, runner):
+            state.note(job, shown, *reasons.why_no_holders(job, state))
+            return
         elif is_at_work:
             self._move_or_order_save(job, placement, runner)
         trouble, link = "" if has_ended else instance.trouble, self._saving.held_up_by(job)

@@ -4,7 +4,8 @@ Between saves a capture may go to just one peer, as a draft. No job resumes from
 lost, the draft is first saved like any other checkpoint.
 
 A save that waits long for a link does not grow old there. Its capture becomes a draft, so that the runner
-may capture again, and the newer one takes its place in the queue.
+may capture again, and the newer one takes its place in the queue. Nor does one that finds no holders stand in
+the way: it is shelved, so that the saved checkpoint can be repaired, and a newer capture may be smaller.
 """
 
 from tidepool.model import job as ledger
@@ -38,6 +39,8 @@ class Saving:
             save.draft = job.run.capture_of(instance.draft)  # an earlier controller made it
         if save.is_of_draft and not self._can_save_draft(job, runner):
             save.stop()  # or it would hold up every later checkpoint
+        if self.waits_for_repair(job, runner):
+            return
         if (proposal := instance.proposal) and (save.capture is None or self._may_be_replaced(job)):
             checkpoint = proposal.checkpoint
             if checkpoint.epoch == placement.epoch and checkpoint.number == record.next_number:
@@ -75,6 +78,8 @@ class Saving:
         may_set_aside = not (job.changing or job.save.is_of_draft) and _is_staying(job, capture, runner)
         if may_set_aside and self._copies.is_queued(job):
             self._set_aside(job, capture, runner)
+        elif not (can_be_saved or job.changing):
+            self._shelve(job, capture, runner)
         return can_be_saved
 
     def order_next(self, job: Job, epoch: int, runner: Host, *, at_once: bool) -> None:
@@ -152,6 +157,34 @@ class Saving:
         else:
             save.phase = SavePhase.REPLICATING
 
+    def _shelve(self, job: Job, capture: Capture, runner: Host) -> None:
+        state, save, tuning = self._state, job.save, self._state.tuning
+        assert save.wanted_since is not None
+        if state.detector.is_in_grace():
+            return
+        is_stale = not (capture.proposal.end or self._copies.is_sending(job)) and state.clock.reached(
+            max(self._stale_at(job, capture), save.wanted_since + tuning.recheck_seconds)
+        )
+        is_in_the_way = self._copies.needs_repair(job, runner) and self._copies.has_outgrown_saved(job)
+        if is_stale or is_in_the_way:
+            save.shelved = capture.proposal.checkpoint
+        if is_in_the_way:
+            self._copies.withdraw(job)
+            # Until the hosts that refused it are tried again, and a little longer.
+            save.shelved_until = state.clock.now + tuning.transfer_backoff_seconds + tuning.retry_seconds
+            save.stop()
+            state.mark(job)
+        elif is_stale and not save.is_of_draft:
+            state.change(job, Draft(capture.proposal.checkpoint))  # so that the runner may capture again
+
+    def _is_shelved(self, job: Job) -> bool:
+        return job.save.shelved is not None and not self._state.clock.reached(job.save.shelved_until)
+
+    def waits_for_repair(self, job: Job, runner: Host) -> bool:
+        if job.save.capture or job.save.shelved is None or not self._copies.needs_repair(job, runner):
+            return False
+        return self._is_shelved(job) or self._copies.is_sending(job)
+
     def _set_aside(self, job: Job, capture: Capture, runner: Host) -> None:
         """Name a queued capture as the draft. A job with nothing saved first sends it to a neighbour."""
         state, save, checkpoint = self._state, job.save, capture.proposal.checkpoint
@@ -171,7 +204,7 @@ class Saving:
             state.change(job, Draft(checkpoint))
 
     def _may_be_replaced(self, job: Job) -> bool:
-        return job.save.is_of_draft and self._copies.is_queued(job)
+        return job.save.is_of_draft and (self._copies.is_queued(job) or job.save.shelved == job.record.draft)
 
     def _stale_at(self, job: Job, capture: Capture) -> float:
         """A first capture may be dear, and the interval does not yet allow for that."""

@@ -10,7 +10,9 @@ from enum import IntEnum
 from itertools import chain, islice
 from math import inf
 
-from tidepool.model.fleet import least_room
+from msgspec.structs import replace
+
+from tidepool.model.fleet import least_room, shared_disk
 from tidepool.policy.cadence import affordable_interval, weight_of
 from tidepool.policy.links import Link
 from tidepool.policy.timetable import DAY
@@ -47,9 +49,11 @@ class Placement:
         failed = state.health.failed_on(job)
 
         def will_do(host: Host) -> bool:
-            if not host.has_slot_for(job.spec, needs) or barred(host) or state.health.avoids(job, host):
+            shared = disk_shared_with_copy(job, host, holders)
+            wanted = replace(needs, disk=needs.disk - shared) if shared else needs
+            if not host.has_slot_for(job.spec, wanted) or barred(host) or state.health.avoids(job, host):
                 return False
-            return can_fetch(job, host, holders)
+            return host.could_run(job.spec, needs) and can_fetch(job, host, holders)
 
         def loss_on(host: Host) -> float:
             others = len(host.holder_of) - (job.id in host.holder_of)  # each loses a place to be restored
@@ -394,12 +398,29 @@ def is_short_of_disk(job: Job, state: CampusState) -> bool:
     return any(not host.has_base(job.id) and disk_for(job, host, state) < job.size for host in others)
 
 
+def disk_to_restore(job: Job, host: Host, holders: Sequence[Host]) -> int:
+    """For its directory and its copy together."""
+    return job.record.needs.disk + _copy_bytes(job, host, holders) - disk_shared_with_copy(job, host, holders)
+
+
+def disk_shared_with_copy(job: Job, host: Host, holders: Sequence[Host]) -> int:
+    if not (holders and host.offer):
+        return 0
+    return shared_disk(job.record.needs.disk, _copy_bytes(job, host, holders), host.offer.total.disk)
+
+
+def _copy_bytes(job: Job, host: Host, holders: Sequence[Host]) -> int:
+    """`job.size` is compressed, and a copy is not. Older hosts do not say."""
+    told = (each.holdings[job.id].disk for each in ([host] if host in holders else holders))
+    return min(told, default=0) or job.size
+
+
 def can_fetch(job: Job, host: Host, holders: Sequence[Host], freed_disk: int = 0) -> bool:
     """Whether the host has the job's checkpoint, or can get it and still has the disk to run the job."""
     if not holders or host in holders:
         return True
     in_reach = host.address is not None or any(holder.address for holder in holders)
-    has_room = host.unbooked.free.disk + freed_disk >= job.record.needs.disk + job.size
+    has_room = host.unbooked.free.disk + freed_disk >= disk_to_restore(job, host, holders)
     return in_reach and (has_room or host.has_base(job.id))
 
 

@@ -1,0 +1,90 @@
+"""What is saved stays protected and can be restored, whatever has become too large for the hosts."""
+
+import pytest
+from msgspec.structs import replace
+
+from drills.chaos.agent import Agent
+from drills.chaos.layout import SLOT, Desktop
+from tests.chaos.scripted import LONG, Pool
+
+MIB = 2**20
+
+
+def desktops(*spare_megabytes):
+    return tuple(
+        Desktop(f"north-{n}1", "north", f"north-{n}", spare_disk=spare * MIB)
+        for n, spare in zip("abcdefg", spare_megabytes, strict=False)
+    )
+
+
+def grown(pool, job, megabytes):
+    run = pool.starts(job)[-1]
+    run.program = replace(run.program, size=megabytes * MIB, delta_size=megabytes * MIB)
+
+
+@pytest.fixture
+def outgrown(monkeypatch):
+    """A real store refuses a version that does not fit, even beside another of the job."""
+    monkeypatch.setattr(Agent, "has_room_for", lambda self, _, size: size <= self.core.store_bytes)
+    labs = (
+        Desktop("north-z1", "north", "north-z", spare_disk=4096 * MIB, labels=("big",)),
+        *desktops(*[32] * 4),
+    )
+    pool = Pool(labs)
+    job = pool.saved_job(labels=("big",))
+    grown(pool, job, 1000)
+    pool.run(60)
+    return pool, job
+
+
+def test_a_saved_checkpoint_is_repaired_while_newer_ones_fit_no_holder(outgrown):
+    pool, job = outgrown
+    number, lost = pool.status(job).saved_checkpoint, pool.holders(job)[0]
+    lost.kill()
+    pool.until(
+        lambda: (
+            sum(each.in_touch for each in pool.status(job).holders) >= 2 and lost not in pool.holders(job)
+        ),
+        45,
+    )
+    assert pool.status(job).saved_checkpoint == number
+
+
+def test_a_job_is_saved_again_once_it_has_shrunk(outgrown):
+    pool, job = outgrown
+    assert "no two hosts" in pool.status(job).reason
+    grown(pool, job, 8)
+    pool.until_saved(job, 60)
+
+
+def saved_on_small_hosts(size):
+    """An imitated runner keeps its captures on its disk, so the first is a large one."""
+    pool = Pool(desktops(2048, 16, 16, 16))
+    _, *small = pool.machines.values()
+    for machine in small:
+        machine.kill()
+    pool.run(10)
+    job = pool.submit(replace(LONG, size=size))
+    pool.until_state(job, "running")
+    for machine in small:
+        machine.start()
+    pool.until_saved(job)
+    pool.runner(job).kill()
+    return pool, job
+
+
+def test_a_job_whose_disk_and_copy_pass_what_any_host_lends_is_restored():
+    pool, job = saved_on_small_hosts(40 * MIB)
+    pool.finish(job)
+
+
+def test_a_job_that_no_host_has_the_disk_to_restore_says_so():
+    pool, job = saved_on_small_hosts(SLOT.disk * 3 // 4)
+    pool.run(30)
+    assert "a host that lends 192" in pool.status(job).reason
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 403: a copy of over half a host's disk")
+def test_a_job_that_is_called_saved_is_restored_however_large_its_copy():
+    pool, job = saved_on_small_hosts(SLOT.disk * 3 // 4)
+    pool.until(lambda: pool.status(job).epoch > 1)
