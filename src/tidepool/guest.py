@@ -4,19 +4,23 @@ They work in any process or thread of a job, whatever it has inherited. This fil
 sandbox, so it imports only the standard library.
 """
 
+import _thread
 import os
 import socket
 import sys
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from functools import lru_cache
 from pathlib import Path
+from types import FrameType
 
 _CONTROL = "/run/tidepool"
 _OFFERS, _PASSING = f"{_CONTROL}/offers", f"{_CONTROL}/passing"  # the second exists while none is wanted
 _OFFERS_TO_BE_KNOWN = 2  # as a worker, whose next offer the host must wait for
-_offers_made: "dict[int, int]" = {}  # by process, as a fork inherits this
+_offers_made: "dict[int, int]" = {}  # by the kernel's id of the thread, which a fork changes
+_MOST_DESCRIBED = 128  # threads, in one offer
 _savers: "set[int]" = set()
+_THREAD_POOLS = ("threading", "concurrent.futures.thread", "multiprocessing.pool", "queue", __name__)
 _FOLDER = "/tmp/.tidepool-background"
 # Where a thread that has nothing to do waits, by module and function.
 _IDLING = {
@@ -39,18 +43,18 @@ def safe_point() -> None:
 
     Flushes stdout and stderr. Close or flush your own files first.
     """
-    made = _offers_made.get(pid := os.getpid(), 0)
+    made = _offers_made.get(thread := _thread.get_native_id(), 0)
     is_passing = made >= _OFFERS_TO_BE_KNOWN and os.access(_PASSING, os.F_OK)
     if not (is_passing or os.access(_OFFERS, os.F_OK)):
         return
     _flush(is_thorough=not is_passing)
     if is_passing:
         return
-    _offers_made[pid] = made + 1
+    _offers_made[thread] = made + 1
     with socket.socket(socket.AF_UNIX) as connection:
         connection.settimeout(None)  # whatever default the program has set
         connection.connect(_OFFERS)
-        connection.sendall(b"x")
+        connection.sendall(" ".join(["x", str(thread), *_other_threads()[:_MOST_DESCRIBED]]).encode())
         connection.recv(1)
 
 
@@ -129,6 +133,43 @@ def _c_flusher() -> Callable[[], object]:
     except (ImportError, OSError, ValueError):  # a Python that is linked statically
         return int
     return lambda: libc.fflush(stdout)
+
+
+def _other_threads() -> "list[str]":
+    """For the host: `~ID` of each that is in a function that we are in, `ID=BYTES` of each between tasks."""
+    threading = sys.modules.get("threading")
+    if not threading or threading.active_count() < 2:
+        return []
+    others = {
+        each.ident: each.native_id for each in threading.enumerate() if each.ident != _thread.get_ident()
+    }
+    written = {number: _written_by(number) for number in others.values() if number in _offers_made}
+    ours, words = {frame.f_code for frame in _own_frames(sys._getframe())}, []
+    for ident, top in sys._current_frames().items():  # after the counts, which so are of no later task
+        if number := others.get(ident):
+            codes = {frame.f_code for frame in _own_frames(top)}
+            if codes & ours:
+                words.append(f"~{number}")
+            if number in written and not codes:
+                words.append(f"{number}={written[number]}")
+    return words
+
+
+def _stack(frame: "FrameType | None") -> "Iterator[FrameType]":
+    while frame:
+        yield frame
+        frame = frame.f_back
+
+
+def _own_frames(top: FrameType) -> "list[FrameType]":
+    return [frame for frame in _stack(top) if frame.f_globals.get("__name__") not in _THREAD_POOLS]
+
+
+def _written_by(thread: int) -> str:
+    try:
+        return Path(f"/proc/self/task/{thread}/io").read_text().partition("wchar:")[2].split()[0]
+    except OSError:
+        return "0"
 
 
 def _busy_threads() -> list[str]:

@@ -25,6 +25,8 @@ from tidepool.model.job import Cause, Outcome
 LOWEST_NICE = 19
 ASKING_SECONDS = 0.25  # between looks for a handler of the checkpoint signal
 DRAINS = 5  # each may wake a thread that was writing output
+SETTLINGS = 20  # an idle worker may wake before the job is frozen
+_STIRRING = "Its workers or filters keep waking just before it can be stopped."
 _RESTLESS = (
     "One of its threads keeps writing or waking, and cannot safely be stopped on arm64. "
     "Let it rest at safe points."
@@ -90,26 +92,18 @@ class ProcessSandbox:
         if self._safe_point and self._safe_point.exited:
             sizes = (path.stat().st_size for path in (self._launch.stdout, self._launch.stderr))
             return None if self._verdict else OutputPositions(*sizes)
-        run, channels, gate, positions = self._run, self._channels, self._gate, None
+        run, channels, gate = self._run, self._channels, self._gate
         if not (self._safe_point and run and channels and gate and (init := self._init())):
             return None
-        if not self._freezer:
-            self._is_gathering = True
-            self._show_due()
-            await asyncio.to_thread(self._logs.look, run.pids(), False)
-            await asyncio.to_thread(gate.settle, channels.drain)
-        if self._init() != init:
-            return None
-        async with self._signalling:
-            freezer = self._freezer = self._freezer or self._new_freezer(init, gate.held_threads)
-            for _ in range(DRAINS):
-                if not await asyncio.to_thread(freezer.freeze):
-                    if freezer.is_refused:
-                        raise Declined(_RESTLESS, await asyncio.to_thread(channels.drain))
-                    return None
-                positions = await asyncio.to_thread(channels.drain)
-                if await asyncio.to_thread(freezer.is_still):
-                    break
+        await asyncio.to_thread(self._logs.look, run.pids(), False)
+        for _ in range(SETTLINGS):
+            if not (positions := await self._settle_and_freeze(init, gate, channels)):
+                return None
+            if await asyncio.to_thread(gate.still_holds):
+                break
+            self._thaw()
+        else:
+            raise Declined(_STIRRING, positions)
         self._end(self._limits.check_host() if self._limits else None)  # or we might save half-done work
         if run.objection:
             raise Declined(f"{run.objection}.", positions)
@@ -127,7 +121,7 @@ class ProcessSandbox:
         if self._given is not self._safe_point:
             return  # it went on to exit 85, which is a safe point of its own
         point, self._safe_point = self._safe_point, None
-        if self._freezer and self._init():
+        if point and not point.exited and self._init():
             self._logs.unlist()
         if self._is_gathering:
             self._is_gathering = False
@@ -147,6 +141,25 @@ class ProcessSandbox:
         self._thaw()
         await asyncio.shield(self._life)
         await asyncio.to_thread(self._clear_away)
+
+    async def _settle_and_freeze(self, init: int, gate: Gate, channels: Channels) -> OutputPositions | None:
+        if not self._freezer:
+            self._is_gathering = True
+            self._show_due()
+            await asyncio.to_thread(gate.settle, channels.drain)
+        if self._init() != init:
+            return None
+        async with self._signalling:
+            freezer = self._freezer = self._freezer or self._new_freezer(init, gate.held_threads)
+            for _ in range(DRAINS):
+                if not await asyncio.to_thread(freezer.freeze):
+                    if freezer.is_refused:
+                        raise Declined(_RESTLESS, await asyncio.to_thread(channels.drain))
+                    return None
+                positions = await asyncio.to_thread(channels.drain)
+                if await asyncio.to_thread(freezer.is_still):
+                    break
+        return positions
 
     async def _list_logs(self, run: Run, positions: OutputPositions | None) -> None:
         try:

@@ -7,7 +7,7 @@ tell: see journal/output-in-transit.md.
 import re
 from collections.abc import Container
 
-from tidepool.host.runtime.safe_points.processes import Channel, Job, Process, Thread
+from tidepool.host.runtime.safe_points.processes import Channel, Job, Process, Thread, traffic
 
 VOUCHED = "TIDEPOOL_UNBUFFERED=1"  # in a filter's environment
 SHELLS = frozenset({"sh", "ash", "dash", "bash", "zsh"})
@@ -81,7 +81,7 @@ def passes_all_on(process: Process, threads: list[Thread], descriptors: Containe
     if name in _GREPS:
         return "--line-buffered" in options and all(map(_STATELESS_GREP.fullmatch, options))
     if name in SHELLS:  # `read` takes a byte at a time, and `$(...)`, which keeps it all, takes more
-        arguments, counters = threads[0].call.arguments, process.counters()
-        only_collects = counters.get("wchar", "0") == "0" != counters.get("rchar")
+        arguments, counted = threads[0].call.arguments, traffic(process.pid)
+        only_collects = not counted.written and counted.read > 0
         return arguments[0] in descriptors and arguments[2] == 1 and not only_collects
     return False

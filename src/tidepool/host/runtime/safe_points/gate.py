@@ -55,6 +55,10 @@ class Gate:
         if reason:
             raise Declined(reason, drain())
 
+    def still_holds(self) -> bool:
+        """Once the job is frozen. If not, thaw it and `settle` again."""
+        return self._settling.still_holds()
+
     def held_threads(self) -> frozenset[int]:
         """Those that cannot run until `answer`, and must not be disturbed."""
         return self._restart_files.held_threads() if self._restart_files else frozenset()

@@ -4,7 +4,7 @@ They come in three ways: a byte on the inherited descriptor, a byte on a connect
 `tidepool.guest` does it, or a read of a path. Once one is held, so is every other until all are answered.
 
 While none is wanted, each way has a short cut that wakes nobody: `Credit`, a flag for `tidepool.guest`, and
-an empty file at the path. Whoever has offered must still be known afterwards, for `Settling` to wait for.
+an empty file at the path. They are only for a lone worker, as `Workers` needs each one's last offer.
 """
 
 import os
@@ -18,9 +18,9 @@ from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
 
-from tidepool import process_tree
 from tidepool.host.runtime.safe_points import processes
 from tidepool.host.runtime.safe_points.credit import Credit
+from tidepool.host.runtime.safe_points.history import Offerers, speaks_for
 from tidepool.host.runtime.safe_points.offer_path import OfferPath
 from tidepool.model.job_paths import BACKGROUND_PATH, OFFER_PATH, OFFER_SOCKET, PASSING_FLAG
 
@@ -48,7 +48,7 @@ class Offers:
         self._readers: set[int] = set()  # of the path, at the last offer that was made so
         self._savers: set[int] = set()  # the processes that have offered to save in the background
         self._known: set[int] | None = None  # all the processes, while the path is an empty file
-        self.history = processes.Offerers()
+        self.history = Offerers()
         self._pids, self._on_offer, self._on_error = pids, on_offer, on_error
         self._lock = threading.Lock()
         self._unanswered: dict[socket.socket, int] = {}
@@ -111,7 +111,7 @@ class Offers:
         forkers = self.forkers().values() if but_forkers else ()
         with self._lock:
             savers = self._savers.intersection(self._pids()) if self._savers else set()
-        return savers - {_speaks_for(pid) for pids in forkers for pid in pids}
+        return savers - {speaks_for(pid) for pids in forkers for pid in pids}
 
     def waiting(self) -> set[int]:
         """The processes whose offers are held, without any that has given up waiting."""
@@ -156,6 +156,7 @@ class Offers:
         return {pid for pid in pids if processes.read_in_progress(pid, self.job_end)}
 
     def _answer(self) -> None:
+        self.history.answered()
         for connection, count in self._unanswered.items():
             with suppress(OSError):  # the job does not read its answers
                 connection.send(b"\n" * count)
@@ -166,7 +167,9 @@ class Offers:
         self._unanswered, self._senders, self._writers, self._others = {}, {}, {}, []
 
     def _review(self) -> None:
-        is_passing = not (self._is_wanted or self._is_holding or self._is_closing)
+        is_passing = not (
+            self._is_wanted or self._is_holding or self._is_closing or self.history.are_several()
+        )
         if is_passing == self._is_passing:
             return
         self._is_passing = is_passing
@@ -180,8 +183,10 @@ class Offers:
 
     def _open_short_cuts(self) -> None:
         """The empty file tells of nobody, so it is only for a job whose processes have all offered."""
-        self.credit.give()
         self._flag.touch()
+        if self.history.may_hide_threads():
+            return
+        self.credit.give()
         counts = self.history.counts
         reads_again = any(counts.get(pid, 0) > 1 for pid in self._readers)
         if reads_again and (pids := set(self._pids()[1:])) <= counts.keys():
@@ -204,11 +209,13 @@ class Offers:
         for _ in range(MAX_COUNTED):
             if not (self._inherited.fileno() >= 0 and (offers := self._receive(self._inherited))):
                 break
-            self.credit.count(offers[1])
+            self.history.note(offers[0], is_held=False)
+            self.credit.count(len(offers[1]))
 
     def _hold_or_answer(self, was_holding: bool) -> None:
         if self._is_closing or not (was_holding or self._is_wanted):
             self._answer()
+            self._review()
         elif not was_holding:
             self._on_offer()
 
@@ -259,13 +266,16 @@ class Offers:
 
     def _take_bytes(self, connection: socket.socket) -> None:
         if offers := self._receive(connection):
-            (sender, count), was_holding = offers, self._is_holding
+            (sender, data), was_holding = offers, self._is_holding
+            self.history.note_thread(sender, data)
+            self.history.note(sender)
+            count = len(data) if connection is self._inherited else 1
             self._senders.setdefault(connection, set()).add(sender)
             self._unanswered[connection] = min(self._unanswered.get(connection, 0) + count, READ_BYTES)
             self._hold_or_answer(was_holding)
 
-    def _receive(self, connection: socket.socket) -> tuple[int, int] | None:
-        """A process, and how many offers it has made."""
+    def _receive(self, connection: socket.socket) -> tuple[int, bytes] | None:
+        """A process, and what it has sent."""
         try:
             data, notes, _, _ = connection.recvmsg(READ_BYTES, socket.CMSG_SPACE(_CREDENTIALS.size))
         except BlockingIOError:
@@ -277,8 +287,7 @@ class Offers:
             self._senders.pop(connection, None)
             connection.close()
             return None
-        self.history.note(sender := _CREDENTIALS.unpack(notes[0][2])[0])
-        return sender, len(data)
+        return _CREDENTIALS.unpack(notes[0][2])[0], data
 
     def _take_reader(self, name: str, writer: int) -> None:
         """The reader's `open` may not have returned yet. One that closes it unread has made no offer."""
@@ -295,9 +304,10 @@ class Offers:
         with self._lock:
             was_holding = self._is_holding
             for reader in readers:
+                self.history.note_thread(reader)
                 self.history.note(reader)
             if name == BACKGROUND_PATH:
-                self._savers = self._savers.intersection(self._pids()) | set(map(_speaks_for, readers))
+                self._savers = self._savers.intersection(self._pids()) | set(map(speaks_for, readers))
             self._writers[writer], self._readers = name, readers
             self._hold_or_answer(was_holding)
         return self._rest_if_busy()
@@ -306,12 +316,6 @@ class Offers:
         if time.thread_time() - getattr(self._rested_at, "seconds", 0.0) > BURST_CPU_SECONDS:
             time.sleep(REST_SECONDS)
             self._rested_at.seconds = time.thread_time()
-
-
-def _speaks_for(reader: int) -> int:
-    """A shell reads through a tool."""
-    status = process_tree.read_fields(f"/proc/{reader}/status")
-    return int(status["PPid"]) if status.get("Name") in ("head", "dd", "cat") else reader
 
 
 def _listen(listener: socket.socket, path: Path) -> None:

@@ -8,7 +8,6 @@ import socket
 import stat
 import struct
 import termios
-import time
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
@@ -20,7 +19,8 @@ from tidepool.host.runtime.freezer import calls
 from tidepool.host.runtime.freezer.calls import Call
 
 _PTY_SLAVES, _PTY_MASTER = range(136, 144), os.makedev(5, 2)
-MAX_REMEMBERED = 4096
+_CONTROL = "/run/tidepool/"
+_FOR_EVER = 0xFFFFFFFF  # as the timeout of `poll`
 
 
 class Channel(NamedTuple):
@@ -63,12 +63,6 @@ class Process:
     def threads(self) -> list[Thread]:
         return threads_of(self.pid)
 
-    def counters(self) -> dict[str, str]:
-        """Of what it has read and written, with the children that it has collected."""
-        with suppress(PermissionError):
-            return process_tree.read_fields(f"/proc/{self.pid}/io")
-        return {}
-
     def has_variable(self, setting: str) -> bool:
         with suppress(OSError):
             return setting.encode() in Path(f"/proc/{self.pid}/environ").read_bytes().split(b"\0")
@@ -108,37 +102,23 @@ class Job(dict[int, Process]):
         return set(found)
 
 
-class Offerers:
-    """The processes that have offered a safe point, or whose descendants have: how often, and since when."""
+class Traffic(NamedTuple):
+    """Through `read` and `write`."""
 
-    def __init__(self) -> None:
-        self.themselves: set[int] = set()
-        self.suspects: set[int] = set()  # began while offers passed unseen, and so may have made some
-        self.counts: dict[int, int] = {}
-        self.first_at: dict[int, float] = {}
-        self._parents: dict[int, int] = {}
+    read: int = 0
+    written: int = 0
+    writes: int = 0
 
-    def note(self, pid: int) -> None:
-        if len(self._parents) > MAX_REMEMBERED:
-            self._keep({each for each in self._parents if os.path.exists(f"/proc/{each}")})
-        self.themselves.add(pid)
-        passed = set()
-        while pid and pid not in passed:
-            passed.add(pid)
-            if pid not in self._parents:
-                status = process_tree.read_fields(f"/proc/{pid}/status")
-                is_init = status.get("NSpid", "1").split()[-1] == "1"
-                self._parents[pid], self.first_at[pid] = (
-                    0 if is_init else int(status["PPid"]),
-                    time.monotonic(),
-                )
-            self.counts[pid] = self.counts.get(pid, 0) + 1
-            pid = self._parents[pid]
+    def plus(self, other: "Traffic") -> "Traffic":
+        return Traffic(self.read + other.read, self.written + other.written, self.writes + other.writes)
 
-    def _keep(self, alive: set[int]) -> None:
-        self.themselves &= alive
-        for pid in self._parents.keys() - alive:
-            del self._parents[pid], self.counts[pid], self.first_at[pid]
+
+def traffic(pid: int, thread: int = 0) -> Traffic:
+    """One thread's, or the whole process's with that of the children that it has collected."""
+    with suppress(PermissionError):
+        fields = process_tree.read_fields(f"/proc/{pid}/task/{thread}/io" if thread else f"/proc/{pid}/io")
+        return Traffic(*(int(fields.get(name, 0)) for name in ("rchar", "wchar", "syscw")))
+    return Traffic()
 
 
 def command_of(pid: int) -> list[str]:
@@ -150,7 +130,7 @@ def name_of(command: list[str]) -> str:
 
 
 def threads_of(pid: int) -> list[Thread]:
-    return [_thread(pid, status) for status in process_tree.thread_statuses(pid)]
+    return [thread_of(pid, status) for status in process_tree.thread_statuses(pid)]
 
 
 def reads_from(thread: Thread, descriptors: Iterable[int]) -> bool:
@@ -167,12 +147,31 @@ def read_in_progress(pid: int, file: int) -> Call | None:
     return None
 
 
+def awaits_answer(pid: int, thread: int) -> bool:
+    """Whether it waits to read from the host, as only an offer does."""
+    call = calls.current(pid, thread)
+    if call.name in calls.READS:
+        with suppress(OSError):
+            target = os.readlink(f"/proc/{pid}/fd/{call.arguments[0]}")
+            is_ours = target.startswith("socket:") and _maker_of(pid, call.arguments[0]) == os.getpid()
+            return is_ours or target.startswith(_CONTROL)
+    return False
+
+
 def polls(thread: Thread) -> bool:
     return thread.call.name in calls.POLLS
 
 
 def is_at_work(thread: Thread) -> bool:
-    return not thread.is_asleep or thread.call.name == "sleep"
+    name = thread.call.name
+    return not thread.is_asleep or name == "sleep" or (name == "resumed" and not is_passive(thread))
+
+
+def is_passive(thread: Thread) -> bool:
+    """Whether it waits, and for nothing but what others may do."""
+    name, arguments = thread.call
+    polls_for_ever = name in ("poll", "resumed") and arguments[2] & _FOR_EVER == _FOR_EVER
+    return waits_for_others(thread) or polls_for_ever or name == "restarted"
 
 
 def waits_for_others(thread: Thread) -> bool:
@@ -274,7 +273,7 @@ def _borrowed(pid: int, number: int) -> Iterator[int]:
         os.close(descriptor)
 
 
-def _thread(pid: int, status: dict[str, str]) -> Thread:
+def thread_of(pid: int, status: dict[str, str]) -> Thread:
     switches = process_tree.switches(status)
     if status["State"][0] != "S":
         return Thread(status["State"][0] in "ZX", switches, Call())

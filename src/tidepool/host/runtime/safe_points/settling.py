@@ -11,24 +11,18 @@ import time
 from collections.abc import Callable
 from typing import NamedTuple
 
+from tidepool import process_tree
+from tidepool.host.runtime.freezer import calls
 from tidepool.host.runtime.safe_points import filters
 from tidepool.host.runtime.safe_points.emptied_logs import logs_of
-from tidepool.host.runtime.safe_points.processes import (
-    Channel,
-    Job,
-    Offerers,
-    Process,
-    is_at_work,
-    polls,
-    reads_from,
-    waits_for_others,
-)
+from tidepool.host.runtime.safe_points.history import Offerers
+from tidepool.host.runtime.safe_points.processes import Channel, Job, Process, polls, reads_from, traffic
+from tidepool.host.runtime.safe_points.workers import Wariness, Workers
 
 FIRST_PATIENCE_SECONDS = 2.0  # for any progress. It doubles whenever it runs out
 LONGEST_PATIENCE_SECONDS = 300.0
 WAITING_SHARE = 0.02  # of the job's time, which waits that end in vain may take
 SHORT_PATIENCE_SECONDS = 0.1  # once they have taken that
-LONE_SECONDS = 3.0  # of repeated offers, after which a process has waited for any that would join it
 BRIEF_SECONDS = 1.0
 LONGEST_GAP_SECONDS = 0.05
 
@@ -39,11 +33,17 @@ class Obstacle(NamedTuple):
     is_lasting: bool = False
 
 
-class Wariness(NamedTuple):
-    """Whether to wait for processes that have never offered. All of a script's helpers look alike."""
+class Rest(NamedTuple):
+    """Who was found at rest beside the offerers."""
 
-    of_programs: bool
-    of_shells: bool
+    pids: frozenset[int] = frozenset()
+    threads: frozenset[tuple[int, int]] = frozenset()
+    writers: frozenset[int] = frozenset()  # of the job's output: its filters and known workers
+
+    def traces(self) -> list[object]:
+        """What changes once any has done what a checkpoint would hold. A freeze changes none of it."""
+        whole = [(traffic(pid)[:2], process_tree.children(pid), _wait(pid, pid)) for pid in sorted(self.pids)]
+        return [*whole, *((traffic(*each)[:2], _wait(*each)) for each in sorted(self.threads))]
 
 
 class Settling:
@@ -54,9 +54,15 @@ class Settling:
         self._patience = FIRST_PATIENCE_SECONDS
         self._impatient_until = 0.0
         self._stopped = threading.Event()
+        self._rest = Rest()
+        self._traces: list[object] = []
 
     def stop(self) -> None:
         self._stopped.set()
+
+    def still_holds(self) -> bool:
+        """Once the job is frozen: whether nobody has stirred since `settle` found them at rest."""
+        return self._rest.traces() == self._traces
 
     def settle(
         self,
@@ -70,6 +76,7 @@ class Settling:
 
         A provisional checkpoint is dropped if another worker turns up, so none is long awaited.
         """
+        self._rest, self._traces = Rest(), []
         began = progress_at = time.monotonic()
         is_patient = began >= self._impatient_until
         patience, gap = self._patience if is_patient else SHORT_PATIENCE_SECONDS, 0.0005
@@ -77,13 +84,15 @@ class Settling:
         earlier: object = None
         while not self._stopped.is_set():
             offerers = waiting()
-            if len(alive := pids()) <= 2:
+            if len(alive := pids()) <= 2 and sum(len(process_tree.threads(pid)) for pid in alive[1:]) < 2:
                 return self._lost_log(offerers) if offerers or len(alive) < 2 else _LEFT.reason
             is_early = time.monotonic() - began < min(BRIEF_SECONDS, patience / 2)
-            wary = Wariness(of_programs=is_early or not is_provisional, of_shells=is_early)
-            obstacle, stillness = _look(job := Job(alive), offerers, history, drain, wary)
-            if not obstacle and (not stillness or stillness == earlier) and offerers <= waiting():
-                return self._lost_log(offerers | job.ancestors(offerers & job.keys()) | stillness.keys())
+            wary = Wariness(of_programs=is_early or not is_provisional, of_helpers=is_early)
+            obstacle, rest = _look(job := Job(alive), offerers, history, drain, wary)
+            stillness = None if obstacle else (rest, rest.traces(), _switches(rest.writers))
+            if stillness and (rest == Rest() or stillness == earlier) and offerers <= waiting():
+                self._rest, self._traces, _ = stillness
+                return self._lost_log(offerers | job.ancestors(offerers & job.keys()) | rest.writers)
             if obstacle and obstacle.is_lasting:
                 return obstacle.reason
             earlier, now = stillness, time.monotonic()
@@ -114,61 +123,45 @@ _LEFT = Obstacle("The process that offered a safe point did not wait for the ans
 
 def _look(
     job: Job, offerers: set[int], history: Offerers, drain: Callable[[], object], wary: Wariness
-) -> tuple[Obstacle | None, dict[int, list[int]]]:
-    """Data may move while we look, so this counts only if the next finds that no filter has run since."""
+) -> tuple[Obstacle | None, Rest]:
+    """Data may move while we look, so this counts only between two equal readings of the traces."""
     if not offerers:
-        return _LEFT, {}
+        return _LEFT, Rest()
     for process in job.values():
         if process.ends is None:
-            return Obstacle(f"{process.name} hides its descriptors, so it may have output in transit."), {}
+            return Obstacle(
+                f"{process.name} hides its descriptors, so it may have output in transit."
+            ), Rest()
     offerers &= job.keys()
     ancestors = job.ancestors(offerers)
     family = offerers | ancestors | job.descendants(offerers)
     commands = [job[pid].command for pid in offerers if job[pid].name not in filters.SHELLS]
     twins = {pid for pid in job.keys() - family if job[pid].command in commands}
-    workers = {pid for pid in job.keys() - offerers - ancestors if pid in history.counts}
+    workers = (crew := Workers(job, offerers, history, wary)).known
     found = filters.downstream(job, offerers, twins, family | twins | workers)
     strangers = job.keys() - family - found.keys() - filters.upstream(job, offerers)[1]
-    awaited = workers | _likely_workers(job, offerers, workers, strangers, history, wary)
-    busy = [job[pid] for pid in awaited if not _is_idle(job[pid])]
-    others = [job[pid] for pid in ancestors - offerers if pid in history.themselves]
-    suspects = (history.suspects & job.keys()) - offerers - ancestors - found.keys()
-    others += [job[pid] for pid in (suspects | job.descendants(suspects)) - offerers - found.keys()]
-    if busy := busy + [other for other in others if any(map(is_at_work, other.threads()))]:
-        reason = f"Its workers do not offer safe points together: {busy[0].name} goes on while another waits."
-        return Obstacle(reason, (len(busy), 0)), {}
+    if busy := crew.busy(strangers, set(found)):
+        reason = f"Its workers do not offer safe points together: {busy[0]} goes on while another waits."
+        return Obstacle(reason, (len(busy), 0)), Rest()
     if found:
         drain()
-    stillness = {pid: [thread.switches for thread in job[pid].threads()] for pid in found}
     unread = {pid: sum(map(job[pid].unread, _descriptors(job[pid], found[pid]))) for pid in found}
     known = offerers | ancestors | twins | workers | found.keys()
     obstacles = [each for pid in found if (each := _judge(job, job[pid], found, known, unread[pid]))]
     if obstacles:
         worst = max(obstacles, key=lambda each: each.is_lasting)
-        return worst._replace(distance=(0, sum(unread.values()))), {}
-    return None, stillness
+        return worst._replace(distance=(0, sum(unread.values()))), Rest()
+    writers = frozenset(workers | found.keys())
+    return None, Rest(writers | crew.resting, frozenset(crew.resting_threads), writers)
 
 
-def _likely_workers(
-    job: Job, offerers: set[int], workers: set[int], strangers: set[int], history: Offerers, wary: Wariness
-) -> set[int]:
-    """Those that have never offered, but run the same program, and may be on their way to a first offer."""
-    now, lineage = time.monotonic(), offerers | job.ancestors(offerers)
-    shared = job.ancestors(workers) | {
-        pid for pid in lineage - offerers if len(offerers & job.descendants([pid])) > 1
-    }
-    for pid in lineage - shared:  # whose counts are of one worker's offers
-        if history.counts.get(pid, 0) > 1 and now - history.first_at.get(pid, now) >= LONE_SECONDS:
-            return set()
-    names = {job[pid].name for pid in offerers if wary.of_programs} - filters.SHELLS
-    if wary.of_shells:
-        names |= {job[pid].name for pid in lineage} & filters.SHELLS
-    return {pid for pid in strangers if job[pid].name in names}
+def _switches(pids: frozenset[int]) -> list[int]:
+    return [process_tree.switches(each) for pid in sorted(pids) for each in process_tree.thread_statuses(pid)]
 
 
-def _is_idle(worker: Process) -> bool:
-    """As a pool's worker is while it has no task."""
-    return not worker.children and all(map(waits_for_others, worker.threads()))
+def _wait(pid: int, thread: int) -> tuple[int, ...]:
+    """By its first arguments, as a wait that is resumed has another name."""
+    return calls.current(pid, thread).arguments[:2]
 
 
 def _descriptors(process: Process, channels: set[Channel]) -> list[int]:

@@ -1,0 +1,165 @@
+"""Who in a job has offered a safe point, and how far each had got by its latest offer."""
+
+import os
+import signal
+import time
+from collections.abc import Iterable
+from contextlib import suppress
+from dataclasses import dataclass, field
+
+from tidepool import process_tree
+from tidepool.host.runtime.safe_points import processes
+from tidepool.host.runtime.safe_points.filters import SHELLS
+from tidepool.host.runtime.safe_points.processes import Traffic
+
+MAX_REMEMBERED = 4096
+TOOLS = ("head", "dd", "cat")  # through which a script reads
+THREAD_SECONDS = 0.1  # for the thread that has made an offer to begin waiting for the answer
+MAX_MISSES = 3  # after which a process is taken to wait through an event loop
+
+
+@dataclass
+class ThreadOffers:
+    mark: Traffic
+    first_at: float = field(default_factory=time.monotonic)
+    count: int = 0
+
+
+@dataclass
+class Threads:
+    """Of one process, by their ids on the host."""
+
+    offered: dict[int, ThreadOffers] = field(default_factory=dict)
+    held: set[int] = field(default_factory=set)
+    alike: set[int] = field(default_factory=set)  # run the same function as one that has offered
+    are_described: bool = False  # by `tidepool.guest`, which also says which of them are between tasks
+    misses: int = 0
+
+
+class Offerers:
+    """The processes that have offered a safe point, or whose descendants have."""
+
+    def __init__(self) -> None:
+        self.themselves: set[int] = set()
+        self.suspects: set[int] = set()  # began while offers passed unseen, and so may have made some
+        self.counts: dict[int, int] = {}
+        self.first_at: dict[int, float] = {}
+        self.marks: dict[int, Traffic] = {}
+        self.beside: dict[int, set[int]] = {}  # for each that an offer spoke for, its children then
+        self.threads: dict[int, Threads] = {}
+        self._workers: set[int] = set()  # without their tools
+        self._holding: list[Threads] = []
+        self._parents: dict[int, int] = {}
+
+    def note(self, pid: int, is_held: bool = True) -> None:
+        """Unless it is held, it may have gone on, and its marks stay as they were."""
+        if len(self._parents) > MAX_REMEMBERED:
+            self._keep({each for each in self._parents if os.path.exists(f"/proc/{each}")})
+        self.themselves.add(pid)
+        self._workers.add(speaks_for(pid))
+        if is_held:
+            self.beside |= {each: set(process_tree.children(each)) for each in speakers([pid])}
+        passed, mark = set(), Traffic()
+        while pid and pid not in passed:
+            passed.add(pid)
+            if pid not in self._parents:
+                status = process_tree.read_fields(f"/proc/{pid}/status")
+                is_init = status.get("NSpid", "1").split()[-1] == "1"
+                self._parents[pid], self.first_at[pid] = (
+                    0 if is_init else int(status["PPid"]),
+                    time.monotonic(),
+                )
+            self.counts[pid] = self.counts.get(pid, 0) + 1
+            if is_held:  # a process's counters gain its child's when it collects that
+                mark = self.marks[pid] = mark.plus(processes.traffic(pid))
+            pid = self._parents[pid]
+
+    def note_thread(self, pid: int, description: bytes = b"") -> None:
+        """Before `note`, as the offer's own byte is counted only once its thread waits for the answer.
+
+        The description is that of `tidepool.guest`, with ids as the job sees them.
+        """
+        ids = process_tree.threads(pid)
+        threads = self.threads.setdefault(pid, Threads())
+        threads.offered = {each: threads.offered[each] for each in ids if each in threads.offered}
+        is_known = len(ids) < 2 and not description  # as it has sent nothing
+        if thread := pid if is_known else _described(pid, threads, description) or _waiter(pid, threads):
+            offers = threads.offered.setdefault(thread, ThreadOffers(Traffic()))
+            offers.mark, offers.count = processes.traffic(pid, thread), offers.count + 1
+            threads.held = threads.held | {thread}
+            self._holding.append(threads)
+
+    def answered(self) -> None:
+        while self._holding:
+            self._holding.pop().held = set()
+
+    def are_several(self) -> bool:
+        """Whether more than one living process or thread makes offers."""
+        self._workers = {pid for pid in self._workers if os.path.exists(f"/proc/{pid}")}
+        threaded = (self.threads[pid] for pid in self._workers & self.threads.keys())
+        return len(self._workers) > 1 or any(len(threads.offered) > 1 for threads in threaded)
+
+    def may_hide_threads(self) -> bool:
+        """Whether an offer that passes unseen might be another thread's."""
+        return any(len(process_tree.threads(pid)) > 1 for pid in self._workers)
+
+    def _keep(self, alive: set[int]) -> None:
+        self.themselves &= alive
+        for pid in self._parents.keys() - alive:
+            for table in (self._parents, self.counts, self.first_at, self.marks, self.beside, self.threads):
+                table.pop(pid, None)
+
+
+def speaks_for(reader: int) -> int:
+    status = process_tree.read_fields(f"/proc/{reader}/status")
+    return int(status["PPid"]) if status.get("Name") in TOOLS else reader
+
+
+def speakers(offerers: Iterable[int]) -> set[int]:
+    """Those, and whoever runs one as its own step: a tool's parent, and each shell that waits for one."""
+    found = set(offerers)
+    for pid in map(speaks_for, set(found)):
+        found.add(pid)
+        with suppress(OSError, KeyError):
+            while not is_in_background(pid):
+                child, pid = pid, int(process_tree.read_fields(f"/proc/{pid}/status")["PPid"])
+                command = processes.command_of(pid)
+                if processes.name_of(command) not in SHELLS or command == processes.command_of(child):
+                    break  # nothing shows whether bash waits for a function that it has forked
+                found.add(pid)
+    return found
+
+
+def is_in_background(pid: int) -> bool:
+    """A script's shell has all that it starts with `&` ignore these signals."""
+    ignored = process_tree.read_fields(f"/proc/{pid}/status").get("SigIgn", "0")
+    return all(process_tree.has_signal(ignored, each) for each in (signal.SIGINT, signal.SIGQUIT))
+
+
+def _described(pid: int, threads: Threads, description: bytes) -> int:
+    """Its words are `x`, the thread, `~ID` for each that is alike, and `ID=BYTES` for each between tasks."""
+    if not (words := description.decode(errors="replace").split()[1:]):
+        return 0
+    ids = {each["NSpid"].split()[-1]: int(each["Pid"]) for each in process_tree.thread_statuses(pid)}
+    threads.are_described = True
+    threads.alike = {ids[word[1:]] for word in words if word[0] == "~" and word[1:] in ids}
+    for name, _, written in (word.partition("=") for word in words):
+        if written.isdecimal() and len(written) < 20 and (offers := threads.offered.get(ids.get(name, 0))):
+            offers.mark = offers.mark._replace(written=int(written))
+    return ids.get(words[0], 0)
+
+
+def _waiter(pid: int, threads: Threads) -> int:
+    """The kernel names only the process that has sent an offer."""
+    deadline, pause = time.monotonic() + THREAD_SECONDS * (threads.misses < MAX_MISSES), 0.0001
+    while True:
+        others = sorted(
+            {*process_tree.threads(pid)} - threads.held, key=lambda each: each not in threads.offered
+        )
+        if thread := next((each for each in others if processes.awaits_answer(pid, each)), 0):
+            return thread
+        if not others or time.monotonic() > deadline:
+            threads.misses += 1
+            return 0
+        time.sleep(pause)
+        pause *= 1.5
