@@ -9,6 +9,7 @@ from typing import TypeVar
 import msgspec
 from aiohttp import web
 
+from tidepool.broker.api.requests import refuse_if_abandoned
 from tidepool.broker.core import BrokerCore
 from tidepool.broker.core.accounts import ADMIN
 from tidepool.broker.leadership import Leadership
@@ -64,6 +65,7 @@ def enrolment_routes(
             member = core.members.enrol(secret, asked.name, key, asked.address, owns_key=owns_key)
             return member, core.members.brokers()
 
+        refuse_if_abandoned(request)
         member, brokers = await leadership.call(admit)
         identity = _identity_of(member)
         certificate = certify(keys, identity, asked.public_key, member.address)

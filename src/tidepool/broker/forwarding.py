@@ -8,7 +8,7 @@ import aiohttp
 from aiohttp import web
 from yarl import URL
 
-from tidepool.broker.api.requests import read_body
+from tidepool.broker.api.requests import read_body, refuse_if_abandoned
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address
 from tidepool.model.routes import LINGER_HEADER
@@ -69,6 +69,7 @@ class Forwarder:
                 self._deadlines.add(deadline)
                 try:
                     async with nullcontext() if is_long else self._turns:
+                        refuse_if_abandoned(request)
                         return await self._send(request.method, path, {**headers, FORWARDED: "1"}, body)
                 finally:
                     self._deadlines.remove(deadline)

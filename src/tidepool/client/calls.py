@@ -40,7 +40,13 @@ class Caller:
         wait = getattr(request, "wait", 0.0)
         headers = _HEADERS | {LINGER_HEADER: str(linger)} if linger else _HEADERS
         response = self._transport.request(
-            route.method, path, body, headers=headers, wait=wait, patience=patience
+            route.method,
+            path,
+            body,
+            headers=headers,
+            wait=wait,
+            patience=patience,
+            is_change=route.method != "GET",
         )
         try:
             return msgspec.json.decode(response.body, type=route.answer)

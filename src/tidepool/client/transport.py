@@ -14,6 +14,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable, Mapping
+from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -23,12 +24,13 @@ from tidepool import linux
 from tidepool.client import handshakes
 from tidepool.client.config import ClientConfig
 from tidepool.client.last_stamp import LastStamp
+from tidepool.client.numbering import Change, Numbering
 from tidepool.client.progress import ignore
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address, UserName
 from tidepool.model.limits import check_name
-from tidepool.model.problem import Problem
-from tidepool.model.routes import ACT_AS_HEADER, STAMP_HEADER
+from tidepool.model.problem import HTTP_STATUS, Problem
+from tidepool.model.routes import ACT_AS_HEADER, FORGOTTEN, POSITION_HEADER, STAMP_HEADER
 from tidepool.net.addresses import LEADER_HEADER
 from tidepool.net.identity import Role, tls_name
 from tidepool.net.tls import visitor_context
@@ -43,6 +45,7 @@ FORWARDS_A_HANDSHAKE = 6  # cost the leader about the same, so a short command d
 MOVE_AGAIN_SECONDS = 20.0  # to the leader, after another broker has won that race
 LONGEST_PAUSE_SECONDS = 0.5
 QUIET_SECONDS = 3.0  # how long an outage lasts before it is worth a word
+POSITIONS_AT_ONCE = 4  # asked for without a pause, while others keep changing the same thing
 MAX_ANSWER_BYTES = 256 << 20
 MAX_IDLE_CONNECTIONS = 32
 PIECE_BYTES = 32 << 10
@@ -97,6 +100,7 @@ class Transport:
         client_file: Path | None = None,
     ) -> None:
         self._last_stamp = LastStamp(client_file)
+        self._numbering = Numbering()
         self._brokers = list(config.brokers)  # the most promising first
         self._context = _trusting(config.ca)
         self._authorization = {"Authorization": f"Bearer {config.token}"}
@@ -119,6 +123,7 @@ class Transport:
         headers: Mapping[str, str] | None = None,
         wait: float = 0.0,
         patience: float | None = None,
+        is_change: bool = False,
     ) -> Response:
         """Repeat the request until a broker decides it, and raise its error as a TidepoolError.
 
@@ -130,11 +135,22 @@ class Transport:
         all_headers = {**self._authorization, **self._last_stamp.headers(), **(headers or {})}
         started, outage_began = time.monotonic(), None
         deadline, pause = FIRST_DEADLINE_SECONDS, 0.01
+        change = self._numbering.next_change() if is_change else None
         while True:
+            position = None
             try:
-                return self._attempt(method, path, body, all_headers, deadline, wait)
+                attempt = partial(self._attempt, method, path, body, deadline, wait)
+                response = self._place(change, attempt, all_headers) if change else attempt(all_headers)
+                if response.status < 400:
+                    return response
+                position = response.headers.get(POSITION_HEADER)
+                raise _error_in(response)
             except TidepoolError as error:
-                if error.code is not Code.UNAVAILABLE and (error.code, method) != (Code.OVERLOADED, "GET"):
+                # An overload that the ledger has not recorded says nothing of a copy that was sent before.
+                may_land = bool(outage_began and change and change.position and not position)
+                is_open = method == "GET" or may_land
+                is_undecided = error.code is Code.UNAVAILABLE or (error.code is Code.OVERLOADED and is_open)
+                if not is_undecided or position == FORGOTTEN:
                     raise
                 trouble = error.message
             except (OSError, http.client.HTTPException) as error:
@@ -158,14 +174,30 @@ class Transport:
         while connection := self._take_idle():
             connection.close()
 
+    def _place(
+        self, change: Change, attempt: Callable[[dict[str, str]], Response], headers: dict[str, str]
+    ) -> Response:
+        """Sends it again at once if the leader asks for that, with the position that it gives."""
+        for _ in range(POSITIONS_AT_ONCE):
+            response = attempt(headers | change.headers())
+            position = response.headers.get(POSITION_HEADER)
+            if position in (None, FORGOTTEN):
+                self._numbering.keep(None)
+                break
+            self._numbering.keep(position)
+            if response.status != HTTP_STATUS[Code.UNAVAILABLE]:
+                break
+            change.position = position
+        return response
+
     def _attempt(
         self,
         method: str,
         path: str,
         body: bytes | None,
-        headers: dict[str, str],
         deadline: float,
         wait: float,
+        headers: dict[str, str],
     ) -> Response:
         connection = self._take_idle() or self._connect(deadline)
         try:
@@ -189,11 +221,9 @@ class Transport:
         if response.status < 400:
             self._told = False
             self._last_stamp.keep(answer.headers.get(STAMP_HEADER))
-            return response
-        error = _error_in(response)
-        if error.code is Code.UNAVAILABLE:
+        elif _error_in(response).code is Code.UNAVAILABLE and POSITION_HEADER not in response.headers:
             self._shun(connection.address)
-        raise error
+        return response
 
     def _clear_tls_errors(self) -> None:
         """OpenSSL 3.5 leaves a broken pipe in the thread's error queue, where it fails each later call.

@@ -41,6 +41,10 @@ MAX_WAIT_SECONDS = 30
 MAX_BATCH = 100
 STAMP_HEADER = "Tidepool-Stamp"  # given with a change, to be shown with the next one (rule 15)
 STAMP_FORM = r"([0-9]{1,18})/([0-9a-z-]{1,64})/([0-9a-f]{32})"
+CHANGE_HEADER = "Tidepool-Change"  # a caller's name for itself, and its number for this change
+CHANGE_FORM = r"([0-9A-Za-z_-]{16,64})/([0-9]{1,18})"
+POSITION_HEADER = "Tidepool-Position"  # of the ledger: in the answer to such a change, and sent with one
+FORGOTTEN = "forgotten"  # in place of a position, if no repeat can learn what became of the change
 LINGER_HEADER = "Tidepool-Linger"  # the seconds to which a `wait` may be drawn out, with signs of life
 ACT_AS_HEADER = "Tidepool-User"  # lets an administrator see and control that user's jobs
 

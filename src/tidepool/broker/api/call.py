@@ -1,15 +1,23 @@
 """One request, as its handler sees it."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import TypeAlias, TypeVar
 
+import msgspec
+from blake3 import blake3
+
+from tidepool.broker.api.subjects import subjects_of
 from tidepool.broker.core import BrokerCore
+from tidepool.broker.core.callers import ChangeId, ForgottenError, NeedsPositionError
 from tidepool.broker.departures import Departures
 from tidepool.broker.leadership import Leadership
 from tidepool.broker.vault.service import Vault
+from tidepool.model.errors import TidepoolError
 from tidepool.model.ids import UserName
 from tidepool.model.job import Stamp
+from tidepool.model.problem import Problem
+from tidepool.model.routes import FORGOTTEN, POSITION_HEADER, A, Q, Route
 from tidepool.net.calls import Reach
 
 T = TypeVar("T")
@@ -29,9 +37,45 @@ class Call:
     stamp: Stamp | None  # that the client was given earlier
     linger: float = 0.0  # to which a wait is drawn out
     departures: Departures | None = None
+    change_id: ChangeId | None = None
+    answer_headers: dict[str, str] = field(default_factory=dict)
 
     async def run(self, use: Use[T]) -> T:
         return await self.leadership.call(lambda core: use(core, self._user(core)))
+
+    async def change(self, route: Route[Q, A], request: Q, use: Use[A]) -> A:
+        """As `run`, but at most once if the caller has named the change."""
+
+        def carry_out(core: BrokerCore) -> tuple[A | TidepoolError, str]:
+            user = self._user(core)
+            subjects = subjects_of(route.path, user, self.subject, request)
+            if self.change_id is None:
+                answer = use(core, user)
+                core.callers.note_change(subjects)
+                return answer, ""
+            asked = msgspec.msgpack.encode((route.method, route.path, user, self.subject, request))
+            try:
+                outcome = core.callers.once(
+                    core.accounts.authenticate(self.token).name,
+                    self.change_id,
+                    blake3(asked).digest(8),
+                    subjects,
+                    lambda: msgspec.msgpack.encode(use(core, user)),
+                )
+            except ForgottenError as error:
+                return error, FORGOTTEN
+            except NeedsPositionError as error:
+                return error, str(core.callers.position)
+            if isinstance(outcome, Problem):
+                return TidepoolError(outcome.code, outcome.message), str(core.callers.position)
+            return msgspec.msgpack.decode(outcome, type=route.answer), str(core.callers.position)
+
+        answer, position = await self.leadership.call(carry_out)
+        if position:
+            self.answer_headers[POSITION_HEADER] = position
+        if isinstance(answer, TidepoolError):
+            raise answer
+        return answer
 
     async def watch(self, read: Use[T], done: Callable[[T], bool], seconds: float) -> T:
         """Read again whenever the job in the path changes, until `done` or for `seconds` at most."""

@@ -45,7 +45,14 @@ def _serve(route: Route[Q, A], handler: Handler[Q, A]) -> None:
 
 def _step(route: Route[Q, A], step: Callable[[BrokerCore, UserName, str, Q], A]) -> None:
     """Serve the route with one step of the core, which is given the user, the subject and the request."""
-    _serve(route, lambda call, request: call.run(lambda core, user: step(core, user, call.subject, request)))
+
+    def handle(call: Call, request: Q) -> Awaitable[A]:
+        def use(core: BrokerCore, user: UserName) -> A:
+            return step(core, user, call.subject, request)
+
+        return call.run(use) if route.method == "GET" else call.change(route, request, use)
+
+    _serve(route, handle)
 
 
 def _change(route: Route[Q, A], step: Callable[[BrokerCore, UserName, str, Q], A]) -> None:
@@ -133,7 +140,7 @@ def _revoke_user(core: BrokerCore, _user: UserName, name: str, _request: Nothing
     return core.reports.user(name)
 
 
-async def _revoke_member(call: Call, _request: Nothing) -> Member:
+async def _revoke_member(call: Call, request: Nothing) -> Member:
     member, brokers = await call.run(lambda core, _: (core.members.get(call.subject), brokers_in(core)))
     if call.departures and member and member.name in brokers:
         await call.departures.require_handed_over(member, brokers)
@@ -143,7 +150,7 @@ async def _revoke_member(call: Call, _request: Nothing) -> Member:
             raise TidepoolError(Code.UNAVAILABLE, "The brokers have just changed. Try again.")
         return core.members.revoke(call.subject)
 
-    member = await call.run(revoke)
+    member = await call.change(routes.REVOKE_MEMBER, request, revoke)
     if call.departures and member.role is Role.BROKER:
         await call.departures.require_released(member)
     return member

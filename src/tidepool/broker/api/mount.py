@@ -9,13 +9,23 @@ from typing import Any
 from aiohttp import web
 
 from tidepool.broker.api.call import Call
+from tidepool.broker.api.errors import refusal_for
 from tidepool.broker.api.handlers import HANDLERS
 from tidepool.broker.api.openapi import describe_api
-from tidepool.broker.api.requests import acting_as, arguments_of, linger_of, stamp_shown, subject_of
+from tidepool.broker.api.requests import (
+    acting_as,
+    arguments_of,
+    change_id_of,
+    linger_of,
+    refuse_if_abandoned,
+    stamp_shown,
+    subject_of,
+)
 from tidepool.broker.api.throttle import Throttle
 from tidepool.broker.departures import Departures
 from tidepool.broker.leadership import Leadership
 from tidepool.broker.vault.service import Vault
+from tidepool.model.errors import TidepoolError
 from tidepool.model.routes import ROUTES, STAMP_HEADER, Route
 from tidepool.net.calls import Reach
 from tidepool.net.http import bearer_token, json_response
@@ -56,13 +66,19 @@ def api_routes(
             token = bearer_token(request)
             with throttle.admit(token, time.monotonic()):
                 who, subject, shown = acting_as(request), subject_of(request), stamp_shown(request)
+                linger, change_id = linger_of(request), change_id_of(request)
                 call = Call(
-                    leadership, vault, token, route.admin, who, subject, shown, linger_of(request), departures
+                    leadership, vault, token, route.admin, who, subject, shown, linger, departures, change_id
                 )
                 arguments = await arguments_of(request, route)
+                refuse_if_abandoned(request)
                 with _signs_of_life(request) if call.linger else nullcontext():
-                    response = json_response(await handler(call, arguments))
-            if route.method != "GET" and (stamp := leadership.stamp):
+                    try:
+                        response = json_response(await handler(call, arguments))
+                    except TidepoolError as error:
+                        response = refusal_for(error)
+            response.headers.update(call.answer_headers)
+            if route.method != "GET" and response.status == 200 and (stamp := leadership.stamp):
                 response.headers[STAMP_HEADER] = f"{stamp.sequence}/{stamp.term}/{stamp.mac}"
             return response
 

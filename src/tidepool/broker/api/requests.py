@@ -2,18 +2,23 @@
 
 import asyncio
 import re
+import select
 
 import msgspec
 from aiohttp import web
 
+from tidepool.broker.core.callers import ChangeId
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job import Stamp
 from tidepool.model.limits import check_job_id, check_name
 from tidepool.model.routes import (
     ACT_AS_HEADER,
+    CHANGE_FORM,
+    CHANGE_HEADER,
     LINGER_HEADER,
     MAX_BODY_BYTES,
     MAX_WAIT_SECONDS,
+    POSITION_HEADER,
     STAMP_FORM,
     STAMP_HEADER,
     A,
@@ -34,6 +39,32 @@ def acting_as(request: web.Request) -> str | None:
 def stamp_shown(request: web.Request) -> Stamp | None:
     parts = re.fullmatch(STAMP_FORM, request.headers.get(STAMP_HEADER, ""))
     return Stamp(int(parts[1]), parts[2], parts[3]) if parts else None
+
+
+def change_id_of(request: web.Request) -> ChangeId | None:
+    if CHANGE_HEADER not in request.headers:
+        return None
+    parts = re.fullmatch(CHANGE_FORM, request.headers[CHANGE_HEADER])
+    position = request.headers.get(POSITION_HEADER)
+    if not parts or not (position is None or re.fullmatch("[0-9]{1,18}", position)):
+        raise TidepoolError(
+            Code.INVALID,
+            f"{CHANGE_HEADER} must be 16 to 64 random letters and digits, a slash and a number. "
+            f"{POSITION_HEADER} must be one that a broker gave.",
+        )
+    return ChangeId(parts[1], int(parts[2]), None if position is None else int(position))
+
+
+def refuse_if_abandoned(request: web.Request) -> None:
+    """For a change with no name. A broker that has just woken may not yet have read the hang-up."""
+    if request.method == "GET" or CHANGE_HEADER in request.headers:
+        return
+    if request.transport and not request.transport.is_closing():
+        line = select.poll()
+        line.register(request.transport.get_extra_info("socket"), select.POLLRDHUP)
+        if not line.poll(0):
+            return
+    raise TidepoolError(Code.UNAVAILABLE, "The caller has hung up, so its request was dropped.")
 
 
 def linger_of(request: web.Request) -> int:

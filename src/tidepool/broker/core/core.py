@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterable
 from tidepool.broker.core.accounts import Accounts
 from tidepool.broker.core.admission import Admission
 from tidepool.broker.core.assignments import Assignments
+from tidepool.broker.core.callers import Callers
 from tidepool.broker.core.changes import Changes
 from tidepool.broker.core.control import Control
 from tidepool.broker.core.directory import Demand, Directory
@@ -59,6 +60,7 @@ class BrokerCore:
         clock = self._clock = Clock(now, wall)
         outbox = self._outbox = Outbox(snapshot, term, signer, clock)
         accounts = self.accounts = Accounts(snapshot, outbox, settings.default_quota, queue.set_shares)
+        self.callers = Callers(snapshot, outbox, clock)
         members = self.members = Members(snapshot, outbox)
         directory = Directory(snapshot, outbox, members.of_role(Role.HOST), members.drained)
         histories = Histories(snapshot, outbox, directory, clock)

@@ -176,9 +176,18 @@ class Outbox:
         batches, self._sealed = self._sealed, []
         return batches
 
-    def stamp(self) -> Stamp:
+    @property
+    def position(self) -> int:
         """Of the write that makes durable all that has been decided so far."""
-        return self._signer.stamp(self._sequence + bool(self._batch.writes), self._term)
+        return self._sequence + bool(self._batch.writes)
+
+    @property
+    def next_position(self) -> int:
+        """Of the write that takes what is put now."""
+        return self._sequence + 1
+
+    def stamp(self) -> Stamp:
+        return self._signer.stamp(self.position, self._term)
 
     def witness(self, stamp: Stamp) -> None:
         """Halts the broker for good if the stamp is genuine and the ledger lacks its write."""

@@ -13,6 +13,7 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
 from tidepool.model.ids import Address, JobId, UserName
 from tidepool.model.job import JobState
+from tidepool.model.problem import Problem
 from tidepool.model.spec import RESUME, RESUME_END, Bundle, JobSpec, Origin
 from tidepool.model.views import ReleaseRequest
 
@@ -33,6 +34,7 @@ class Table(StrEnum):
     COUNTER = "counter"  # what is counted: the last number issued
     USER = "user"  # user: Account
     TOKEN = "token"  # a token's hash: its user
+    CALLER = "caller"  # user/caller: LastChange
     JOIN = "join"  # a join token's hash: JoinGrant
     UNUSED = "unused"  # the hash of a server's join token that has admitted nobody yet: True
     MEMBER = "member"  # member: Member
@@ -135,6 +137,17 @@ class Account(Struct, frozen=True):
             raise TidepoolError(
                 Code.FORBIDDEN, "Only an administrator may do this. Use the administrator's client file."
             )
+
+
+class LastChange(Struct, frozen=True, array_like=True, gc=False):
+    """Of one caller. See `callers`."""
+
+    number: int
+    fingerprint: bytes  # of the request
+    position: int  # of its write
+    answer: bytes
+    refusal: Problem | None
+    crowded_out: int = 0  # the position of the user's latest change that was forgotten for lack of room
 
 
 class Appointment(Struct, frozen=True):

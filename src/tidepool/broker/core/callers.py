@@ -1,0 +1,159 @@
+"""A change is carried out at most once, and never after a later one, however late a copy of it comes.
+
+- A caller makes one change at a time, and numbers them. The ledger keeps the last number with its answer, so
+  a copy gets that answer, and an earlier change is refused.
+- A change names a position of the ledger that its caller was given. It is not carried out if its subject has
+  been changed since. A caller that still waits sends it again with a new position; one that has gone cannot.
+"""
+
+from collections import Counter, OrderedDict, defaultdict
+from collections.abc import Callable, Collection
+from typing import NamedTuple, TypeAlias
+
+from msgspec.structs import replace
+
+from tidepool.broker.core.outbox import Outbox
+from tidepool.broker.core.schema import LastChange, Snapshot, Table
+from tidepool.broker.core.settings import Clock
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import UserName
+from tidepool.model.problem import Problem
+
+KEPT_SECONDS = 3600.0
+KEPT_BYTES_A_USER = 1 << 20
+ROW_BYTES = 128  # besides its answer
+FORGOTTEN_AT_ONCE = 40  # for age and for room each, so that a step stays within one write
+MAX_MARKS = 50_000
+FORGOTTEN_COUNTER = "forgotten"  # the position of the latest change that was forgotten for its age
+WHOLE, _ANY_PART = "", "*"
+
+Subject: TypeAlias = tuple[str, str]  # a thing, and one part of it or WHOLE
+
+
+class ChangeId(NamedTuple):
+    caller: str
+    number: int
+    position: int | None
+
+
+class NeedsPositionError(TidepoolError):
+    def __init__(self) -> None:
+        super().__init__(Code.UNAVAILABLE, "Nothing was changed. Repeat the request with the position given.")
+
+
+class ForgottenError(TidepoolError):
+    def __init__(self) -> None:
+        super().__init__(
+            Code.UNAVAILABLE, "This request is so old that the pool no longer knows if it was carried out."
+        )
+
+
+class Callers:
+    def __init__(self, snapshot: Snapshot, outbox: Outbox, clock: Clock) -> None:
+        self._outbox = outbox
+        self._clock = clock
+        self._last: defaultdict[UserName, OrderedDict[str, LastChange]] = defaultdict(OrderedDict)
+        self._heard_at: OrderedDict[tuple[UserName, str], float] = OrderedDict()  # both have the oldest first
+        self._bytes: Counter[UserName] = Counter()
+        self._crowded_out: Counter[UserName] = Counter()
+        # Where each subject last changed. Forgetting these costs a caller only a new position.
+        self._marks: OrderedDict[Subject, int] = OrderedDict()
+        self._oldest_mark = outbox.position
+        for name, last in sorted(snapshot.rows(Table.CALLER, LastChange), key=lambda row: row[1].position):
+            user, _, caller = name.partition("/")
+            self._remember(user, caller, last)
+            self._crowded_out[user] = max(self._crowded_out[user], last.crowded_out)
+
+    @property
+    def position(self) -> int:
+        return self._outbox.position
+
+    def once(
+        self,
+        user: UserName,
+        change: ChangeId,
+        fingerprint: bytes,
+        subjects: Collection[Subject],
+        step: Callable[[], bytes],
+    ) -> bytes | Problem:
+        """The answer of `step`, now or as before. A refusal stands too, or a copy could overturn it."""
+        last = self._last[user].get(change.caller)
+        if last and last.number >= change.number:
+            if (last.number, last.fingerprint) != (change.number, fingerprint):
+                raise TidepoolError(
+                    Code.CONFLICT, f"This caller has made another change, numbered {last.number}."
+                )
+            return last.refusal or last.answer
+        forgotten = max(self._crowded_out[user], self._outbox.last_issued(FORGOTTEN_COUNTER))
+        if not last and change.position is not None and change.position < forgotten:
+            raise ForgottenError
+        self._require_unchanged(subjects, change.position)
+        answer, refusal = b"", None
+        try:
+            answer = step()
+        except TidepoolError as error:
+            if error.code is Code.UNAVAILABLE:
+                raise
+            refusal = Problem(error.code, error.message)
+        self._record(user, change.caller, LastChange(change.number, fingerprint, 0, answer, refusal))
+        self.note_change(subjects)
+        return refusal or answer
+
+    def note_change(self, subjects: Collection[Subject]) -> None:
+        for thing, part in subjects:
+            for subject in ((thing, part), (thing, _ANY_PART)):
+                self._marks[subject] = self._outbox.next_position
+                self._marks.move_to_end(subject)
+        while len(self._marks) > MAX_MARKS:
+            self._oldest_mark = self._marks.popitem(last=False)[1]
+
+    def _require_unchanged(self, subjects: Collection[Subject], since: int | None) -> None:
+        changed = self._oldest_mark
+        for thing, part in subjects:
+            for rival in (_ANY_PART,) if part == WHOLE else (part, WHOLE):
+                changed = max(changed, self._marks.get((thing, rival), 0))
+        if since is None or not changed <= since <= self.position:
+            if changed > self.position:  # by a request that wrote nothing
+                self._outbox.touch()
+            raise NeedsPositionError
+
+    def _record(self, user: UserName, caller: str, last: LastChange) -> None:
+        """With no boundary, so that it is in the change's last write."""
+        self._forget_old()
+        self._discard(user, caller)
+        others = self._last[user]
+        for _ in range(FORGOTTEN_AT_ONCE):
+            if not others or self._bytes[user] + _weight(last) <= KEPT_BYTES_A_USER:
+                break
+            self._crowded_out[user] = self._forget(user, next(iter(others)))
+        last = replace(last, position=self._outbox.next_position, crowded_out=self._crowded_out[user])
+        self._remember(user, caller, last)
+        self._outbox.put(Table.CALLER.key(f"{user}/{caller}"), last)
+
+    def _forget_old(self) -> None:
+        for _ in range(min(len(self._heard_at), FORGOTTEN_AT_ONCE)):
+            whose, heard_at = next(iter(self._heard_at.items()))
+            if self._clock.now < heard_at + KEPT_SECONDS:
+                return
+            rise = self._forget(*whose) - self._outbox.last_issued(FORGOTTEN_COUNTER)
+            self._outbox.skip(FORGOTTEN_COUNTER, max(0, rise))
+
+    def _forget(self, user: UserName, caller: str) -> int:
+        position = self._last[user][caller].position
+        self._discard(user, caller)
+        self._outbox.delete(Table.CALLER.key(f"{user}/{caller}"))
+        return position
+
+    def _remember(self, user: UserName, caller: str, last: LastChange) -> None:
+        self._last[user][caller] = last
+        self._heard_at[user, caller] = self._clock.now
+        self._bytes[user] += _weight(last)
+
+    def _discard(self, user: UserName, caller: str) -> None:
+        if last := self._last[user].pop(caller, None):
+            del self._heard_at[user, caller]
+            self._bytes[user] -= _weight(last)
+
+
+def _weight(last: LastChange) -> int:
+    return ROW_BYTES + len(last.answer) + (len(last.refusal.message) if last.refusal else 0)
