@@ -1,6 +1,6 @@
-"""Holds a thread of the job as it finishes a restart file, by closing it or renaming it into place.
+"""Holds a thread of the job as it closes, renames, links or removes a restart file.
 
-A seccomp filter hands over every rename and every open for writing. Handing over every close too would be
+A seccomp filter hands over those calls and every open for writing. Handing over every close too would be
 simpler, but a signal that arrives during a handover fails the call, and a pipe that was not closed hangs a
 shell. So a restart file is opened here, and gets a descriptor from a range whose closes are handed over.
 
@@ -36,7 +36,7 @@ from tidepool.host.runtime.init.seccomp import (
 FIRST, LAST = 900, 963  # the descriptors for restart files, which are below the limit of `select`
 CROWDED = 800  # a process with so many open might be given one of those at the same moment
 WORK = b"/work/"
-_AT_FDCWD = -100
+_AT_FDCWD, _AT_REMOVEDIR = -100, 0x200
 _CALLS = {
     "x86_64": {
         2: "open",
@@ -46,8 +46,23 @@ _CALLS = {
         82: "rename",
         264: "renameat",
         316: "renameat2",
+        86: "link",
+        265: "linkat",
+        88: "symlink",
+        266: "symlinkat",
+        87: "unlink",
+        263: "unlinkat",
+        84: "rmdir",
     },
-    "aarch64": {56: "openat", 57: "close", 38: "renameat", 276: "renameat2"},
+    "aarch64": {
+        56: "openat",
+        57: "close",
+        38: "renameat",
+        276: "renameat2",
+        37: "linkat",
+        36: "symlinkat",
+        35: "unlinkat",
+    },
 }[os.uname().machine]
 _ADD_DESCRIPTOR = 0x40182103
 _SET_NUMBER = 1
@@ -69,7 +84,7 @@ def _install(watchers: "list[seccomp.Watcher]") -> int:
 class Server:
     """Sends the agent packets of `KIND CALL THREAD DESCRIPTOR REPLACES PATH`, and awaits `CALL` in answer.
 
-    It is `began`, `finished`, or `redirected` for a close that leaves the file open under another number.
+    It is `began`, `finished`, `removed`, or `redirected` for a close that leaves the file open elsewhere.
     """
 
     def __init__(
@@ -149,6 +164,16 @@ class Server:
     def _take(self, call: int, thread: int, name: str, *given: int) -> bool:
         if name == "close":
             return self._close(call, thread, ctypes.c_int(given[0]).value)
+        if name in ("unlink", "unlinkat", "rmdir"):
+            plain = (_AT_FDCWD, given[0], _AT_REMOVEDIR * (name == "rmdir"))
+            return self._remove(call, thread, *(given[:3] if name == "unlinkat" else plain))
+        if name in ("link", "linkat"):
+            plain_link = (_AT_FDCWD, given[0], _AT_FDCWD, given[1], 0)
+            return self._link(call, thread, *(given[:5] if name == "linkat" else plain_link))
+        if name.startswith("symlink"):
+            return self._symlink(
+                call, thread, given[0], *(given[1:3] if name == "symlinkat" else (_AT_FDCWD, given[1]))
+            )
         if name == "creat":
             given = (_AT_FDCWD, given[0], os.O_CREAT | os.O_WRONLY | os.O_TRUNC, given[1])
         elif name == "open":
@@ -216,9 +241,42 @@ class Server:
             self._replaces[target] = os.path.lexists(target)
         if not self._matches(target) or libc.renameat2(_AT_FDCWD, source, _AT_FDCWD, target, flags):
             return False
-        self._unchanged.pop(target, None)
+        return self._hold(b"finished", call, thread, target)
+
+    def _link(
+        self, call: int, thread: int, folder: int, address: int, to_folder: int, to: int, flags: int
+    ) -> bool:
+        if not self._touches(call, thread, target := _path(thread, to_folder, to)):
+            return False
+        source = _path(thread, folder, address)
+        if not source.startswith(WORK) or libc.linkat(_AT_FDCWD, source, _AT_FDCWD, target, flags & 0xFFFF):
+            return False  # /proc/self is another process's here
+        return self._hold(b"finished", call, thread, target)
+
+    def _symlink(self, call: int, thread: int, text: int, folder: int, address: int) -> bool:
+        if not self._touches(call, thread, path := _path(thread, folder, address)):
+            return False
+        os.symlink(_text(thread, text), path)
+        return self._hold(b"finished", call, thread, path)
+
+    def _remove(self, call: int, thread: int, folder: int, address: int, flags: int) -> bool:
+        path = _path(thread, folder, address)
+        if not (os.path.lexists(path) and self._touches(call, thread, path)):
+            return False
+        return not libc.unlinkat(_AT_FDCWD, path, flags & 0xFFFF) and self._hold(
+            b"removed", call, thread, path
+        )
+
+    def _touches(self, call: int, thread: int, path: bytes) -> bool:
+        if is_restart_file := self._matches(path):
+            self._begin(call, thread, path)
+        return is_restart_file
+
+    def _hold(self, kind: bytes, call: int, thread: int, path: bytes) -> bool:
+        """A call that has been carried out here."""
+        self._unchanged.pop(path, None)
         self._held[call] = True
-        self._tell(b"finished", call, thread, -1, target)
+        self._tell(kind, call, thread, -1, path)
         return True
 
     def _matches(self, path: bytes) -> bool:
@@ -239,12 +297,17 @@ def _or_exit(work: Callable[[], object]) -> None:
         os._exit(1)  # or the job would wait for ever
 
 
-def _path(thread: int, folder: int, address: int) -> bytes:
-    """With the links among its folders resolved."""
+def _text(thread: int, address: int) -> bytes:
     with open(f"/proc/{thread}/mem", "rb", buffering=0) as memory:
         given, end, _ = os.pread(memory.fileno(), 4096, min(address, 2**62)).partition(b"\0")
     if not (given and end):
         raise FileNotFoundError
+    return given
+
+
+def _path(thread: int, folder: int, address: int) -> bytes:
+    """With the links among its folders resolved."""
+    given = _text(thread, address)
     folder = ctypes.c_int(folder).value
     start = b"/proc/%d/cwd" % thread if folder == _AT_FDCWD else b"/proc/%d/fd/%d" % (thread, folder)
     parent, name = os.path.split(os.path.join(start, given.rstrip(b"/")))

@@ -130,7 +130,13 @@ class RestartFiles:
                 self._ours.send(b"%d" % call, socket.MSG_DONTWAIT)
 
         def finished(descriptor: int, let_go: Callable[[], object]) -> None:
-            self._finished(pid, thread, descriptor, path, bool(replaces), let_go)
+            globs = {index for index, pattern in enumerate(self._patterns) if pattern.fullmatch(path)}
+            with self._lock:
+                if kind == b"removed":
+                    may_be_last = self._sets.removed(pid, path)
+                else:
+                    may_be_last = self._sets.finished(pid, path, globs, bool(replaces), self._is_named(path))
+            self._hold(pid, thread, descriptor, may_be_last, let_go)
 
         self.drop()
         if kind == b"began":
@@ -146,14 +152,12 @@ class RestartFiles:
         else:
             finished(descriptor, answer)
 
-    def _finished(
-        self,
-        pid: int,
-        thread: int,
-        descriptor: int,
-        path: bytes,
-        replaces: bool,
-        let_go: Callable[[], object],
+    def _is_named(self, path: bytes) -> bool:
+        """Whether a glob spells that very file out."""
+        return os.path.basename(path) in (os.path.basename(glob).encode() for glob in self._globs)
+
+    def _hold(
+        self, pid: int, thread: int, descriptor: int, may_be_last: bool, let_go: Callable[[], object]
     ) -> None:
         def release() -> None:
             with self._lock:
@@ -164,11 +168,9 @@ class RestartFiles:
             let_go()
 
         self.drop()
-        globs = {index for index, pattern in enumerate(self._patterns) if pattern.fullmatch(path)}
-        with self._lock:
-            if may_be_last := self._sets.finished(pid, path, globs, replaces):
-                self._held[thread] = (pid, descriptor)
         if may_be_last:
+            with self._lock:
+                self._held[thread] = (pid, descriptor)
             self._offers.take(pid, release)
         else:
             release()

@@ -10,7 +10,7 @@ from collections.abc import Set
 
 QUIET_SHARE = 0.25  # of the time that the program computes between two sets
 LONGEST_QUIET_SECONDS = 30.0
-FIRST_QUIET_SECONDS = 1.0  # the least, until the program has shown its rhythm
+FIRST_QUIET_SECONDS = 1.0  # the least, until the program has shown its rhythm, if the globs name every file
 RHYTHM_SECONDS = 5.0
 MEMORY_OF_GAPS = 4.0  # a gap is forgotten after so many times its length, or one stall would stop all saves
 REMEMBERED_SETS = 3
@@ -28,6 +28,7 @@ class RestartSets:
         self._earlier: deque[Counter[int]] = deque(maxlen=REMEMBERED_SETS)
         self._names: dict[bytes, bool] = {}  # whether each is in the current set
         self._has_cycled = False
+        self._first_quiet = FIRST_QUIET_SECONDS
 
     @property
     def quiet_seconds(self) -> float:
@@ -35,7 +36,7 @@ class RestartSets:
         is_known = (
             len(self._earlier) == REMEMBERED_SETS and self._now - (self._first_at or 0) > RHYTHM_SECONDS
         )
-        return max(self._boundary, 0 if self._has_cycled or is_known else FIRST_QUIET_SECONDS)
+        return max(self._boundary, 0 if self._has_cycled or is_known else self._first_quiet)
 
     @property
     def missing_globs(self) -> Set[int]:
@@ -59,8 +60,12 @@ class RestartSets:
         self._gaps = [*kept, (seconds, self._now)]
         self._first_at = self._now if self._first_at is None else self._first_at
 
-    def finished(self, pid: int, path: bytes, globs: Set[int], replaces: bool) -> bool:
+    def finished(
+        self, pid: int, path: bytes, globs: Set[int], replaces: bool, is_named: bool = False
+    ) -> bool:
         """Whether that may be the last file that the process has for this set."""
+        if not is_named:  # so nothing says how many more belong with it
+            self._first_quiet = LONGEST_QUIET_SECONDS
         if replaces and path in self._names and not self._has_cycled:
             self._has_cycled = True
             self._gaps = [(gap, end) for gap, end in self._gaps if end != self._first_at]  # its start
@@ -71,6 +76,15 @@ class RestartSets:
         self._names[path] = True
         self._current[pid] += 1
         self._missing -= globs
+        return self._may_be_done(pid)
+
+    def removed(self, pid: int, path: bytes) -> bool:
+        """Whether the set may end with that. It is not counted, as old files go only at times."""
+        if path in self._names:
+            self._names[path] = False
+        return any(self._names.values()) and self._may_be_done(pid)
+
+    def _may_be_done(self, pid: int) -> bool:
         is_one_of_several = any(pid in each and len(each) > 1 for each in self._earlier)
         return (
             self._current[pid] >= max(each[pid] for each in self._earlier)

@@ -1,0 +1,32 @@
+"""A set of restart files is saved only once its last step has been taken, whatever call that is."""
+
+import pytest
+
+from tests.runtime.test_restart_files import checkpoints, confirmed, program
+
+UNLINKED = "put(f's{step}.cpt'); os.path.lexists('last.cpt') and os.remove('last.cpt'); "
+WAYS = {
+    "a symbolic link": UNLINKED + "os.symlink(f's{step}.cpt', 'last.cpt')",
+    "a hard link": UNLINKED + "os.link(f's{step}.cpt', 'last.cpt')",
+    "a removal": "put('unfinished.cpt'); put('last.cpt'); os.remove('unfinished.cpt')",
+    "a removal at times": "put(f's{step}.cpt'); put('last.cpt'); step % 2 or os.remove(f's{step - 1}.cpt')",
+}
+
+
+@pytest.mark.parametrize("way", WAYS)
+async def test_the_last_step_is_in_the_checkpoint(start, way):
+    for output, files in await checkpoints(await start(program(WAYS[way]), restart_files=("*.cpt",)), 2):
+        step = int(output.split()[-1])
+        assert files["last.cpt"] == f"half {step}" and "unfinished.cpt" not in files
+        assert way != "a removal at times" or step % 2 or f"s{step - 1}.cpt" not in files
+
+
+def test_a_pause_within_the_first_set_does_not_split_it():
+    assert confirmed([(0, "a"), (8, "b"), (300, "a"), (8, "b"), (300, "a")]) == [1, 3]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="bug 219: a pause of over 30 s in the first set"
+)
+def test_a_long_pause_within_the_first_set_does_not_split_it():
+    assert confirmed([(0, "a"), (40, "b"), (900, "a")]) == [1]
