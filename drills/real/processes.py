@@ -8,6 +8,8 @@ from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
+from tidepool.host.runtime.freezer.waking import wake
+
 _DYING_SECONDS = 30.0
 
 
@@ -49,8 +51,8 @@ class NodeProcess:
                 self._frozen += [] if kill else [pid]
 
     def thaw(self) -> None:
-        while self._frozen:
-            _send(self._frozen.pop(), signal.SIGCONT)
+        frozen, self._frozen = self._frozen, []
+        wake(frozen)
 
     def kill(self) -> None:
         """The node goes first, so that it never sees a job die."""

@@ -1,4 +1,4 @@
-"""Finds, stops and continues a process with all its descendants, through procfs.
+"""Finds and stops a process with all its descendants, through procfs.
 
 A process group would miss children that called setsid. These functions block, so use a thread.
 """
@@ -68,12 +68,6 @@ def stop_tree(root: int, timeout: float = STOP_SECONDS) -> Stillness:
             return current
         previous = current
     raise TimeoutError(f"process {root} and its descendants did not stop within {timeout:g} s")
-
-
-def continue_tree(root: int) -> None:
-    """Children go first, so that no parent finds one stopped."""
-    for pid in reversed(tree(root)):
-        send_signal(pid, signal.SIGCONT)
 
 
 def send_signal(pid: int, number: int) -> None:

@@ -13,6 +13,7 @@ from tidepool.host.runtime import bubblewrap, host_memory, process, usage
 from tidepool.host.runtime.channels import Channels
 from tidepool.host.runtime.freezer import calls
 from tidepool.host.runtime.freezer.calls import IS_X86_64
+from tidepool.host.runtime.freezer.waking import wake
 from tidepool.host.runtime.interface import OutputPositions, SafePoint
 from tidepool.host.runtime.safe_points.offers import Offers
 from tidepool.model.errors import TidepoolError
@@ -444,5 +445,5 @@ async def test_a_process_1_that_is_only_stopped_and_continued_spoils_no_capture(
     init, freezer = job.sandbox._init(), job.sandbox._freezer
     for _ in range(200):
         os.kill(init, signal.SIGSTOP)
-        os.kill(init, signal.SIGCONT)
+        wake([init])
         assert freezer.is_still()

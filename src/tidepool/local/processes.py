@@ -9,6 +9,7 @@ from typing import Self
 import msgspec
 
 from tidepool import process_tree
+from tidepool.host.runtime.freezer.waking import wake
 from tidepool.model.errors import Code, TidepoolError
 
 _KILL_SECONDS = 30.0
@@ -72,7 +73,7 @@ def resume(nodes: list[Process]) -> None:
     """Leaves running nodes alone: a stopped child of theirs is a job in the middle of a capture."""
     for node in nodes:
         if node.is_paused:
-            process_tree.continue_tree(node.pid)
+            wake(process_tree.tree(node.pid))
 
 
 def stop(nodes: list[Process], grace_seconds: float) -> None:

@@ -166,6 +166,8 @@ class Run:
         if kind == "no_room":
             return NO_ROOM
         code = self._process.returncode
+        if report == f"signalled {signal.SIGCONT:d}":
+            return Outcome(Cause.LOST, detail="the host paused it, which may have cut a system call short")
         if kind == "signalled" or code in (-signal.SIGTERM, -signal.SIGHUP):
             return Outcome(Cause.LOST, detail="the host signalled the whole sandbox, as a shutdown does")
         if self._unfinished and report in ("ended 0", f"ended {CHECKPOINT_EXIT_CODE}"):

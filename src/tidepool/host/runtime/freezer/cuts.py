@@ -16,7 +16,7 @@ _PAGE = 4096
 def is_cut(thread: int) -> bool:
     """Of one that is held. A count that was short for another reason looks the same."""
     try:
-        return _has_ended_early(thread, *_ended_call(thread, ptrace.register_bytes(thread)))
+        return has_ended_early(thread, *_ended_call(thread, ptrace.register_bytes(thread)))
     except (OSError, struct.error):
         return os.path.exists(f"/proc/{thread}/fd/1")  # unless it has gone
 
@@ -34,7 +34,7 @@ def _ended_call(thread: int, registers: bytes) -> tuple[Call, int]:
     return Call(), 0
 
 
-def _has_ended_early(thread: int, call: Call, result: int) -> bool:
+def has_ended_early(thread: int, call: Call, result: int) -> bool:
     if result <= 0:
         return result == -errno.EINTR and (call.name in calls.WAITS or call.is_transfer)
     if call.name == "getrandom":

@@ -22,7 +22,9 @@ if TYPE_CHECKING:
 else:
     import _signal as signal
 
-TERMINATIONS = {signal.SIGHUP, signal.SIGINT, signal.SIGQUIT, signal.SIGTERM}
+# SIGCONT ends a stop, which may have cut one of the job's calls short.
+TERMINATIONS = {signal.SIGHUP, signal.SIGINT, signal.SIGQUIT, signal.SIGTERM, signal.SIGCONT}
+VOUCHED = (signal.SIGCONT, -1)  # with SI_QUEUE, from `freezer/waking.py`
 FINISH = signal.SIGUSR1  # from the agent, once it has let the job's filters finish
 AWAITED = {signal.SIGCHLD, FINISH, *TERMINATIONS}
 STRAGGLER_SECONDS = 0.02  # what signals processes one by one may reach the job before this process
@@ -127,7 +129,7 @@ def has_children() -> bool:
 
 def is_from_outside(info: "signal.struct_siginfo") -> bool:
     """A sender outside the sandbox has no pid in it."""
-    return info.si_signo in TERMINATIONS and info.si_pid == 0
+    return info.si_signo in TERMINATIONS and info.si_pid == 0 and (info.si_signo, info.si_code) != VOUCHED
 
 
 def watch(job: int, exits: Exits) -> str:

@@ -1,0 +1,23 @@
+# 202: a pause of the host changed what a call returned
+
+State: partly fixed.
+
+**Found by.** The journal, and then independent testing of the runtime. After `local pause`, a write of 1,000,000 bytes returned 65,536, and
+`sigtimedwait` made up a signal. The jobs succeeded.
+
+**Cause.** SIGSTOP wakes every thread. A transfer that has begun returns short, and some waits fail with EINTR. A checkpoint mends those,
+but nobody saw a stop from outside.
+
+**Fix.** Process 1 takes SIGCONT from outside as it takes SIGTERM, and the instance is lost. That alone would cost every paused runner its
+unsaved work. So `local resume` and the drills look at each stopped thread's registers first (`freezer/waking.py`). If no call was cut they
+queue the signal, and process 1 lets that pass.
+
+**Wrong turns.** Having the agent freeze its jobs before it stops would leave sleeping threads to wake and run on. Mending the calls needs a
+tracer that stays until they end. The agent cannot look for itself, as it is continued last.
+
+**Cost.** Any other SIGSTOP of a whole sandbox now sends its job back to its checkpoint, and so does `local pause` of a job that waits in
+`epoll`. A virtual machine's pause sends no signal, and costs nothing.
+
+**Test.** `tests/runtime/test_paused_sandboxes.py`.
+
+**Still open.** A stop that is aimed at one inner process, and spares process 1, is not seen.
