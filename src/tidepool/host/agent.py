@@ -75,6 +75,7 @@ class Agent:
         self.advertise: Address | None = None
         self.link = ControllerLink(http, memory, brokers, self)
         self.adapter = StoreAdapter(store, self.spawn, self.tell, core.has_any_of, mishaps)
+        self.adapter.before_drop = self._note_saves
         self._mishaps = mishaps
         self._core = core
         self._clock = WakingClock()
@@ -166,6 +167,8 @@ class Agent:
             raise CoreFailed(f"It could not handle {type(event).__name__}") from error
         if isinstance(event, News) and (event.record is None or event.record.state in FINAL_STATES):
             self.adapter.tidy(event.job, is_settled=event.record is None or event.record.is_settled)
+        if isinstance(event, News | events.TransferEnded) and not self._memory.has_noted(self._core.saves()):
+            self.spawn(self._note_saves())
         if isinstance(event, events.Damaged):  # whoever found it may go on reading for a long time
             for job, checkpoint in self._core.copies():
                 if not self.adapter.will_keep(job, checkpoint):
@@ -237,6 +240,11 @@ class Agent:
         await asyncio.sleep(max(moment - self._clock.now(), 0.001))
         self._alarm_at, self._alarm = inf, None
         self.tell(events.Wake())
+
+    async def _note_saves(self) -> None:
+        """A recovered ledger gets back only a save that is noted and still here, so the note goes first."""
+        if not self._memory.has_noted(self._core.saves()):
+            await self._memory.write(self._core.saves)
 
     async def _stock(self, order: Prepare) -> None:
         arrived = False

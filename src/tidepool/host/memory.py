@@ -27,7 +27,7 @@ class Known(Struct, frozen=True):
     stamp: Stamp | None = None
     controllers: tuple[Address, ...] = ()
     brokers: tuple[Address, ...] = ()
-    saves: dict[JobId, CommittedSave] = {}  # they change with a stamp, and so cost no write of their own
+    saves: dict[JobId, CommittedSave] = {}  # for a ledger that loses them; written at once
 
 
 class Memory:
@@ -35,6 +35,7 @@ class Memory:
         self.path = path
         self.known = self._written = recall(path, Known, on_damage)
         self._changed = asyncio.Event()
+        self._writing = asyncio.Lock()
 
     def witness(self, stamp: Stamp) -> None:
         if self.known.stamp is None or stamp.sequence > self.known.stamp.sequence:
@@ -61,19 +62,23 @@ class Memory:
             while True:
                 await self._changed.wait()
                 self._changed.clear()
-                await self._write(saves())
+                await self.write(saves)
                 await asyncio.sleep(WRITE_EVERY_SECONDS)
         finally:
-            await self._write(saves())
+            await self.write(saves)
 
-    async def _write(self, saves: dict[JobId, CommittedSave]) -> None:
-        known = replace(self.known, saves=saves)
-        if known != self._written:
-            try:
-                await in_thread(write_checked, self.path, known)
-                self._written = known
-            except OSError as error:
-                log.warning("Cannot write %s: %s", self.path, error)
+    def has_noted(self, saves: dict[JobId, CommittedSave]) -> bool:
+        return saves.items() <= self._written.saves.items()
+
+    async def write(self, saves: Callable[[], dict[JobId, CommittedSave]]) -> None:
+        async with self._writing:
+            known = replace(self.known, saves=saves())
+            if known != self._written:
+                try:
+                    await in_thread(write_checked, self.path, known)
+                    self._written = known
+                except OSError as error:
+                    log.warning("Cannot write %s: %s", self.path, error)
 
 
 def recall(path: Path, kind: type[Kept], on_damage: Callable[[str], None]) -> Kept:

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from contextlib import ExitStack, contextmanager
 
 from tidepool.checkpoint.store import CopyStore
@@ -40,6 +40,7 @@ class StoreAdapter:
     ) -> None:
         self.store = store
         self.mishaps = mishaps
+        self.before_drop: Callable[[], Awaitable[None]] | None = None
         # As the core last said:
         self.is_crowded = False
         self.overflow_room = store.room()  # for more held pages, on the disk
@@ -115,6 +116,8 @@ class StoreAdapter:
             await asyncio.wait([clearing])
 
     async def _drop(self, job: JobId, checkpoint: Checkpoint) -> None:
+        if self.before_drop:
+            await self.before_drop()
         with self.noticing_damage(job):  # it may go on to compact the rest
             await self._delete(job, lambda: self.store.drop(job, checkpoint))
 
