@@ -13,6 +13,8 @@ _PIDFD_OPEN = 434
 _PIDFD_GETFD = 438
 _MFD_CLOEXEC = 1
 
+_KCMP, _KCMP_VM = {"x86_64": 312, "aarch64": 272}, 1
+
 
 def pidfd_open(pid: int) -> int:
     return _call("syscall", _PIDFD_OPEN, pid, 0)
@@ -24,6 +26,11 @@ def pidfd_send_signal(pidfd: int, number: int) -> None:
 
 def pidfd_getfd(pidfd: int, number: int) -> int:
     return _call("syscall", _PIDFD_GETFD, pidfd, number, 0)
+
+
+def share_memory(one: int, other: int) -> bool:
+    """Whether two threads have one address space, as after `vfork`."""
+    return not _call("syscall", _KCMP[os.uname().machine], one, other, _KCMP_VM, 0, 0)
 
 
 def memfd_create(name: str) -> int:

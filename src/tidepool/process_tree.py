@@ -31,6 +31,13 @@ def thread_statuses(pid: int) -> list[dict[str, str]]:
     return [status for status in statuses if status]
 
 
+def living_thread(pid: int) -> int:
+    """Under whose id procfs shows the process's memory and files, even if its first has ended."""
+    if not read_fields(f"/proc/{pid}/status").get("State", "").startswith("Z"):
+        return pid
+    return next((int(each["Pid"]) for each in thread_statuses(pid) if each["State"][0] not in "ZX"), pid)
+
+
 def is_kernels_worker(status: dict[str, str]) -> bool:
     """Whether the kernel put this thread in the process, as KVM and vhost do. It runs none of its code."""
     flags = _read(f"/proc/{status['Tgid']}/task/{status['Pid']}/stat").rpartition(")")[2].split()[6:7]

@@ -11,12 +11,12 @@ from dataclasses import replace
 from itertools import islice
 from pathlib import Path
 
-from tidepool import process_tree
+from tidepool import linux, process_tree
 from tidepool.checkpoint import file_systems
 from tidepool.host.runtime.folders import walk
 from tidepool.host.runtime.interface import Gauge, Launch, Use
 from tidepool.model.job import Cause, Outcome
-from tidepool.model.job_paths import SOFTWARE, WORK
+from tidepool.model.job_paths import SHARED_MEMORY, SOFTWARE, TMP, WORK
 from tidepool.model.limits import MAX_FILES
 
 MIB = 1 << 20
@@ -28,6 +28,10 @@ _AS_READER_OF_ALL = (
 )
 _UNMEASURED = "it has a folder that this host may not read, and so cannot measure. Keep folders readable."
 _WRITABLE_MAPPING = re.compile(rf"^(\w+)-(\w+) rw.s \S+ \S+ \d+ +{WORK}/".encode(), re.MULTILINE)
+_DELETED_MAPPING = re.compile(
+    rf"^(\w+)-(\w+) \S+ (\w+) \S+ (\d+) +({WORK}|{TMP}|{SHARED_MEMORY})/.* \(deleted\)$".encode(),
+    re.MULTILINE,
+)
 
 Entry = tuple[int, int, int, str]  # a device and inode, its 512-byte blocks, and its path if that is known
 
@@ -39,7 +43,7 @@ def check_memory(pids: list[int], launch: Launch) -> Outcome | None:
         limit = min(limit, launch.memory_room - files)
     # The second count is slower, and shares out the pages that forked processes have in common.
     for file, names in (("status", ("RssAnon", "RssShmem")), ("smaps_rollup", ("Pss_Anon", "Pss_Shmem"))):
-        private, shared = (kilobytes << 10 for kilobytes in _totals(pids, file, names))
+        private, shared = (kilobytes << 10 for kilobytes in _totals(_address_spaces(pids), file, names))
         used = launch.use.memory = private + max(shared - files, 0)
         if used <= limit:
             return None
@@ -73,7 +77,7 @@ def mapped_for_writing(pids: list[int]) -> int:
     most = 0
     for pid in pids:
         with suppress(OSError):
-            ranges = _WRITABLE_MAPPING.findall(Path(f"/proc/{pid}/maps").read_bytes())
+            ranges = _WRITABLE_MAPPING.findall(_maps(pid))
             most = max(most, sum(int(end, 16) - int(start, 16) for start, end in ranges))
     return most
 
@@ -83,14 +87,16 @@ def written(pids: list[int]) -> int:
 
 
 def check_disk(bwrap: str, launch: Launch, pids: list[int]) -> Outcome | None:
-    """Counts the directory, /tmp, the output and deleted files that are still open. Holes are free."""
+    """Counts the directory, /tmp, the output and deleted files that are still in use. Holes are free."""
     roots = _roots(launch)
     entries, is_whole = _list(bwrap, roots)
     if pids and not is_whole:
         return Outcome(Cause.DISK_LIMIT, detail=_UNMEASURED)
     if len(entries) - len(roots) > MAX_FILES:
         return Outcome(Cause.TOO_LARGE, detail=f"it made more than {MAX_FILES:,} files")
-    used = launch.disk_used.bytes = _bytes_of(launch, [*entries, *_deleted_but_open(pids)])
+    used = launch.disk_used.bytes = _bytes_of(
+        launch, [*entries, *_deleted_but_mapped(launch, pids), *_deleted_but_open(pids)]
+    )
     return over_disk_limit(used, launch.limits.disk) if used > launch.limits.disk else None
 
 
@@ -103,6 +109,21 @@ def over_disk_limit(used: int, limit: int) -> Outcome:
     return Outcome(
         Cause.DISK_LIMIT, detail=f"used {used // MIB} MB of disk, over its limit of {limit // MIB} MB"
     )
+
+
+def _address_spaces(pids: list[int]) -> Iterator[int]:
+    """A thread for each. A child of `vfork` is in its parent's until it executes, and never after."""
+    for pid in pids:
+        thread = process_tree.living_thread(pid)
+        parent = int(process_tree.read_fields(f"/proc/{pid}/status").get("PPid", 0))
+        with suppress(OSError):
+            if parent in pids and linux.share_memory(thread, process_tree.living_thread(parent)):
+                continue
+        yield thread
+
+
+def _maps(pid: int) -> bytes:
+    return Path(f"/proc/{process_tree.living_thread(pid)}/maps").read_bytes()
 
 
 def _totals(pids: Iterable[int], file: str, names: tuple[str, ...]) -> list[int]:
@@ -158,11 +179,50 @@ def _preallocated(inode: int, blocks: int, path: str) -> int:
 def _deleted_but_open(pids: list[int]) -> Iterator[Entry]:
     for pid in pids:
         with suppress(OSError):
-            for descriptor in os.listdir(f"/proc/{pid}/fd"):
-                with suppress(OSError):
-                    status = os.stat(path := f"/proc/{pid}/fd/{descriptor}")
-                    if stat.S_ISREG(status.st_mode) and status.st_nlink == 0:
-                        yield _entry(status, path)
+            for status, path in _open_files(pid):
+                if stat.S_ISREG(status.st_mode) and status.st_nlink == 0:
+                    yield _entry(status, path)
+
+
+def _open_files(pid: int) -> Iterator[tuple[os.stat_result, str]]:
+    folder = f"/proc/{process_tree.living_thread(pid)}/fd"
+    try:
+        descriptors = os.listdir(folder)
+    except PermissionError:  # it is undumpable, but the sandbox's owner may still borrow its descriptors
+        yield from ((status, "") for status in _borrowed_files(pid))
+        return
+    for descriptor in descriptors:
+        with suppress(OSError):
+            yield os.stat(path := f"{folder}/{descriptor}"), path
+
+
+def _borrowed_files(pid: int) -> Iterator[os.stat_result]:
+    with ExitStack() as stack:
+        stack.callback(os.close, handle := linux.pidfd_open(pid))
+        for number in range(int(process_tree.read_fields(f"/proc/{pid}/status").get("FDSize", 0))):
+            with suppress(OSError), ExitStack() as borrowed:
+                borrowed.callback(os.close, descriptor := linux.pidfd_getfd(handle, number))
+                yield os.fstat(descriptor)
+
+
+def _deleted_but_mapped(launch: Launch, pids: list[int]) -> Iterator[Entry]:
+    """Only root may ask such a file's size. Otherwise it is taken to be full as far as it is mapped."""
+    ends: dict[tuple[int, int], int] = {}
+    for pid in pids:
+        with suppress(OSError):
+            for start, end, offset, inode, top in _DELETED_MAPPING.findall(_maps(pid)):
+                try:
+                    name = f"{int(start, 16):x}-{int(end, 16):x}"
+                    status = os.stat(f"/proc/{process_tree.living_thread(pid)}/map_files/{name}")
+                except PermissionError:
+                    home = launch.directory if top == WORK.encode() else launch.scratch
+                    file, length = (home.stat().st_dev, int(inode)), int(end, 16) - int(start, 16)
+                    ends[file] = max(ends.get(file, 0), int(offset, 16) + length)
+                except OSError:
+                    continue
+                else:
+                    yield _entry(status, "")
+    yield from ((*file, end // 512, "") for file, end in ends.items())
 
 
 def _list_locked(bwrap: str, roots: list[Path]) -> tuple[list[Entry], bool]:

@@ -208,9 +208,9 @@ def written_by(pid: int) -> Iterator[str]:
 
 
 def _open_files(pid: int) -> Iterator[tuple[int, os.stat_result]]:
-    for name in os.listdir(f"/proc/{pid}/fd"):
+    for name in os.listdir(folder := f"/proc/{process_tree.living_thread(pid)}/fd"):
         with suppress(FileNotFoundError, ProcessLookupError):
-            yield int(name), os.stat(f"/proc/{pid}/fd/{name}")
+            yield int(name), os.stat(f"{folder}/{name}")
 
 
 def _process(pid: int) -> Process | None:

@@ -194,13 +194,13 @@ class RestartFiles:
 
 
 def _writable_by(pid: int, closing: set[tuple[int, int]]) -> Iterator[bytes]:
-    paths = []
-    for name in os.listdir(f"/proc/{pid}/fd"):
-        link = os.fsencode(f"/proc/{pid}/fd/{name}")
+    paths, thread = [], process_tree.living_thread(pid)
+    for name in os.listdir(f"/proc/{thread}/fd"):
+        link = os.fsencode(f"/proc/{thread}/fd/{name}")
         with suppress(FileNotFoundError):
             if (pid, int(name)) not in closing and os.lstat(link).st_mode & stat.S_IWUSR:
                 paths.append(os.readlink(link))
-    for line in Path(f"/proc/{pid}/maps").read_bytes().splitlines():
+    for line in Path(f"/proc/{thread}/maps").read_bytes().splitlines():
         if len(words := line.split(maxsplit=5)) == 6 and words[1][1::2] == b"ws":
             paths.append(words[5])
     return (path.removeprefix(_WORK) for path in paths if path.startswith(_WORK))

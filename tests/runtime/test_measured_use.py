@@ -1,0 +1,98 @@
+"""A job is charged for what it uses, however it uses it, and once."""
+
+import os
+import subprocess
+
+import pytest
+
+from tidepool.model.job import Cause, Outcome
+
+MIB = 2**20
+LIBC = """
+import ctypes, os, tempfile, threading, time
+libc = ctypes.CDLL(None)
+libc.mmap.restype = libc.shmat.restype = ctypes.c_void_p
+"""
+MAPPED = """
+for _ in range(4):
+    file = os.open("/dev/shm/segment", os.O_RDWR | os.O_CREAT)
+    os.unlink("/dev/shm/segment")
+    os.write(file, b"x" * (6 << 20))
+    libc.mmap(None, ctypes.c_size_t(6 << 20), 1, 1, file, ctypes.c_long(0))
+    os.close(file)
+time.sleep(8)
+"""
+OPEN = "file = tempfile.TemporaryFile(); file.write(b'x' * (24 << 20)); file.flush(); time.sleep(8)"
+AFTER_MAIN = """
+def work():
+    time.sleep(0.2); {}; os._exit(0)
+threading.Thread(target=work).start()
+libc.pthread_exit(None)
+"""
+
+
+async def ending(start, source, **limits):
+    return await (await start(["python3", "-c", LIBC + source], **limits)).finish()
+
+
+def refusing(monkeypatch, name, ending_with):
+    """As procfs refuses an ordinary user."""
+    function = getattr(os, name)
+
+    def refuse(path, *arguments, **options):
+        if isinstance(path, str) and path.startswith("/proc/") and ending_with(path):
+            raise PermissionError
+        return function(path, *arguments, **options)
+
+    monkeypatch.setattr(os, name, refuse)
+
+
+@pytest.mark.parametrize(
+    ("work", "cause"),
+    [("x = b'x' * (200 << 20); time.sleep(8)", Cause.MEMORY_LIMIT), (OPEN, Cause.DISK_LIMIT)],
+)
+async def test_a_job_whose_first_thread_has_ended_is_held_to_its_limits(start, work, cause):
+    assert (await ending(start, AFTER_MAIN.format(work), memory=64 * MIB, disk=16 * MIB)).cause is cause
+
+
+@pytest.mark.parametrize("is_refused", [False, True])
+async def test_deleted_files_that_are_only_mapped_count_as_disk(start, monkeypatch, is_refused):
+    refusing(monkeypatch, "stat", lambda path: is_refused and "/map_files/" in path)
+    assert (await ending(start, MAPPED, disk=16 * MIB)).cause is Cause.DISK_LIMIT
+
+
+async def test_deleted_files_of_a_process_that_hides_its_descriptors_count(start, monkeypatch):
+    refusing(monkeypatch, "listdir", lambda path: path.endswith("/fd"))
+    assert (
+        await ending(start, f"libc.prctl(4, 0, 0, 0, 0); {OPEN}", disk=16 * MIB)
+    ).cause is Cause.DISK_LIMIT
+
+
+async def test_a_child_in_its_parents_address_space_is_not_counted_again(start, tmp_path):
+    (work := tmp_path / "work").mkdir()
+    source = """#include <stdlib.h>
+    #include <string.h>
+    #include <unistd.h>
+    int main() { memset(malloc(80 << 20), 1, 80 << 20); if (!vfork()) { sleep(2); _exit(0); } }"""
+    subprocess.run(["gcc", "-O0", "-x", "c", "-o", work / "program", "-"], input=source.encode(), check=True)
+    job = await start(["./program"], work=work, memory=128 * MIB)
+    assert await job.finish() == Outcome(Cause.EXITED, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 508: shared memory that is not mapped")
+async def test_shared_memory_that_nothing_maps_counts_without_cgroups(start):
+    source = """
+for _ in range(12):
+    address = libc.shmat(libc.shmget(0, 8 << 20, 0o600), None, 0)
+    ctypes.memset(address, 1, 8 << 20)
+    libc.shmdt(ctypes.c_void_p(address))
+time.sleep(2)
+"""
+    assert (await ending(start, source, memory=64 * MIB)).cause is Cause.MEMORY_LIMIT
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 509: a job leaves the idle class")
+async def test_a_job_cannot_leave_the_idle_class_of_the_disk(start):
+    job = await start("ionice -c 2 ionice; true")
+    await job.finish()
+    assert "best-effort" not in job.stdout
