@@ -3,6 +3,7 @@
 They stay members by renewing their certificates.
 """
 
+import logging
 from collections.abc import Callable, Mapping
 from typing import TypeVar
 
@@ -13,6 +14,7 @@ from tidepool.broker.api.requests import refuse_if_abandoned
 from tidepool.broker.core import BrokerCore
 from tidepool.broker.core.accounts import ADMIN
 from tidepool.broker.leadership import Leadership
+from tidepool.durable import write_file
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import HostInfo
 from tidepool.model.ids import Address
@@ -32,11 +34,13 @@ from tidepool.node.enrolment import (
     Renewal,
     Servers,
 )
-from tidepool.node.folder import Folder, PoolKeys
+from tidepool.node.folder import ADMIN_FILE, Folder, PoolKeys
 
 T = TypeVar("T")
 
 _MAX_REQUEST_BYTES = 4096
+
+log = logging.getLogger(__name__)
 
 
 def seed_new_pool(core: BrokerCore, folder: Folder) -> None:
@@ -47,6 +51,16 @@ def seed_new_pool(core: BrokerCore, folder: Folder) -> None:
     core.members.add(Member(folder.name, Role.BROKER, folder.identity.campus, None, key, folder.address))
     core.accounts.set_user(UserRequest(ADMIN, admin=True))
     core.accounts.add_token(ADMIN, folder.pool_keys().admin_token)
+
+
+def hand_over_rescue_token(folder: Folder, token: str) -> None:
+    """To whoever has this broker's folder, and so the pool's keys."""
+    path = folder.path / ADMIN_FILE
+    if not (path.exists() and token.encode() in path.read_bytes()):
+        brokers = (folder.address, *folder.brokers)
+        config = {"brokers": brokers, "token": token, "ca": folder.pool_keys().authority}
+        write_file(path, msgspec.toml.encode(config))
+        log.warning("The revocations that were repeated left no administrator. %s has a new token.", path)
 
 
 def enrolment_routes(
@@ -78,10 +92,10 @@ def enrolment_routes(
         return json_response(Renewal(next_certificate(keys, member, holder, public_key)))
 
     async def servers(request: web.Request) -> web.Response:
-        campus = require_member(request, *Role).campus
+        asker = require_member(request, *Role)
         if not leadership.leading:  # the asker may never have heard of the broker that does
             return json_response(Servers(tuple(known_brokers().values()), ()))
-        return json_response(await leadership.call(lambda core: _servers(core, campus)))
+        return json_response(await leadership.call(lambda core: _servers(core, asker)))
 
     async def neighbours(request: web.Request) -> web.Response:
         host = require_member(request, Role.HOST)
@@ -117,8 +131,9 @@ def _identity_of(member: Member) -> Identity:
     return Identity(member.role, member.name, member.campus, member.lab or "")
 
 
-def _servers(core: BrokerCore, campus: str) -> Servers:
-    sites = sorted(core.members.of_role(Role.SITE), key=lambda site: site.campus != campus)
+def _servers(core: BrokerCore, asker: Identity) -> Servers:
+    core.members.refuse_if_revoked(asker.name)
+    sites = sorted(core.members.of_role(Role.SITE), key=lambda site: site.campus != asker.campus)
     controllers = tuple(site.address for site in sites if site.address and not site.revoked)
     return Servers(core.members.brokers(), controllers)
 

@@ -17,7 +17,7 @@ from tidepool.broker.api.mount import api_routes
 from tidepool.broker.cold_files import VaultStore
 from tidepool.broker.core import BrokerCore, Settings
 from tidepool.broker.departures import Departures, brokers_in
-from tidepool.broker.enrolment import enrolment_routes, renew_own, seed_new_pool
+from tidepool.broker.enrolment import enrolment_routes, hand_over_rescue_token, renew_own, seed_new_pool
 from tidepool.broker.forwarding import Forwarder, is_for_the_leader
 from tidepool.broker.leadership import Leadership
 from tidepool.broker.ledger.cold import FileUnreadable
@@ -95,6 +95,7 @@ class Broker:
         self._forwarder = Forwarder(folder.address, anonymous, self._excuse)
         self._vault = vault
         self._departures = Departures(folder.name, self._peers, vault.reach)
+        self._rescue_token = ""  # the last that it has handed over
         self._is_lone = True  # it leads from SQLite, if at all
         self._why_not_leading = ""  # until some broker does
         self._local_core = LocalCore(self._leadership.call_when_leading, self._voters)
@@ -205,11 +206,20 @@ class Broker:
                 self._forwarder.follow(self._folder.address)
                 with suppress(TidepoolError):
                     await self._announce()
+                with suppress(TidepoolError, OSError):
+                    await self._hand_over_rescue_token()
             elif not self._peers.standing.generation:  # etcd, once it runs, says so sooner
                 for address, report in self._peers.reports.items():
                     if report.leading:
                         self._forwarder.follow(address)
             await asyncio.sleep(ANNOUNCE_SECONDS)
+
+    async def _hand_over_rescue_token(self) -> None:
+        token = self._leadership.commit_loop().apply(lambda core: core.accounts.rescue_token)
+        if token and token != self._rescue_token:
+            await self._leadership.commit_loop().committed()
+            hand_over_rescue_token(self._folder, token)
+            self._rescue_token = token
 
     async def _announce(self) -> None:
         """A ledger that may be old announces nothing, or its list of brokers would pass for the latest."""

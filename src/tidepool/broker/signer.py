@@ -45,6 +45,9 @@ class Signer:
     def withdrawal(self, number: int, kind: Withdrawn, name: str) -> Withdrawal:
         return Withdrawal(number, kind, name, self._mac("withdrawal", number, kind, name))
 
+    def rescue_token(self, number: int) -> str:
+        return self._mac("administrator", number)
+
     def made_withdrawal(self, shown: Withdrawal) -> bool:
         return _same(shown.mac, self.withdrawal(shown.number, shown.kind, shown.name).mac)
 

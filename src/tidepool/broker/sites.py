@@ -10,7 +10,7 @@ from tidepool.broker.commit_loop import CommitLoop
 from tidepool.broker.core import BrokerCore, LinkId
 from tidepool.broker.leadership import Leadership
 from tidepool.broker.tasks import first_of
-from tidepool.model.errors import TidepoolError
+from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.host_messages import Beat
 from tidepool.model.job import Stamp
 from tidepool.model.site_messages import (
@@ -57,6 +57,8 @@ class _Link:
         try:
             await first_of(self._listen(), self._beat())
         except TidepoolError as error:
+            if error.code is Code.CONFLICT:  # it would be back at once
+                await asyncio.sleep(DOUBTFUL_SECONDS)
             self._channel.close(error.message)
         finally:
             if self._id is not None and not self._commit_loop.over:

@@ -14,7 +14,7 @@ from typing import TextIO
 
 import click
 
-from tidepool.cli.text import printable
+from tidepool.cli.text import printable, without_tokens
 from tidepool.model.errors import Code, TidepoolError
 
 EXIT_FAILED = 1
@@ -81,9 +81,13 @@ class LazyGroup(click.Group):
         try:
             return super().invoke(ctx)
         except TidepoolError as error:
-            lines = (printable(line) for line in error.message.split("\n"))
+            lines = (printable(line) for line in without_tokens(error.message).split("\n"))
             click.echo("Error: " + "\n".join(lines), err=True)
             sys.exit(EXIT_OVERLOADED if error.code is Code.OVERLOADED else EXIT_FAILED)
+        except click.UsageError as error:
+            if (message := without_tokens(error.format_message())) != error.format_message():
+                raise click.UsageError(message, error.ctx) from None
+            raise
         except OSError as error:
             if error.errno not in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG):
                 raise

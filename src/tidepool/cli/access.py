@@ -7,7 +7,7 @@ from contextlib import suppress
 
 import click
 
-from tidepool.cli.nodes import campus_option
+from tidepool.cli.nodes import campus_option, token_text
 from tidepool.cli.options import SIZE, connect
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.units import counted, format_size
@@ -83,7 +83,9 @@ def user(name: str, quota: int | None, shares: int | None, is_admin: bool | None
 @click.command()
 @click.argument("node", required=False)
 @click.option("--user", metavar="NAME", help="All of a user's client files. The user's jobs stay.")
-@click.option("--token", "join_token", metavar="TOKEN", help="A join token. Nodes that used it stay.")
+@click.option(
+    "--token", "join_token", metavar="TOKEN", help="A join token, or - for stdin. Nodes that used it stay."
+)
 def revoke(node: str | None, user: str | None, join_token: str | None) -> None:
     """Put a node, a user or a join token out of the pool.
 
@@ -101,7 +103,7 @@ def revoke(node: str | None, user: str | None, join_token: str | None) -> None:
     elif user is not None:
         click.echo(f"Revoked the client files of {admin.revoke_user(user).name}.")
     elif join_token is not None:
-        admin.revoke_join_token(join_token)
+        admin.revoke_join_token(token_text(join_token))
         click.echo("Revoked the join token.")
 
 

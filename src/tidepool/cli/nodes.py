@@ -11,7 +11,7 @@ import click
 from click.core import ParameterSource
 from msgspec.structs import replace
 
-from tidepool.cli.text import printable
+from tidepool.cli.text import JOIN_TOKEN, printable
 from tidepool.config.node_file import HostSettings, NodeFile
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.views import Role
@@ -20,8 +20,16 @@ from tidepool.node.folder import Folder, Layout, writing_in
 from tidepool.node.service import prepare_service, start_service, unit_name
 from tidepool.node.tokens import JoinToken
 
+
+class _NodeFolder(click.Path):
+    def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> Any:
+        if JOIN_TOKEN.search(str(value)):
+            self.fail("That is a join token. The folder comes first, and then the token.", param, ctx)
+        return super().convert(value, param, ctx)
+
+
 directory_argument = click.argument(
-    "directory", metavar="DIR", type=click.Path(file_okay=False, path_type=Path)
+    "directory", metavar="DIR", type=_NodeFolder(file_okay=False, path_type=Path)
 )
 token_argument = click.argument("join_token", metavar="TOKEN")
 name_option = click.option(
@@ -33,12 +41,16 @@ service_option = click.option(
 )
 
 
+def token_text(given: str) -> str:
+    return sys.stdin.read(1 << 16) if given == "-" else given
+
+
 def join_node(
     role: Role, directory: Path, text: str, name: str | None, settings: NodeFile, service: bool
 ) -> Folder:
     from tidepool.client.deployment import join_pool
 
-    given = JoinToken.decode(sys.stdin.read(1 << 16) if text == "-" else text)
+    given = JoinToken.decode(token_text(text))
     if given.role is not role:
         raise TidepoolError(
             Code.INVALID, f"That token is for a {given.role}. Get one from `tidepool token {role}`."

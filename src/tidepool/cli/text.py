@@ -1,9 +1,17 @@
 """Plain text for a terminal. Whatever a user or a host wrote is shown, never interpreted."""
 
+import re
 from collections.abc import Iterable, Sequence
 
 import click
 import msgspec
+
+JOIN_TOKEN = re.compile(r"tidepool1-[\w-]{60,}")
+
+
+def without_tokens(message: str) -> str:
+    """An error may quote an argument that was put in the wrong place."""
+    return JOIN_TOKEN.sub("tidepool1-...", message)
 
 
 def printable(text: str) -> str:

@@ -14,10 +14,10 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.node.authority import prove_key, public_key_of
 from tidepool.node.create import complete, found_pool, node_key, server_address
 from tidepool.node.enrolment import ENROL_PATH, Enrolled, EnrolRequest
+from tidepool.node.folder import ADMIN_FILE as ADMIN_FILE
 from tidepool.node.folder import Folder, Layout
 from tidepool.node.tokens import JoinToken
 
-ADMIN_FILE = "admin.toml"
 JOIN_PATIENCE_SECONDS = 30.0
 
 

@@ -196,6 +196,7 @@ class SiteHello(Message, frozen=True):
     can_deputise: bool = field(default=False, name="can_stand_by")
     withdrawals: tuple[Withdrawal, ...] | None = None  # all that it has kept; None if it keeps none
     is_new: bool = False  # it has met no host since it started, so its disk may be as old as the brokers'
+    run: str = ""  # new with each start of its process
 
 
 class FromCampus(Message, frozen=True):

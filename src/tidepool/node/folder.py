@@ -23,6 +23,8 @@ from tidepool.net.identity import Identity, Role
 from tidepool.net.tls import Credentials
 from tidepool.node.checked_file import read_checked
 
+ADMIN_FILE = "admin.toml"  # the administrator's client file, in a broker's folder
+
 
 class Layout:
     """Where things are, whether or not they exist yet."""

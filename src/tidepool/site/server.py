@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import random
+import secrets
 import time
 from collections import deque
 from collections.abc import Callable
@@ -71,6 +72,7 @@ async def run(folder: Folder) -> None:
 class Controller:
     def __init__(self, folder: Folder, session: aiohttp.ClientSession, tasks: asyncio.TaskGroup) -> None:
         self._source_ip = folder.source_ip
+        self._run = secrets.token_hex(8)
         self._session = session
         self._tasks = tasks
         self._core = ControllerCore(folder.address, Tuning(), random.Random(), time.monotonic())
@@ -262,7 +264,8 @@ class Controller:
     async def _follow(self, channel: Channel[ToSite, Any], address: Address) -> None:
         self._leader, self._leader_address, self._beats_unheard = channel, address, 0
         self._searching.clear()
-        channel.send(replace(self._core.greet_broker(), withdrawals=self._stamp_file.withdrawals))
+        withdrawals = self._stamp_file.withdrawals
+        channel.send(replace(self._core.greet_broker(), withdrawals=withdrawals, run=self._run))
         log.info("Connected to broker %s", channel.peer.name)
         try:
             while batch := await channel.receive_batch():

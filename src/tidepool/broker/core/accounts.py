@@ -6,6 +6,7 @@ from blake3 import blake3
 
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.schema import Account, Snapshot, Table
+from tidepool.broker.signer import Signer
 from tidepool.model import limits
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import UserName
@@ -13,6 +14,7 @@ from tidepool.model.views import UserRequest
 from tidepool.model.withdrawals import Withdrawn
 
 ADMIN = "admin"  # whose token every broker can derive
+RESCUE_COUNTER = "rescue"  # rises, past any earlier ledger's, when the pool is left with no administrator
 MAX_TOKENS_PER_USER = 64  # so that revoking them all is one write
 
 
@@ -25,10 +27,12 @@ class Accounts:
         self,
         snapshot: Snapshot,
         outbox: Outbox,
+        signer: Signer,
         default_quota: int,
         set_shares: Callable[[UserName, int], None],
     ) -> None:
         self._outbox = outbox
+        self._signer = signer
         self._default_quota = default_quota
         self._set_shares = set_shares
         self._accounts = dict(snapshot.rows(Table.USER, Account))
@@ -38,6 +42,13 @@ class Accounts:
             self._tokens[user].append(digest)
         for account in self._accounts.values():
             set_shares(account.name, account.shares)
+
+    @property
+    def rescue_token(self) -> str | None:
+        """ADMIN's, if it was given a new one by `_keep_an_admin`. Only a broker's operator can learn it."""
+        number = self._outbox.last_issued(RESCUE_COUNTER)
+        token = self._signer.rescue_token(number)
+        return token if number and hash_token(token) in self._bearers else None
 
     def authenticate(self, token: str) -> Account:
         user = self._bearers.get(hash_token(token))
@@ -89,6 +100,8 @@ class Accounts:
         self._tokens.setdefault(account.name, [])
         self._set_shares(account.name, account.shares)
         self._outbox.put(Table.USER.key(account.name), account)
+        if old.admin and not account.admin:
+            self._keep_an_admin()
         return account
 
     def add_token(self, user: UserName, token: str) -> None:
@@ -113,16 +126,30 @@ class Accounts:
         self._require_another_admin(self.get(user))
         self._outbox.boundary()
         self._outbox.withdraw(Withdrawn.USER_TOKENS, user)
+        self._drop_tokens(user)
+        if self.get(user).admin:
+            self._keep_an_admin()
+
+    def _drop_tokens(self, user: UserName) -> None:
         for digest in self._tokens[user]:
             del self._bearers[digest]
             self._outbox.delete(Table.TOKEN.key(digest))
         self._tokens[user] = []
 
+    def _keep_an_admin(self) -> None:
+        """A repeated withdrawal can leave none, as the ledger has lost the one who took over."""
+        if not self._admins():
+            self._outbox.skip(RESCUE_COUNTER, self._outbox.next_position)
+            self._tokens.setdefault(ADMIN, [])
+            self._drop_tokens(ADMIN)
+            self.set_user(UserRequest(ADMIN, admin=True))
+            self.add_token(ADMIN, self._signer.rescue_token(self._outbox.last_issued(RESCUE_COUNTER)))
+
+    def _admins(self) -> set[UserName]:
+        return {name for name, account in self._accounts.items() if account.admin and self._tokens[name]}
+
     def _require_another_admin(self, leaving: Account) -> None:
-        if leaving.admin and not any(
-            account.admin and self._tokens[name] and name != leaving.name
-            for name, account in self._accounts.items()
-        ):
+        if leaving.admin and not self._admins() - {leaving.name} and not self._outbox.is_repeating:
             raise TidepoolError(
                 Code.CONFLICT, f"{leaving.name} is the only administrator. Give another one a token first."
             )

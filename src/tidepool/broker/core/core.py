@@ -59,7 +59,9 @@ class BrokerCore:
         queue: FairQueue[Demand] = FairQueue()
         clock = self._clock = Clock(now, wall)
         outbox = self._outbox = Outbox(snapshot, term, signer, clock)
-        accounts = self.accounts = Accounts(snapshot, outbox, settings.default_quota, queue.set_shares)
+        accounts = self.accounts = Accounts(
+            snapshot, outbox, signer, settings.default_quota, queue.set_shares
+        )
         self.callers = Callers(snapshot, outbox, clock)
         members = self.members = Members(snapshot, outbox)
         directory = Directory(snapshot, outbox, members.of_role(Role.HOST), members.drained)

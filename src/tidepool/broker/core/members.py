@@ -30,11 +30,7 @@ class Members:
         self._barred = set(snapshot.raw(Table.BARRED))
         self._members: dict[str, Member] = {}
         self._by_role: dict[Role, dict[str, Member]] = {role: {} for role in Role}
-        self._meanings: dict[str, str] = {}  # what each node's, lab's and campus's name stands for
-        for grant in self._grants.values():
-            self._meanings.update(_place_names(grant.campus, grant.lab))
-        for plan in self._plans.values():
-            self._meanings.update(_plan_names(plan))
+        self._meanings = self._names_in_use(self._plans.values())  # what each name stands for
         for _, member in snapshot.rows(Table.MEMBER, Member):
             self._remember(member)
 
@@ -55,6 +51,11 @@ class Members:
             )
         return member
 
+    def refuse_if_revoked(self, name: str) -> None:
+        """Unlike `require`, it lets through one whose enrolment the ledger has lost."""
+        if name in self._members or name in self._barred:
+            self.require(name)
+
     def brokers(self, campus: CampusName | None = None) -> tuple[Address, ...]:
         brokers = (each for each in self.of_role(Role.BROKER) if campus in (None, each.campus))
         return tuple(broker.address for broker in brokers if broker.address and not broker.revoked)
@@ -70,7 +71,7 @@ class Members:
     def add_join_token(self, grant: JoinGrant, token: str) -> None:
         """`token` must be unguessable. It admits one server, or any number of hosts until it is revoked."""
         _check_lab(grant.role, grant.lab)
-        names = self._check_names(_place_names(grant.campus, grant.lab))
+        names = _check_names(_place_names(grant.campus, grant.lab), self._meanings)
         digest = hash_token(token)
         if self._grants.get(digest, grant) != grant:
             raise TidepoolError(Code.CONFLICT, "That token is bound to another place. Make a new one.")
@@ -93,7 +94,20 @@ class Members:
         return grant
 
     def revoke_join_token(self, token: str) -> None:
-        self.revoke_join_digest(hash_token(token))
+        digest = hash_token(token)
+        if digest not in self._grants and all(w.name != digest for w in self._outbox.withdrawals.values()):
+            raise TidepoolError(
+                Code.NOT_FOUND,
+                "Nothing was revoked: this pool does not know that join token. It is miscopied, or "
+                "another pool's, or was revoked long ago.",
+            )
+        self.revoke_join_digest(digest)
+
+    def revoke_unused_server_tokens(self) -> None:
+        """For a ledger that may have lost their use."""
+        for digest, grant in list(self._grants.items()):
+            if grant.role is not Role.HOST and self._is_unused(digest, grant):
+                self.revoke_join_digest(digest)
 
     def revoke_join_digest(self, digest: str) -> None:
         if self._grants.pop(digest, None):
@@ -101,6 +115,7 @@ class Members:
             self._outbox.withdraw(Withdrawn.JOIN_TOKEN, digest)
             self._outbox.delete(Table.JOIN.key(digest))
             self._use_up(digest)
+            self._meanings = self._names_in_use(self._plans.values())
 
     def enrol(
         self, token: str, name: str, key: str, address: Address | None = None, *, owns_key: bool = False
@@ -115,7 +130,10 @@ class Members:
                 f"That token has been used, and admits only one {grant.role}. "
                 f"Get another from `tidepool token {grant.role}`.",
             )
+        is_new = name not in self._members
         member = self.add(Member(name, grant.role, grant.campus, grant.lab, key, address))
+        if grant.role is not Role.HOST and is_new:  # a ledger that loses this write revokes the token
+            self._outbox.withdraw(Withdrawn.JOIN_TOKEN, digest)
         self._use_up(digest)
         return member
 
@@ -131,7 +149,7 @@ class Members:
             raise TidepoolError(
                 Code.CONFLICT, f"Another machine has enrolled as {member.name}. Join under another name."
             )
-        self._check_names(_member_names(member))
+        _check_names(_member_names(member), self._meanings)
         if known != member:
             self._store(member)
         return member
@@ -152,7 +170,10 @@ class Members:
         plans = tuple(replace(plan, drained=()) for plan in plans)
         for plan in plans:
             _check_plan(plan)
-        self._meanings.update(self._check_names([name for plan in plans for name in _plan_names(plan)]))
+        replaced = {plan.name for plan in plans}
+        others = self._names_in_use(plan for plan in self._plans.values() if plan.name not in replaced)
+        names = [name for plan in plans for name in _plan_names(plan)]
+        self._meanings = others | _check_names(names, others)
         for plan in plans:
             self._outbox.boundary()
             self._plans[plan.name] = plan
@@ -202,18 +223,26 @@ class Members:
         self._members[member.name] = self._by_role[member.role][member.name] = member
         self._meanings.update(_member_names(member))
 
-    def _check_names(self, names: list[tuple[str, str]]) -> dict[str, str]:
-        checked: dict[str, str] = {}
-        for name, meaning in names:
-            limits.check_name(f"name for {meaning}", name)
-            taken = self._meanings.get(name) or checked.setdefault(name, meaning)
-            if taken != meaning:
-                raise TidepoolError(
-                    Code.CONFLICT,
-                    f"{name} is the name of {taken}, so it cannot name {meaning}. Names of nodes, labs and "
-                    "campuses are unique across the pool: choose another.",
-                )
-        return checked
+    def _names_in_use(self, plans: Iterable[CampusPlan]) -> dict[str, str]:
+        """By tokens, members and those plans."""
+        names = [name for grant in self._grants.values() for name in _place_names(grant.campus, grant.lab)]
+        names += (name for plan in plans for name in _plan_names(plan))
+        names += (name for member in self._members.values() for name in _member_names(member))
+        return dict(names)
+
+
+def _check_names(names: list[tuple[str, str]], meanings: dict[str, str]) -> dict[str, str]:
+    checked: dict[str, str] = {}
+    for name, meaning in names:
+        limits.check_name(f"name for {meaning}", name)
+        taken = meanings.get(name) or checked.setdefault(name, meaning)
+        if taken != meaning:
+            raise TidepoolError(
+                Code.CONFLICT,
+                f"{name} is the name of {taken}, so it cannot name {meaning}. Names of nodes, labs and "
+                "campuses are unique across the pool: choose another.",
+            )
+    return checked
 
 
 def _place_names(campus: CampusName, lab: LabName | None) -> list[tuple[str, str]]:

@@ -65,7 +65,7 @@ class Outbox:
         self.doubt = snapshot.row(Table.DOUBT, ONLY, Doubt) or Doubt()
         self.withdrawals = {each.number: each for _, each in snapshot.rows(Table.WITHDRAWAL, Withdrawal)}
         self.witnesses: set[LinkId] = set()  # the controllers that keep them
-        self._is_repeating = False
+        self.is_repeating = False
         self.routes: dict[CampusName, tuple[LinkId, int]] = {}  # to each served campus, with its generation
         self._sequence = max(self.floors.sequence, *self._terms.values(), 0)
         self._sealed: list[Batch] = []
@@ -104,17 +104,17 @@ class Outbox:
 
     def withdraw(self, kind: Withdrawn, name: str) -> None:
         """Logs a cancellation or a revocation, which controllers are sent as soon as it is durable."""
-        if not self._is_repeating:
+        if not self.is_repeating:
             self._log(self._signer.withdrawal(self.issue(WITHDRAWAL_COUNTER), kind, name))
 
     @contextmanager
     def repeating(self, withdrawal: Withdrawal) -> Iterator[None]:
         """For carrying out one that the ledger has lost. It keeps its number, and is logged once done."""
-        self._is_repeating = True
+        self.is_repeating = True
         try:
             yield
         finally:
-            self._is_repeating = False
+            self.is_repeating = False
         self.boundary()
         self.skip(WITHDRAWAL_COUNTER, max(0, withdrawal.number - self.last_issued(WITHDRAWAL_COUNTER)))
         self._log(withdrawal)

@@ -17,7 +17,7 @@ from tidepool.broker.core.settings import Clock
 from tidepool.broker.core.storage import Storage
 from tidepool.broker.core.trust import LedgerTrust
 from tidepool.model import site_messages
-from tidepool.model.errors import TidepoolError
+from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import HostInfo
 from tidepool.model.host_messages import AskTail, Holding, News, Prepare, Tail, Transfer
 from tidepool.model.ids import CampusName, JobId, UserName
@@ -36,6 +36,8 @@ from tidepool.model.site_messages import (
     Witness,
 )
 from tidepool.model.views import Member, Role
+
+VACANT_SECONDS = 5.0  # for a controller to come back, before another address may have its name
 
 
 class Sites:
@@ -66,6 +68,9 @@ class Sites:
         self._clock = clock
         self._names: dict[LinkId, str] = {}
         self._last_link = 0
+        self._runs: dict[str, str] = {}  # of each controller's latest link
+        self._left_at: dict[str, float] = {}
+        self._began_at: float | None = None  # when the first controller called
         members.on_member = self._member_changed
         members.on_plans = self._send_plans
 
@@ -81,6 +86,8 @@ class Sites:
     def connect(self, name: str, hello: SiteHello) -> LinkId:
         """A link that is refused for a halt or a doubt, or replaced by this one, is in `Batch.closes`."""
         member = self._members.require(name, Role.SITE)
+        self._refuse_copy(member, hello)
+        self._runs[name] = hello.run
         if replaced := self._assignments.connected.get(name):
             self._close(replaced.link)
         link = self._last_link = self._last_link + 1
@@ -105,6 +112,7 @@ class Sites:
     def disconnect(self, link: LinkId) -> None:
         self._outbox.witnesses.discard(link)
         if name := self._names.pop(link, None):
+            self._left_at[name] = self._clock.now
             self._assignments.leave(name)
 
     def receive(self, link: LinkId, message: FromCampus) -> None:
@@ -129,6 +137,21 @@ class Sites:
             return False
         self._outbox.send(host.campus, Tell(host.name, AskTail(job, question, runner.epoch, stream, after)))
         return True
+
+    def _refuse_copy(self, member: Member, hello: SiteHello) -> None:
+        """The link of a controller that has died soon falls silent, and a copy's original goes on beating."""
+        now, name = self._clock.now, member.name
+        self._began_at = now if self._began_at is None else self._began_at
+        vacant_at = self._left_at.get(name, self._began_at) + VACANT_SECONDS
+        if present := self._assignments.connected.get(name):
+            if (present.address, self._runs[name]) != (hello.address, hello.run):
+                raise TidepoolError(
+                    Code.CONFLICT,
+                    f"Another {name} is running at {present.address}. If this folder is a copy, stop it and "
+                    "delete it. A new controller joins under a name of its own.",
+                )
+        elif hello.run and member.address not in (None, hello.address) and now < vacant_at:
+            raise TidepoolError(Code.CONFLICT, f"{name} was just at {member.address}, and may be back.")
 
     def _handle(self, campus: CampusName, item: CampusRequest) -> None:
         match item:

@@ -1,0 +1,142 @@
+"""Who stays out after a restore, which names are free, and which process is a controller."""
+
+import pytest
+
+from tests.broker_core.harness import Pool, commit, refused
+from tests.broker_core.test_core_trust import Witnessed
+from tidepool.broker.backup.restore import _recovered
+from tidepool.broker.core.sites import VACANT_SECONDS
+from tidepool.broker.enrolment import _servers, hand_over_rescue_token
+from tidepool.client import ClientConfig
+from tidepool.config.node_file import NodeFile
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.fleet import CampusPlan, LabPlan
+from tidepool.model.site_messages import SiteHello
+from tidepool.model.views import JoinGrant, Role, UserRequest
+from tidepool.net.identity import Identity
+from tidepool.node.create import found_pool
+
+
+def restore(pool, backup):
+    pool.flush()
+    stamp, pool.ledger = pool.core.stamp(), {}
+    commit(pool.ledger, dict(_recovered(backup, [], 0)))
+    pool.restart()
+    pool.connect("north", "south", stamp=stamp)
+
+
+def is_admin(pool, token):
+    try:
+        return pool.core.accounts.authenticate(token).admin
+    except TidepoolError as error:
+        if error.code is not Code.UNAUTHENTICATED:
+            raise
+        return False
+
+
+@pytest.mark.parametrize("role", [Role.BROKER, Role.SITE])
+def test_a_restore_does_not_make_a_used_server_token_good_again(role):
+    pool = Witnessed()
+    for token in ("used", "unused"):
+        pool.core.members.add_join_token(JoinGrant(role, "north"), token)
+    pool.flush()
+    backup = list(pool.ledger.items())
+    for _ in range(2):
+        pool.core.members.enrol("used", "second", "key", "second:1", owns_key=True)
+    restore(pool, backup)
+    refused(Code.UNAUTHENTICATED, pool.core.members.enrol, "used", "stranger", "other", "stranger:1")
+    assert pool.core.members.enrol("unused", "third", "key3", "third:1").role is role
+
+
+@pytest.mark.parametrize("how", ["revoked", "demoted"])
+@pytest.mark.parametrize(("leaver", "other"), [("admin", "bob"), ("bob", "admin")])
+def test_a_restore_does_not_bring_back_the_administrator_who_handed_over(leaver, other, how, tmp_path):
+    pool = Witnessed()
+    pool.core.accounts.set_user(UserRequest(other, admin=False))
+    pool.flush()
+    backup = list(pool.ledger.items())
+    pool.core.accounts.set_user(UserRequest("ada", admin=True))
+    if how == "revoked":
+        pool.core.accounts.revoke(leaver)
+    else:
+        pool.core.accounts.set_user(UserRequest(leaver, admin=False))
+    assert pool.core.accounts.rescue_token is None
+    restore(pool, backup)
+    pool.restart()
+    assert not any(is_admin(pool, f"{user}-token") for user in ("admin", "bob", "ada"))
+    broker = found_pool(tmp_path / "broker", "first", "north", NodeFile("127.0.0.1:7700"))
+    hand_over_rescue_token(broker, pool.core.accounts.rescue_token)
+    assert is_admin(pool, ClientConfig.load(broker.path / "admin.toml").token)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 706: a revocation with no witness is lost")
+def test_a_revocation_that_no_controller_heard_of_outlives_a_restore():
+    pool = Witnessed()
+    backup = list(pool.ledger.items())
+    stamp = pool.core.stamp()
+    for campus in ("north", "south"):
+        pool.disconnect(campus)
+    pool.core.accounts.revoke("bob")
+    pool.flush()
+    commit(ledger := {}, dict(_recovered(backup, [], 0)))
+    pool.ledger = ledger
+    pool.restart()
+    pool.connect("north", "south", stamp=stamp)
+    assert pool.core.trust.explain() or not is_admin(pool, "bob-token")
+
+
+def test_revoking_an_unknown_join_token_is_refused_and_a_repeat_is_not():
+    members = Witnessed().core.members
+    assert "Nothing was revoked" in refused(Code.NOT_FOUND, members.revoke_join_token, "joim")
+    for _ in range(2):
+        members.revoke_join_token("join")
+
+
+def test_a_name_is_free_once_nothing_has_it():
+    members = Pool().core.members
+    library = (LabPlan("library"),)
+    members.apply_plans([CampusPlan("north", labs=library)])
+    refused(Code.CONFLICT, members.apply_plans, [CampusPlan("south", labs=library)])
+    members.apply_plans([CampusPlan("south", labs=library), CampusPlan("north")])
+    members.apply_plans([CampusPlan("south")])
+    members.add_join_token(JoinGrant(Role.HOST, "north", "library"), "token")
+    refused(Code.CONFLICT, members.apply_plans, [CampusPlan("south", labs=library)])
+    members.revoke_join_token("token")
+    members.add_join_token(JoinGrant(Role.HOST, "south", "library"), "other")
+    refused(
+        Code.CONFLICT,
+        members.apply_plans,
+        [CampusPlan("north"), CampusPlan("south", labs=(LabPlan("north-a"),))],
+    )
+
+
+@pytest.mark.parametrize("address", ["north:1", "elsewhere:1"])
+def test_a_copy_of_a_running_controller_is_turned_away(address):
+    pool = Pool()
+    pool.disconnect("north")
+    for _ in range(2):  # its own new connection replaces one that only seems to be there
+        link = pool.core.sites.connect("north-site", SiteHello("north:1", None, run="original"))
+    pool.wait(60)
+    copy = SiteHello(address, None, run="copy")
+    assert "copy" in refused(Code.CONFLICT, pool.core.sites.connect, "north-site", copy)
+    pool.flush()
+    assert link not in pool.closed
+    assert pool.core.members.get("north-site").address == "north:1"
+
+
+@pytest.mark.parametrize("gap", ["its link breaks", "a new leader"])
+def test_a_controller_moves_only_once_its_old_address_has_had_time_to_return(gap):
+    pool, moved = Pool(), SiteHello("elsewhere:1", None, run="other")
+    pool.wait(60)
+    pool.restart() if gap == "a new leader" else pool.disconnect("north")
+    refused(Code.CONFLICT, pool.core.sites.connect, "north-site", moved)
+    pool.wait(VACANT_SECONDS)
+    pool.core.sites.connect("north-site", moved)
+    assert pool.core.members.get("north-site").address == "elsewhere:1"
+
+
+def test_a_revoked_node_is_not_told_where_the_servers_are():
+    core = Pool().core
+    core.members.revoke("north-a1")
+    refused(Code.FORBIDDEN, _servers, core, Identity(Role.HOST, "north-a1", "north", "north-a"))
+    assert _servers(core, Identity(Role.HOST, "forgotten", "north", "north-a")).controllers
