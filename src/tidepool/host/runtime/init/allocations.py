@@ -52,13 +52,14 @@ class Allocations:
         self._seen(thread)
         path, length = f"/proc/{thread}/fd/{arguments[0] & 0xFFFFFFFF}", arguments[3]
         try:
-            space, has = os.statvfs(path), os.stat(path).st_blocks * 512
+            space, file = os.statvfs(path), os.stat(path)
         except OSError:  # the kernel will give the job the error that it deserves
             return
         if not space.f_blocks or length >= 1 << 63:  # a `memfd`, or a negative length
             return
         if length > self._limit:
             self._end(f"too_much {length}")
+        has = min(file.st_blocks * 512, max(file.st_size - arguments[2], 0))  # at most, of that range
         if length - has > space.f_bavail * space.f_frsize - LARGE_BYTES:
             self._end("no_room")
 
