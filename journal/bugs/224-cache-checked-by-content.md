@@ -14,4 +14,5 @@ with coarse ones would never pass.
 
 **Test.** `tests/host/test_troubled_disks.py::test_unpacked_software_is_checked_for_more_than_its_content`.
 
-**Still open.** Rot in software or data while a job uses it, in a job's own files, and in a VM's output before its checksum is taken.
+**Still open.** Rot in software or data while a job uses it, in a job's own files, and in a VM's output before its checksum is taken. None was
+attempted. `tests/acceptance/test_damage_in_use.py` shows the first; checking the cache again before a save or an end counts would mend it.

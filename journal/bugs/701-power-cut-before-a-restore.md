@@ -1,0 +1,18 @@
+# 701: after a power cut and a restore, holders did not give back their latest saves
+
+State: fixed.
+
+**Found by.** Independent testing of backups. Five jobs of five were held as having no copy, with both holders present and sound. In a
+larger run some silently went on from older states.
+
+**Cause.** A holder can give back only the save that `known.json` names. That file was written at most every 5 s, while the copy before was
+dropped at once. So after a cut it named a save that was gone.
+
+**Fix.** A new save is noted at once, after a repair too, and no copy is dropped until the note is durable.
+
+**What remains.** A holder that loses power between the ledger's commit and its news of it gives back the save before. See
+[314](314-older-state-after-a-restore.md).
+
+**Cost.** One small synced write on each holder for each save.
+
+**Test.** `tests/host/test_noted_saves.py`.

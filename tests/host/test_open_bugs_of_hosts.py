@@ -1,0 +1,59 @@
+"""What the README's known issues say of hosts. Each test asserts the right behaviour."""
+
+from contextlib import suppress
+
+import pytest
+
+from tests.checkpoint.copy_helpers import MIB, attempt, new_store, push
+from tests.checkpoint.test_copy_rot import rot, saves
+from tests.files.test_bundles import contents_of, write
+from tests.host.test_host_agent import QUEUED, pool  # noqa: F401
+from tidepool.files.unpack import unpack
+from tidepool.model.errors import TidepoolError
+from tidepool.model.host_messages import Holding
+from tidepool.model.spec import JobSpec
+from tidepool.net.identity import Role
+from tidepool.node.folder import Folder, Layout
+
+# ruff: noqa: F811
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 316: fresh rot in a large copy")
+def test_a_holder_of_a_large_copy_vouches_for_nothing_that_rests_on_fresh_rot(tmp_path, monkeypatch):
+    monkeypatch.setattr("tidepool.checkpoint.disk.read_back.SMALL_COPY_BYTES", MIB - 1)
+    (work := tmp_path / "work").mkdir()
+    runner, holder = new_store(tmp_path / "runner"), new_store(tmp_path / "holder")
+    made = saves(runner, work)
+    for _ in range(2):
+        push(runner, holder, next(made))
+    rot(tmp_path / "holder", 100)
+    assert attempt(runner, holder, next(made))[2] is not None
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="bug 312: a new host under a controller of 0.3.0"
+)
+async def test_a_host_runs_no_job_that_its_controller_cannot_save(pool):
+    """This controller's welcome is that of 0.3.0, which looks for a capture only among `copies`."""
+    host = await pool.start("a", await pool.controller())
+    await host.run(QUEUED)
+    held = await host.says(Holding, lambda held: held.instance.proposal or held.instance.ending)
+    assert held.instance.ending or held.instance.proposal.checkpoint in held.copies
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 117: a flipped bit in a node's settings")
+async def test_a_node_survives_a_flipped_bit_in_its_settings(pool):
+    folder = pool.enrol(Role.HOST, "desk")
+    file, loaded = Layout(folder.path).settings, None
+    file.write_bytes(file.read_bytes().replace(b"listen =", b"listen <"))
+    with suppress(TidepoolError):
+        loaded = Folder.load(folder.path).settings
+    assert loaded == folder.settings
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 509: many small files of data")
+def test_the_disk_that_is_set_aside_for_data_holds_its_small_files(tmp_path):
+    packed = contents_of(write(tmp_path / "source", {str(number): b"1" for number in range(200)}))
+    unpack(packed.bundle, packed.blob, tmp_path / "cache")
+    taken = sum(max(file.stat().st_blocks, 1) * 512 for file in (tmp_path / "cache").iterdir())
+    assert taken <= JobSpec(("work",), data={"samples": packed.bundle}).extra_disk
