@@ -37,6 +37,14 @@ def memfd_create(name: str) -> int:
     return _call("memfd_create", os.fsencode(name), _MFD_CLOEXEC)
 
 
+def sync_file_system(directory: "os.PathLike[str]") -> None:
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        _call("syncfs", descriptor)
+    finally:
+        os.close(descriptor)
+
+
 def current_cpu() -> int:
     return _call("sched_getcpu")
 

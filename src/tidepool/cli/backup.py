@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Any
 import click
 
 from tidepool.cli.nodes import directory_argument, making, service_option
+from tidepool.cli.text import note
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.units import counted, format_size
 from tidepool.model.views import Role
@@ -40,7 +41,8 @@ def take(directory: Path, place: Path) -> None:
     with writing_in(place):
         target.prepare()
     with locked(place, "Another backup"):
-        click.echo(f"Backed up {_run(take_backup(broker, target))}.")
+        click.echo(f"Backed up {_described(summary := _run(take_backup(broker, target)))}.")
+    _fail_if_lacking(summary)
 
 
 @backup.command()
@@ -50,7 +52,9 @@ def verify(place: Path) -> None:
     from tidepool.broker.backup.folder import BackupFolder
     from tidepool.broker.backup.restore import verify_backup
 
-    click.echo(f"It is whole: {_run(verify_backup(BackupFolder(place)))}.")
+    summary = _run(verify_backup(BackupFolder(place)))
+    click.echo(f"It is {'as it was taken' if summary.lost else 'whole'}: {_described(summary)}.")
+    _fail_if_lacking(summary)
 
 
 @backup.command()
@@ -59,11 +63,12 @@ def verify(place: Path) -> None:
 @click.option(
     "--salvage",
     metavar="OLD",
+    multiple=True,
     type=click.Path(exists=True, file_okay=False, path_type=Path),
-    help="Take unfinished jobs' later output from this old broker's folder.",
+    help="Take unfinished jobs' later output from an old broker's folder. Repeat it for each.",
 )
 @service_option
-def restore(place: Path, directory: Path, salvage: Path | None, service: bool) -> None:
+def restore(place: Path, directory: Path, salvage: tuple[Path, ...], service: bool) -> None:
     """Make DIR a lone broker's folder from a backup.
 
     Stop every broker first. What happened after the backup is lost, except saves that hosts give back.
@@ -73,7 +78,8 @@ def restore(place: Path, directory: Path, salvage: Path | None, service: bool) -
     from tidepool.client.deployment import write_admin_file
 
     with making(Role.BROKER, directory, service):
-        click.echo(f"Restored {_run(restore_backup(BackupFolder(place), directory.absolute(), salvage))}.")
+        summary = _run(restore_backup(BackupFolder(place), directory.absolute(), salvage))
+        click.echo(f"Restored {_described(summary)}.")
         broker = Folder.load(directory)
         write_admin_file(broker)
         click.echo(f"The pool's nodes and users will look for it at {broker.address}.")
@@ -82,7 +88,7 @@ def restore(place: Path, directory: Path, salvage: Path | None, service: bool) -
     )
 
 
-def _run(work: Coroutine[Any, Any, "Summary"]) -> str:
+def _run(work: Coroutine[Any, Any, "Summary"]) -> "Summary":
     import uvloop
 
     try:
@@ -91,6 +97,26 @@ def _run(work: Coroutine[Any, Any, "Summary"]) -> str:
         raise TidepoolError(
             Code.UNFIT_MACHINE, f"Cannot use {error.filename or 'the disk'}: {error.strerror}."
         ) from None
+    for names, what in (
+        (summary.lost, "No broker had a sound copy of part of"),
+        (summary.with_gaps, "Output has been lacking since an earlier restore in"),
+        (summary.unsalvaged, "Could not read all of"),
+    ):
+        for name in names:
+            note(f"Warning: {what} {name}.")
+    return summary
+
+
+def _fail_if_lacking(summary: "Summary") -> None:
+    if summary.lost:
+        raise TidepoolError(
+            Code.NOT_FOUND,
+            "The backup lacks what the brokers had lost, and has all the rest. Once those jobs are removed, "
+            "a backup is whole again.",
+        )
+
+
+def _described(summary: "Summary") -> str:
     return (
         f"{counted(summary.jobs, 'job')} and {format_size(summary.vault_bytes)} of files, as "
         f"{summary.broker} had them at {datetime.fromtimestamp(summary.taken_at, UTC):%Y-%m-%d %H:%M:%S} UTC"

@@ -16,7 +16,7 @@ from tidepool.cli.progress import progress_bar
 from tidepool.cli.text import note, print_json
 from tidepool.client import CheckpointView, Client, Code, JobState, JobView, Stream, TidepoolError
 from tidepool.client.progress import Progress
-from tidepool.model.job import FINAL_STATES
+from tidepool.model.job import FINAL_STATES, end_of_loss
 from tidepool.model.routes import OutputPart
 from tidepool.model.spec import Bundle
 from tidepool.model.units import counted
@@ -46,17 +46,27 @@ def logs(job: str, follow: bool, stderr: bool, live: bool) -> None:
     stream = Stream.STDERR if stderr else Stream.STDOUT
 
     def beginning(view: JobView) -> OutputPart | None:
-        has_any = view.output.head(stream).length and not (follow and live) and not view.gaps
-        return client.output(view.id, stream, 0) if has_any else None
+        if view.output.head(stream).length and not (follow and live):
+            try:
+                return client.output(view.id, stream, 0)
+            except TidepoolError as error:
+                if not end_of_loss(error):  # which is named when its turn comes
+                    raise
+        return None
 
     is_whole = True
     for view, begun in ahead(beginning, _jobs_of(client, client.status(job), to_come=follow)):
         if view.id != job:
             note(f"==> {view.id} <==")
         if follow and live:
-            _follow_live(client, view.id, stream)
+            is_whole &= _follow_live(client, view.id, stream)
         else:
             is_whole &= _print_output(client, view, stream, begun, follow=follow, live=live)
+        if (client.status(view.id) if follow and not view.is_over else view).may_lack_end:
+            note(
+                f"Warning: {view.id} was cancelled after the pool's backup, and its last output may be lost."
+            )
+            is_whole = False
     if not is_whole:
         sys.exit(EXIT_FAILED)
 
@@ -229,11 +239,7 @@ def _print_output(
                 length, ends_a_line = length + len(data), data.endswith(b"\n")
             parts = None
         except TidepoolError as error:
-            gaps = client.status(view.id).gaps if error.code is Code.NOT_FOUND else ()
-            if not (gap := next((each for each in gaps if each.covers(stream, length)), None)):
-                raise
-            note(f"Warning: {error.message}")
-            length, has_all = gap.after.length, False
+            length, has_all = _past_loss(error), False
             parts = client.logs(view.id, stream, offset=length, follow=follow, era=era)
     if live:
         if tail := client.tail(view.id, stream, offset=length).data:
@@ -243,17 +249,31 @@ def _print_output(
     return has_all
 
 
-def _follow_live(client: Client, job: str, stream: Stream) -> None:
+def _past_loss(error: TidepoolError) -> int:
+    """Names lost output, and gives the offset after it. Any other error is raised."""
+    if not (end := end_of_loss(error)):
+        raise error
+    note(f"Warning: {error.message}")
+    return end
+
+
+def _follow_live(client: Client, job: str, stream: Stream) -> bool:
     """Uncommitted lines go to stderr, so that stdout still gets each committed byte once."""
-    committed = shown = epoch = era = 0
+    committed = shown = epoch = 0
+    era: int | None = None
+    has_all = True
     while True:
-        part = client.output(job, stream, committed, wait=LIVE_SECONDS, era=era)
+        try:
+            part = client.output(job, stream, committed, wait=LIVE_SECONDS, era=era)
+        except TidepoolError as error:
+            committed, has_all = _past_loss(error), False
+            continue
         click.echo(part.data, nl=False)
         committed, era = committed + len(part.data), part.era
         if committed < part.length:
             continue
         if part.final:
-            return
+            return has_all
         tail = client.tail(job, stream, offset=max(shown, committed))
         if tail.epoch != epoch:
             epoch, shown = tail.epoch, 0

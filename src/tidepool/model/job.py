@@ -1,10 +1,12 @@
 """A job as the ledger records it, and the facts that change it."""
 
+import re
 from collections.abc import Iterable
 from enum import StrEnum
 
 from msgspec import Struct, field
 
+from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import CampusName, Digest, HostName, JobId, Ticket, UserName
 from tidepool.model.spec import Bundle, Resources
 
@@ -60,6 +62,20 @@ def readable_head(output: Output, gaps: Iterable[Gap], stream: Stream, offset: i
     """From which to walk back to that offset, without crossing the edge of a gap."""
     edges = (head for gap in gaps if gap.stream is stream for head in (gap.before, gap.after))
     return next((head for head in edges if head.length > offset), output.head(stream))
+
+
+def lost_output(what: str, offset: int, end: int) -> TidepoolError:
+    return TidepoolError(
+        Code.NOT_FOUND,
+        f"{end - offset:,} bytes of {what} were lost with the brokers' disks, from offset {offset}. "
+        f"It goes on at offset {end}.",
+    )
+
+
+def end_of_loss(error: TidepoolError) -> int | None:
+    """Where a reader can go on, if the error is `lost_output`."""
+    found = re.search(r"It goes on at offset ([0-9]+)\.\Z", error.message)
+    return int(found[1]) if found and error.code is Code.NOT_FOUND else None
 
 
 class SegmentReceipt(Struct, frozen=True):

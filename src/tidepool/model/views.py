@@ -100,6 +100,7 @@ class JobView(Struct, frozen=True):
     losses: Losses | None = None
     draft_age_seconds: float | None = None  # of newer work on one peer, which a restore would save first
     gaps: tuple[Gap, ...] = ()  # output that may have been lost with the brokers' disks
+    may_lack_end: bool = False  # the ledger has lost writes, and does not know how far its output had got
 
     @property
     def is_over(self) -> bool:

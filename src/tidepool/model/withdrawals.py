@@ -8,7 +8,7 @@ KEPT_WITHDRAWALS = 4_000
 
 
 class Withdrawn(StrEnum):
-    JOB = "job"  # named USER/ID
+    JOB = "job"  # named USER/ID, and then as in `broker/core/cancellations.py`
     MEMBER = "member"
     JOIN_TOKEN = "join"  # by its hash
     USER_TOKENS = "tokens"

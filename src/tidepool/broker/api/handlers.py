@@ -10,7 +10,7 @@ from tidepool.broker.vault.service import Vault
 from tidepool.model import routes
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JobId, UserName
-from tidepool.model.job import Stream, readable_head
+from tidepool.model.job import Stream, end_of_loss, lost_output, readable_head
 from tidepool.model.limits import checked_timezone
 from tidepool.model.problem import Problem
 from tidepool.model.routes import (
@@ -87,18 +87,16 @@ async def _output(call: Call, query: OutputQuery) -> OutputPart:
 
 async def _read_output(call: Call, view: JobView, stream: Stream, offset: int) -> bytes:
     head = readable_head(view.output, view.gaps, stream, offset)
+    in_gap = any(gap.covers(stream, offset) for gap in view.gaps)
     try:
         for gap in view.gaps:
             if (gap.stream, gap.before.length) == (stream, offset):
                 await call.vault(Vault.require_join, view.user, view.id, gap)
-        return await call.vault(Vault.output_part, view.user, view.id, head, offset)
+        return await call.vault(Vault.output_part, view.user, view.id, head, offset, in_gap)
     except TidepoolError as error:
-        if error.code is Code.NOT_FOUND and any(gap.covers(stream, offset) for gap in view.gaps):
-            raise TidepoolError(
-                Code.NOT_FOUND,
-                f"{head.length - offset:,} bytes of {view.id}'s {stream} were lost with the brokers' disks, "
-                f"from offset {offset}. It goes on at offset {head.length}.",
-            ) from None
+        if error.code is Code.NOT_FOUND and (in_gap or end_of_loss(error)):
+            await call.run(lambda core, user: _one_job(core, user, view.id))  # or it was only removed
+            raise lost_output(f"{view.id}'s {stream}", offset, end_of_loss(error) or head.length) from None
         raise
 
 

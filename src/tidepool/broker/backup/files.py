@@ -35,6 +35,14 @@ class Need(NamedTuple):
     gaps: tuple[Gap, ...] = ()
 
 
+class Found(NamedTuple):
+    """Of one need."""
+
+    size: int
+    lost: frozenset[str]  # blobs, as `Backup.lacking` names them
+    in_gaps: frozenset[str]  # lost too, but in output that a restore is known to have missed
+
+
 class Inventory:
     """What a ledger holds, as a leader would show it."""
 
@@ -73,24 +81,29 @@ class Reader:
     """Reads a backup's vault, which verifies it. What is missing or damaged is fetched from `brokers`."""
 
     def __init__(
-        self, directory: Path, session: aiohttp.ClientSession, brokers: Mapping[str, Address]
+        self,
+        directory: Path,
+        session: aiohttp.ClientSession,
+        brokers: Mapping[str, Address],
+        voters: Mapping[str, Address],
     ) -> None:
         self.disk = Disk(directory, reserve=0)
-        self.sizes: dict[Need, int] = {}  # in bytes, of those that have been read whole
+        self.found: dict[Need, Found] = {}
         self._replicas = Replicas(
             self.disk, VaultPeers("", lambda: brokers, Lines(session)), self._not_stored
         )
+        self._replicas.peers.named_by_leader = voters
         self._contents = Contents(self._replicas)
 
     async def read(self, needs: Iterable[Need], copy_to: Disk | None = None) -> dict[Need, TidepoolError]:
-        """Returns those that cannot be had."""
-        unread = (need for need in needs if need not in self.sizes)
+        """Returns those of which it could not find out what there is."""
+        unread = (need for need in needs if need not in self.found or self.found[need].lost)
         failures: dict[Need, TidepoolError] = {}
 
         async def work() -> None:
             for need in unread:
                 try:
-                    self.sizes[need] = await self._read_one(need, copy_to)
+                    self.found[need] = await self._read_one(need, copy_to)
                 except TidepoolError as error:
                     failures[need] = error
 
@@ -104,14 +117,27 @@ class Reader:
     async def aclose(self) -> None:
         await self._replicas.close()
 
-    async def _read_one(self, need: Need, copy_to: Disk | None) -> int:
-        size = 0
-        for digest in await self._contents.referred_to(*need):
-            blob = await self._replicas.read(need.namespace, digest)
+    async def _read_one(self, need: Need, copy_to: Disk | None) -> Found:
+        namespace, off_loop, size = need.namespace, self._replicas.off_loop, 0
+        digests, holes = await self._contents.referred_to(*need)
+        lost = {hole.digest for hole in holes if not hole.is_in_gap}
+        for digest in digests:
+            try:
+                blob = await self._replicas.read(namespace, digest)
+            except TidepoolError as error:
+                if error.code is not Code.NOT_FOUND:
+                    raise
+                lost.add(digest)
+                if copy_to and (remains := await off_loop(self.disk.remains, namespace, digest)):
+                    await off_loop(copy_to.keep_remains, namespace, digest, remains)
+                continue
             if copy_to:
-                await self._replicas.off_loop(copy_to.put, need.namespace, digest, blob)
+                await off_loop(copy_to.put, namespace, digest, blob)
             size += len(blob)
-        return size
+        in_gaps = (hole.digest for hole in holes if hole.is_in_gap)
+        return Found(
+            size, *(frozenset(f"{namespace}/{digest}" for digest in each) for each in (lost, in_gaps))
+        )
 
     def _not_stored(self, _name: str, _namespace: Namespace) -> None:
         raise TidepoolError(Code.UNFIT_MACHINE, "The backup's disk is full, or cannot be written.")

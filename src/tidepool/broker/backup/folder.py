@@ -33,6 +33,8 @@ class Backup(msgspec.Struct, frozen=True):
     key: str
     certificate: str
     pool_keys: PoolKeys
+    # NAMESPACE/BLOB, of those that no broker had. Earlier releases kept no list.
+    lacking: frozenset[str] | None = None
 
 
 class BackupFolder:

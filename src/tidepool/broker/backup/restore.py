@@ -6,6 +6,7 @@ brokers are retired, because a cold start would prefer their disks to it. The po
 
 import asyncio
 import secrets
+from collections.abc import Sequence
 from contextlib import aclosing
 from pathlib import Path
 
@@ -13,7 +14,7 @@ import aiohttp
 import msgspec
 from msgspec.structs import replace
 
-from tidepool.broker.backup.files import Inventory, Reader
+from tidepool.broker.backup.files import Inventory, Need, Reader
 from tidepool.broker.backup.folder import Backup, BackupFolder
 from tidepool.broker.backup.summary import Summary, summarise
 from tidepool.broker.core import recover
@@ -26,10 +27,11 @@ from tidepool.broker.ledger.interface import Record
 from tidepool.broker.ledger.sqlite import create
 from tidepool.broker.replication.storage import Storage
 from tidepool.broker.vault.disk import Disk
-from tidepool.broker.vault.namespace import Section
+from tidepool.broker.vault.namespace import Namespace, Section
 from tidepool.config.node_file import NodeFile
 from tidepool.config.reader import read_toml
 from tidepool.durable import write_file
+from tidepool.files import blobs
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job import FINAL_STATES
 from tidepool.model.views import Member, Role
@@ -47,15 +49,16 @@ async def verify_backup(source: BackupFolder) -> Summary:
     return await _read_whole(source, backup, Inventory(backup.records, backup.pool_keys))
 
 
-async def restore_backup(source: BackupFolder, path: Path, salvage: Path | None = None) -> Summary:
+async def restore_backup(source: BackupFolder, path: Path, salvage: Sequence[Path] = ()) -> Summary:
     """`path` is no node's folder until the last step, so a restore that fails starts nothing.
 
-    `salvage` is an old broker's folder.
+    `salvage` are old brokers' folders.
     """
     if has_files(path):
         raise TidepoolError(Code.CONFLICT, f"{path} is not empty. Move it aside, or name a new folder.")
-    if salvage and not (Layout(salvage).data / "vault").is_dir():
-        raise TidepoolError(Code.INVALID, f"{salvage} has no vault. Name an old broker's folder.")
+    for old in salvage:
+        if not (Layout(old).data / "vault").is_dir():
+            raise TidepoolError(Code.INVALID, f"{old} has no vault. Name an old broker's folder.")
     backup = source.read()
     inventory = Inventory(backup.records, backup.pool_keys)
     brokers = inventory.core.members.of_role(Role.BROKER)
@@ -69,8 +72,9 @@ async def restore_backup(source: BackupFolder, path: Path, salvage: Path | None 
     write_key(path, backup.key)
     vault = Disk(layout.data / "vault")
     summary = await _read_whole(source, backup, inventory, copy_to=vault)
-    if salvage:
-        await asyncio.to_thread(_salvage, Disk(Layout(salvage).data / "vault"), vault, inventory)
+    for old in salvage:
+        missed = await asyncio.to_thread(_salvage, Disk(Layout(old).data / "vault"), vault, inventory)
+        summary.unsalvaged.extend(f"{namespace} in {old}" for namespace in missed)
     create(Storage(layout.data).sqlite, with_checksum(records))
     write_file(layout.settings, backup.settings.encode(), 0o644)
     keys = replace(backup.pool_keys, retired=tuple(broker.name for broker in others))
@@ -82,29 +86,46 @@ async def restore_backup(source: BackupFolder, path: Path, salvage: Path | None 
 async def _read_whole(
     source: BackupFolder, backup: Backup, inventory: Inventory, copy_to: Disk | None = None
 ) -> Summary:
-    async with aiohttp.ClientSession() as session, aclosing(Reader(source.vault, session, {})) as reader:
-        for need, error in (await reader.read(inventory.needs, copy_to)).items():
-            if error.code is not Code.NOT_FOUND:
-                raise error
-            raise TidepoolError(
-                Code.INVALID,
-                f"Part of {need.namespace} is missing or damaged in {source.path}. Use another backup, or "
-                "mend this one by taking it again.",
-            )
+    async with aiohttp.ClientSession() as session, aclosing(Reader(source.vault, session, {}, {})) as reader:
+        for error in (await reader.read(inventory.needs, copy_to)).values():
+            raise error
+        for need in inventory.needs:
+            if not _is_as_taken(backup, need, reader):
+                raise TidepoolError(
+                    Code.INVALID,
+                    f"Part of {need.namespace} is missing or damaged in {source.path}. Use another backup, "
+                    "or mend this one by taking it again.",
+                )
     return summarise(backup, inventory, reader)
 
 
-def _salvage(old: Disk, new: Disk, inventory: Inventory) -> None:
-    """Copies the later output of unfinished jobs, for the saves that hosts will give back."""
-    for namespace in old.namespaces():
+def _is_as_taken(backup: Backup, need: Need, reader: Reader) -> bool:
+    _, lost, in_gaps = reader.found[need]
+    if backup.lacking is not None:
+        return lost | in_gaps <= backup.lacking
+    disk, namespace = reader.disk, need.namespace
+    return not (lost or (in_gaps and (disk.damage_in_pack(namespace) or disk.set_aside(namespace))))
+
+
+def _salvage(old: Disk, new: Disk, inventory: Inventory) -> list[Namespace]:
+    """Copies the later output of unfinished jobs. Returns those of which some could not be read."""
+    logged, missed = old.packer.unreplayed(), []
+    for namespace in sorted({*old.namespaces(), *logged}, key=str):
         record = inventory.core.storage.record(namespace.name) if namespace.section is Section.JOBS else None
-        if record and record.state not in FINAL_STATES:
-            for digest in new.lacking(namespace, old.digests(namespace)):
-                try:
-                    blob = old.get(namespace, digest)
-                except TidepoolError:
-                    continue  # damaged, and so a gap
+        if not record or record.state in FINAL_STATES:
+            continue
+        in_log = {blobs.name_of(blob[: blobs.HEADER_BYTES]): blob for blob in logged.get(namespace, ())}
+        digests, is_all = old.in_sight(namespace)
+        for digest in new.lacking(namespace, {*digests, *in_log}):
+            try:
+                blob = in_log.get(digest) or old.get(namespace, digest)
+            except (TidepoolError, OSError):
+                is_all = False
+            else:
                 new.put(namespace, digest, blob)
+        if not is_all:
+            missed.append(namespace)
+    return missed
 
 
 async def _require_stopped(broker: Member) -> None:

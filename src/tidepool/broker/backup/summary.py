@@ -9,10 +9,19 @@ class Summary(Struct, frozen=True):
     broker: str
     jobs: int
     vault_bytes: int
+    lost: list[str]  # namespaces with a blob that no broker had
+    with_gaps: list[str]  # and those that lack output since an earlier restore
+    unsalvaged: list[str] = []  # and those of which an old folder could not give everything
 
 
 def summarise(backup: Backup, inventory: Inventory, reader: Reader) -> Summary:
     jobs = sum(inventory.core.reports.pool().jobs.values())
+    found = {str(need.namespace): reader.found[need] for need in inventory.needs}
     return Summary(
-        backup.taken_at, backup.broker.name, jobs, sum(reader.sizes[need] for need in inventory.needs)
+        backup.taken_at,
+        backup.broker.name,
+        jobs,
+        sum(each.size for each in found.values()),
+        sorted(name for name, each in found.items() if each.lost),
+        sorted(name for name, each in found.items() if each.in_gaps),
     )

@@ -25,6 +25,8 @@ from tidepool.broker.ledger.spare import sound_records
 from tidepool.broker.peers import read_roster
 from tidepool.broker.replication.process import client_endpoint, make_credentials
 from tidepool.broker.replication.storage import Storage
+from tidepool.broker.vault.leader_client import voters
+from tidepool.broker.vault.namespace import Namespace
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.site_messages import SITE_BEAT_SECONDS
 from tidepool.net.http import client_session
@@ -41,11 +43,13 @@ async def take_backup(broker: Folder, target: BackupFolder) -> Summary:
     earlier = target.read() if target.is_complete else None
     if earlier and earlier.pool_keys.secret != keys.secret:
         raise TidepoolError(Code.CONFLICT, f"{target.path} is a backup of another pool. Name a new folder.")
+    roster = read_roster(broker)
+    its_voters = voters(broker.name, roster.brokers, roster.replicated)
     async with (
         client_session(client_context(files), broker.source_ip) as session,
-        aclosing(Reader(target.vault, session, read_roster(broker).brokers)) as reader,
+        aclosing(Reader(target.vault, session, roster.brokers, its_voters)) as reader,
     ):
-        missed_before: set[object] = set()
+        missed_before: set[Namespace] = set()
         for _ in range(MOST_PASSES):
             taken_at, records = time.time(), await _read_ledger(broker)
             read_at = time.monotonic()
@@ -54,14 +58,16 @@ async def take_backup(broker: Folder, target: BackupFolder) -> Summary:
             _require_progress(Snapshot(records), earlier, target.path)
             inventory = Inventory(records, keys)
             inventory.core.members.require(broker.name)
-            if not (missed := await reader.read(inventory.needs)):
-                break
+            missed = await reader.read(inventory.needs)
             for need, error in missed.items():
                 if need.namespace in missed_before:
                     raise TidepoolError(
                         error.code, f"No backup was taken, for want of {need.namespace}. {error}"
                     )
-            missed_before = {need.namespace for need in missed}
+            lost = {need.namespace for need in inventory.needs if need in missed or reader.found[need].lost}
+            if lost <= missed_before:  # so they were not being removed
+                break
+            missed_before = lost
         else:
             raise TidepoolError(
                 Code.UNAVAILABLE, "Jobs were removed faster than they were copied. Try again."
@@ -70,7 +76,9 @@ async def take_backup(broker: Folder, target: BackupFolder) -> Summary:
     await asyncio.sleep(read_at + STAMP_SECONDS - time.monotonic())
     texts = (path.read_text() for path in (Layout(broker.path).settings, files.key, files.certificate))
     settings, key, certificate = texts
-    backup = Backup(taken_at, records, broker.identity, settings, key, certificate, keys)
+    found = (reader.found[need] for need in inventory.needs)
+    lacking = frozenset(name for each in found for name in each.lost | each.in_gaps)
+    backup = Backup(taken_at, records, broker.identity, settings, key, certificate, keys, lacking)
     target.commit(backup)
     for namespace in set(reader.disk.namespaces()) - {need.namespace for need in inventory.needs}:
         reader.disk.remove(namespace)

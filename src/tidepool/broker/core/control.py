@@ -6,13 +6,14 @@ starts from any of them finishes it.
 
 from msgspec.structs import replace
 
-from tidepool.broker.core import transitions
+from tidepool.broker.core import cancellations, transitions
 from tidepool.broker.core.admission import require_offered
 from tidepool.broker.core.directory import Directory
 from tidepool.broker.core.exports import Exports
 from tidepool.broker.core.family import Family, raised
 from tidepool.broker.core.history import Histories
 from tidepool.broker.core.jobs import Jobs
+from tidepool.broker.core.lost_saves import gaps_up_to
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.schema import Sweep
 from tidepool.broker.core.storage import Storage
@@ -49,10 +50,44 @@ class Control:
         return self._apply(*self._jobs.owned(user, job), Sweep(JobState.HELD))
 
     def cancel(self, user: UserName, job: JobId) -> Affected:
-        affected = self._apply(*self._jobs.owned(user, job), Sweep(JobState.CANCELLED))
-        if affected.jobs:
-            self._outbox.withdraw(Withdrawn.JOB, f"{user}/{job}")
+        family, record = self._jobs.owned(user, job)
+        stopped = [
+            each
+            for each in ([record] if record else family.records.values())
+            if isinstance(each, JobRecord) and each.state not in FINAL_STATES
+        ]
+        affected = self._apply(family, record, Sweep(JobState.CANCELLED))
+        names = cancellations.names_of(user, job, stopped, affected.jobs) if affected.jobs else ()
+        for number, name in enumerate(names):
+            if number:
+                self._outbox.boundary()
+            self._outbox.withdraw(Withdrawn.JOB, name)
         return affected
+
+    def cancel_again(self, name: str) -> None:
+        """From the withdrawal of one that the ledger has lost, with the output that was committed by then."""
+        user, job, account = cancellations.parse(name)
+        family, record = self._jobs.owned(user, job)
+        counts = {record.state: 1} if record else family.counts
+        unfinished = sum(count for state, count in counts.items() if state not in FINAL_STATES)
+        is_whole = unfinished in (0, account.jobs)  # or some ended before it, with output of their own
+        for task, output in account.outputs.items():
+            if not (found := self._jobs.find(task)):
+                continue
+            old, gaps = found[1], gaps_up_to(found[1], output)
+            if old.state in FINAL_STATES or any(gap.after.length <= gap.before.length for gap in gaps):
+                is_whole &= old.output == output  # or it has run again since
+                self.cancel(user, task)
+                continue
+            self._outbox.boundary()
+            new = replace(transitions.cancelled(old), output=output, gaps=gaps)
+            self._jobs.put(family, old, new)
+            self._histories.follow(old, new, new.reason)
+        if not is_whole:
+            self._outbox.boundary()
+            self._jobs.amend(family, replace(family.submission, may_lack_ends=True))
+        if account.is_last:
+            self.cancel(user, job)
 
     def hold_all(self, reason: str) -> None:
         """Every job that is not over. The tasks of an array that never had a turn keep the usual reason."""

@@ -32,7 +32,7 @@ class LostSaves:
         family, old = self._jobs.find(job) or (None, None)
         if not (family and old and old.may_have_lost(save.saved.checkpoint)):
             return
-        gaps = _gaps(old, save.output)
+        gaps = gaps_up_to(old, save.output)
         if not self._signer.made_save(job, save) or any(g.after.length <= g.before.length for g in gaps):
             return
         new = replace(old, saved=save.saved, output=save.output, gaps=gaps, holders=(holder.name,))
@@ -55,7 +55,7 @@ def _epoch(save: CommittedSave) -> int:
     return save.saved.checkpoint.epoch
 
 
-def _gaps(record: JobRecord, output: Output) -> tuple[Gap, ...]:
+def gaps_up_to(record: JobRecord, output: Output) -> tuple[Gap, ...]:
     gaps = list(record.gaps)
     for stream in Stream:
         before, after = record.output.head(stream), output.head(stream)

@@ -196,6 +196,7 @@ class Submission(Struct, frozen=True, omit_defaults=True, gc=False):
     sweep: Sweep | None = None  # begun on its records, which may take many batches
     lender: UserName | None = None  # who uploaded its software, if that was the pool's default image
     origins: dict[int, Origin] = {}  # by task, the checkpoints of `rerun_of` that they resume
+    may_lack_ends: bool = False  # its cancelled jobs may have committed output that the ledger has lost
 
     def spec_of(self, task: int) -> JobSpec:
         return replace(self.spec, resume=self.origins[task]) if task in self.origins else self.spec

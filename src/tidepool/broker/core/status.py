@@ -82,6 +82,7 @@ class Viewer:
     def job(self, family: Family, record: JobRecord) -> JobView:
         submission, saved = family.submission, record.saved
         code, reason = self._reason(family, record)
+        may_lack_end = submission.may_lack_ends and record.state is JobState.CANCELLED
         view = JobView(
             record.id,
             record.user,
@@ -102,8 +103,9 @@ class Viewer:
             exit_code=record.exit_code,
             retries_used=record.failures,
             reason_code=code,
-            warning=MAY_LACK_OUTPUT if record.gaps else "",
+            warning=MAY_LACK_OUTPUT if record.gaps or may_lack_end else "",
             gaps=record.gaps,
+            may_lack_end=may_lack_end,
         )
         instances = [each for each in self._histories.of(record.id) if not each.on_trial]
         if not instances:

@@ -242,8 +242,7 @@ class LedgerTrust:
         name = withdrawal.name
         match withdrawal.kind:
             case Withdrawn.JOB:
-                user, _, job = name.partition("/")
-                self._control.cancel(user, job)
+                self._control.cancel_again(name)
             case Withdrawn.MEMBER:
                 self._members.revoke(name)
             case Withdrawn.JOIN_TOKEN:

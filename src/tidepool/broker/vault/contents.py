@@ -4,6 +4,7 @@ from bisect import bisect_left, bisect_right
 from collections.abc import AsyncGenerator
 from contextlib import suppress
 from operator import attrgetter
+from typing import NamedTuple
 
 from tidepool.broker.vault.namespace import Namespace
 from tidepool.broker.vault.replicas import Replicas
@@ -11,7 +12,7 @@ from tidepool.files import blobs, segments
 from tidepool.files.bundle import parse_manifest
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Digest
-from tidepool.model.job import Gap, Head, Output, Stream, readable_head
+from tidepool.model.job import Gap, Head, Output, Stream, lost_output, readable_head
 from tidepool.model.lru import LruCache
 from tidepool.model.spec import Bundle
 
@@ -23,6 +24,27 @@ SHORT_BYTES = 256 << 10
 SEGMENTS_A_TURN = 256  # so that no reader waits long behind a long stream
 
 _length = attrgetter("length")
+
+
+class Hole(NamedTuple):
+    """A blob that no broker has, and without which nothing that it names can be found."""
+
+    digest: Digest
+    is_in_gap: bool = False
+
+
+def _lost(namespace: Namespace, offset: int, end: int) -> TidepoolError:
+    lost = lost_output("output", offset, end)
+    return TidepoolError(
+        lost.code, f"No broker has an intact copy of a segment in {namespace}. {lost.message}"
+    )
+
+
+class _BrokenChain(TidepoolError):
+    def __init__(self, namespace: Namespace, offset: int, heads: list[Head]) -> None:
+        """`heads` are those that lead on from the lost segment, its own first."""
+        super().__init__(Code.NOT_FOUND, _lost(namespace, offset, heads[0].length).message)
+        self.heads = heads
 
 
 class Contents:
@@ -41,13 +63,16 @@ class Contents:
         self._parts.put((namespace, bundle), described)
         return described
 
-    async def output(self, namespace: Namespace, head: Head, offset: int) -> AsyncGenerator[bytes, None]:
+    async def output(
+        self, namespace: Namespace, head: Head, offset: int, in_gap: bool = False
+    ) -> AsyncGenerator[bytes, None]:
+        """Raises `lost_output` where it comes to some."""
         if 0 < head.length - offset <= SHORT_BYTES and (
             whole := await self._short_output(namespace, head, offset)
         ):
             yield whole
             return
-        heads = await self._chain(namespace, head, offset)
+        heads = await self._chain(namespace, head, offset, in_gap)
         at = 0
         while at < len(heads) - 1:
             end = max(at + 2, bisect_right(heads, heads[at].length + READ_AHEAD_BYTES, key=_length))
@@ -55,33 +80,51 @@ class Contents:
             digests = [link.digest for link in heads[at + 1 : end]]
             contents = await self._replicas.along_chain(self._replicas.disk.contents, namespace, digests)
             if not contents:
-                blob = await self._replicas.read(namespace, digests[0])
+                if not (blob := await self._segment(namespace, heads[at + 1], in_gap)):
+                    start = max(offset, heads[at].length)
+                    raise _lost(namespace, start, heads[at + 1].length)
                 contents = [await self._replicas.off_loop(blobs.decode, digests[0], blob)]
             yield b"".join(contents)[max(0, offset - heads[at].length) :]
             at += len(contents)
 
     async def extends(self, namespace: Namespace, head: Head, before: Head) -> bool:
-        return (await self._chain(namespace, head, before.length))[0] == before
+        return (await self._chain(namespace, head, before.length, in_gap=True))[0] == before
 
     async def referred_to(
         self, namespace: Namespace, output: Output, results: Bundle | None, gaps: tuple[Gap, ...] = ()
-    ) -> set[Digest]:
-        digests: set[Digest] = set()
+    ) -> tuple[set[Digest], list[Hole]]:
+        """As far as that can be found out. Some of the blobs may be lost, besides the holes."""
+        digests, holes = set[Digest](), list[Hole]()
         for stream in Stream:
             offset = 0
             while offset < (head := readable_head(output, gaps, stream, offset)).length:
+                in_gap = any(gap.covers(stream, offset) for gap in gaps)
                 try:
-                    digests.update(link.digest for link in (await self._walk(namespace, head, offset))[1:])
-                except TidepoolError as error:
-                    if error.code is not Code.NOT_FOUND or not any(
-                        gap.covers(stream, offset) for gap in gaps
-                    ):
-                        raise
+                    heads = await self._walk(namespace, head, offset, in_gap)
+                except _BrokenChain as broken:
+                    heads = broken.heads
+                    holes.append(Hole(heads[0].digest, in_gap))
+                digests.update(link.digest for link in heads[1:])
                 offset = head.length
         if results:
-            _, parts = await self.manifest(namespace, results.digest)
-            digests.update(parts, [results.digest])
-        return digests
+            try:
+                digests.update((await self.manifest(namespace, results.digest))[1], [results.digest])
+            except TidepoolError as error:
+                if error.code is not Code.NOT_FOUND:
+                    raise
+                holes.append(Hole(results.digest))
+        return digests, holes
+
+    async def _segment(self, namespace: Namespace, head: Head, in_gap: bool) -> bytes | None:
+        for is_last_try in (False, True):
+            try:
+                return await self._replicas.read(namespace, head.digest, may_be_lost=in_gap)
+            except TidepoolError as error:
+                if error.code is not Code.NOT_FOUND:
+                    raise
+            if is_last_try or not await self._replicas.rescue(namespace, head):
+                break
+        return None
 
     async def _short_output(self, namespace: Namespace, head: Head, offset: int) -> bytes:
         """In one pass over the pack, or nothing if that lacks any of it.
@@ -95,16 +138,16 @@ class Contents:
                 return b"".join(blobs.decode(*segment) for segment in chain)[offset - head.length :]
         return b""
 
-    async def _chain(self, namespace: Namespace, head: Head, offset: int) -> list[Head]:
+    async def _chain(self, namespace: Namespace, head: Head, offset: int, in_gap: bool) -> list[Head]:
         """As `_walk`. Long walks are remembered, so that reading a long stream in pages stays linear."""
         heads = self._chains.get((namespace, head))
         if heads is None or heads[0].length > offset:
-            heads = await self._walk(namespace, head, offset)
+            heads = await self._walk(namespace, head, offset, in_gap)
             if len(heads) >= LONG_CHAIN:
                 self._chains.put((namespace, head), heads)
         return heads[bisect_left(heads, offset + 1, key=_length) - 1 :]
 
-    async def _walk(self, namespace: Namespace, head: Head, offset: int) -> list[Head]:
+    async def _walk(self, namespace: Namespace, head: Head, offset: int, in_gap: bool) -> list[Head]:
         """The heads from the last one at or before `offset`, up to `head`."""
         heads, walk_back = [head], self._replicas.disk.walk_back
         while heads[-1].length > offset:
@@ -113,7 +156,9 @@ class Contents:
             )
             heads += walked
             if heads[-1].length > offset and len(walked) < SEGMENTS_A_TURN:
-                blob = await self._replicas.read(namespace, heads[-1].digest)
-                await self._replicas.fetch_ahead(namespace, heads[-1], offset)
+                if blob := await self._segment(namespace, heads[-1], in_gap):
+                    await self._replicas.fetch_ahead(namespace, heads[-1], offset)
+                elif not (blob := await self._replicas.rescue(namespace, heads[-1])):
+                    raise _BrokenChain(namespace, offset, heads[::-1])
                 heads.append(segments.head_before(heads[-1], blob))
         return heads[::-1]

@@ -17,6 +17,8 @@ from tidepool.broker.vault import pack
 from tidepool.broker.vault.namespace import Namespace, Section, Write
 from tidepool.broker.vault.packing import Packer
 from tidepool.broker.vault.rechecks import Rechecks
+from tidepool.broker.vault.rescue import rescue
+from tidepool.broker.vault.sharing import Sharing
 from tidepool.broker.vault.space import Space, disk_is_full
 from tidepool.files import blobs, segments
 from tidepool.files.blobs import DAMAGED_SUFFIX, BlobFolder, is_digest
@@ -74,14 +76,59 @@ class Disk:
         self.packer = Packer(directory, self._packs)
         self._space = Space(self._users)
         self._rechecks = Rechecks()
+        self._sharing = Sharing()
         self.damaged: set[Damage] = set()  # until it is mended, or known to be on no other broker
         self.lost: set[Damage] = set()  # the latter
 
     def get(self, namespace: Namespace, digest: Digest) -> bytes:
         """The verified blob. A damaged one is not found, and counts as lacking from then on."""
-        if not (packed := self._packed(namespace, [digest])) and self.packer.replay(namespace):
+        folder = self._folder(namespace)
+        if (
+            not (packed := self._packed(namespace, [digest]))
+            and not folder.has(digest)
+            and self.packer.replay(namespace)
+        ):
             packed = self._packed(namespace, [digest])  # the disk may have been full at the start
-        return packed[digest][0] if packed else self._folder(namespace).get(digest)
+        if packed:
+            return packed[digest][0]
+        self._sharing.note(namespace.user, folder, digest, blob := folder.get(digest))
+        return blob
+
+    def rescue(self, namespace: Namespace, head: Head) -> bytes | None:
+        """The verified header of a damaged segment. If all of it can be worked out, it is stored afresh."""
+        folder, its_pack = self._folder(namespace), self._packs.of(namespace)
+        stretches = [
+            each for each in (*its_pack.damaged_stretches(), self.remains(namespace, head.digest)) if each
+        ]
+        if not stretches:
+            return None
+        headers, ends = its_pack.headers(), list[Head]()
+        for digest in self.unpacked(namespace):
+            with suppress(TidepoolError, OSError):
+                headers.append(folder.header(digest))
+        for header in headers:
+            with suppress(TidepoolError):
+                ends.append(segments.ends_of(blobs.name_of(header), header)[1])
+        found = rescue(head, stretches, ends)
+        if found and len(found) > blobs.HEADER_BYTES:
+            with suppress(TidepoolError, OSError):
+                self.put(namespace, head.digest, found)
+        return found and found[: blobs.HEADER_BYTES]
+
+    def remains(self, namespace: Namespace, digest: Digest) -> bytes:
+        """What was set aside of that blob, if anything."""
+        with suppress(OSError):
+            return self._set_aside_as(namespace, digest).read_bytes()
+        return b""
+
+    def keep_remains(self, namespace: Namespace, digest: Digest, remains: bytes) -> None:
+        durable.make_directory((path := self._set_aside_as(namespace, digest)).parent)
+        durable.write_file(path, remains)
+
+    def _set_aside_as(self, namespace: Namespace, digest: Digest) -> Path:
+        if not is_digest(digest):
+            raise TidepoolError(Code.INVALID, "A blob's name is 64 hexadecimal digits.")
+        return self._folder(namespace).path / f"{digest}{DAMAGED_SUFFIX}"
 
     def contents(self, namespace: Namespace, digests: Collection[Digest]) -> list[bytes]:
         """Each blob's verified content, until one is not here."""
@@ -113,7 +160,7 @@ class Disk:
                         blobs.decode(digest, blob)
                         small[namespace].append(blob)
                     else:
-                        (folder := self._folder(namespace)).put(digest, blob)
+                        self._sharing.put(namespace.user, folder := self._folder(namespace), digest, blob)
                         self._rechecks.note_sound(folder, digest)
                         self.packer.settle(namespace)
             except (OSError, TidepoolError) as error:
@@ -222,8 +269,10 @@ class Disk:
         """Of an unpacked blob. One that has just been collected is not."""
         folder = self._folder(namespace)
         try:
-            return folder.has(digest) and not folder.holds_intact(digest)
-        except OSError:
+            if folder.has(digest):
+                self._sharing.note(namespace.user, folder, digest, folder.get(digest))
+            return False
+        except (TidepoolError, OSError):
             return True
 
     def remove(self, namespace: Namespace) -> None:

@@ -3,6 +3,7 @@ file for each would cost a block, two syncs and, at every read, two opens.
 """
 
 import errno
+import mmap
 import os
 import threading
 from collections.abc import Callable, Collection, Iterable, Iterator
@@ -127,6 +128,38 @@ class Pack:
         """Checks every record afresh. Damage stays where it is, in case the disk's trouble passes."""
         with self._reading(afresh=True):
             return self._damaged
+
+    def damaged_stretches(self) -> list[bytes]:
+        """What lies between the sound records, as far as it can be read."""
+        with self._reading(afresh=True) as file:
+            if not (file and self._damaged):
+                return []
+            stretches, end = [], 0
+            for at, blob in [*records.scan(file, 0, self._scanned, LARGEST_BLOB_BYTES), (self._scanned, b"")]:
+                if at > end:
+                    stretches.append(records.read(file, end, at - end))
+                end = at + records.FRAME_BYTES + len(blob)
+            return stretches
+
+    def headers(self) -> list[bytes]:
+        with self._reading():
+            return [place.header for place in self._places.values()]
+
+    def not_on_disk(self, blobs: Iterable[bytes]) -> list[bytes]:
+        """Of recent blobs, after a sync. A write-back may have failed while nobody had the file open."""
+        lacking = list(blobs)
+        with self._lock, open(self._path, "rb", buffering=0) as file:
+            size, window = os.fstat(file.fileno()).st_size, 2 * sum(map(len, lacking))
+            while lacking:
+                start = max(0, size - window) // mmap.PAGESIZE * mmap.PAGESIZE
+                os.posix_fadvise(file.fileno(), start, 0, os.POSIX_FADV_DONTNEED)
+                found = {blob for _, blob in records.scan(file, start, size, LARGEST_BLOB_BYTES)}
+                lacking, window = [blob for blob in lacking if blob not in found], 4 * window + 1
+                if not start:
+                    break
+            if lacking:
+                self._forget()
+        return lacking
 
     def _forget(self) -> None:
         self._places: dict[Digest, _Place] = {}

@@ -6,10 +6,10 @@ from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from tidepool import durable
+from tidepool import durable, linux
 from tidepool.broker.vault.namespace import Namespace
 from tidepool.broker.vault.pack import Packs
-from tidepool.broker.vault.write_log import WriteLog, blobs_in
+from tidepool.broker.vault.write_log import WriteLog, blobs_in, is_readable
 from tidepool.model.formats import Format
 
 SETTLED_FOLDERS = 32_768
@@ -27,11 +27,18 @@ class Packer:
         # Not at once, so that merely reading an older vault, such as a backup's, leaves it as it is.
         self._mark_version = functools.cache(functools.partial(durable.mark_version, directory, Format.VAULT))
         self._suspect: dict[Namespace, OSError] = {}  # their packs may lack what the log has
+        self._seen_to: set[tuple[Namespace, bytes]] = set()  # in files of the log that had to be kept
         self.log = WriteLog(directory / "log")
         self._unreplayed = blobs_in(self.log.close_files())
         for namespace in list(self._unreplayed):
-            with suppress(OSError):
+            try:
                 self.replay(namespace)
+            except OSError as error:
+                log.warning("Part of %s is still only in the log: %s", namespace, error)
+
+    def unreplayed(self) -> dict[Namespace, list[bytes]]:
+        """What a crash left in the log, and a full or read-only disk keeps out of the packs."""
+        return {namespace: blobs for namespace, blobs in self._unreplayed.items() if blobs}
 
     def replay(self, namespace: Namespace) -> bool:
         """Adds to its pack what a crash left in the log, unless that is done. False if it left nothing."""
@@ -73,11 +80,18 @@ class Packer:
         """Syncs the packs that the log covers, one in each step, and then deletes its files."""
         earlier, unsynced = self._suspect.copy(), {}
         files = self.log.close_files()
+        if unreadable := [file for file in files if not is_readable(file)]:
+            log.error("Part of %s cannot be read, so it is kept.", unreadable[0])
+            linux.sync_file_system(self._users)  # since it is not known which packs that part covers
         for namespace, blobs in blobs_in(files).items():
+            if not (blobs := [blob for blob in blobs if (namespace, blob) not in self._seen_to]):
+                continue
             try:
+                lacking = []
                 with suppress(FileNotFoundError):  # collected meanwhile
                     self.sync(namespace)
-                if namespace in self._suspect:
+                    lacking = self._packs.of(namespace).not_on_disk(blobs)
+                if lacking or namespace in self._suspect:
                     self._append(namespace, blobs, sync=True)
                     self.sync_folder(namespace)
             except OSError as error:
@@ -86,7 +100,10 @@ class Packer:
             yield
         if unsynced:
             self.log.append(unsynced)
-        for file in files:
+        self._seen_to = {
+            (name, blob) for name, its in blobs_in(unreadable).items() for blob in its if name not in unsynced
+        }
+        for file in set(files).difference(unreadable):
             file.unlink()
         for namespace, failure in earlier.items():  # a later failure may have hit what a later file has
             if self._suspect[namespace] is failure:

@@ -40,6 +40,7 @@ def peer_routes(
         web.post("/vault/peer/chain", peer.chain),
         web.post("/vault/peer/sending", peer.sending),
         web.post("/vault/peer/run", peer.run),
+        web.post("/vault/peer/rescue", peer.rescue),
         web.post("/vault/peer/hand-over", peer.hand_over),
     ]
 
@@ -101,6 +102,13 @@ class _Peer:
         return json_response(
             await self._vault(Vault.on_disk, Disk.walk_back, namespace, head, length, CHAIN_HINTS)
         )
+
+    async def rescue(self, request: web.Request) -> web.Response:
+        self._admit(request)
+        namespace, head = wire.parse(await body_of(request), tuple[Namespace, Head])
+        if not (header := await self._vault(Vault.on_disk, Disk.rescue, namespace, head)):
+            raise TidepoolError(Code.NOT_FOUND, "Nothing of that segment is here.")
+        return json_response(header)
 
     async def sending(self, request: web.Request) -> web.Response:
         self._admit(request)

@@ -10,7 +10,7 @@ import zlib
 from collections.abc import Iterator
 from typing import BinaryIO
 
-_MARK = b"\xf7TPb"
+MARK = b"\xf7TPb"
 _FRAME = struct.Struct("<4sII")  # the mark, and the payload's length and CRC-32
 _SEARCH_BYTES = 512
 
@@ -19,7 +19,7 @@ BUFFER_BYTES = 256 << 10
 
 
 def framed(payload: bytes) -> bytes:
-    return _FRAME.pack(_MARK, len(payload), zlib.crc32(payload)) + payload
+    return _FRAME.pack(MARK, len(payload), zlib.crc32(payload)) + payload
 
 
 def scan(file: BinaryIO, at: int, end: int, largest: int) -> Iterator[tuple[int, bytes]]:
@@ -33,14 +33,14 @@ def scan(file: BinaryIO, at: int, end: int, largest: int) -> Iterator[tuple[int,
             yield at, payload
             at += FRAME_BYTES + len(payload)
         else:
-            ahead = read(file, at + 1, _SEARCH_BYTES).find(_MARK)
-            at += 1 + (ahead if ahead >= 0 else _SEARCH_BYTES - len(_MARK))
+            ahead = read(file, at + 1, _SEARCH_BYTES).find(MARK)
+            at += 1 + (ahead if ahead >= 0 else _SEARCH_BYTES - len(MARK))
 
 
 def sound_payload(file: BinaryIO, offset: int, largest: int) -> bytes | None:
     frame = read(file, offset, FRAME_BYTES).ljust(FRAME_BYTES)
     mark, length, _ = _FRAME.unpack(frame)
-    if mark != _MARK or length > largest:
+    if mark != MARK or length > largest:
         return None
     return _payload_in(frame + read(file, offset + FRAME_BYTES, length), 0, largest)
 
@@ -49,7 +49,7 @@ def _payload_in(window: bytes, offset: int, largest: int) -> bytes | None:
     if (start := offset + FRAME_BYTES) > len(window):
         return None
     mark, length, checksum = _FRAME.unpack_from(window, offset)
-    if mark != _MARK or length > largest or start + length > len(window):
+    if mark != MARK or length > largest or start + length > len(window):
         return None
     return payload if zlib.crc32(payload := window[start : start + length]) == checksum else None
 

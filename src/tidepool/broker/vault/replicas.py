@@ -205,12 +205,32 @@ class Replicas:
             raise _no_majority(troubles)
         return short
 
-    async def read(self, namespace: Namespace, digest: Digest) -> bytes:
-        """The verified blob. If this broker's copy is missing or damaged, it is replaced on the way."""
+    async def read(self, namespace: Namespace, digest: Digest, *, may_be_lost: bool = False) -> bytes:
+        """The verified blob. If this broker's copy is missing or damaged, it is replaced on the way.
+
+        One that `may_be_lost` is not found once a majority lacks it, with no need for the others' word.
+        """
         try:
             return await self.off_loop(self.disk.get, namespace, digest)
         except TidepoolError as error:
-            return await self._recover(namespace, digest, error)
+            return await self._recover(namespace, digest, error, may_be_lost)
+
+    async def rescue(self, namespace: Namespace, head: Head) -> bytes | None:
+        """The verified header of a segment that no broker has whole, if any has that much."""
+        if header := await self.off_loop(self.disk.rescue, namespace, head):
+            return header
+
+        async def ask(peer: Peer) -> bytes:
+            blobs.read_header(head.digest, header := await peer.post("rescue", (namespace, head), bytes))
+            return header
+
+        try:
+            header = await first_success((partial(ask, peer) for peer in self._likeliest_first()), 0)
+        except TidepoolError:
+            return None
+        with suppress(TidepoolError):
+            await self.off_loop(self.disk.keep_remains, namespace, head.digest, header)
+        return header
 
     async def read_large(self, namespace: Namespace, digest: Digest) -> bytes:
         """As `read`, but what another broker is still sending here is awaited, and not fetched twice."""
@@ -277,13 +297,27 @@ class Replicas:
     def _likeliest_first(self) -> list[Peer]:
         return sorted(self.peers.possible_holders(), key=lambda peer: peer.name != self._last_source)
 
-    async def _recover(self, namespace: Namespace, digest: Digest, own_failure: TidepoolError) -> bytes:
-        peers = self._likeliest_first()
+    async def _recover(
+        self, namespace: Namespace, digest: Digest, own_failure: TidepoolError, may_be_lost: bool
+    ) -> bytes:
+        without = {self.peers.me}
+
+        async def fetch(peer: Peer) -> bytes:
+            try:
+                return await self._fetch(peer, namespace, digest)
+            except TidepoolError as error:
+                without.update([peer.name] * (error.code is Code.NOT_FOUND))
+                raise
+
         try:
-            attempts = (partial(self._fetch, peer, namespace, digest) for peer in peers)
-            blob = await first_success(attempts, READ_HEDGE_SECONDS)
+            blob = await first_success(
+                (partial(fetch, peer) for peer in self._likeliest_first()), READ_HEDGE_SECONDS
+            )
         except TidepoolError as error:
-            if error.code is not Code.NOT_FOUND:
+            voters = self.peers.named_by_leader or self.peers.brokers()
+            if error.code is not Code.NOT_FOUND and not (
+                may_be_lost and len(without & voters.keys()) >= majority(voters)
+            ):
                 raise
             if own_failure.code is not Code.NOT_FOUND:
                 raise own_failure from None

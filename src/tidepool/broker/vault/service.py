@@ -163,14 +163,20 @@ class Vault:
         """To every one of `brokers`, since no leader can do without it."""
         await self.replicas.write(Write(namespace, {namespace.upload[0]: blob}), brokers, to_all=True)
 
-    async def output_part(self, user: UserName, job: JobId, head: Head, offset: int) -> bytes:
+    async def output_part(
+        self, user: UserName, job: JobId, head: Head, offset: int, in_gap: bool = False
+    ) -> bytes:
         """The first megabyte or so of `read_output`."""
         part = bytearray()
-        async with aclosing(self.read_output(user, job, head, offset)) as pieces:
-            async for piece in pieces:
-                part += piece
-                if len(part) >= OUTPUT_PART_BYTES:
-                    break
+        try:
+            async with aclosing(self.read_output(user, job, head, offset, in_gap)) as pieces:
+                async for piece in pieces:
+                    part += piece
+                    if len(part) >= OUTPUT_PART_BYTES:
+                        break
+        except TidepoolError:
+            if not part:  # or the next read meets it
+                raise
         return bytes(part)
 
     async def require_join(self, user: UserName, job: JobId, gap: Gap) -> None:
@@ -179,14 +185,14 @@ class Vault:
             raise TidepoolError(Code.NOT_FOUND, "No output joins the two ends of the gap.")
 
     async def read_output(
-        self, user: UserName, job: JobId, head: Head, offset: int
+        self, user: UserName, job: JobId, head: Head, offset: int, in_gap: bool = False
     ) -> AsyncGenerator[bytes, None]:
         """The verified bytes from `offset` to `head`, which must be a committed head of that user's job."""
         if self._output_reads >= OUTPUT_READS:
             raise TidepoolError(Code.OVERLOADED, "Too much output is being read at once. Try again shortly.")
         self._output_reads += 1
         try:
-            async for piece in self._contents.output(Namespace.of_job(user, job), head, offset):
+            async for piece in self._contents.output(Namespace.of_job(user, job), head, offset, in_gap):
                 yield piece
         finally:
             self._output_reads -= 1

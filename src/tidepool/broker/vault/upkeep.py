@@ -4,6 +4,7 @@ import asyncio
 import logging
 import time
 from collections.abc import AsyncIterator, Iterator
+from contextlib import suppress
 from typing import NamedTuple, NoReturn, TypeVar
 
 from tidepool.broker.vault.contents import Contents
@@ -79,11 +80,12 @@ class Collector:
             self._trimmed.pop(namespace, None)
             await off_loop(disk.remove, namespace)
         elif verdict.final_output:
-            keep = await self._contents.referred_to(
+            keep, holes = await self._contents.referred_to(
                 namespace, verdict.final_output, verdict.results, verdict.gaps
             )
             before = await off_loop(disk.extent, namespace)
-            await off_loop(disk.trim, namespace, keep)
+            if not holes:  # or sound blobs would go that a mended one leads to
+                await off_loop(disk.trim, namespace, keep)
             if await off_loop(disk.extent, namespace) == before:  # or it is seen to again, for a late arrival
                 self._trimmed[namespace] = before
 
@@ -197,9 +199,10 @@ async def _mend(replicas: Replicas, damage: Damage, level: int = logging.ERROR) 
         if error.code is not Code.NOT_FOUND:
             log.log(level, "Damage in %s is not mended yet: %s", namespace, error)
             return False
-        if damage not in disk.lost and await replicas.off_loop(disk.has_folder, namespace):
-            log.error("%s", error)
-            disk.lost.add(damage)
+        with suppress(TidepoolError):
+            if damage not in disk.lost and await replicas.off_loop(disk.has_folder, namespace):
+                log.error("%s", error)
+                disk.lost.add(damage)
     if not digest and not replicas.peers.current():
         log.error("Part of %s is torn or rotten, and there is no other broker to replace it.", namespace)
     disk.damaged.discard(damage)

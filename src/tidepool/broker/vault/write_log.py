@@ -69,6 +69,16 @@ class WriteLog:
         return []
 
 
+def is_readable(path: Path) -> bool:
+    try:
+        with open(path, "rb", records.BUFFER_BYTES) as file:
+            while file.read(records.BUFFER_BYTES):
+                pass
+    except OSError:
+        return False
+    return True
+
+
 def blobs_in(files: Iterable[Path]) -> dict[Namespace, list[bytes]]:
     found = defaultdict(list)
     for path in files:

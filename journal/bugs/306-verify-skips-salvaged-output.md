@@ -1,0 +1,19 @@
+# 306: `backup verify` passed damaged salvaged output, and a gap stopped backups
+
+State: fixed.
+
+**Found by** independent testing of the operator's tools and of the vault.
+
+**How it showed.** A flipped bit in salvaged output passed `verify`. After a restore without salvage, `backup take` failed while any broker was down.
+
+**Cause.** The ledger records a gap, and not whether salvage filled it. So anything that was missing within one was excused, but only once every broker had said that it lacked it.
+
+**Fix.** A backup lists the blobs that no broker had when it was taken, and `verify` excuses those alone. For an earlier release's backup, a hole is excused only if its namespace shows no damage. Within a gap, a majority's word is enough, and each command names the jobs with gaps.
+
+**Twins.** `logs` of a gap failed as unavailable while a broker was down. The collector deleted all of a gap's sound segments once one was missing. Both are fixed.
+
+**Limit.** If the only broker with salvaged output is down before the others have caught up, a backup lacks that output, and names the job.
+
+**Cost.** A new optional field in a backup. A namespace with a broken chain is not trimmed.
+
+**Tests.** `test_verify_refuses_salvaged_output_that_has_rotted` in `tests/server/test_backup_losses.py`, and the two tests of gaps in `tests/vault/test_vault_damage.py`.

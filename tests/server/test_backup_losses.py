@@ -1,0 +1,85 @@
+"""A backup names what it lacks and has all the rest, and a restore takes all that an old folder has."""
+
+import asyncio
+import errno
+import random
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from tests.broker_core.harness import Pool
+from tests.server import test_restore
+from tests.server.test_restore import back_up
+from tidepool.broker.backup.folder import BackupFolder
+from tidepool.broker.backup.restore import restore_backup, verify_backup
+from tidepool.broker.backup.take import take_backup
+from tidepool.broker.core.schema import Table
+from tidepool.broker.vault.disk import Disk
+from tidepool.broker.vault.namespace import Namespace, Write
+from tidepool.broker.vault.pack import Pack
+from tidepool.files import blobs, segments
+from tidepool.model.errors import TidepoolError
+from tidepool.model.job import Gap, Head, Output, Stream
+from tidepool.model.spec import JobSpec
+
+broker = test_restore.broker
+
+
+@pytest.mark.parametrize("lacking", [frozenset(), None], ids=["with a list", "of an earlier release"])
+def test_verify_refuses_salvaged_output_that_has_rotted(broker, tmp_path, lacking):
+    pool, (head, blob) = Pool(), segments.extend(Head(), b"salvaged")
+    job = pool.running()
+    record = replace(pool.record(job), output=Output(head), gaps=(Gap(Stream.STDOUT, Head(), head),))
+    pool.ledger[Table.JOB.key(job)] = msgspec.msgpack.encode(record)
+    backup = back_up(pool, broker, tmp_path / "backup")
+    backup.commit(replace(backup.read(), lacking=lacking))
+    Disk(backup.vault).put(Namespace.of_job("ada", job), head.digest, blob)
+    assert asyncio.run(verify_backup(backup)).vault_bytes == len(blob)
+    [pack] = backup.vault.glob("users/*/*/*/pack")
+    pack.write_bytes(bytes(pack.stat().st_size))
+    with pytest.raises(TidepoolError, match="missing or damaged"):
+        asyncio.run(verify_backup(backup))
+
+
+def test_salvage_takes_from_each_old_folder_and_from_a_log_that_cannot_be_replayed(
+    broker, tmp_path, monkeypatch
+):
+    pool = Pool()
+    jobs = [Namespace.of_job("ada", pool.running()) for _ in range(2)]
+    backup, olds = back_up(pool, broker, tmp_path / "backup"), [tmp_path / name for name in ("b1", "b2")]
+    written = dict(blobs.encode(old.name.encode()) for old in olds)
+    for old, (digest, blob) in zip(olds, written.items(), strict=True):
+        Disk(old / "data/vault").put_many([Write(job, {digest: blob}) for job in jobs])
+        for pack in old.glob("data/vault/users/*/*/*/pack"):
+            pack.unlink()  # a power cut
+    append = Pack.append
+
+    def unless_read_only(pack, *arguments, **options):
+        if not pack._path.is_relative_to(tmp_path / "new"):
+            raise OSError(errno.EROFS, "Read-only file system")
+        append(pack, *arguments, **options)
+
+    monkeypatch.setattr(Pack, "append", unless_read_only)
+    asyncio.run(restore_backup(backup, tmp_path / "new", olds))
+    for job in jobs:
+        assert Disk(tmp_path / "new/data/vault").get_small(job, written) == written
+
+
+def test_a_file_that_the_pool_has_lost_stops_no_backup_of_the_rest(brokers, tmp_path):
+    pool, data = brokers(1), tmp_path / "data"
+    with pool.client() as client:
+        for number in range(2):
+            data.write_bytes(random.Random(number).randbytes(50_000 + number * 1000))
+            client.submit(JobSpec(("true",), inputs=client.upload([data])))
+    *_, kept, lost = sorted(
+        pool.folder("broker1").data.glob("vault/users/*/inputs/*/*"), key=lambda file: file.stat().st_size
+    )
+    lost.write_bytes(b"rotten")
+    (backup := BackupFolder(tmp_path / "backup")).prepare()
+    named = [f"admin/inputs/{lost.parent.name}"]
+    assert asyncio.run(take_backup(pool.folder("broker1"), backup)).lost == named
+    assert asyncio.run(verify_backup(backup)).lost == named
+    pool.pool.kill("broker1")
+    assert asyncio.run(restore_backup(backup, tmp_path / "new")).lost == named
+    assert [file.read_bytes() for file in (tmp_path / "new").rglob(kept.name)] == [kept.read_bytes()]

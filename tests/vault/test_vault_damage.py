@@ -1,0 +1,159 @@
+"""Damage that no broker can mend costs only itself, and parts that are shared stay shared."""
+
+import errno
+import random
+from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import ANY
+
+import pytest
+
+from tidepool import linux
+from tidepool.broker.backup.files import Need, Reader
+from tidepool.broker.vault import write_log
+from tidepool.broker.vault.disk import Disk
+from tidepool.broker.vault.namespace import Namespace, Write
+from tidepool.broker.vault.questions import CollectionVerdict
+from tidepool.files import blobs
+from tidepool.model.errors import TidepoolError
+from tidepool.model.job import Gap, Head, Output, Stream, end_of_loss
+from tidepool.model.views import Role
+
+LINES = [b"line %d\n" % number * 9 for number in range(6)]
+FIRST, SECOND = Namespace.of_job("ada", "1"), Namespace.of_job("ada", "2")
+
+
+async def print_lines(vaults):
+    job, host, receipts = vaults.run_job(), vaults.host(), []
+    for line in LINES:
+        receipts += await vaults.print(host, job, line, receipts[-1].after if receipts else None)
+    await vaults.settle()
+    return job, receipts
+
+
+def flip(stored, at):
+    content = bytearray(stored.read_bytes())
+    content[at] ^= 1
+    stored.write_bytes(bytes(content))
+
+
+async def read_around_losses(vaults, broker, job, head):
+    offset, printed, losses = 0, b"", []
+    while offset < head.length:
+        try:
+            part = await vaults.running[broker].output_part("ada", job, head, offset)
+            offset, printed = offset + len(part), printed + part
+        except TidepoolError as error:
+            losses.append((offset, offset := end_of_loss(error)))
+    return printed, losses
+
+
+async def test_a_segment_whose_content_has_rotted_costs_only_its_own_bytes(one, either_way):
+    job, receipts = await print_lines(one)
+    flip(one.blobs("b1")[receipts[4].after.digest], -1)
+    expected = b"".join(LINES[:4] + LINES[5:]), [(receipts[4].before.length, receipts[4].after.length)]
+    assert await read_around_losses(one, "b1", job, receipts[-1].after) == expected
+    await one.start("b2")  # which has nothing, and must learn from the first what came before the loss
+    assert await read_around_losses(one, "b2", job, receipts[-1].after) == expected
+
+
+@pytest.mark.parametrize("at", [0, 10, 37, 60], ids=["size", "hash", "length before", "digest before"])
+async def test_a_segment_whose_header_has_rotted_is_worked_out_again(one, either_way, at):
+    job, receipts = await print_lines(one)
+    flip(one.blobs("b1")[receipts[3].after.digest], at)
+    assert await read_around_losses(one, "b1", job, receipts[-1].after) == (b"".join(LINES), [])
+
+
+async def test_the_output_after_a_segment_that_is_wholly_gone_is_read(one):
+    job, receipts = await print_lines(one)
+    one.blobs("b1")[receipts[3].after.digest].unlink()
+    printed, losses = await read_around_losses(one, "b1", job, receipts[-1].after)
+    assert printed.endswith(b"".join(LINES[4:]))
+    assert losses[-1][1] == receipts[3].after.length
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 307: nothing names the earlier segments")
+async def test_the_output_before_a_segment_that_is_wholly_gone_is_read(one):
+    job, receipts = await print_lines(one)
+    one.blobs("b1")[receipts[3].after.digest].unlink()
+    printed, _ = await read_around_losses(one, "b1", job, receipts[-1].after)
+    assert printed.startswith(b"".join(LINES[:3]))
+
+
+async def test_the_collector_keeps_the_sound_segments_of_a_gap_that_has_lost_one(one):
+    job, receipts = await print_lines(one)
+    one.blobs("b1")[receipts[3].after.digest].unlink()
+    kept, gap = set(one.blobs("b1")), Gap(Stream.STDOUT, Head(), receipts[-1].after)
+    verdict = CollectionVerdict(final_output=Output(gap.after), gaps=(gap,))
+    await one.running["b1"].collector._apply(Namespace.of_job("ada", job), verdict)
+    assert set(one.blobs("b1")) == kept
+
+
+def test_a_rotten_repeat_of_a_record_does_not_hide_the_sound_one(tmp_path):
+    disk, (digest, blob) = Disk(tmp_path), blobs.encode(b"sent twice")
+    for _ in range(2):
+        disk.put(FIRST, digest, blob)
+    assert disk.get(FIRST, digest) == blob
+    flip(tmp_path / f"users/{FIRST}/pack", -1)
+    assert disk.get(FIRST, digest) == blob
+
+
+def log_two(disk):
+    digest, blob = blobs.encode(b"acknowledged")
+    assert disk.put_many([Write(each, {digest: blob}) for each in (FIRST, SECOND)]) == [None, None]
+    return digest, blob
+
+
+def test_a_write_back_that_failed_unheard_is_made_good_before_the_log_goes(tmp_path):
+    digest, blob = log_two(disk := Disk(tmp_path))
+    pack = tmp_path / f"users/{FIRST}/pack"
+    pack.write_bytes(bytes(pack.stat().st_size))  # as it reads once its pages have left the cache
+    list(disk.packer.empty_log())
+    assert not list((tmp_path / "log").iterdir())
+    assert Disk(tmp_path).get(FIRST, digest) == blob
+
+
+def test_a_log_that_cannot_be_read_is_kept_until_it_can(tmp_path, monkeypatch):
+    digest, blob = log_two(Disk(tmp_path))
+    (tmp_path / f"users/{FIRST}/pack").write_bytes(b"")  # a power cut
+    synced = []
+
+    def unreadable(path, *arguments):
+        file = open(path, *arguments)  # noqa: SIM115
+
+        def read(_):
+            raise OSError(errno.EIO, "Input/output error")
+
+        file.read = read
+        return file
+
+    with monkeypatch.context() as patch:
+        patch.setattr(write_log, "open", unreadable, raising=False)
+        patch.setattr(linux, "sync_file_system", synced.append, raising=False)
+        list((disk := Disk(tmp_path)).packer.empty_log())
+    assert synced
+    list(disk.packer.empty_log())
+    assert disk.get(FIRST, digest) == blob
+
+
+def test_a_part_that_arrives_for_many_uploads_is_stored_once_for_each_user(tmp_path):
+    disk, (digest, blob) = Disk(tmp_path), blobs.encode(random.Random(1).randbytes(100_000))
+    uploads = [Namespace.of_inputs(user, "0" * 64, number) for user in ("ada", "bob") for number in range(12)]
+    with ThreadPoolExecutor(8) as threads:
+        list(threads.map(lambda namespace: disk.put(namespace, digest, blob), [FIRST, *uploads]))
+    files = list(tmp_path.glob("users/*/*/*/*"))
+    assert (len(files), len({file.stat().st_ino for file in files})) == (25, 2)
+    flip(tmp_path / f"users/{FIRST}/{digest}", -1)
+    disk.put(SECOND, digest, blob)
+    assert disk.get(SECOND, digest) == blob
+
+
+async def test_a_gap_is_known_to_be_empty_while_a_broker_is_down(three, tmp_path):
+    await three.stop("b3")
+    gap = Gap(Stream.STDOUT, Head(), Head(10, "1" * 64))
+    need, session = Need(FIRST, Output(gap.after), None, (gap,)), three.session(Role.BROKER, "b1")
+    reader = Reader(tmp_path / "backup", session, three.members, three.members)
+    assert await reader.read([need, need._replace(gaps=())]) == {need._replace(gaps=()): ANY}
+    assert reader.found[need].in_gaps
+    await reader.aclose()
+    with pytest.raises(TidepoolError, match="goes on at offset 10"):
+        await three.running["b1"].output_part("ada", "1", gap.after, 0, in_gap=True)
