@@ -12,7 +12,7 @@ from tidepool.broker.leadership import Leadership
 from tidepool.broker.ledger import spare
 from tidepool.broker.ledger.interface import LedgerDamaged
 from tidepool.broker.ledger.last_stamp import LastStamp
-from tidepool.broker.ledger.sqlite import SqliteLedger
+from tidepool.broker.ledger.sqlite import SqliteLedger, renew_index
 from tidepool.broker.origin import Origin
 from tidepool.broker.peers import BrokerPeers
 from tidepool.broker.replication.audit import SCRUB_SECONDS, SCRUB_SHARE
@@ -51,6 +51,7 @@ class LoneLeader:
             await asyncio.sleep(RETRY_SECONDS)
 
     async def _lead(self) -> None:
+        renew_index(self._storage.sqlite)
         if await asyncio.to_thread(spare.mend, self._storage.sqlite):
             self._peers.note_damage("its ledger was damaged, and was mended from its spare copy")
         with (

@@ -72,6 +72,7 @@ class Report(Struct, frozen=True):
     is_copy: bool = False  # it has found another process at its own address
     damage: int = 0  # times that it has found its ledger's files damaged, since it started
     reads_cold_files: bool = False
+    disk_trouble: str = ""  # what keeps its vault from storing files
 
 
 def read_roster(folder: Folder) -> Roster:
@@ -90,6 +91,7 @@ class BrokerPeers:
         self.roster = read_roster(folder)
         self.standing = Standing()
         self.leading = False
+        self.disk_trouble = ""
         self.reports: dict[Address, Report] = {}  # of the others that answered when last asked
         self.seats: tuple[Address, ...] = ()  # more to ask, which a disk names and the roster may not
         self._callers: set[Address] = set()  # likewise: a revoked broker may have a ledger to hand over
@@ -167,6 +169,12 @@ class BrokerPeers:
     def all_read_cold_files(self) -> bool:
         others = set(self.brokers().values()) - {self._folder.address}
         return all(each in self.reports and self.reports[each].reads_cold_files for each in others)
+
+    def others_can_serve(self) -> bool:
+        """Whether a majority without this broker votes, and has sound disks."""
+        reports = (self.reports.get(each) for each in self.brokers().values() if each != self._folder.address)
+        sound = sum(bool(each and each.standing.voting and not each.disk_trouble) for each in reports)
+        return 2 * sound > len(self.brokers())
 
     def refuses_connections(self, address: Address) -> bool:
         return self._refusals[address] > 0
@@ -268,7 +276,9 @@ class BrokerPeers:
     def _report(self) -> Report:
         place = Format.WIRE.version, self._folder.address, self.roster
         is_copy = bool(self._has_rival)
-        return Report(*place, self.leading, self.standing, self._run, is_copy, len(self.damage), True)
+        return Report(
+            *place, self.leading, self.standing, self._run, is_copy, len(self.damage), True, self.disk_trouble
+        )
 
     def _adopt(self, heard: Roster) -> None:
         newest = max(self.roster, heard, key=lambda roster: (roster.version, sorted(roster.brokers)))

@@ -106,6 +106,7 @@ class Broker:
                 self._keep_ledger(),
                 self._keep_in_step(),
                 self._peers.run(),
+                self._vault.watch_disk(self._peers.others_can_serve),
                 self._vault.run(self._local_core, self._peers.brokers),
                 tls.keep_renewed_by(partial(renew_own, self._folder, lambda: self._peers.enrolled)),
             )
@@ -138,7 +139,9 @@ class Broker:
         leading, standing = self._leadership.leading, self._peers.standing
         led = self._is_led()
         in_place = standing.voting if self._peers.roster.is_for_etcd else bool(self._peers.roster.brokers)
-        problem = self._leadership.halted or self._peers.wrong_address or self._excuse()
+        problem = (
+            self._leadership.halted or self._peers.wrong_address or self._excuse() or self._vault.disk_trouble
+        )
         doubt, is_trusted = self._leadership.doubt, not leading or self._leadership.commit_loop().is_trusted
         role = "leading" if leading else "following" if led else "looking for a leader"
         ready = led and in_place and is_trusted and not problem
@@ -200,6 +203,7 @@ class Broker:
         """The leader tells the others who the brokers are, and they learn from it who leads."""
         while True:
             self._peers.leading = self._leadership.leading
+            self._peers.disk_trouble = self._vault.disk_trouble
             if self._is_led():
                 self._why_not_leading = ""
             if self._leadership.leading:
@@ -287,6 +291,8 @@ class Broker:
 
     async def _lead_while_enrolled(self, ledger: EtcdLedger, keeper: Keeper) -> NoReturn:
         def may_lead() -> bool:
+            if self._vault.disk_trouble and self._peers.others_can_serve():  # a leader reads all output
+                return False
             return self._peers.enrolled and self._peers.is_at_its_address  # or no controller would find it
 
         while True:

@@ -17,7 +17,7 @@ from tidepool.broker.backup.summary import Summary, summarise
 from tidepool.broker.core.schema import ONLY, Halt, Snapshot, Table
 from tidepool.broker.ledger import cold
 from tidepool.broker.ledger.checksum import verify, with_checksum
-from tidepool.broker.ledger.etcd import OPEN, record_pages
+from tidepool.broker.ledger.etcd import OPEN, all_records
 from tidepool.broker.ledger.gateway import Gateway, get
 from tidepool.broker.ledger.hedge import Unanswered
 from tidepool.broker.ledger.interface import LedgerDamaged, Record
@@ -124,7 +124,7 @@ async def _read_etcd(broker: Folder) -> list[Record]:
         start = await gateway.transact([], [get(OPEN)])
         if not start.pairs:
             raise Unanswered("it is not open yet")
-        records = [record async for page in record_pages(gateway, start.header.revision) for record in page]
+        records = await all_records(gateway)
         if (await gateway.transact([], [get(OPEN)])).header.member_id != start.header.member_id:
             raise Unanswered("the broker started again meanwhile")  # and may have renumbered the revisions
     verify(records)

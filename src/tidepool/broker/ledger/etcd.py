@@ -68,6 +68,14 @@ async def record_pages(
         yield [(decode_key(pair.key.removeprefix(RECORDS)), pair.value) for pair in page]
 
 
+async def all_records(gateway: Gateway) -> list[Record]:
+    """As one member has them at one moment, while writes go on."""
+    return [
+        (decode_key(key.removeprefix(RECORDS)), value)
+        for key, value in (await gateway.snapshot(RECORDS)).items()
+    ]
+
+
 def steering_keys(revision: int = 0) -> list[Body]:
     """Reads the keys that are not records, and the checksum that stands for those."""
     ranges: list[Body] = [{"key": key} for key in (HOLDER, WRITTEN, _CHECKSUM)]

@@ -3,6 +3,7 @@
 import ssl
 from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager
+from functools import partial
 from typing import Any, TypeAlias, TypeVar
 
 import aiohttp
@@ -93,7 +94,7 @@ class Gateway:
         return await self.ask("kv/txn", {"compare": guards, "success": then, "failure": otherwise}, Outcome)
 
     async def pages(
-        self, prefix: bytes, revision: int = 0, between: tuple[bytes, bytes] = (b"", b"")
+        self, prefix: bytes, revision: int = 0, between: tuple[bytes, bytes] = (b"", b""), **filters: object
     ) -> AsyncIterator[list[Pair]]:
         """Without a revision, each page is a linearizable read of its own. With one, it needs no quorum.
 
@@ -103,7 +104,7 @@ class Gateway:
         end = prefix + between[1] if between[1] else prefix[:-1] + bytes([prefix[-1] + 1])
         limit = FEWEST_PAIRS
         while True:
-            body = {"key": start, "range_end": end, "limit": limit, "revision": revision}
+            body = {"key": start, "range_end": end, "limit": limit, "revision": revision, **filters}
             body["serializable"] = bool(revision)
             try:
                 page = await self.ask("kv/range", body, Range, extra_seconds=1.0)
@@ -118,6 +119,32 @@ class Gateway:
             start = page.kvs[-1].key + b"\0"
             size = sum(len(pair.key) + len(pair.value) for pair in page.kvs)
             limit = max(FEWEST_PAIRS, min(limit * PAGE_BYTES // size, 10 * limit, MOST_PAIRS))
+
+    async def snapshot(self, prefix: bytes) -> dict[bytes, bytes]:
+        """At one revision of one member, however long that takes. It needs no quorum.
+
+        etcd soon forgets a revision. What has been read by then is brought up to a later one.
+        """
+        found, read_at, start = dict[bytes, bytes](), 0, b""
+        while True:
+            revision = (
+                await self.ask("kv/range", {"key": prefix, "serializable": True}, Range)
+            ).header.revision
+            try:
+                if start:
+                    read = partial(self.pages, prefix, revision, (b"", start))
+                    keys = [pair.key async for page in read(keys_only=True) for pair in page]
+                    async for page in read(min_mod_revision=read_at + 1):
+                        found.update((pair.key, pair.value) for pair in page)
+                    found = {key: found[key] for key in keys}
+                read_at = revision
+                async for page in self.pages(prefix, revision, (start, b"")):
+                    found.update((pair.key, pair.value) for pair in page)
+                    start = page[-1].key.removeprefix(prefix) + b"\0" if page else start
+                return found
+            except Unanswered as error:
+                if "has been compacted" not in str(error) or read_at != revision:
+                    raise
 
     async def ask(self, path: str, body: Body, answer: type[T], extra_seconds: float = 0.0) -> T:
         """Of whichever member answers first. More than one may act on it."""

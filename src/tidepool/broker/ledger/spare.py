@@ -7,7 +7,15 @@ from pathlib import Path
 
 from tidepool.broker.ledger.checksum import position, verify
 from tidepool.broker.ledger.interface import LedgerDamaged, Record
-from tidepool.broker.ledger.sqlite import ADD_SPARE, SCHEMA, TABLES, create, select_records, unusable
+from tidepool.broker.ledger.sqlite import (
+    ADD_SPARE,
+    SCHEMA,
+    TABLES,
+    create,
+    prepare_index,
+    select_records,
+    unusable,
+)
 from tidepool.durable import sync_directory
 from tidepool.model.formats import Format
 
@@ -50,6 +58,7 @@ def _may_be_written(path: Path) -> bool:
 def _read(path: Path) -> tuple[list[list[Record] | None], bool]:
     """Each copy, or None if it cannot be read, and whether SQLite finds the file in order."""
     copies: list[list[Record] | None] = []
+    prepare_index(path)
     with closing(sqlite3.connect(f"{path.as_uri()}?mode=ro", uri=True, isolation_level=None)) as database:
         try:
             database.execute("BEGIN")

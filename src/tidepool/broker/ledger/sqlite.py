@@ -1,13 +1,15 @@
 """The ledger of a lone broker: one SQLite file, synced at every commit."""
 
 import asyncio
+import fcntl
 import secrets
 import sqlite3
+import struct
 import threading
 import time
 from collections.abc import AsyncIterator, Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import NoReturn, TypeVar
 
@@ -23,6 +25,7 @@ QUICK_SECONDS = 0.001
 RUN_SECONDS = 0.005  # between the commits of a run
 SMALL_RECORDS = 16
 TABLES = ("records", "spare")  # each has every record
+_FS_IOC_SETFLAGS, _FS_NOCOW_FL = 0x40086602, 0x800000
 _SUPERSEDED = "another term has begun"
 
 SCHEMA = f"""
@@ -174,7 +177,31 @@ def unusable(path: Path, error: object) -> TidepoolError:
     )
 
 
+def renew_index(database: Path) -> None:
+    """One that a crash or a copy left may lack the flag. SQLite rebuilds it from the log."""
+    with suppress(OSError), (path := _index_of(database)).open("r+b") as file:
+        fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)  # or a backup is reading through it
+        path.unlink()
+
+
+def _index_of(database: Path) -> Path:
+    return database.with_name(f"{database.name}-shm")
+
+
+def prepare_index(database: Path) -> None:
+    """Call it before connecting.
+
+    SQLite maps this file. If btrfs had to copy a page of it on a full disk, the process would get SIGBUS.
+    """
+    path = _index_of(database)
+    with suppress(OSError):  # most file systems have no such flag, and need none
+        path.touch(0o644, exist_ok=False)
+        with path.open("rb") as file:
+            fcntl.ioctl(file, _FS_IOC_SETFLAGS, struct.pack("l", _FS_NOCOW_FL))
+
+
 def _open(path: Path) -> sqlite3.Connection:
+    prepare_index(path)
     database = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
     try:
         (version,) = database.execute("PRAGMA user_version").fetchone()

@@ -12,7 +12,7 @@ from typing import NamedTuple, NoReturn
 
 from tidepool.broker.ledger.aside import OpenGateway, aside
 from tidepool.broker.ledger.checksum import verify
-from tidepool.broker.ledger.etcd import record_pages, steering_keys
+from tidepool.broker.ledger.etcd import all_records, steering_keys
 from tidepool.broker.ledger.gateway import Gateway, Outcome, Pair, Range
 from tidepool.broker.ledger.hedge import Unanswered
 from tidepool.broker.ledger.interface import LedgerDamaged
@@ -83,9 +83,7 @@ class Audit:
 
 async def _verify_member(gateway: Gateway) -> None:
     """It needs no quorum, so a learner can be checked before it votes."""
-    now = await gateway.ask_once("kv/range", {"key": b"seal", "serializable": True}, Range)
-    pages = record_pages(gateway, now.header.revision)
-    verify([record async for page in pages for record in page])
+    verify(await all_records(gateway))
 
 
 async def _revision_of(member: Gateway) -> int | None:

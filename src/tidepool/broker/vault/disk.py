@@ -13,13 +13,15 @@ from pathlib import Path
 from typing import NamedTuple
 
 from tidepool import durable
+from tidepool.broker.room import inodes_of
 from tidepool.broker.vault import pack
+from tidepool.broker.vault.condition import Condition, Fullness
 from tidepool.broker.vault.namespace import Namespace, Section, Write
 from tidepool.broker.vault.packing import Packer
 from tidepool.broker.vault.rechecks import Rechecks
 from tidepool.broker.vault.rescue import rescue
 from tidepool.broker.vault.sharing import Sharing
-from tidepool.broker.vault.space import Space, disk_is_full
+from tidepool.broker.vault.space import RESERVE_SHARE, Space, disk_is_full
 from tidepool.files import blobs, segments
 from tidepool.files.blobs import DAMAGED_SUFFIX, BlobFolder, is_digest
 from tidepool.files.bundle import parse_manifest
@@ -30,8 +32,8 @@ from tidepool.model.job import Head, Output
 from tidepool.model.spec import Bundle
 
 RESERVE_BYTES = 4 << 30  # left free for the ledger
-RESERVE_SHARE = 0.05  # or this much of a small disk
 LEAST_RESERVE_BYTES = 256 << 20  # what a member of etcd needs to start again
+INODES_FOR_A_WRITE = 4  # a pack, and the folders above it
 UPLOADS_TO_BORROW_FROM = 8
 BORROWING_SECONDS = 5.0  # each part is read first, and the broker that asked waits only so long
 
@@ -74,7 +76,8 @@ class Disk:
         self.reserve = reserve
         self._packs = pack.Packs(self._users)
         self.packer = Packer(directory, self._packs)
-        self._space = Space(self._users)
+        self.condition = Condition(self._users, self._fullness)
+        self.space = Space(self._users)
         self._rechecks = Rechecks()
         self._sharing = Sharing()
         self.damaged: set[Damage] = set()  # until it is mended, or known to be on no other broker
@@ -152,8 +155,14 @@ class Disk:
             raise disk_is_full()
         failures: list[OSError | TidepoolError | None] = [None] * len(writes)
         small: dict[Namespace, list[bytes]] = defaultdict(list)
+        spare = self.space.spare_inodes()
+        is_short = spare < sum(INODES_FOR_A_WRITE + len(write.blobs) for write in writes)
         for number, (namespace, its) in enumerate(writes):
             try:
+                if is_short and (needed := self._inodes_for(namespace, its.values())):
+                    if spare < needed:
+                        raise disk_is_full()
+                    spare -= needed
                 for digest, blob in its.items():
                     self.lost.discard(Damage(namespace, digest))
                     if is_for_pack(namespace, blob):
@@ -172,9 +181,28 @@ class Disk:
         """Those that are in its pack, verified."""
         return {digest: blob for digest, (blob, _) in self._packed(namespace, digests).items()}
 
+    def _inodes_for(self, namespace: Namespace, its: Collection[bytes]) -> int:
+        """A running job's lines need none, and go in for as long as there are bytes."""
+        unpacked = sum(not is_for_pack(namespace, blob) for blob in its)
+        return unpacked + INODES_FOR_A_WRITE * (not self.has_folder(namespace))
+
     def require_room(self, namespace: Namespace, size: int) -> None:
         """For new data. Repairs and catching up add nothing to what a user keeps, and do not ask."""
-        self._space.require(namespace.user, size, self.reserve)
+        files = 2 + size // blobs.PART_BYTES
+        if size <= pack.LARGEST_BLOB_BYTES and namespace.section is Section.JOBS:
+            self.space.require_patiently(namespace, size, files, self.reserve)
+        else:
+            self.space.require(namespace.user, size, files, self.reserve)
+
+    def _fullness(self) -> Fullness:
+        usage, spare = shutil.disk_usage(self._users), self.space.spare_inodes()
+        if (room := usage.free - self.reserve) < blobs.largest_blob(
+            blobs.PART_BYTES
+        ) or spare <= INODES_FOR_A_WRITE:
+            return Fullness.FULL
+        return (
+            Fullness.CROWDED if room < usage.used or spare < inodes_of(self._users)[0] / 2 else Fullness.ROOMY
+        )
 
     def lacking(self, namespace: Namespace, digests: Iterable[Digest]) -> list[Digest]:
         present = set(self.digests(namespace))

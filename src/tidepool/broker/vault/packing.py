@@ -104,9 +104,9 @@ class Packer:
             (name, blob) for name, its in blobs_in(unreadable).items() for blob in its if name not in unsynced
         }
         for file in set(files).difference(unreadable):
-            file.unlink()
+            file.unlink(missing_ok=True)
         for namespace, failure in earlier.items():  # a later failure may have hit what a later file has
-            if self._suspect[namespace] is failure:
+            if self._suspect.get(namespace) is failure:
                 del self._suspect[namespace]
 
     def _append(self, namespace: Namespace, blobs: list[bytes], *, sync: bool) -> None:

@@ -11,6 +11,7 @@ import asyncio
 import socket
 import time
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 from typing import NamedTuple, NoReturn
 
 from aiohttp import web
@@ -18,6 +19,7 @@ from aiohttp import web
 from tidepool.broker.api.errors import errors_as_json
 from tidepool.broker.signer import Signer
 from tidepool.broker.tasks import first_of
+from tidepool.broker.vault.condition import LOOK_SECONDS
 from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.leader_client import LocalCore
 from tidepool.broker.vault.peers import Lines
@@ -60,10 +62,17 @@ class VaultProcess:
         self.reach = There[Vault](self._lines.calls)
         self.handover = handover.Sender(VAULT_MARK, self._lines.connections)
         self.level: frozenset[str] = frozenset()  # the brokers known to have all that this vault has
+        self.disk_trouble = ""
 
     async def run(self, local_core: LocalCore, brokers: Callable[[], Mapping[str, Address]]) -> NoReturn:
         await first_of(self.reach.run(), answer_calls(local_core, self._lines.questions), self._beat(brokers))
         raise TidepoolError(Code.UNAVAILABLE, "The vault's process has stopped. Start this broker again.")
+
+    async def watch_disk(self, others_can_serve: Callable[[], bool]) -> NoReturn:
+        while True:
+            with suppress(TidepoolError):
+                self.disk_trouble = await self.reach(Vault.disk_trouble, others_can_serve())
+            await asyncio.sleep(LOOK_SECONDS)
 
     def end(self) -> None:
         """Once this returns, nothing writes to the vault's disk. All that it acknowledged is synced."""

@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 from math import inf
-from typing import ParamSpec, TypeVar
+from typing import Any, ParamSpec, TypeVar
 
 from tidepool.broker.tasks import cancel_all, first_success
 from tidepool.broker.vault.copier import Copier, Copy, disk_failure
@@ -64,6 +64,8 @@ class Replicas:
         self._last_source = ""
         self.awaited_at = -inf  # when a peer last said that a wanted blob was on its way
         self._leaving: dict[str, float] = {}  # brokers that are being revoked, and until when that holds
+        self._excuse = ""  # while this broker leaves its work to the others
+        self._waiting: set[asyncio.Future[Any]] = set()  # for the disk
         self._closed = False
 
     async def close(self) -> None:
@@ -84,10 +86,25 @@ class Replicas:
     async def _run(self, threads: ThreadPoolExecutor, work: Callable[[], T]) -> T:
         if self._closed:  # the port closes later
             raise TidepoolError(Code.UNAVAILABLE, "This broker is stopping.")
+        if self._excuse:
+            raise TidepoolError(Code.UNAVAILABLE, self._excuse)
+        self._waiting.add(outcome := asyncio.get_running_loop().run_in_executor(threads, work))
         try:
-            return await asyncio.get_running_loop().run_in_executor(threads, work)
+            return await outcome
         except OSError as error:
             raise disk_failure(error) from error
+        except asyncio.CancelledError:
+            if outcome in self._waiting or ((task := asyncio.current_task()) and task.cancelling()):
+                raise
+            raise TidepoolError(Code.UNAVAILABLE, f"The disk of {self.peers.me} has stalled.") from None
+        finally:
+            self._waiting.discard(outcome)
+
+    def give_way(self, excuse: str) -> None:
+        """Until it is called with none, all that needs the disk fails at once, so askers go elsewhere."""
+        self._excuse = excuse
+        while excuse and self._waiting:
+            self._waiting.pop().cancel()
 
     def expect_to_lose(self, name: str) -> bool:
         """For a while, no write counts on that broker. False if that was so already."""
@@ -118,9 +135,14 @@ class Replicas:
             self.disk.vouch, namespace, digests, lambda borrowed: loop.call_soon_threadsafe(lend, borrowed)
         )
 
-    async def write(self, write: Write, brokers: Brokers, *, to_all: bool = False) -> None:
-        """Returns once a majority of `brokers` has synced its blobs. The other copies go on meanwhile."""
-        if write.size > LARGEST_BLOB_BYTES:  # a line of output goes in for as long as there is any room
+    async def write(
+        self, write: Write, brokers: Brokers, *, to_all: bool = False, continues: bool = False
+    ) -> None:
+        """Returns once a majority of `brokers` has synced its blobs. The other copies go on meanwhile.
+
+        A line that `continues` a job's output goes in for as long as there is any room.
+        """
+        if write.size > LARGEST_BLOB_BYTES or (self.disk.condition.fullness and not continues):
             try:
                 await self.off_loop(self.disk.require_room, write.namespace, write.size)
             except TidepoolError:
@@ -161,7 +183,10 @@ class Replicas:
             if each
         ]
         if len(brokers) - len(refusals) < majority(brokers):
-            raise TidepoolError(refusals[0].code, refusals[0].message)
+            refusal = min(
+                refusals, key=lambda each: each.code is Code.UNAVAILABLE
+            )  # one that waiting won't end
+            raise TidepoolError(refusal.code, refusal.message)
 
     async def not_on_majority(
         self, namespace: Namespace, digests: list[Digest], brokers: Brokers
@@ -258,6 +283,8 @@ class Replicas:
 
     async def fetch_ahead(self, namespace: Namespace, head: Head, length: int) -> None:
         """Brings in the segments that a peer says lead to `head`, many at a time. Its word is only a hint."""
+        if await self.off_loop(self.disk.out_of_sight, namespace, [head.digest]):
+            return  # it could not be stored, so neither could they
         question = (namespace, head, length)
         attempts = (partial(peer.post, "chain", question, list[Head]) for peer in self._likeliest_first())
         with suppress(TidepoolError):

@@ -10,6 +10,7 @@ from typing import Concatenate, ParamSpec, TypeVar
 
 from tidepool.broker.signer import Signer
 from tidepool.broker.vault.catch_up import CatchUp
+from tidepool.broker.vault.condition import Fullness
 from tidepool.broker.vault.contents import Contents
 from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.duty_cycle import DutyCycle
@@ -72,6 +73,7 @@ class Vault:
                 tasks.create_task(self.peers.uplinks.keep_shares(self.leader_client.shares))
                 tasks.create_task(_repeat(partial(scrub, self.replicas, {}), BETWEEN_SCRUBS))
                 tasks.create_task(keep_mending(self.replicas))
+                tasks.create_task(self.replicas.disk.condition.run())
                 tasks.create_task(keep_log_short(self.replicas))
         finally:
             await self.close()
@@ -88,6 +90,15 @@ class Vault:
             frozenset(name for name in brokers if self.catch_up.is_level(name))
             - self.replicas.copier.overdue()
         )
+
+    async def disk_trouble(self, others_can_serve: bool) -> str:
+        """What keeps this broker from storing files, if anything. A failed disk gives way if it can."""
+        disk, name = self.replicas.disk, self.peers.me
+        failure = disk.condition.failure and f"The disk of {name} {disk.condition.failure}. Check it."
+        self.replicas.give_way(failure if others_can_serve else "")
+        if not failure and disk.condition.fullness is Fullness.FULL:
+            return f"The disk of {name} is full, but for the ledger's reserve. Remove jobs, or free space."
+        return failure
 
     async def health(self) -> tuple[list[str], list[str]]:
         """The brokers that lag at this moment, and warnings."""
@@ -232,7 +243,9 @@ class Vault:
             await self.replicas.off_loop(blobs.decode, digest, blob)
         uncommitted = after.length + other_length - grant.committed
         _require_room("The job's output", uncommitted, grant.room + grant.disk)
-        await self.replicas.write(Write(grant.namespace, {digest: blob}), brokers)
+        await self.replicas.write(
+            Write(grant.namespace, {digest: blob}), brokers, continues=before.length + grant.committed > 0
+        )
         return self._signer.segment(grant.namespace.name, stream, before, after)
 
     async def offer_results(
@@ -251,7 +264,7 @@ class Vault:
         given = wire.parse_binary(message, dict[Digest, bytes])
         bundle = await self.replicas.off_loop(_check_small_bundle, digest, given)
         _require_room_for_results(grant, bundle.size, output_length)
-        await self.replicas.write(Write(grant.namespace, given), brokers)
+        await self.replicas.write(Write(grant.namespace, given), brokers, continues=output_length > 0)
         return self._signer.results(grant.namespace.name, bundle)
 
     async def put_results_part(

@@ -53,6 +53,7 @@ class Collector:
                     await self._apply(namespace, verdicts[namespace])
                 except TidepoolError as error:
                     log.warning("Keeping all of %s for now: %s", namespace, error)
+        self._replicas.disk.space.collections += 1
 
     def _due(self, verdicts: dict[Namespace, CollectionVerdict]) -> Iterator[Namespace | None]:
         """One finding for each."""

@@ -1,0 +1,60 @@
+"""The ledger on a disk that is slow to read, full or failing."""
+
+import shutil
+import subprocess
+
+import pytest
+
+from tests.acceptance import test_file_systems
+from tests.server.test_ledger_contract import one_member
+from tidepool.broker.ledger.gateway import FEWEST_PAIRS, delete, put
+from tidepool.broker.ledger.sqlite import SqliteLedger, renew_index
+
+make_disk = test_file_systems.make_disk
+
+
+async def test_a_read_that_outlasts_etcds_history_still_shows_one_moment(tmp_path):
+    expected = {b"r/%04d" % number: b"old" for number in range(FEWEST_PAIRS + 20)}
+    async with one_member(tmp_path) as cluster:
+        gateway, ask, asked = cluster.gateway, cluster.gateway.ask, []
+        await gateway.transact([], [put(*pair) for pair in expected.items()])
+
+        async def compact_after_the_first_page(path, body, *arguments, **options):
+            answer = await ask(path, body, *arguments, **options)
+            if body.get("limit") and not asked:
+                asked.append(body)
+                changes = {b"r/0001": b"new", b"r/0001a": b"new", b"r/0110": b"new"}
+                done = await gateway.transact(
+                    [], [delete(b"r/0002"), *(put(*each) for each in changes.items())]
+                )
+                await ask("kv/compaction", {"revision": str(done.header.revision), "physical": True}, object)
+                expected.update(changes)
+                del expected[b"r/0002"]
+            return answer
+
+        gateway.ask = compact_after_the_first_page
+        assert await gateway.snapshot(b"r/") == expected
+        assert asked
+
+
+@pytest.mark.skipif(not shutil.which("lsattr"), reason="needs lsattr")
+def test_the_file_that_sqlite_maps_needs_no_new_space_on_btrfs(make_disk, tmp_path):
+    path = make_disk("btrfs", tmp_path / "btrfs", 300 << 20) / "ledger.sqlite"
+    (index := path.with_name("ledger.sqlite-shm")).write_bytes(bytes(32 << 10))  # left by a crash
+    renew_index(path)
+    ledger = SqliteLedger(path)
+    flags = subprocess.run(["lsattr", index], capture_output=True, text=True, check=True).stdout.split()[0]
+    ledger.close()
+    assert "C" in flags
+
+
+def test_a_leader_whose_vault_takes_no_writes_says_so_and_gives_way(brokers):
+    pool = brokers(3)
+    pool.submit(1)
+    leader = pool.leader()
+    (users := pool.folder(leader).data / "vault/users").rename(users.with_name("out of reach"))
+    pool.wait_until_it_says(leader, f"The disk of {leader} has failed")
+    pool.eventually(lambda: pool.leader() != leader)
+    pool.check_nothing_is_lost()
+    users.with_name("out of reach").rename(users)
+    pool.wait_until_ready()
